@@ -1,0 +1,70 @@
+cmake_minimum_required(VERSION 3.25)
+project(prefixsort VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
+add_link_options(-fuse-ld=lld -static-libstdc++ -static-libgcc)
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+
+# The binary is copied to hosts without packages, so all but libc is linked statically.
+set(libraries)
+foreach(name protobuf-lite zstd lz4 deflate z xxhash ssl crypto)
+  find_library(${name}_archive lib${name}.a REQUIRED)
+  list(APPEND libraries ${${name}_archive})
+endforeach()
+find_package(Threads REQUIRED)
+find_program(PROTOC protoc REQUIRED)
+
+set(generated ${CMAKE_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated})
+file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/src src/*/*.proto)
+set(schema_sources)
+foreach(schema ${schemas})
+  string(REPLACE ".proto" ".pb" stem ${generated}/${schema})
+  add_custom_command(
+    OUTPUT ${stem}.cc ${stem}.h
+    COMMAND ${PROTOC} -I ${CMAKE_SOURCE_DIR}/src --cpp_out=${generated} ${schema}
+    DEPENDS src/${schema})
+  list(APPEND schema_sources ${stem}.cc)
+endforeach()
+
+file(GLOB sources CONFIGURE_DEPENDS src/*/*.cpp)
+file(GLOB unit_tests CONFIGURE_DEPENDS src/*/*_test.cpp)
+file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cpp)
+list(REMOVE_ITEM sources ${unit_tests} ${commands})
+
+add_library(core STATIC ${sources} ${schema_sources})
+target_include_directories(core PUBLIC src)
+target_include_directories(core SYSTEM PUBLIC ${generated})
+target_compile_definitions(core PUBLIC FMT_HEADER_ONLY PREFIXSORT_VERSION="${PROJECT_VERSION}")
+target_link_libraries(core PUBLIC ${libraries} Threads::Threads ${CMAKE_DL_LIBS})
+
+add_executable(prefixsort ${commands})
+target_link_libraries(prefixsort PRIVATE core)
+
+# One test program a folder, so that a change relinks little.
+find_package(GTest REQUIRED)
+enable_testing()
+file(GLOB folders RELATIVE ${CMAKE_SOURCE_DIR}/src src/*)
+foreach(folder ${folders})
+  file(GLOB folder_tests CONFIGURE_DEPENDS src/${folder}/*_test.cpp)
+  if(folder_tests)
+    add_executable(${folder}_test ${folder_tests})
+    target_link_libraries(${folder}_test PRIVATE core GTest::gtest_main)
+    add_test(NAME ${folder} COMMAND ${folder}_test)
+  endif()
+endforeach()
+
+# Each C++ file in bench/ or tests/tools/ is a program of its own.
+file(GLOB programs CONFIGURE_DEPENDS bench/*.cpp tests/tools/*.cpp)
+foreach(program ${programs})
+  get_filename_component(name ${program} NAME_WE)
+  add_executable(${name} ${program})
+  target_link_libraries(${name} PRIVATE core)
+endforeach()

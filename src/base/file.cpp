@@ -1,0 +1,132 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <utility>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+[[noreturn]] void fail_on(const char* action, const Path& path) {
+  const int number = errno;
+  fail(number == ENOENT ? Fault::kMissing : Fault::kDisk, "cannot {} {}: {}{}", action, path.string(),
+       describe_errno(number), number == ENOSPC ? "; free some space and try again" : "");
+}
+
+File open_with(const Path& path, int flags, unsigned mode, const char* action) {
+  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
+  if (descriptor < 0) fail_on(action, path);
+  return {descriptor, path};
+}
+
+Path folder_of(const Path& path) { return path.has_parent_path() ? path.parent_path() : Path("."); }
+
+}  // namespace
+
+File File::open(const Path& path) { return open_with(path, O_RDONLY, 0, "open"); }
+
+File File::create(const Path& path, unsigned mode) {
+  return open_with(path, O_RDWR | O_CREAT | O_TRUNC, mode, "create");
+}
+
+File File::open_for_writing(const Path& path) { return open_with(path, O_RDWR | O_CREAT, 0600, "create"); }
+
+File File::temporary(const Path& folder) {
+  std::string name = folder / "prefixsort-XXXXXX";
+  const int descriptor = ::mkostemp(name.data(), O_CLOEXEC);
+  if (descriptor < 0) fail_on("create a scratch file in", folder);
+  ::unlink(name.c_str());
+  return {descriptor, name};
+}
+
+File::File(File&& other) noexcept
+    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(path_, other.path_);
+  return *this;
+}
+
+File::~File() {
+  if (is_open()) ::close(descriptor_);
+}
+
+uint64_t File::size() const {
+  struct stat status{};
+  if (::fstat(descriptor_, &status) != 0) fail_on("inspect", path_);
+  return static_cast<uint64_t>(status.st_size);
+}
+
+void File::read_at(uint64_t offset, char* out, size_t size) const {
+  for (size_t done = 0; done < size;) {
+    const ssize_t got = ::pread(descriptor_, out + done, size - done, static_cast<off_t>(offset + done));
+    if (got == 0) fail(Fault::kCorrupt, "{} is cut short", path_.string());
+    if (got < 0 && errno != EINTR) fail_on("read", path_);
+    if (got > 0) done += static_cast<size_t>(got);
+  }
+}
+
+std::string File::read_at(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  read_at(offset, bytes.data(), size);
+  return bytes;
+}
+
+void File::write_at(uint64_t offset, std::string_view bytes) const {
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t put =
+        ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    if (put < 0 && errno != EINTR) fail_on("write", path_);
+    if (put > 0) done += static_cast<size_t>(put);
+  }
+}
+
+void File::start_sync() const {
+  // Only a hint: the sync that follows reports any failure.
+  ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
+void File::sync() const {
+  if (::fsync(descriptor_) != 0) fail_on("sync", path_);
+}
+
+void sync_folder(const Path& folder) { File::open(folder).sync(); }
+
+void make_folder(const Path& folder) {
+  if (std::filesystem::is_directory(folder)) return;
+  make_folder(folder_of(folder));
+  if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) fail_on("create", folder);
+  sync_folder(folder_of(folder));
+}
+
+void publish_file(const Path& from, const Path& to) {
+  File::open(from).sync();
+  if (::rename(from.c_str(), to.c_str()) != 0) fail_on("create", to);
+  sync_folder(folder_of(to));
+}
+
+void write_file(const Path& path, std::string_view bytes, unsigned mode) {
+  static std::atomic<uint64_t> serial;
+  const Path draft = fmt::format("{}.{}-{}.tmp", path.string(), ::getpid(), serial++);
+  try {
+    File::create(draft, mode).write_at(0, bytes);
+    publish_file(draft, path);
+  } catch (const Error&) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+}
+
+std::string read_file(const Path& path) {
+  const File file = File::open(path);
+  return file.read_at(0, file.size());
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "catalog/cluster_file.h"
+#include "net/network.h"
+
+namespace prefixsort {
+
+// The cluster's small durable map, and the election of the one node that may write it: the leader.
+// etcd orders the writes. Each is also recorded on data disks before it is confirmed, so an etcd that
+// has lost writes, or everything, is caught and put right before the next leader serves.
+class Catalog {
+ public:
+  struct Options {
+    ClusterFile cluster;
+    NodeId self = kNoNode;
+    Path folder;             // for this node's records
+    Meter* meter = nullptr;  // takes the bytes to and from etcd
+    // Sends a request to another node's `serve_peer`, with a time limit.
+    std::function<void(NodeId, std::string, Charge, Network::Callback)> call_peer;
+  };
+  struct Leader {
+    NodeId node = kNoNode;
+    uint64_t epoch = 0;  // a small number that rises with each new leader, even if etcd is lost
+  };
+  using Records = std::map<std::string, std::string>;
+
+  // One spell as leader. Its lease is renewed in the background; destroying it resigns.
+  class Term {
+   public:
+    virtual ~Term() = default;
+    virtual uint64_t epoch() const = 0;
+    // Everything ever confirmed, as of the election. Call once.
+    virtual Records take_records() = 0;
+    // False for good once the lease may have run out.
+    virtual bool holds() const = 0;
+    // Proves, by asking etcd, that no later leader exists. Throws kStale.
+    virtual void confirm() = 0;
+    // Writes all or nothing, values of any size; an empty value removes its key. Returns once that is
+    // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.
+    // Returns the bytes exchanged with etcd, which it has also put on the meter.
+    virtual uint64_t write(const Records& changes, Charge charge) = 0;
+  };
+
+  explicit Catalog(Options options);
+  ~Catalog();
+
+  // Who leads now, if anyone. Throws kUnreachable within a few seconds if etcd has no quorum.
+  std::optional<Leader> leader();
+  // Tries once to become leader. Returns null if another node leads or it is not yet safe.
+  std::unique_ptr<Term> campaign();
+  // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
+  std::string serve_peer(std::string_view request);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace prefixsort {
+
+class TextModel;
+
+// How hard to compress. A packed block describes itself, so readers never need this.
+enum class Codec : uint8_t {
+  kNone,
+  kFast,      // LZ4
+  kBalanced,  // zstd level 1
+  kSmall,     // the fewest bytes that one core can keep a thin link busy with
+};
+
+// Appends `raw`, packed, to `out`. Grows incompressible bytes by 4 at most (5 above 2 MiB, and 2 below
+// 128 bytes). `model` is used by kSmall only, and whoever unpacks must then have the same one.
+// Thread-safe; compressor state is kept once a thread.
+void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model = nullptr);
+
+// Replaces `raw` with the content of exactly one packed block. Damage, or content longer than
+// `max_bytes`, throws kCorrupt or gives wrong bytes, but never overruns: checksums are the caller's.
+void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model = nullptr);
+
+}  // namespace prefixsort

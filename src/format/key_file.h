@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/file.h"
+#include "format/codec.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+// A key file is the one stored form of sorted keys: runs, segments and spares. It holds front-coded,
+// packed, checksummed blocks, an index of them, and a few sections of other records.
+// An *ordinal* counts keys, repeats included, from the start of the file.
+
+enum class Section : uint8_t { kNote, kOrder, kParts };
+
+struct KeyFileOptions {
+  Codec codec = Codec::kBalanced;
+  size_t block_bytes = 64 << 10;  // front-coded; a block also ends at 16 times this in whole distinct keys
+  bool start_sync = false;        // write back while writing, because a sync will follow
+};
+
+class KeyFileWriter {
+ public:
+  KeyFileWriter(File file, KeyFileOptions options);
+  ~KeyFileWriter();
+  // Keys must be strictly increasing, with exact LCPs.
+  void add(const Entry& entry);
+  // Appends a record of at most 4 MiB to a section, at any time before `finish`. Stored as given.
+  void add_record(Section section, std::string_view record);
+  // Writes the index and footer. Does not sync.
+  void finish();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// An open key file. Thread-safe, and its memory does not grow with the file. Damage throws kCorrupt.
+class KeyFile {
+ public:
+  explicit KeyFile(File file);
+  ~KeyFile();
+
+  uint64_t keys() const;
+  uint64_t blocks() const;
+  std::string first_key(uint64_t block) const;
+  // The last block whose first key is not above `key`, or 0.
+  uint64_t block_of_key(std::string_view key) const;
+  // The block that holds the ordinal, or `blocks()` if it is past the end.
+  uint64_t block_of_ordinal(uint64_t ordinal) const;
+  // Appends the block as stored, for a BlockCursor here or on another machine. Checks its checksum.
+  void read_block(uint64_t block, std::string& out) const;
+  uint64_t records(Section section) const;
+  std::string record(Section section, uint64_t number) const;
+  // Checks every byte of the file against a checksum, without unpacking.
+  void check() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// A cursor over consecutive stored blocks, laid end to end. The bytes must outlive it.
+class BlockCursor {
+ public:
+  explicit BlockCursor(std::string_view stored_blocks);
+  bool next();
+  const Entry& entry() const;
+  uint64_t ordinal() const;  // of the entry's first repeat
+};
+
+// A cursor over the keys in [from, to) of a file, which must outlive it.
+class KeyFileCursor {
+ public:
+  explicit KeyFileCursor(const KeyFile& file, std::string_view from = {},
+                         std::optional<std::string> to = std::nullopt);
+  bool next();
+  const Entry& entry() const;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+// The lines that start in [begin, end) of a plain file, or all lines of a gzip or zstd file.
+struct InputPiece {
+  File file;  // may be a pipe; its path is the name used in messages
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+};
+
+// Opens the next piece, or returns nothing at the end.
+using InputPieces = std::function<std::optional<InputPiece>()>;
+
+struct LineReaderOptions {
+  // If set, CDX and CDXJ header lines at the start of each file come here, without LF, instead.
+  std::function<void(std::string_view)> take_header;
+};
+
+// Reads pieces as one stream of whole lines. A damaged file or a key over the limit throws kBadInput,
+// naming the file (and line). Not thread-safe.
+class LineReader {
+ public:
+  explicit LineReader(InputPieces pieces, LineReaderOptions options = {});
+  ~LineReader();
+  // Fills `out` with as many whole lines as fit, each ended by LF, and returns their size.
+  // `capacity` must exceed kMaxKeyBytes. Returns 0 only at the end.
+  size_t read(char* out, size_t capacity);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace prefixsort

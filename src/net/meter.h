@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+
+#include "base/node_id.h"
+
+namespace prefixsort {
+
+// Every byte that a node writes to another node's socket lands in exactly one of these.
+enum class Counter : uint8_t { kSort, kReplication, kMirror, kUpkeep, kLoad };
+constexpr size_t kCounters = 5;
+using ByteCounts = std::array<uint64_t, kCounters>;
+
+// Who pays for a request and its reply. Job 0 is the cluster itself.
+struct Charge {
+  uint64_t job = 0;
+  Counter counter = Counter::kUpkeep;
+};
+
+// One life of one node: the incarnation is drawn anew at each start.
+struct Peer {
+  NodeId node = kNoNode;
+  uint64_t incarnation = 0;
+  auto operator<=>(const Peer&) const = default;
+};
+
+struct Traffic {
+  ByteCounts sent{};
+  ByteCounts received{};
+};
+
+// Bytes written to and read from other nodes' sockets, TLS and handshakes included. Thread-safe.
+class Meter {
+ public:
+  void count_sent(Charge charge, uint64_t bytes);
+  void count_received(Charge charge, Peer from, uint64_t bytes);
+
+  Traffic total() const;  // since the node started
+  Traffic of_job(uint64_t job) const;
+  // What this node has received for a job from each peer, so that a dead sender's bytes are known.
+  void for_each_sender(uint64_t job, const std::function<void(Peer, const ByteCounts&)>& visit) const;
+  void forget(uint64_t job);
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "net/meter.h"
+
+namespace prefixsort {
+
+constexpr size_t kMaxMessageBytes = size_t{64} << 20;
+
+struct NetworkOptions {
+  Peer self;           // a client has kNoNode; its traffic is never metered
+  std::string listen;  // host:port, or empty for a client
+  std::string secret;  // the cluster's token: proves membership, and is the pre-shared key of TLS
+  bool tls = false;
+  std::function<std::string(NodeId)> address_of;  // host:port; may throw
+};
+
+// Heartbeats have a connection of their own, so that they never queue behind keys.
+enum class Lane : uint8_t { kMain, kHeartbeat };
+
+struct Reply {
+  std::optional<Error> error;  // kUnreachable if the connection failed, or else the handler's own
+  std::string body;
+  Peer from;
+  uint64_t request_wire_bytes = 0;  // what the request and the reply cost on the socket
+  uint64_t reply_wire_bytes = 0;
+};
+
+// A request being served. Answer once, from any thread and at any later time; dropping the last
+// reference without an answer sends an error.
+class Incoming {
+ public:
+  virtual ~Incoming() = default;
+  virtual void answer(std::string body) = 0;
+  virtual void refuse(const Error& error) = 0;
+
+  Peer from;
+  Charge charge;
+  std::string body;
+};
+
+struct CallOptions {
+  Charge charge;
+  int64_t timeout_ms = 0;  // 0 waits for as long as the connection lives
+  Lane lane = Lane::kMain;
+};
+
+// Requests and replies between nodes, many at a time over one connection a peer and lane, on one
+// thread. Nothing is ever retried here. A call to the node itself uses no socket and is not metered.
+class Network {
+ public:
+  // Handlers and callbacks run on the network's thread, never inside `call`, and must not block.
+  using Handler = std::function<void(std::shared_ptr<Incoming>)>;
+  using Callback = std::function<void(Reply)>;
+
+  explicit Network(NetworkOptions options);
+  ~Network();  // fails the calls that are still open, then joins the thread
+
+  // Starts to accept. Throws if the address is taken.
+  void serve(Handler handler);
+  // Thread-safe. `done` is called exactly once.
+  void call(NodeId peer, std::string request, CallOptions options, Callback done);
+  // Waits for the reply, and throws its error.
+  Reply call(NodeId peer, std::string request, CallOptions options);
+  // Closes this node's connections to the peer, failing their calls.
+  void disconnect(NodeId peer);
+
+  Meter& meter();
+  struct Statistics {
+    uint64_t connections = 0;  // open now, either way
+    uint64_t messages_sent = 0;
+  };
+  Statistics statistics() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace prefixsort

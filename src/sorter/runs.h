@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/file.h"
+#include "format/key_file.h"
+#include "input/line_reader.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+struct RunOptions {
+  uint64_t memory_bytes = 0;  // all that may be resident at once, for all threads; 16 MiB at least
+  unsigned threads = 1;
+  uint64_t expected_bytes = 0;  // a hint of the input's size; 0 if unknown
+  size_t max_runs = 16;         // more are merged down, in several passes if need be
+  KeyFileOptions file;
+  std::function<Path()> new_path;          // a fresh name for a run; called from any thread
+  std::function<void(uint64_t)> progress;  // bytes just handled; may throw to stop; called from any thread
+};
+
+struct Runs {
+  std::vector<Path> paths;  // key files, not yet synced
+  Totals totals;
+  // The sum over keys of max(0, b - 4), where b is the distinguishing prefix that the key has within its
+  // own run or chunk. It is a lower bound on D that short keys do not contribute to.
+  uint64_t prefix_credit = 0;
+  uint64_t front_coded_bytes = 0;  // of all runs, before packing
+  size_t longest_key_bytes = 0;
+};
+
+// Sorts all input into at most `max_runs` key files. On failure it removes what it wrote.
+Runs write_runs(LineReader& input, const RunOptions& options);
+
+}  // namespace prefixsort

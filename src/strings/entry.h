@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/checksum.h"
+
+namespace prefixsort {
+
+constexpr size_t kMaxKeyBytes = size_t{1} << 20;
+
+// One key of a sorted sequence. A *cursor* is any type with `bool next()` and `const Entry& entry()`;
+// it starts before its first entry, and a key stays valid until the following `next()`.
+struct Entry {
+  std::string_view key;
+  uint32_t lcp = 0;  // exact common prefix with the entry before it; 0 for a cursor's first
+  uint64_t count = 1;
+};
+
+// What a multiset of keys adds up to, in any order and however it is divided.
+struct Totals {
+  uint64_t keys = 0;
+  uint64_t bytes = 0;   // each key with one LF
+  uint64_t digest = 0;  // a sum, not XOR, so that a pair of equal keys cannot vanish
+
+  void add(std::string_view key, uint64_t count) {
+    keys += count;
+    bytes += (key.size() + 1) * count;
+    digest += checksum(key) * count;
+  }
+  Totals& operator+=(const Totals& other) {
+    keys += other.keys;
+    bytes += other.bytes;
+    digest += other.digest;
+    return *this;
+  }
+  bool operator==(const Totals&) const = default;
+};
+
+}  // namespace prefixsort
