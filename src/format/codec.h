@@ -16,8 +16,8 @@ enum class Codec : uint8_t {
   kSmall,     // the fewest bytes that one core can keep a thin link busy with
 };
 
-// Appends `raw`, packed, to `out`. Grows incompressible bytes by 4 at most (5 above 2 MiB, and 2 below
-// 128 bytes). `model` is used by kSmall only, and whoever unpacks must then have the same one.
+// Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.
+// `model` is used by kSmall only, and whoever unpacks must then have the same one.
 // Thread-safe; compressor state is kept once a thread.
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model = nullptr);
 
