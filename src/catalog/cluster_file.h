@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,8 @@
 #include "base/node_id.h"
 
 namespace prefixsort {
+
+constexpr uint64_t kLeastNodeMemoryBytes = uint64_t{64} << 20;
 
 struct NodeConfig {
   std::string name;
@@ -35,12 +38,26 @@ struct ClusterFile {
   unsigned threads = 1;
   Path secrets;      // the folder with the token and, for TLS, the certificates
   bool tls = false;  // always on if any address is off loopback
+  // True if `cluster up` starts and stops the processes. Otherwise etcd runs under the nodes.
+  bool local = false;
 
   // Checks everything, at least three machines included. Relative paths count from the file's folder.
   static ClusterFile load(const Path& path);
+  void check() const;  // what `load` checks; throws kUsage
   void save() const;
   std::string token() const;
   NodeId find_node(const std::string& name) const;  // throws kUsage
+
+  // The nodes that keep the catalogue's records: for each etcd member, the first node of its machine.
+  std::vector<NodeId> keepers() const;
+  // The etcd member that this node must run, if any.
+  std::optional<size_t> runs_etcd(NodeId node) const;
+
+  // PEM files. One certificate serves etcd, its clients and the nodes' HTTPS.
+  Path authority_file() const { return secrets / "ca.pem"; }
+  Path certificate_file() const { return secrets / "cert.pem"; }
+  Path key_file() const { return secrets / "key.pem"; }
+  Path token_file() const { return secrets / "token"; }
 };
 
 }  // namespace prefixsort

@@ -1,0 +1,202 @@
+// The cluster file is one JSON object; docs/cluster.md describes each field.
+//
+//   {"version": 1, "local": false, "tls": true, "secrets": "secrets",
+//    "memory_bytes": 1073741824, "threads": 1, "input_roots": ["/data"],
+//    "etcd":  [{"machine": "m0", "address": "a:7002", "peer_address": "a:7003", "dir": "..."}, ...],
+//    "nodes": [{"name": "n0", "machine": "m0", "address": "a:7000", "http_address": "a:7001",
+//               "dir": "...", "drained": false}, ...]}
+#include "catalog/cluster_file.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "catalog/host_port.h"
+
+namespace prefixsort {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kVersion = 1;
+constexpr size_t kLeastMachines = 3;
+constexpr size_t kLongestName = 63;
+constexpr size_t kShortestToken = 16;
+constexpr unsigned kMostThreads = 1024;
+
+// Names end up in paths, patterns and etcd's options.
+void check_name(const std::string& name) {
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
+  if (name.empty() || name.size() > kLongestName || std::isalnum(static_cast<unsigned char>(name[0])) == 0 ||
+      !std::ranges::all_of(name, allowed))
+    fail(Fault::kUsage, "'{}' is not a name: use up to {} letters, digits and . - _, a letter or digit first",
+         name, kLongestName);
+}
+
+void check_unique(std::set<std::string>& seen, const std::string& value, std::string_view what) {
+  if (!seen.insert(value).second) fail(Fault::kUsage, "the {} '{}' is used twice: change one", what, value);
+}
+
+std::vector<std::string> addresses_of(const ClusterFile& cluster) {
+  std::vector<std::string> all;
+  for (const NodeConfig& node : cluster.nodes) {
+    all.push_back(node.address);
+    if (!node.http_address.empty()) all.push_back(node.http_address);
+  }
+  for (const EtcdConfig& member : cluster.etcd) all.insert(all.end(), {member.address, member.peer_address});
+  return all;
+}
+
+void check_machines(const ClusterFile& cluster) {
+  std::set<std::string> machines;
+  for (const NodeConfig& node : cluster.nodes) machines.insert(node.machine);
+  if (machines.size() < kLeastMachines)
+    fail(Fault::kUsage, "a cluster needs at least three machines, and this one has {}: add more",
+         machines.size());
+  if (cluster.etcd.size() != 3 && cluster.etcd.size() != 5)
+    fail(Fault::kUsage, "\"etcd\" must list 3 or 5 members, not {}", cluster.etcd.size());
+  std::set<std::string> taken;
+  for (const EtcdConfig& member : cluster.etcd) {
+    check_unique(taken, member.machine, "etcd machine");
+    if (!machines.contains(member.machine))
+      fail(Fault::kUsage, "the etcd machine '{}' has no node: name one that has", member.machine);
+  }
+}
+
+Path resolve(const Path& folder, const Json& value) {
+  const auto text = value.get<std::string>();
+  if (text.empty()) fail(Fault::kUsage, "a path is empty: name a folder");
+  return (folder / text).lexically_normal();
+}
+
+// Paths inside the file's folder are stored relative to it, so that the folder can be copied or moved.
+std::string shorten(const Path& folder, const Path& path) {
+  const Path relative = path.lexically_relative(folder);
+  return relative.empty() || *relative.begin() == ".." ? path.string() : relative.string();
+}
+
+uint64_t whole_number(const Json& json, const char* field) {
+  if (!json.at(field).is_number_unsigned()) fail(Fault::kUsage, "\"{}\" must be a whole number", field);
+  return json.at(field);
+}
+
+void parse(const Json& json, ClusterFile& cluster) {
+  if (json.at("version") != kVersion)
+    fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
+         json.at("version").dump(), kVersion);
+  const Path folder = cluster.path.parent_path();
+  for (const Json& node : json.at("nodes"))
+    cluster.nodes.push_back({node.at("name"), node.at("machine"), node.at("address"),
+                             node.value("http_address", ""), resolve(folder, node.at("dir")),
+                             node.value("drained", false)});
+  for (const Json& member : json.at("etcd"))
+    cluster.etcd.push_back({member.at("machine"), member.at("address"), member.at("peer_address"),
+                            resolve(folder, member.at("dir"))});
+  for (const Json& root : json.at("input_roots")) cluster.input_roots.push_back(resolve(folder, root));
+  cluster.memory_bytes = whole_number(json, "memory_bytes");
+  cluster.threads = static_cast<unsigned>(std::min<uint64_t>(whole_number(json, "threads"), UINT32_MAX));
+  cluster.secrets = resolve(folder, json.at("secrets"));
+  cluster.local = json.value("local", false);
+  const auto is_remote = [](const std::string& address) { return !HostPort::parse(address).is_loopback(); };
+  cluster.tls = json.value("tls", false) || std::ranges::any_of(addresses_of(cluster), is_remote);
+}
+
+}  // namespace
+
+ClusterFile ClusterFile::load(const Path& path) {
+  ClusterFile cluster;
+  cluster.path = std::filesystem::absolute(path).lexically_normal();
+  const std::string text = read_file(cluster.path);
+  try {
+    parse(Json::parse(text), cluster);
+    cluster.check();
+  } catch (const std::exception& error) {
+    fail(Fault::kFailed, "the cluster file {} is not valid: {}", cluster.path.string(), error.what());
+  }
+  return cluster;
+}
+
+void ClusterFile::check() const {
+  std::set<std::string> names;
+  for (const NodeConfig& node : nodes) {
+    check_name(node.name);
+    check_name(node.machine);
+    check_unique(names, node.name, "node name");
+  }
+  check_machines(*this);
+  std::set<std::string> addresses;
+  for (const std::string& address : addresses_of(*this))
+    check_unique(addresses, HostPort::parse(address).text(), "address");
+  if (memory_bytes < kLeastNodeMemoryBytes) fail(Fault::kUsage, "a node needs 64M of memory or more");
+  if (threads == 0 || threads > kMostThreads)
+    fail(Fault::kUsage, "a node needs 1 to {} threads", kMostThreads);
+}
+
+void ClusterFile::save() const {
+  check();
+  const Path folder = path.parent_path();
+  Json json = {{"version", kVersion},
+               {"local", local},
+               {"tls", tls},
+               {"secrets", shorten(folder, secrets)},
+               {"memory_bytes", memory_bytes},
+               {"threads", threads},
+               {"input_roots", Json::array()}};
+  for (const Path& root : input_roots) json["input_roots"].push_back(root.string());
+  // On real hosts a data folder stays where it is, wherever the file is copied to.
+  const auto place = [&](const Path& dir) { return local ? shorten(folder, dir) : dir.string(); };
+  for (const EtcdConfig& member : etcd)
+    json["etcd"].push_back({{"machine", member.machine},
+                            {"address", member.address},
+                            {"peer_address", member.peer_address},
+                            {"dir", place(member.dir)}});
+  for (const NodeConfig& node : nodes)
+    json["nodes"].push_back({{"name", node.name},
+                             {"machine", node.machine},
+                             {"address", node.address},
+                             {"http_address", node.http_address},
+                             {"dir", place(node.dir)},
+                             {"drained", node.drained}});
+  write_file(path, json.dump(2) + "\n", 0644);
+}
+
+std::string ClusterFile::token() const {
+  std::string text = read_file(token_file());
+  using std::filesystem::perms;
+  if ((std::filesystem::status(token_file()).permissions() & (perms::group_all | perms::others_all)) !=
+      perms::none)
+    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", token_file().string());
+  text.erase(text.find_last_not_of(" \r\n") + 1);
+  if (text.size() < kShortestToken)
+    fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again",
+         token_file().string());
+  return text;
+}
+
+NodeId ClusterFile::find_node(const std::string& name) const {
+  const auto found = std::ranges::find(nodes, name, &NodeConfig::name);
+  if (found == nodes.end())
+    fail(Fault::kUsage, "{} has no node '{}': `prefixsort cluster status` lists them", path.string(), name);
+  return static_cast<NodeId>(found - nodes.begin());
+}
+
+std::vector<NodeId> ClusterFile::keepers() const {
+  std::vector<NodeId> result;
+  result.reserve(etcd.size());
+  for (const EtcdConfig& member : etcd)
+    result.push_back(
+        static_cast<NodeId>(std::ranges::find(nodes, member.machine, &NodeConfig::machine) - nodes.begin()));
+  return result;
+}
+
+std::optional<size_t> ClusterFile::runs_etcd(NodeId node) const {
+  const std::vector<NodeId> hosts = keepers();
+  const auto found = std::ranges::find(hosts, node);
+  if (local || found == hosts.end()) return std::nullopt;
+  return found - hosts.begin();
+}
+
+}  // namespace prefixsort

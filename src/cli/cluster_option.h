@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// Gives the command `--cluster FILE`. Call the result in the command's callback to load that file.
+inline std::function<ClusterFile()> add_cluster_option(CLI::App& command) {
+  auto path = std::make_shared<std::string>();
+  command.add_option("--cluster", *path, "The cluster file")
+      ->envname("PREFIXSORT_CLUSTER")
+      ->type_name("FILE");
+  return [path] {
+    if (path->empty())
+      fail(Fault::kUsage,
+           "no cluster is named: pass --cluster FILE or set PREFIXSORT_CLUSTER "
+           "(`prefixsort cluster up` makes a local one)");
+    return ClusterFile::load(*path);
+  };
+}
+
+}  // namespace prefixsort
