@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <mutex>
 
 #include "base/node_id.h"
 
@@ -42,6 +44,20 @@ class Meter {
   // What this node has received for a job from each peer, so that a dead sender's bytes are known.
   void for_each_sender(uint64_t job, const std::function<void(Peer, const ByteCounts&)>& visit) const;
   void forget(uint64_t job);
+
+  // Keeps readers out between a write to a socket and its count, so that nobody who has heard of the
+  // bytes can find a figure without them.
+  [[nodiscard]] std::unique_lock<std::recursive_mutex> hold() const { return std::unique_lock(mutex_); }
+
+ private:
+  struct Job {
+    Traffic traffic;
+    std::map<Peer, ByteCounts> senders;
+  };
+
+  mutable std::recursive_mutex mutex_;
+  Traffic total_;
+  std::map<uint64_t, Job> jobs_;
 };
 
 }  // namespace prefixsort

@@ -52,7 +52,8 @@ struct CallOptions {
 };
 
 // Requests and replies between nodes, many at a time over one connection a peer and lane, on one
-// thread. Nothing is ever retried here. A call to the node itself uses no socket and is not metered.
+// thread. Small messages overtake large ones, so order is not kept. Nothing is ever retried here. A call to
+// the node itself uses no socket and is not metered.
 class Network {
  public:
   // Handlers and callbacks run on the network's thread, never inside `call`, and must not block.
@@ -70,6 +71,9 @@ class Network {
   Reply call(NodeId peer, std::string request, CallOptions options);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
+
+  // The port that `serve` listens on, for when `listen` asked for port 0.
+  uint16_t port() const;
 
   Meter& meter();
   struct Statistics {

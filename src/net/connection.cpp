@@ -1,0 +1,185 @@
+#include "net/connection.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/clock.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kReadBytes = size_t{256} << 10;
+// One busy connection gives way to the others after this many writes.
+constexpr int kWritesPerTurn = 8;
+
+FrameFormat format_from(Role writer, const NetworkOptions& options) {
+  return {writer == Role::kDialer ? FrameKind::kRequest : FrameKind::kReply, !options.tls};
+}
+
+Role opposite(Role role) { return role == Role::kDialer ? Role::kListener : Role::kDialer; }
+
+}  // namespace
+
+Connection::Connection(NetworkContext& context, Socket socket, Role role,
+                       std::unique_ptr<Handshake> handshake)
+    : context_(context),
+      socket_(std::move(socket)),
+      role_(role),
+      handshake_(std::move(handshake)),
+      parser_(format_from(opposite(role), context.options)) {}
+
+void Connection::enlist(int64_t connect_limit_ms) {
+  deadline_ms_ = steady_ms() + connect_limit_ms;
+  context_.connections.insert(shared_from_this());
+  ++context_.connection_count;
+}
+
+void Connection::begin() {
+  begun_ = true;
+  deadline_ms_ = steady_ms() + kSilenceLimitMs;
+  tune_connection(socket_);
+  std::string_view nothing;
+  shake_hands(nothing);
+  await_input();
+}
+
+void Connection::watch(int64_t now_ms) {
+  const auto overdue = [&] { return !closed_ && (handshake_ || inside_frame_) && now_ms > deadline_ms_; };
+  // If it was this process that stood still, the bytes are waiting.
+  if (overdue() && begun_) guarded(&Connection::read);
+  if (!overdue()) return;
+  if (!begun_) return close("it did not accept the connection in time");
+  close(handshake_ ? "it did not finish the handshake in time" : "it stopped in the middle of a message");
+}
+
+void Connection::guarded(void (Connection::*step)()) {
+  if (closed_) return;
+  try {
+    (this->*step)();
+  } catch (const Error& error) {
+    shut(error.what(), error.fault() == Fault::kCorrupt);
+  }
+}
+
+void Connection::close(const std::string& reason) { shut(reason, false); }
+
+void Connection::shut(const std::string& reason, bool damaged) {
+  if (closed_) return;
+  closed_ = true;
+  const auto self = shared_from_this();
+  count_received(kOpeningCall, handshake_ ? handshake_->charge() : last_charge_, uncounted_bytes_);
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+  outbox_ = {};
+  context_.connections.erase(self);
+  --context_.connection_count;
+  on_closed(reason, damaged);
+}
+
+bool Connection::metered() const { return context_.options.self.node != kNoNode && peer().node != kNoNode; }
+
+void Connection::await_input() {
+  if (closed_) return;
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](boost::system::error_code /*error*/) {
+    self->guarded(&Connection::read);
+    self->await_input();
+  });
+}
+
+void Connection::read() {
+  thread_local std::string buffer(kReadBytes, '\0');
+  const ssize_t result = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (result < 0) throw Error(Fault::kUnreachable, describe_errno(errno));
+  if (result == 0) throw Error(Fault::kUnreachable, "it closed the connection");
+  std::string_view input(buffer.data(), static_cast<size_t>(result));
+  uncounted_bytes_ += input.size();
+  if (handshake_) shake_hands(input);
+  if (handshake_) return;
+  take_frames(input);
+  deadline_ms_ = steady_ms() + kSilenceLimitMs;
+}
+
+void Connection::shake_hands(std::string_view& input) {
+  std::string output;
+  bool finished = false;
+  try {
+    finished = handshake_->advance(input, output);
+  } catch (const Error&) {
+    outbox_.add_handshake(std::move(output), kOpeningCall, handshake_->charge());
+    if (outbox_.prepare()) write_once();
+    throw;
+  }
+  outbox_.add_handshake(std::move(output), kOpeningCall, handshake_->charge());
+  schedule_write();
+  if (!finished) return;
+  peer_ = handshake_->peer();
+  last_charge_ = handshake_->charge();
+  session_ = handshake_->take_session();
+  handshake_.reset();
+  outbox_.open(format_from(role_, context_.options), session_.get());
+  count_received(kOpeningCall, last_charge_, uncounted_bytes_ - input.size());
+}
+
+void Connection::take_frames(std::string_view input) {
+  while (!input.empty()) {
+    inside_frame_ = true;
+    if (session_) {
+      std::string_view plain = session_->open(input);
+      parser_.feed(plain);
+      if (!plain.empty()) fail(Fault::kCorrupt, "a TLS record holds parts of two messages");
+    } else {
+      parser_.feed(input);
+    }
+    if (!parser_.has_header() || (!parser_.complete() && !input.empty())) continue;
+    last_charge_ = charge_of(parser_.frame());
+    count_received(parser_.frame().call, last_charge_, uncounted_bytes_ - input.size());
+    if (!parser_.complete()) continue;
+    inside_frame_ = false;
+    on_frame(parser_.take());
+  }
+}
+
+void Connection::count_received(uint64_t call, Charge charge, uint64_t bytes) {
+  if (bytes == 0) return;
+  uncounted_bytes_ -= bytes;
+  if (metered()) context_.meter.count_received(charge, peer(), bytes);
+  on_received(call, bytes);
+}
+
+void Connection::send(Frame frame) {
+  if (closed_) return;
+  ++context_.messages_sent;
+  outbox_.add(std::move(frame));
+  if (!handshake_) schedule_write();
+}
+
+// Writing waits its turn, so that the frames of one turn share a system call.
+void Connection::schedule_write() {
+  if (std::exchange(write_scheduled_, true)) return;
+  boost::asio::post(*context_.io, [self = shared_from_this()] { self->guarded(&Connection::write); });
+}
+
+void Connection::write() {
+  write_scheduled_ = false;
+  for (int turn = 0; outbox_.prepare(); ++turn) {
+    if (turn == kWritesPerTurn) return schedule_write();
+    if (!write_once()) return write_later();
+  }
+}
+
+void Connection::write_later() {
+  write_scheduled_ = true;
+  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](boost::system::error_code /*error*/) {
+    self->guarded(&Connection::write);
+  });
+}
+
+bool Connection::write_once() {
+  const auto hold = context_.meter.hold();
+  return outbox_.write_to(socket_.native_handle(), [this](uint64_t call, Charge charge, uint64_t bytes) {
+    if (metered()) context_.meter.count_sent(charge, bytes);
+    on_sent(call, bytes);
+  });
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <memory>
+#include <string>
+#include <unordered_set>
+
+#include "net/handshake.h"
+#include "net/network.h"
+#include "net/outbox.h"
+#include "net/socket.h"
+
+namespace prefixsort {
+
+class Connection;
+
+// What the connections of one Network share. But for `io` and the counts, it is the network thread's.
+struct NetworkContext {
+  NetworkOptions options;
+  // Shared with unanswered requests, which may outlive the Network.
+  std::shared_ptr<boost::asio::io_context> io = std::make_shared<boost::asio::io_context>(1);
+  Meter meter;
+  Network::Handler handler;
+  std::unordered_set<std::shared_ptr<Connection>> connections;
+  std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> messages_sent = 0;
+};
+
+// One socket: shakes hands, then moves frames both ways, and meters every byte. This is the one place
+// where bytes meet another node. It runs on the network's thread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  virtual ~Connection() = default;
+
+  void send(Frame frame);
+  void close(const std::string& reason);
+  bool closed() const { return closed_; }
+  // Called about once a second. Closes the connection if it is stuck.
+  virtual void watch(int64_t now_ms);
+
+ protected:
+  // The handshake's bytes are reported as those of this call, the first on a connection.
+  static constexpr uint64_t kOpeningCall = 0;
+
+  Connection(NetworkContext& context, Socket socket, Role role, std::unique_ptr<Handshake> handshake);
+
+  // Lists the connection in the context until it closes.
+  void enlist(int64_t connect_limit_ms);
+  // Starts the handshake, once the socket is connected.
+  void begin();
+
+  // Who pays for a frame whose header has arrived. Throws if nobody does.
+  virtual Charge charge_of(const Frame& header) = 0;
+  virtual void on_frame(Frame frame) = 0;
+  virtual void on_closed(const std::string& reason, bool damaged) = 0;
+  virtual void on_sent(uint64_t /*call*/, uint64_t /*bytes*/) {}
+  virtual void on_received(uint64_t /*call*/, uint64_t /*bytes*/) {}
+
+  NetworkContext& context() { return context_; }
+  Socket& socket() { return socket_; }
+  Outbox& outbox() { return outbox_; }
+  Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
+  bool established() const { return !handshake_ && !closed_; }
+
+ private:
+  void guarded(void (Connection::*step)());
+  void shut(const std::string& reason, bool damaged);
+  void await_input();
+  void read();
+  void shake_hands(std::string_view& input);
+  void take_frames(std::string_view input);
+  void count_received(uint64_t call, Charge charge, uint64_t bytes);
+  void schedule_write();
+  void write();
+  void write_later();
+  bool write_once();
+  bool metered() const;
+
+  NetworkContext& context_;
+  Socket socket_;
+  Role role_;
+  bool closed_ = false;
+  bool begun_ = false;
+  bool write_scheduled_ = false;
+  bool inside_frame_ = false;
+  int64_t deadline_ms_ = 0;  // for the connect, the handshake, or more of the frame being read
+  Peer peer_;
+  Charge last_charge_;            // pays for bytes whose frame's header never came
+  uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame
+  std::unique_ptr<Handshake> handshake_;
+  std::unique_ptr<TlsSession> session_;
+  FrameParser parser_;
+  Outbox outbox_;
+};
+
+}  // namespace prefixsort

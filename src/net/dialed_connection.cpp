@@ -1,0 +1,106 @@
+#include "net/dialed_connection.h"
+
+#include "base/log.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kConnectLimitMs = 10'000;
+
+}  // namespace
+
+DialedConnection::DialedConnection(NetworkContext& context, NodeId target, Charge charge)
+    : Connection(context, Socket(*context.io), Role::kDialer,
+                 std::make_unique<Handshake>(context.options, target, charge)) {}
+
+std::shared_ptr<DialedConnection> DialedConnection::self() {
+  return std::static_pointer_cast<DialedConnection>(shared_from_this());
+}
+
+void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
+  const uint64_t number = calls_.add(options.charge, std::move(done));
+  if (options.timeout_ms > 0) {
+    calls_.set_timeout(number, *context().io, options.timeout_ms,
+                       [self = self(), number, options] { self->expire(number, options.timeout_ms); });
+  }
+  send({.call = number, .charge = options.charge, .body = std::move(request)});
+}
+
+void DialedConnection::expire(uint64_t call, int64_t timeout_ms) {
+  calls_.give_up(call, unreachable(fmt::format("no reply within {} ms", timeout_ms)));
+  if (outbox().withdraw(call)) calls_.forget(call);
+}
+
+void DialedConnection::dial() {
+  enlist(kConnectLimitMs);
+  try {
+    address_ = context().options.address_of(peer().node);
+    const HostAndPort parts = split_address(address_);
+    boost::system::error_code not_numeric;
+    const auto host = boost::asio::ip::make_address(parts.host, not_numeric);
+    if (not_numeric) return resolve(parts);
+    connect({host, parts.port});
+  } catch (const std::exception& error) {
+    close(error.what());
+  }
+}
+
+// Asio looks names up on a thread of its own.
+void DialedConnection::resolve(const HostAndPort& address) {
+  const auto resolver = std::make_shared<Resolver>(*context().io);
+  resolver->async_resolve(
+      address.host, std::to_string(address.port), Resolver::numeric_service,
+      [self = self(), resolver](boost::system::error_code error, const Resolver::results_type& results) {
+        if (error) self->close(error.message());
+        if (!self->closed()) self->connect(choose_endpoint(results));
+      });
+}
+
+void DialedConnection::connect(const Endpoint& endpoint) {
+  try {
+    open_socket(socket(), endpoint);
+  } catch (const std::exception& error) {
+    return close(error.what());
+  }
+  socket().async_connect(endpoint, [self = self()](boost::system::error_code error) {
+    if (error) self->close(error.message());
+    if (!self->closed()) self->begin();
+  });
+}
+
+void DialedConnection::watch(int64_t now_ms) {
+  Connection::watch(now_ms);
+  if (!established() || probing_often_ != calls_.empty()) return;
+  probing_often_ = !calls_.empty();
+  probe_path(socket(), probing_often_);
+}
+
+Error DialedConnection::unreachable(const std::string& reason) const {
+  const std::string place = address_.empty() ? "" : " at " + address_;
+  return {Fault::kUnreachable, fmt::format("cannot reach node {}{}: {}", peer().node, place, reason)};
+}
+
+Charge DialedConnection::charge_of(const Frame& header) {
+  const OpenCalls::Call* call = calls_.find(header.call);
+  if (call == nullptr) fail(Fault::kCorrupt, "a reply belongs to no call");
+  return call->charge;
+}
+
+void DialedConnection::on_frame(Frame frame) {
+  calls_.finish(frame.call, peer(), frame.fault, std::move(frame.body));
+}
+
+void DialedConnection::on_closed(const std::string& reason, bool damaged) {
+  if (damaged) log("connection_damaged", "closed the connection to {}: {}", address_, reason);
+  calls_.fail_all(unreachable(reason));
+}
+
+void DialedConnection::on_sent(uint64_t call, uint64_t bytes) {
+  if (OpenCalls::Call* open = calls_.find(call)) open->reply.request_wire_bytes += bytes;
+}
+
+void DialedConnection::on_received(uint64_t call, uint64_t bytes) {
+  if (OpenCalls::Call* open = calls_.find(call)) open->reply.reply_wire_bytes += bytes;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "net/connection.h"
+#include "net/open_calls.h"
+
+namespace prefixsort {
+
+// A connection that this end opened: it sends requests and matches replies to them.
+class DialedConnection final : public Connection {
+ public:
+  // `charge` is that of the first call, which pays for the handshake.
+  DialedConnection(NetworkContext& context, NodeId target, Charge charge);
+
+  void call(std::string request, CallOptions options, Network::Callback done);
+  // Starts to connect, after the first call was made.
+  void dial();
+  void watch(int64_t now_ms) override;
+
+ private:
+  std::shared_ptr<DialedConnection> self();
+  void resolve(const HostAndPort& address);
+  void connect(const Endpoint& endpoint);
+  void expire(uint64_t call, int64_t timeout_ms);
+  Error unreachable(const std::string& reason) const;
+
+  Charge charge_of(const Frame& header) override;
+  void on_frame(Frame frame) override;
+  void on_closed(const std::string& reason, bool damaged) override;
+  void on_sent(uint64_t call, uint64_t bytes) override;
+  void on_received(uint64_t call, uint64_t bytes) override;
+
+  std::string address_;
+  OpenCalls calls_;
+  bool probing_often_ = false;
+};
+
+}  // namespace prefixsort

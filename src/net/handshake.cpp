@@ -1,0 +1,212 @@
+// The handshake, version 1. It takes one round trip, with or without TLS.
+//
+//   hello:    "ps" | version (1) | size of the rest (1) | tls | node + 1 | incarnation (8) | target node |
+//             counter | job | nonce (8) | proof (8)                      then TLS's ClientHello
+//   welcome:  0 | incarnation (8) | nonce (8) | proof (8)                then TLS's ServerHello ... Finished
+//             or one byte that is a Refusal
+//   proof:    proof (8)                                                  or, with TLS, its Finished
+//
+// Fields without a size are varints. A proof is the start of an HMAC-SHA-256, under the secret, of all
+// that went before. The hello goes ahead of TLS so that the listener knows who pays before it writes a
+// byte; TLS's pre-shared key is an HMAC of the hello, so a changed hello fails there too.
+
+#include "net/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+
+#include <bit>
+#include <cstring>
+
+#include "base/varint.h"
+#include "net/frame.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr std::string_view kMagic = "ps";
+constexpr char kVersion = 1;
+constexpr size_t kPreambleBytes = 4;
+constexpr size_t kWordBytes = 8;  // an incarnation, a nonce or a proof
+constexpr size_t kWelcomeBytes = 1 + (3 * kWordBytes);
+constexpr size_t kMaxHandshakeBytes = 2048;
+
+// Each use of the secret signs under a letter of its own, so that no proof can stand in for another.
+constexpr char kForHello = 'h';
+constexpr char kForWelcome = 'w';
+constexpr char kForProof = 'p';
+constexpr char kForTlsKey = 'k';
+
+enum class Refusal : char { kNone, kVersion, kSecret, kTls, kTarget };
+
+const char* describe(Refusal refusal) {
+  switch (refusal) {
+    case Refusal::kVersion:
+      return "the two ends run different versions of prefixsort; install the same one on both";
+    case Refusal::kSecret:
+      return "the cluster secret differs between the two ends; copy the same secret to both";
+    case Refusal::kTls:
+      return "one end uses TLS and the other does not; give both the same cluster file";
+    case Refusal::kTarget:
+      return "another node listens at that address; check the addresses in the cluster file";
+    default:
+      return "the other end is not prefixsort; check the addresses in the cluster file";
+  }
+}
+
+[[noreturn]] void refuse(Refusal refusal, std::string& output) {
+  output.push_back(static_cast<char>(refusal));
+  throw Error(Fault::kUnreachable, describe(refusal));
+}
+
+static_assert(std::endian::native == std::endian::little);
+
+std::string encode_word(uint64_t value) { return {reinterpret_cast<const char*>(&value), kWordBytes}; }
+
+uint64_t decode_word(std::string_view bytes) {
+  uint64_t value = 0;
+  std::memcpy(&value, bytes.data(), kWordBytes);
+  return value;
+}
+
+std::string make_nonce() {
+  std::string nonce(kWordBytes, '\0');
+  invariant(RAND_bytes(reinterpret_cast<unsigned char*>(nonce.data()), kWordBytes) == 1,
+            "the system gives random bytes");
+  return nonce;
+}
+
+}  // namespace
+
+Handshake::Handshake(const NetworkOptions& options) : options_(options), stage_(Stage::kAwaitHello) {}
+
+Handshake::Handshake(const NetworkOptions& options, NodeId target, Charge charge)
+    : options_(options), stage_(Stage::kSendHello), peer_{target}, charge_(charge) {}
+
+bool Handshake::advance(std::string_view& input, std::string& output) {
+  std::string_view allowed = input.substr(0, kMaxHandshakeBytes - received_bytes_);
+  const size_t allowed_bytes = allowed.size();
+  while (step(allowed, output)) {
+  }
+  input.remove_prefix(allowed_bytes - allowed.size());
+  received_bytes_ += allowed_bytes - allowed.size();
+  if (stage_ == Stage::kFinished) return true;
+  if (received_bytes_ == kMaxHandshakeBytes) fail(Fault::kCorrupt, "the handshake is too long");
+  return false;
+}
+
+// Says whether it reached the next stage.
+bool Handshake::step(std::string_view& input, std::string& output) {
+  switch (stage_) {
+    case Stage::kSendHello:
+      return send_hello(output);
+    case Stage::kAwaitHello:
+      return await_hello(input, output);
+    case Stage::kAwaitWelcome:
+      return await_welcome(input, output);
+    case Stage::kAwaitProof:
+      return await_proof(input);
+    case Stage::kTls:
+      if (session_->shake_hands(input, output)) stage_ = Stage::kFinished;
+      return false;
+    default:
+      return false;
+  }
+}
+
+bool Handshake::send_hello(std::string& output) {
+  std::string fields;
+  append_varint(fields, options_.tls ? 1 : 0);
+  append_varint(fields, static_cast<NodeId>(options_.self.node + 1));
+  fields += encode_word(options_.self.incarnation);
+  append_varint(fields, peer_.node);
+  append_varint(fields, static_cast<uint8_t>(charge_.counter));
+  append_varint(fields, charge_.job);
+  fields += make_nonce();
+  transcript_ = std::string(kMagic) + kVersion + static_cast<char>(fields.size() + kWordBytes) + fields;
+  transcript_ += prove(kForHello, transcript_);
+  hello_bytes_ = transcript_.size();
+  output += transcript_;
+  if (options_.tls) {
+    session_ = std::make_unique<TlsSession>(Role::kDialer, sign(kForTlsKey, transcript_));
+    std::string_view nothing;
+    session_->shake_hands(nothing, output);
+  }
+  stage_ = Stage::kAwaitWelcome;
+  return true;
+}
+
+bool Handshake::await_hello(std::string_view& input, std::string& output) {
+  if (!fill_to(transcript_, kPreambleBytes, input)) return false;
+  if (!transcript_.starts_with(kMagic)) fail(Fault::kCorrupt, "the other end is not prefixsort");
+  if (transcript_[kMagic.size()] != kVersion) refuse(Refusal::kVersion, output);
+  hello_bytes_ = kPreambleBytes + static_cast<uint8_t>(transcript_[kPreambleBytes - 1]);
+  if (!fill_to(transcript_, hello_bytes_, input)) return false;
+  check_hello(output);
+  if (options_.tls) session_ = std::make_unique<TlsSession>(Role::kListener, sign(kForTlsKey, transcript_));
+  transcript_ += static_cast<char>(Refusal::kNone) + encode_word(options_.self.incarnation) + make_nonce();
+  transcript_ += prove(kForWelcome, transcript_);
+  output += transcript_.substr(hello_bytes_);
+  stage_ = options_.tls ? Stage::kTls : Stage::kAwaitProof;
+  return true;
+}
+
+void Handshake::check_hello(std::string& output) {
+  if (!is_proven(kForHello, transcript_)) refuse(Refusal::kSecret, output);
+  ByteReader reader(std::string_view(transcript_).substr(kPreambleBytes));
+  const bool tls = reader.varint() != 0;
+  const Peer peer{static_cast<NodeId>(reader.varint() - 1), decode_word(reader.bytes(kWordBytes))};
+  const uint64_t target = reader.varint();
+  const uint64_t counter = reader.varint();
+  if (counter >= kCounters) fail(Fault::kCorrupt, "a hello names the unknown counter {}", counter);
+  charge_ = {reader.varint(), static_cast<Counter>(counter)};
+  peer_ = peer;
+  if (tls != options_.tls) refuse(Refusal::kTls, output);
+  if (target != options_.self.node) refuse(Refusal::kTarget, output);
+}
+
+bool Handshake::await_welcome(std::string_view& input, std::string& output) {
+  if (!fill_to(transcript_, hello_bytes_ + 1, input)) return false;
+  const auto refusal = static_cast<Refusal>(transcript_[hello_bytes_]);
+  if (refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(refusal));
+  if (!fill_to(transcript_, hello_bytes_ + kWelcomeBytes, input)) return false;
+  if (!is_proven(kForWelcome, transcript_)) throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
+  peer_.incarnation = decode_word(std::string_view(transcript_).substr(hello_bytes_ + 1));
+  if (!options_.tls) output += prove(kForProof, transcript_);
+  stage_ = options_.tls ? Stage::kTls : Stage::kFinished;
+  return true;
+}
+
+// A hello alone could be a replay. This proof covers the listener's nonce.
+bool Handshake::await_proof(std::string_view& input) {
+  if (!fill_to(transcript_, hello_bytes_ + kWelcomeBytes + kWordBytes, input)) return false;
+  if (!is_proven(kForProof, transcript_)) throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
+  stage_ = Stage::kFinished;
+  return true;
+}
+
+std::string Handshake::sign(char purpose, std::string_view bytes) const {
+  const std::string message = purpose + std::string(bytes);
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  invariant(HMAC(EVP_sha256(), options_.secret.data(), static_cast<int>(options_.secret.size()),
+                 reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                 reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr,
+            "OpenSSL offers HMAC-SHA-256");
+  return digest;
+}
+
+std::string Handshake::prove(char purpose, std::string_view bytes) const {
+  return sign(purpose, bytes).substr(0, kWordBytes);
+}
+
+// Whether `bytes` end in the proof of what is before it.
+bool Handshake::is_proven(char purpose, std::string_view bytes) const {
+  if (bytes.size() < kPreambleBytes + kWordBytes) return false;
+  const size_t signed_bytes = bytes.size() - kWordBytes;
+  const std::string proof = prove(purpose, bytes.substr(0, signed_bytes));
+  return CRYPTO_memcmp(proof.data(), bytes.data() + signed_bytes, kWordBytes) == 0;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,185 @@
+#include "net/network.h"
+
+#include <boost/asio/post.hpp>
+#include <future>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "net/accepted_connection.h"
+#include "net/dialed_connection.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr auto kTick = std::chrono::seconds(1);
+constexpr int kAcceptsPerTurn = 16;
+
+}  // namespace
+
+// Its functions run on the network's thread.
+struct Network::State {
+  explicit State(NetworkOptions options) : context{std::move(options)} {}
+
+  template <typename Task>
+  void post(Task task) {
+    boost::asio::post(*context.io, std::move(task));
+  }
+
+  void call(NodeId peer, std::string request, CallOptions options, Callback done);
+  void call_self(std::string request, CallOptions options, Callback done);
+  void reject(const Error& error, Callback done);
+  void disconnect(NodeId peer);
+  void accept();
+  void tick();
+  void stop();
+  std::vector<std::shared_ptr<Connection>> connections() const {
+    return {context.connections.begin(), context.connections.end()};
+  }
+
+  NetworkContext context;
+  Socket listener{*context.io};
+  boost::asio::steady_timer ticker{*context.io};
+  std::map<std::pair<NodeId, Lane>, std::weak_ptr<DialedConnection>> dialed;
+  OpenCalls own_calls;
+  std::atomic<uint16_t> port = 0;
+  bool accept_paused = false;
+  bool stopping = false;
+  std::thread thread;
+};
+
+void Network::State::call(NodeId peer, std::string request, CallOptions options, Callback done) {
+  if (stopping) return reject({Fault::kUnreachable, "this process is shutting down"}, std::move(done));
+  if (request.size() > kMaxMessageBytes) {
+    return reject({Fault::kFailed, fmt::format("a request of {} bytes is over the limit of {}",
+                                               request.size(), kMaxMessageBytes)},
+                  std::move(done));
+  }
+  if (peer == context.options.self.node) return call_self(std::move(request), options, std::move(done));
+  auto& slot = dialed[{peer, options.lane}];
+  auto connection = slot.lock();
+  const bool fresh = !connection || connection->closed();
+  if (fresh) {
+    // Not make_shared, whose memory the weak pointer would keep.
+    connection = std::make_unique<DialedConnection>(context, peer, options.charge);
+    slot = connection;
+  }
+  connection->call(std::move(request), options, std::move(done));
+  if (fresh) connection->dial();
+}
+
+void Network::State::call_self(std::string request, CallOptions options, Callback done) {
+  const uint64_t number = own_calls.add(options.charge, std::move(done));
+  if (options.timeout_ms > 0) {
+    own_calls.set_timeout(number, *context.io, options.timeout_ms, [this, number, options] {
+      own_calls.give_up(number,
+                        {Fault::kUnreachable,
+                         fmt::format("no reply from this node itself within {} ms", options.timeout_ms)});
+    });
+  }
+  serve_request(context, context.options.self,
+                {.call = number, .charge = options.charge, .body = std::move(request)}, [this](Frame reply) {
+                  own_calls.finish(reply.call, context.options.self, reply.fault, std::move(reply.body));
+                });
+}
+
+void Network::State::reject(const Error& error, Callback done) {
+  own_calls.finish(own_calls.add({}, std::move(done)), {}, static_cast<uint8_t>(error.fault()), error.what());
+}
+
+void Network::State::disconnect(NodeId peer) {
+  for (const Lane lane : {Lane::kMain, Lane::kHeartbeat}) {
+    const auto entry = dialed.extract({peer, lane});
+    if (!entry) continue;
+    if (const auto connection = entry.mapped().lock()) connection->close("this end gave up on it");
+  }
+}
+
+void Network::State::accept() {
+  if (stopping) return;
+  try {
+    for (int turn = 0; turn < kAcceptsPerTurn; ++turn) {
+      std::optional<Socket> socket = accept_from(listener);
+      if (!socket) break;
+      serve_connection(context, std::move(*socket));
+    }
+  } catch (const std::exception& error) {
+    log("accept_failed", "{}; raise the limit on open files if this goes on", error.what());
+    accept_paused = true;
+    return;
+  }
+  listener.async_wait(Socket::wait_read, [this](boost::system::error_code /*error*/) { accept(); });
+}
+
+void Network::State::tick() {
+  if (stopping) return;
+  const int64_t now_ms = steady_ms();
+  for (const auto& connection : connections()) connection->watch(now_ms);
+  if (std::exchange(accept_paused, false)) accept();
+  ticker.expires_after(kTick);
+  ticker.async_wait([this](boost::system::error_code /*error*/) { tick(); });
+}
+
+// With nothing left to wait for, the thread then ends.
+void Network::State::stop() {
+  stopping = true;
+  ticker.cancel();
+  boost::system::error_code ignored;
+  listener.close(ignored);
+  for (const auto& connection : connections()) connection->close("this process is shutting down");
+  own_calls.fail_all({Fault::kUnreachable, "this process is shutting down"});
+}
+
+Network::Network(NetworkOptions options) : state_(std::make_unique<State>(std::move(options))) {
+  state_->post([state = state_.get()] { state->tick(); });
+  state_->thread = std::thread([io = state_->context.io] {
+    pthread_setname_np(pthread_self(), "network");
+    io->run();
+  });
+}
+
+Network::~Network() {
+  // A second turn, so that replies already given are written first.
+  state_->post([state = state_.get()] { state->post([state] { state->stop(); }); });
+  state_->thread.join();
+}
+
+void Network::serve(Handler handler) {
+  listen_on(state_->listener, state_->context.options.listen);
+  state_->port = state_->listener.local_endpoint().port();
+  state_->post([state = state_.get(), handler = std::move(handler)]() mutable {
+    state->context.handler = std::move(handler);
+    state->accept();
+  });
+}
+
+void Network::call(NodeId peer, std::string request, CallOptions options, Callback done) {
+  state_->post(
+      [state = state_.get(), peer, request = std::move(request), options, done = std::move(done)]() mutable {
+        state->call(peer, std::move(request), options, std::move(done));
+      });
+}
+
+Reply Network::call(NodeId peer, std::string request, CallOptions options) {
+  invariant(!state_->context.io->get_executor().running_in_this_thread(),
+            "the network's thread never waits for a reply");
+  const auto promise = std::make_shared<std::promise<Reply>>();
+  call(peer, std::move(request), options, [promise](Reply reply) { promise->set_value(std::move(reply)); });
+  Reply reply = promise->get_future().get();
+  if (reply.error) throw Error(*reply.error);
+  return reply;
+}
+
+void Network::disconnect(NodeId peer) {
+  state_->post([state = state_.get(), peer] { state->disconnect(peer); });
+}
+
+uint16_t Network::port() const { return state_->port; }
+
+Meter& Network::meter() { return state_->context.meter; }
+
+Network::Statistics Network::statistics() const {
+  return {state_->context.connection_count, state_->context.messages_sent};
+}
+
+}  // namespace prefixsort

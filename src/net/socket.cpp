@@ -1,0 +1,93 @@
+#include "net/socket.h"
+
+#include <netinet/tcp.h>
+
+#include <charconv>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int kBacklog = 65535;  // the kernel lowers it to net.core.somaxconn
+constexpr int kBusyProbeSeconds = 10;
+constexpr int kIdleProbeSeconds = 300;
+constexpr int kProbeIntervalSeconds = 4;
+// What the kernel has taken can no longer be overtaken by a small message.
+constexpr int kUnsentBytes = 128 << 10;
+
+// A failure means that the connection is gone, which the next read or write reports.
+void set_option(Socket& socket, int level, int name, int value) {
+  setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+HostAndPort split_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  HostAndPort parts{address.substr(0, colon)};
+  const char* end = address.data() + address.size();
+  const auto [stop, error] = std::from_chars(address.data() + (colon + 1), end, parts.port);
+  if (colon == std::string::npos || colon == 0 || error != std::errc() || stop != end)
+    fail(Fault::kUsage, "the address '{}' is not of the form host:port", address);
+  if (parts.host.starts_with('[') && parts.host.ends_with(']'))
+    parts.host = parts.host.substr(1, parts.host.size() - 2);
+  return parts;
+}
+
+Endpoint choose_endpoint(const Resolver::results_type& results) {
+  for (const auto& result : results)
+    if (result.endpoint().address().is_v4()) return result.endpoint();
+  return results.begin()->endpoint();
+}
+
+void open_socket(Socket& socket, const Endpoint& endpoint) {
+  const int descriptor =
+      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) fail(Fault::kUnreachable, "cannot open a socket: {}", describe_errno(errno));
+  socket.assign(endpoint.protocol(), descriptor);
+  // Dialers too, or the port that one is dealt could keep a restarted node from listening.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+}
+
+void listen_on(Socket& listener, const std::string& address) {
+  const HostAndPort parts = split_address(address);
+  boost::system::error_code error;
+  const auto results = Resolver(listener.get_executor())
+                           .resolve(parts.host, std::to_string(parts.port), Resolver::numeric_service, error);
+  if (error) fail(Fault::kUsage, "cannot listen on {}: {}; check the host name", address, error.message());
+  const Endpoint endpoint = choose_endpoint(results);
+  open_socket(listener, endpoint);
+  if (bind(listener.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0 ||
+      listen(listener.native_handle(), kBacklog) != 0) {
+    const int number = errno;
+    listener.close();
+    fail(Fault::kFailed, "cannot listen on {}: {}; check that the address is this machine's, and free",
+         address, describe_errno(number));
+  }
+}
+
+std::optional<Socket> accept_from(Socket& listener) {
+  Endpoint remote;
+  auto size = static_cast<socklen_t>(remote.capacity());
+  const int descriptor =
+      accept4(listener.native_handle(), remote.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (descriptor >= 0) return Socket(listener.get_executor(), remote.protocol(), descriptor);
+  if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return std::nullopt;
+  fail(Fault::kFailed, "cannot accept a connection: {}", describe_errno(errno));
+}
+
+void tune_connection(Socket& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceLimitMs);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalSeconds);
+  probe_path(socket, false);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void probe_path(Socket& socket, bool often) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, often ? kBusyProbeSeconds : kIdleProbeSeconds);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace prefixsort {
+
+using Socket = boost::asio::ip::tcp::socket;
+using Endpoint = boost::asio::ip::tcp::endpoint;
+using Resolver = boost::asio::ip::tcp::resolver;
+
+// How long a peer may leave data unacknowledged, or a handshake or a message half sent.
+constexpr int kSilenceLimitMs = 30'000;
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+// Takes host:port or [IPv6]:port. Throws kUsage.
+HostAndPort split_address(const std::string& address);
+// Listeners and dialers both take a name's first IPv4 address, if it has one, so that they meet.
+Endpoint choose_endpoint(const Resolver::results_type& results);
+
+// Sockets are made here and not by Asio, which would leak them into child processes. None of them blocks.
+void open_socket(Socket& socket, const Endpoint& endpoint);
+// Opens a listening socket. Throws if the address is taken.
+void listen_on(Socket& listener, const std::string& address);
+// The next connection, if one waits. Throws if the process is out of files.
+std::optional<Socket> accept_from(Socket& listener);
+
+void tune_connection(Socket& socket);
+// Probes the path often while a reply is awaited, and seldom otherwise: one machine may hold a million
+// idle connections.
+void probe_path(Socket& socket, bool often);
+
+}  // namespace prefixsort

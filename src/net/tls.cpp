@@ -1,0 +1,149 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace prefixsort {
+
+// What OpenSSL calls back, and the settings that all sessions share.
+struct TlsSession::Hooks {
+  static TlsSession& owner(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+
+  static int read(BIO* bio, char* out, size_t size, size_t* done) {
+    std::string_view* input = owner(bio).input_;
+    BIO_clear_retry_flags(bio);
+    if (input == nullptr || input->empty()) {
+      BIO_set_retry_read(bio);
+      return 0;
+    }
+    *done = input->copy(out, size);
+    input->remove_prefix(*done);
+    return 1;
+  }
+
+  static int write(BIO* bio, const char* bytes, size_t size, size_t* done) {
+    // Reading writes only alerts, and the connection closes then anyway.
+    if (std::string* output = owner(bio).output_) output->append(bytes, size);
+    *done = size;
+    return 1;
+  }
+
+  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+    return command == BIO_CTRL_FLUSH ? 1 : 0;
+  }
+
+  static SSL_SESSION* make_keyed_session(SSL* ssl) {
+    static constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
+    const std::string& key = owner(SSL_get_rbio(ssl)).key_;
+    SSL_SESSION* session = SSL_SESSION_new();
+    invariant(session != nullptr &&
+                  SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
+                                              key.size()) == 1 &&
+                  SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+                  SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1,
+              "OpenSSL takes a pre-shared key");
+    return session;
+  }
+
+  static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** name, size_t* name_size,
+                       SSL_SESSION** session) {
+    static constexpr unsigned char kName = 'p';
+    *name = &kName;
+    *name_size = 1;
+    *session = make_keyed_session(ssl);
+    return 1;
+  }
+
+  static int find_key(SSL* ssl, const unsigned char* /*name*/, size_t /*name_size*/, SSL_SESSION** session) {
+    *session = make_keyed_session(ssl);
+    return 1;
+  }
+
+  static BIO_METHOD* make_method() {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "prefixsort");
+    BIO_meth_set_read_ex(method, read);
+    BIO_meth_set_write_ex(method, write);
+    BIO_meth_set_ctrl(method, control);
+    return method;
+  }
+
+  // One choice of everything, because each one offered is bytes in every handshake.
+  static SSL_CTX* make_context() {
+    // The host's configuration has no say, and threads may outlive main.
+    OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                  SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+                  SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1,
+              "OpenSSL offers TLS 1.3");
+    SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+    SSL_CTX_set_options(context,
+                        SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);
+    SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_psk_use_session_callback(context, offer_key);
+    SSL_CTX_set_psk_find_session_callback(context, find_key);
+    return context;
+  }
+};
+
+TlsSession::TlsSession(Role role, std::string key) : key_(std::move(key)) {
+  static SSL_CTX* const context = Hooks::make_context();
+  static const BIO_METHOD* const method = Hooks::make_method();
+  ssl_ = SSL_new(context);
+  BIO* bio = BIO_new(method);
+  invariant(ssl_ != nullptr && bio != nullptr, "OpenSSL starts a session");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
+  if (role == Role::kDialer) {
+    // No authority is trusted, so a listener that shows a certificate instead of the key is refused.
+    SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+    SSL_set_connect_state(ssl_);
+  } else {
+    SSL_set_accept_state(ssl_);
+  }
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+bool TlsSession::finished_or_throw(int result) const {
+  if (result == 1) return true;
+  if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return false;
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  fail(Fault::kCorrupt, "TLS failed: {}", reason != nullptr ? reason : "the session was closed");
+}
+
+bool TlsSession::shake_hands(std::string_view& input, std::string& output) {
+  input_ = &input;
+  output_ = &output;
+  if (!finished_or_throw(SSL_do_handshake(ssl_))) return false;
+  SSL_free_buffers(ssl_);
+  return true;
+}
+
+void TlsSession::seal(std::string_view plain, std::string& output) {
+  input_ = nullptr;
+  output_ = &output;
+  size_t done = 0;
+  if (!finished_or_throw(SSL_write_ex(ssl_, plain.data(), plain.size(), &done)))
+    fail(Fault::kCorrupt, "TLS failed: the peer began a second handshake");
+}
+
+std::string_view TlsSession::open(std::string_view& input) {
+  thread_local std::string plain(kRecordBytes, '\0');
+  input_ = &input;
+  output_ = nullptr;
+  size_t size = 0;
+  finished_or_throw(SSL_read_ex(ssl_, plain.data(), plain.size(), &size));
+  return {plain.data(), size};
+}
+
+}  // namespace prefixsort
