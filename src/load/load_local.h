@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "input/listing.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// Stores a node's own files as chunks: one copy on `self`, and one on a partner named in the request.
+// `check` is called often, and may throw to stop.
+pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const pb::LoadLocal& request,
+                      const Path& scratch, const std::function<void()>& check);
+
+}  // namespace prefixsort

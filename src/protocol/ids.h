@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "protocol/records.pb.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+using Ids = std::vector<uint64_t>;  // ascending
+
+pb::IdSet to_id_set(const Ids& ids);
+Ids to_ids(const pb::IdSet& set);
+
+// Ids of sources and attempts start with the leader's epoch, so no two leaders ever make the same one.
+// A source's id ends with its origin, so a lineup names its nodes and is a few stretches long.
+constexpr unsigned kNodeBits = 20;
+constexpr unsigned kEpochShift = 40;
+constexpr uint64_t source_id(uint64_t epoch, uint64_t generation, NodeId origin) {
+  return (epoch << kEpochShift) | (generation << kNodeBits) | origin;
+}
+constexpr NodeId origin_of(uint64_t source) { return static_cast<NodeId>(source & ((1U << kNodeBits) - 1)); }
+// The top bit below the epoch keeps attempts apart from sources.
+constexpr uint64_t attempt_id(uint64_t epoch, uint64_t serial) {
+  return (epoch << kEpochShift) | (uint64_t{1} << (kEpochShift - 1)) | serial;
+}
+
+uint64_t random_id();
+std::string job_name(uint64_t job);
+
+pb::FileName file_name(uint64_t job, pb::Kind kind, uint64_t id, uint64_t serial = 0);
+
+inline Totals to_totals(const pb::Totals& totals) { return {totals.keys(), totals.bytes(), totals.digest()}; }
+pb::Totals to_message(const Totals& totals);
+
+}  // namespace prefixsort

@@ -1,0 +1,33 @@
+#include "protocol/send_file.h"
+
+#include "protocol/calls.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+
+void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
+               const std::function<void()>& check) {
+  constexpr uint64_t kPageBytes = 128 << 10;
+  constexpr size_t kPagesInFlight = 4;
+  const uint64_t upload = random_id();
+  const uint64_t size = file.size();
+  Calls calls(network, check);
+  pb::Request request;
+  request.mutable_write_file()->set_upload(upload);
+  for (uint64_t offset = 0; offset < size; offset += kPageBytes) {
+    if (calls.in_flight() == kPagesInFlight) calls.next_success();
+    request.mutable_write_file()->set_offset(offset);
+    request.mutable_write_file()->set_data(file.read_at(offset, std::min(kPageBytes, size - offset)));
+    calls.start(0, target, request, {charge});
+  }
+  while (calls.in_flight() > 0) calls.next_success();
+
+  pb::SealFile& seal = *request.mutable_seal_file();
+  seal.set_upload(upload);
+  *seal.mutable_name() = name;
+  seal.set_bytes(size);
+  calls.start(0, target, request, {charge});
+  calls.next_success();
+}
+
+}  // namespace prefixsort
