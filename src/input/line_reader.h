@@ -5,24 +5,32 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 
 namespace prefixsort {
 
-// The lines that start in [begin, end) of a plain file, or all lines of a gzip or zstd file.
+// The lines that start in [begin, end) of a plain file. All lines of a gzip or zstd file start at 0.
 struct InputPiece {
   File file;  // may be a pipe; its path is the name used in messages
   uint64_t begin = 0;
   uint64_t end = UINT64_MAX;
+  bool known_plain = false;  // for lines that we stored ourselves, which may start with any bytes
 };
 
 // Opens the next piece, or returns nothing at the end.
 using InputPieces = std::function<std::optional<InputPiece>()>;
 
+// A client's own files, in order. "-", or no path at all, is standard input. A file that is missing,
+// unreadable or a folder throws kBadInput at once, before any is read.
+InputPieces open_files(std::vector<Path> paths);
+
 struct LineReaderOptions {
   // If set, CDX and CDXJ header lines at the start of each file come here, without LF, instead.
   std::function<void(std::string_view)> take_header;
+  // A zstd frame that needs more memory than this is refused.
+  uint64_t max_window_bytes = uint64_t{128} << 20;
 };
 
 // Reads pieces as one stream of whole lines. A damaged file or a key over the limit throws kBadInput,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -24,11 +25,15 @@ class Listing {
   std::string describe() const;  // the first few names, and how many more
 
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
-  // exactly once. A file that has changed since it was listed throws kBadInput. The listing must
-  // outlive the result.
-  InputPieces shares(std::vector<uint32_t> numbers, uint32_t count) const;
+  // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
+  InputPieces shares(const std::vector<uint32_t>& numbers, uint32_t count) const;
   // Throws kBadInput, naming the file, if one in these shares has changed since it was listed.
   void check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const;
+
+ private:
+  struct State;
+  class Cursor;
+  std::shared_ptr<const State> state_;
 };
 
 }  // namespace prefixsort

@@ -1,0 +1,88 @@
+// A file in a list:  varint size of path | path | varint bytes | varint modified_ns
+// Lists never outlive their process, so they carry no version.
+#include "input/file_list.h"
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+#include "base/varint.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMaxRecordBytes = PATH_MAX + 3 * kMaxVarintBytes;
+constexpr size_t kReadBytes = size_t{8} << 10;
+constexpr size_t kMaxRecentBytes = size_t{128} << 10;
+constexpr size_t kMaxBatchBytes = size_t{2} << 20;
+
+}  // namespace
+
+void FileList::append(const ListedFile& file) {
+  append_varint(recent_, file.path.size());
+  recent_ += file.path;
+  append_varint(recent_, file.bytes);
+  append_varint(recent_, file.modified_ns);
+  if (recent_.size() < kMaxRecentBytes) return;
+  if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
+  spilled_.write_at(spilled_bytes_, recent_);
+  spilled_bytes_ += recent_.size();
+  recent_.clear();
+}
+
+bool FileList::Reader::next() {
+  while (buffer_.size() - used_bytes_ < kMaxRecordBytes && position_ < end_) {
+    const uint64_t spilled_bytes = list_->spilled_bytes_;
+    const size_t size = std::min(kReadBytes, end_ - position_);
+    const std::string more =
+        position_ < spilled_bytes
+            ? list_->spilled_.read_at(position_, std::min(size, spilled_bytes - position_))
+            : list_->recent_.substr(position_ - spilled_bytes, size);
+    position_ += more.size();
+    buffer_.erase(0, std::exchange(used_bytes_, 0)).append(more);
+  }
+  ByteReader fields(std::string_view(buffer_).substr(used_bytes_));
+  if (fields.done()) return false;
+  file_.path = fields.sized();
+  file_.bytes = fields.varint();
+  file_.modified_ns = fields.varint();
+  used_bytes_ = buffer_.size() - fields.rest().size();
+  return true;
+}
+
+void FileSorter::add(ListedFile file) {
+  batch_bytes_ += sizeof file + file.path.size();
+  batch_.push_back(std::move(file));
+  if (batch_bytes_ >= kMaxBatchBytes) write_run();
+}
+
+void FileSorter::write_run() {
+  std::ranges::sort(batch_);
+  const uint64_t begin = runs_.end();
+  for (const ListedFile& file : batch_) runs_.append(file);
+  readers_.emplace_back(runs_, begin, runs_.end());
+  batch_.clear();
+  batch_bytes_ = 0;
+}
+
+void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
+  write_run();
+  std::vector<FileList::Reader*> heap;
+  for (FileList::Reader& reader : readers_)
+    if (reader.next()) heap.push_back(&reader);
+  const auto later = [](const auto* left, const auto* right) { return left->file() > right->file(); };
+  std::ranges::make_heap(heap, later);
+  std::string last_path;
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, later);
+    const ListedFile& file = heap.back()->file();
+    if (file.path != last_path) take(file);
+    last_path = file.path;
+    if (heap.back()->next())
+      std::ranges::push_heap(heap, later);
+    else
+      heap.pop_back();
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+struct ListedFile {
+  std::string path;
+  uint64_t bytes = 0;
+  uint64_t modified_ns = 0;
+
+  auto operator<=>(const ListedFile&) const = default;
+};
+
+// A list that only grows, and moves to a nameless file once it is long. Reading is thread-safe.
+class FileList {
+ public:
+  explicit FileList(Path scratch) : scratch_(std::move(scratch)) {}
+
+  void append(const ListedFile& file);
+  // The position that the next file will get.
+  uint64_t end() const { return spilled_bytes_ + recent_.size(); }
+
+  class Reader {
+   public:
+    Reader(const FileList& list, uint64_t begin, uint64_t end) : list_(&list), position_(begin), end_(end) {}
+    bool next();
+    const ListedFile& file() const { return file_; }
+
+   private:
+    const FileList* list_;
+    uint64_t position_;  // of the first byte not yet in the buffer
+    uint64_t end_;
+    std::string buffer_;
+    size_t used_bytes_ = 0;
+    ListedFile file_;
+  };
+
+ private:
+  Path scratch_;
+  File spilled_;
+  uint64_t spilled_bytes_ = 0;
+  std::string recent_;
+};
+
+// Sorts files by path in a few megabytes of memory, and drops repeats.
+class FileSorter {
+ public:
+  explicit FileSorter(const Path& scratch) : runs_(scratch) {}
+
+  void add(ListedFile file);
+  void finish(const std::function<void(const ListedFile&)>& take);
+
+ private:
+  void write_run();
+
+  std::vector<ListedFile> batch_;
+  size_t batch_bytes_ = 0;
+  FileList runs_;
+  std::vector<FileList::Reader> readers_;  // one a run
+};
+
+}  // namespace prefixsort

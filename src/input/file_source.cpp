@@ -1,0 +1,103 @@
+#include "input/file_source.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/error.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kHeadBytes = 10;  // a whole gzip header
+constexpr size_t kScanBytes = 4096;
+
+}  // namespace
+
+FileSource::FileSource(File file) : file_(std::move(file)) {
+  struct stat status{};
+  seekable_ = ::fstat(file_.descriptor(), &status) == 0 && S_ISREG(status.st_mode);
+  if (seekable_) origin_ = static_cast<uint64_t>(::lseek(file_.descriptor(), 0, SEEK_CUR));
+  head_ = peek(0, kHeadBytes);
+  if (head_.size() < kHeadBytes) end_ = head_.size();
+}
+
+void FileSource::keep_lines(uint64_t begin, uint64_t end) {
+  if (begin == 0 && end == UINT64_MAX) return;
+  invariant(seekable_, "only a regular file is cut into pieces");
+  position_ = begin_ = line_start(begin, end);
+  // The search stops one byte past the longest key, which is enough for the reader to refuse it.
+  const bool has_last_line = begin_ < end && end != UINT64_MAX;
+  end_ = has_last_line ? line_start(end, end + kMaxKeyBytes + 1) : end;
+}
+
+size_t FileSource::read(char* out, size_t size) {
+  if (position_ >= end_) return 0;
+  size = std::min(size, end_ - position_);
+  const size_t got =
+      position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size);
+  position_ += got;
+  if (got == 0) end_ = position_;
+  return got;
+}
+
+std::string FileSource::peek(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  size_t done = 0;
+  while (done < size) {
+    const size_t got = read_once(offset + done, bytes.data() + done, size - done);
+    if (got == 0) break;
+    done += got;
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+uint64_t FileSource::line_start(uint64_t offset, uint64_t limit) const {
+  if (offset == 0) return 0;
+  for (uint64_t at = offset - 1; at < limit; at += kScanBytes) {
+    const std::string bytes = peek(at, kScanBytes);
+    const size_t line_end = bytes.find('\n');
+    if (line_end != std::string::npos) return std::min(limit, at + line_end + 1);
+    if (bytes.size() < kScanBytes) return std::min(limit, std::max(offset, at + bytes.size()));
+  }
+  return limit;
+}
+
+uint64_t FileSource::count_lines_before(uint64_t offset) const {
+  constexpr uint64_t kStepBytes = uint64_t{256} << 10;
+  uint64_t lines = 0;
+  for (uint64_t at = 0; at < offset; at += kStepBytes)
+    lines += count_line_ends(peek(at, std::min(kStepBytes, offset - at)));
+  return lines;
+}
+
+size_t FileSource::read_once(uint64_t offset, char* out, size_t size) const {
+  while (true) {
+    const ssize_t got = seekable_
+                            ? ::pread(file_.descriptor(), out, size, static_cast<off_t>(origin_ + offset))
+                            : ::read(file_.descriptor(), out, size);
+    if (got >= 0) return static_cast<size_t>(got);
+    const int number = errno;
+    if (number == EINTR) continue;
+    fail(number == EISDIR ? Fault::kBadInput : Fault::kDisk, "cannot read {}: {}", name(),
+         describe_errno(number));
+  }
+}
+
+uint64_t count_line_ends(std::string_view bytes) {
+  // A one-byte counter for each short stretch lets the compiler use full-width vectors.
+  constexpr size_t kStretchBytes = 192;
+  uint64_t count = 0;
+  for (; bytes.size() >= kStretchBytes; bytes.remove_prefix(kStretchBytes)) {
+    uint8_t found = 0;
+    for (size_t i = 0; i < kStretchBytes; ++i) found += static_cast<uint8_t>(bytes[i] == '\n');
+    count += found;
+  }
+  return count + static_cast<uint64_t>(std::ranges::count(bytes, '\n'));
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,119 @@
+#include "input/glob.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <memory>
+#include <span>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+using Steps = std::span<const std::string>;  // what is left of the pattern, split at slashes
+
+bool has_wildcard(std::string_view text) { return text.find_first_of("*?[\\") != std::string_view::npos; }
+
+// A name also matches itself, so that a working folder called "crawl [2]" needs no escapes.
+bool matches(const std::string& step, const char* name) {
+  return step == name || ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
+}
+
+bool is_absent(int number) { return number == ENOENT || number == ENOTDIR; }
+
+class Walker {
+ public:
+  Walker(const Roots& roots, const GlobVisitor& visit) : roots_(roots), visit_(visit) {}
+
+  void walk(std::string path, Steps steps) const {
+    for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
+    if (steps.empty()) return visit_file(path, false);
+    if (steps[0] == "**") walk(path, steps.subspan(1));
+    walk_folder(path, steps);
+  }
+
+ private:
+  void walk_folder(const std::string& folder, Steps steps) const {
+    const std::string base = folder + "/";
+    if (::access(base.c_str(), F_OK) != 0 && is_absent(errno)) return;
+    const Roots::Place place = roots_.place_of(base);
+    if (place == Roots::Place::kOutside) roots_.refuse(base);
+    const std::unique_ptr<DIR, int (*)(DIR*)> entries(::opendir(base.c_str()), ::closedir);
+    if (!entries) refuse_unreadable(base);
+    while (const dirent* entry = next_entry(entries.get(), base)) {
+      const std::string_view name = entry->d_name;
+      if (name == "." || name == ".." || !matches(steps[0], entry->d_name)) continue;
+      const std::string path = base + entry->d_name;
+      if (steps[0] == "**") {
+        if (is_real_folder(*entry, path)) walk(path, steps);
+      } else if (steps.size() > 1) {
+        walk(path, steps.subspan(1));
+      } else {
+        visit_file(path, place == Roots::Place::kInside);
+      }
+    }
+  }
+
+  static const dirent* next_entry(DIR* entries, const std::string& folder) {
+    errno = 0;
+    const dirent* entry = ::readdir(entries);
+    if (entry == nullptr && errno != 0) refuse_unreadable(folder);
+    return entry;
+  }
+
+  // As in the shell, `**` does not follow links, which could form a loop.
+  static bool is_real_folder(const dirent& entry, const std::string& path) {
+    if (entry.d_type != DT_UNKNOWN) return entry.d_type == DT_DIR;
+    return std::filesystem::is_directory(std::filesystem::symlink_status(path));
+  }
+
+  void visit_file(const std::string& path, bool folder_is_inside) const {
+    struct stat status{};
+    if (::lstat(path.c_str(), &status) != 0) {
+      if (is_absent(errno)) return;
+      refuse_unreadable(path);
+    }
+    if (S_ISREG(status.st_mode) && folder_is_inside) {
+      if (::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) refuse_unreadable(path);
+    } else if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
+      return;
+    } else if (::fstat(roots_.open(path).descriptor(), &status) != 0) {
+      refuse_unreadable(path);
+    }
+    visit_(path, status);
+  }
+
+  const Roots& roots_;
+  const GlobVisitor& visit_;
+};
+
+// Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
+void check_stem(const std::string& pattern, Steps steps, const Roots& roots) {
+  Path stem = "/";
+  for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) stem /= steps[0];
+  const Roots::Place place = roots.place_of(stem);
+  if (place == Roots::Place::kOutside || (place == Roots::Place::kAbove && steps.empty()))
+    roots.refuse(pattern);
+  if (steps.empty() && std::filesystem::is_directory(stem))
+    fail(Fault::kBadInput, "{} is a folder; to read its files, give the pattern '{}'", pattern,
+         (stem / "*").string());
+}
+
+}  // namespace
+
+void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
+  if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
+    fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
+  std::vector<std::string> steps;
+  for (const Path& step : Path(pattern).relative_path())
+    if (!step.empty() && step != ".") steps.push_back(step.string());
+  if (!steps.empty() && steps.back() == "**") steps.emplace_back("*");
+  check_stem(pattern, steps, roots);
+  Walker(roots, visit).walk("", steps);
+}
+
+}  // namespace prefixsort

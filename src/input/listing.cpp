@@ -1,0 +1,162 @@
+// Files lie end to end on one scale of *weight*: each takes its bytes, then a charge for opening it.
+// A share is an equal stretch of that scale.
+#include "input/listing.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "input/file_list.h"
+#include "input/glob.h"
+#include "input/roots.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kWeightPerFile = 4096;
+constexpr uint64_t kFilesPerMark = 256;
+constexpr uint64_t kFilesDescribed = 3;
+
+ListedFile listed(const std::string& path, const struct stat& status) {
+  const uint64_t modified_ns = static_cast<uint64_t>(status.st_mtim.tv_sec) * 1'000'000'000 +
+                               static_cast<uint64_t>(status.st_mtim.tv_nsec);
+  return {path, static_cast<uint64_t>(status.st_size), modified_ns};
+}
+
+// A place from which the list can be read.
+struct Mark {
+  uint64_t weight;
+  uint64_t position;
+};
+
+struct Stretch {
+  uint64_t begin;
+  uint64_t end;
+};
+
+// Joins neighbouring shares, and leaves out empty ones.
+std::vector<Stretch> stretches_of(const std::vector<uint32_t>& numbers, uint32_t count, uint64_t weight) {
+  const auto border = [&](uint64_t number) {
+    return weight / count * number + weight % count * number / count;
+  };
+  std::vector<Stretch> stretches;
+  for (const uint32_t number : numbers) {
+    invariant(number < count, "a share's number is below the count");
+    const Stretch share{border(number), border(number + 1)};
+    if (!stretches.empty() && stretches.back().end == share.begin)
+      stretches.back().end = share.end;
+    else if (share.begin < share.end)
+      stretches.push_back(share);
+  }
+  return stretches;
+}
+
+}  // namespace
+
+struct Listing::State {
+  Roots roots;
+  FileList list;
+  std::vector<Mark> marks;
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  uint64_t fingerprint = 0;
+
+  uint64_t weight() const { return bytes + files * kWeightPerFile; }
+
+  void append(const ListedFile& file) {
+    if (files % kFilesPerMark == 0) marks.push_back({weight(), list.end()});
+    list.append(file);
+    ++files;
+    bytes += file.bytes;
+    fingerprint = checksum(fmt::format("{} {} {}", file.bytes, file.modified_ns, file.path), fingerprint);
+  }
+
+  File open_unchanged(const ListedFile& expected) const {
+    File file = roots.open(expected.path);
+    struct stat status{};
+    if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);
+    if (listed(expected.path, status) != expected)
+      fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete", expected.path);
+    return file;
+  }
+};
+
+// Opens the pieces of some shares, one by one.
+class Listing::Cursor {
+ public:
+  Cursor(std::shared_ptr<const State> state, std::vector<Stretch> stretches)
+      : state_(std::move(state)), stretches_(std::move(stretches)), reader_(state_->list, 0, 0) {
+    if (!stretches_.empty()) seek(stretches_[0].begin);
+  }
+
+  std::optional<InputPiece> operator()() {
+    while (current_ < stretches_.size()) {
+      const Stretch stretch = stretches_[current_];
+      if (weight_ >= stretch.end || !reader_.next()) {
+        if (++current_ < stretches_.size()) seek(stretches_[current_].begin);
+        continue;
+      }
+      const ListedFile& file = reader_.file();
+      const uint64_t start = std::exchange(weight_, weight_ + file.bytes + kWeightPerFile);
+      const uint64_t begin = std::max(start, stretch.begin) - start;
+      // An empty file is opened too, by the share where it starts, in case it has grown.
+      if (begin == 0 || begin < file.bytes)
+        return InputPiece{state_->open_unchanged(file), begin, piece_end(file, stretch.end - start)};
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static uint64_t piece_end(const ListedFile& file, uint64_t offset) {
+    return offset < file.bytes ? offset : UINT64_MAX;
+  }
+
+  void seek(uint64_t weight) {
+    const Mark& mark = *std::prev(std::ranges::upper_bound(state_->marks, weight, {}, &Mark::weight));
+    reader_ = FileList::Reader(state_->list, mark.position, state_->list.end());
+    weight_ = mark.weight;
+  }
+
+  std::shared_ptr<const State> state_;
+  std::vector<Stretch> stretches_;
+  size_t current_ = 0;
+  FileList::Reader reader_;
+  uint64_t weight_ = 0;  // where the reader's next file starts
+};
+
+Listing::Listing(const std::string& pattern, const std::vector<Path>& roots, const Path& scratch) {
+  auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
+  FileSorter sorter(scratch);
+  for_each_match(pattern, state->roots, [&](const std::string& path, const struct stat& status) {
+    sorter.add(listed(path, status));
+  });
+  sorter.finish([&](const ListedFile& file) { state->append(file); });
+  state_ = std::move(state);
+}
+
+uint64_t Listing::files() const { return state_->files; }
+uint64_t Listing::bytes() const { return state_->bytes; }
+uint64_t Listing::fingerprint() const { return state_->fingerprint; }
+
+std::string Listing::describe() const {
+  if (files() == 0) return "no files";
+  std::vector<std::string> names;
+  FileList::Reader reader(state_->list, 0, state_->list.end());
+  while (names.size() < kFilesDescribed && reader.next()) names.push_back(reader.file().path);
+  const uint64_t more = files() - names.size();
+  return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count) const {
+  return Cursor(state_, stretches_of(numbers, count, state_->weight()));
+}
+
+void Listing::check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const {
+  const InputPieces pieces = shares(numbers, count);
+  while (pieces()) {
+    // Opening a piece checks its file.
+  }
+}
+
+}  // namespace prefixsort
