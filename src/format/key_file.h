@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,7 +8,9 @@
 
 #include "base/file.h"
 #include "format/codec.h"
+#include "format/key_block.h"
 #include "strings/entry.h"
+#include "strings/key_bound.h"
 
 namespace prefixsort {
 
@@ -35,18 +36,20 @@ class KeyFileWriter {
   void add_record(Section section, std::string_view record);
   // Writes the index and footer. Does not sync.
   void finish();
+  uint64_t front_coded_bytes() const;  // of the blocks written so far, before packing
 
  private:
   struct State;
   std::unique_ptr<State> state_;
 };
 
-// An open key file. Thread-safe, and its memory does not grow with the file. Damage throws kCorrupt.
+// An open key file. Thread-safe. It holds only 8 bytes for each 1,024 blocks. Damage throws kCorrupt.
 class KeyFile {
  public:
   explicit KeyFile(File file);
   ~KeyFile();
 
+  const Path& path() const;
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
@@ -66,22 +69,32 @@ class KeyFile {
   std::unique_ptr<State> state_;
 };
 
-// A cursor over consecutive stored blocks, laid end to end. The bytes must outlive it.
-class BlockCursor {
- public:
-  explicit BlockCursor(std::string_view stored_blocks);
-  bool next();
-  const Entry& entry() const;
-  uint64_t ordinal() const;  // of the entry's first repeat
-};
-
 // A cursor over the keys in [from, to) of a file, which must outlive it.
 class KeyFileCursor {
  public:
   explicit KeyFileCursor(const KeyFile& file, std::string_view from = {},
                          std::optional<std::string> to = std::nullopt);
-  bool next();
-  const Entry& entry() const;
+
+  bool next() {
+    if (from_.has_value()) [[unlikely]]
+      return seek();
+    if (!step()) return false;
+    return !to_.has_value() || !to_->is_reached_by(entry()) || stop();
+  }
+  const Entry& entry() const { return decoder_.entry(); }
+  uint64_t ordinal() const { return decoder_.ordinal(); }  // of the entry's first repeat
+
+ private:
+  bool step() { return decoder_.next() || load_block(); }
+  bool seek();
+  bool load_block();
+  bool stop();
+
+  const KeyFile* file_;
+  std::optional<KeyBound> from_;  // until the first `next()`
+  std::optional<KeyBound> to_;
+  uint64_t next_block_ = 0;
+  BlockDecoder decoder_;
 };
 
 }  // namespace prefixsort

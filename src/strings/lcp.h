@@ -23,4 +23,9 @@ inline size_t common_prefix(std::string_view a, std::string_view b, size_t from 
   return at;
 }
 
+// A key's byte as a number, or -1 at its end, which sorts first.
+inline int byte_or_end(std::string_view key, size_t at) {
+  return at < key.size() ? static_cast<uint8_t>(key[at]) : -1;
+}
+
 }  // namespace prefixsort

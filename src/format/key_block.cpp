@@ -1,0 +1,129 @@
+// A stored block. Its version is that of the key file. Fixed-width numbers are little-endian.
+//
+//   checksum:8 | first ordinal:8 | first key bytes:4 | packed bytes:4 | first key | packed body
+//
+// The checksum covers all that follows it. The body, unpacked:
+//
+//   suffixes, end to end | numbers | size of the numbers:4
+//
+// The numbers are varints, for each key: its LCP, 2 x suffix bytes + (count is not 1), and then the count
+// if it is not 1. The first key is coded against itself, so its suffix is empty.
+
+#include "format/key_block.h"
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "format/fixed_record.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+struct Header {
+  uint64_t checksum;
+  uint64_t first_ordinal;
+  uint32_t first_key_bytes;
+  uint32_t packed_bytes;
+};
+static_assert(sizeof(Header) == kBlockHeaderBytes);
+
+constexpr size_t kMaxNumberBytesPerKey = 3 * kMaxVarintBytes;
+
+uint64_t checksum_of(std::string_view block) { return checksum(block.substr(sizeof(Header::checksum))); }
+
+[[noreturn]] void fail_to_parse() { fail(Fault::kCorrupt, "a block of keys does not parse"); }
+
+}  // namespace
+
+BlockEncoder::BlockEncoder(size_t block_bytes) : block_bytes_(block_bytes) {
+  invariant(block_bytes <= kMaxBlockBytes, "a block fits its format");
+  suffixes_.resize(block_bytes + 1024);
+  numbers_.resize(block_bytes + kMaxNumberBytesPerKey);
+}
+
+void BlockEncoder::add_first(const Entry& entry) {
+  first_key_ = entry.key;
+  first_ordinal_ = keys_;
+  add_numbers(entry, entry.key.size(), 0);
+}
+
+void BlockEncoder::finish_block(Codec codec, std::string& out) {
+  const auto number_bytes = static_cast<uint32_t>(number_bytes_);
+  const size_t body_bytes = suffix_bytes_ + number_bytes + sizeof number_bytes;
+  if (suffixes_.size() < body_bytes) suffixes_.resize(body_bytes);
+  std::memcpy(suffixes_.data() + suffix_bytes_, numbers_.data(), number_bytes);
+  std::memcpy(suffixes_.data() + suffix_bytes_ + number_bytes, &number_bytes, sizeof number_bytes);
+
+  const size_t start = out.size();
+  out.append(sizeof(Header), '\0').append(first_key_);
+  const size_t packed_start = out.size();
+  pack({suffixes_.data(), body_bytes}, codec, out);
+  Header header{0, first_ordinal_, static_cast<uint32_t>(first_key_.size()),
+                static_cast<uint32_t>(out.size() - packed_start)};
+  std::memcpy(&out[start], &header, sizeof header);
+  header.checksum = checksum_of(std::string_view(out).substr(start));
+  std::memcpy(&out[start], &header, sizeof header);
+
+  first_key_.clear();
+  suffix_bytes_ = number_bytes_ = whole_bytes_ = 0;
+}
+
+size_t check_block(std::string_view stored_blocks) {
+  ByteReader reader(stored_blocks);
+  const auto header = take_record<Header>(reader);
+  const size_t size =
+      sizeof header + reader.bytes(uint64_t{header.first_key_bytes} + header.packed_bytes).size();
+  if (checksum_of(stored_blocks.substr(0, size)) != header.checksum)
+    fail(Fault::kCorrupt, "a block of keys fails its checksum");
+  return size;
+}
+
+void BlockDecoder::load(std::string_view stored_block) {
+  skip_rest();
+  ByteReader reader(stored_block);
+  const auto header = take_record<Header>(reader);
+  const std::string_view first_key = reader.bytes(header.first_key_bytes);
+  unpack(reader.bytes(header.packed_bytes), kMaxStoredBlockBytes, body_);
+
+  uint32_t number_bytes = 0;
+  if (body_.size() < sizeof number_bytes) fail_to_parse();
+  const size_t end = body_.size() - sizeof number_bytes;
+  std::memcpy(&number_bytes, &body_[end], sizeof number_bytes);
+  if (number_bytes == 0 || number_bytes > end) fail_to_parse();
+  if (body_.capacity() < body_.size() + kStepBytes) {
+    std::string roomier;  // `reserve` on a full string would double it
+    roomier.reserve(body_.size() + 1024);
+    body_ = std::move(roomier.append(body_));
+  }
+  body_.append(kStepBytes, '\0');
+
+  const size_t lcp = common_prefix(entry_.key, first_key);
+  make_room(0, first_key.size());
+  first_key.copy(key_.data(), first_key.size());
+  entry_.key = {key_.data(), first_key.size()};
+  suffixes_ = ByteReader({body_.data(), end - number_bytes});
+  numbers_ = ByteReader({&body_[end - number_bytes], number_bytes});
+  next();
+  entry_.lcp = static_cast<uint32_t>(lcp);
+  ordinal_ = header.first_ordinal;
+}
+
+void BlockDecoder::make_room(uint64_t lcp, size_t suffix_bytes) {
+  if (lcp > entry_.key.size() || lcp + suffix_bytes > kMaxKeyBytes) fail_to_parse();
+  const size_t needed_bytes = lcp + suffix_bytes + kStepBytes;
+  if (needed_bytes <= key_.size()) return;
+  const size_t bytes = std::min(2 * needed_bytes, kMaxKeyBytes + kStepBytes);
+  key_.reserve(bytes);
+  key_.resize(bytes);
+  entry_.key = {key_.data(), entry_.key.size()};
+}
+
+bool BlockCursor::load_block() {
+  if (rest_.empty()) return false;
+  const size_t size = check_block(rest_);
+  decoder_.load(rest_.substr(0, size));
+  rest_.remove_prefix(size);
+  return true;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/varint.h"
+#include "format/codec.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+constexpr size_t kBlockHeaderBytes = 24;
+constexpr size_t kMaxBlockBytes = size_t{4} << 20;  // the largest `block_bytes`
+// No block is longer than this, stored or unpacked.
+constexpr size_t kMaxStoredBlockBytes = kMaxBlockBytes + kMaxKeyBytes + 1024;
+
+// Front-codes keys into one block at a time. The format is drawn in key_block.cpp.
+class BlockEncoder {
+ public:
+  explicit BlockEncoder(size_t block_bytes);
+
+  void add(const Entry& entry) {
+    if (whole_bytes_ == 0) [[unlikely]] {
+      add_first(entry);
+      return;
+    }
+    const size_t suffix_bytes = entry.key.size() - entry.lcp;
+    if (suffix_bytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
+      suffixes_.resize(suffix_bytes_ + suffix_bytes);
+    std::memcpy(suffixes_.data() + suffix_bytes_, entry.key.data() + entry.lcp, suffix_bytes);
+    suffix_bytes_ += suffix_bytes;
+    add_numbers(entry, entry.lcp, suffix_bytes);
+  }
+
+  bool is_empty() const { return whole_bytes_ == 0; }
+  bool is_full() const { return front_coded_bytes() >= block_bytes_ || whole_bytes_ >= 16 * block_bytes_; }
+  size_t front_coded_bytes() const { return first_key_.size() + suffix_bytes_ + number_bytes_; }
+  std::string_view first_key() const { return first_key_; }
+  uint64_t first_ordinal() const { return first_ordinal_; }
+  uint64_t keys() const { return keys_; }  // in all blocks so far
+
+  // Appends the block in its stored form, and starts the next.
+  void finish_block(Codec codec, std::string& out);
+
+ private:
+  void add_first(const Entry& entry);
+  void add_numbers(const Entry& entry, size_t lcp, size_t suffix_bytes) {
+    char* out = put_varint(numbers_.data() + number_bytes_, lcp);
+    out = put_varint(out, (2 * suffix_bytes) + (entry.count == 1 ? 0 : 1));
+    if (entry.count != 1) out = put_varint(out, entry.count);
+    number_bytes_ = static_cast<size_t>(out - numbers_.data());
+    whole_bytes_ += entry.key.size() + 1;
+    keys_ += entry.count;
+  }
+
+  size_t block_bytes_;
+  std::string first_key_;
+  std::vector<char> suffixes_;
+  std::vector<char> numbers_;
+  size_t suffix_bytes_ = 0;
+  size_t number_bytes_ = 0;
+  size_t whole_bytes_ = 0;
+  uint64_t first_ordinal_ = 0;
+  uint64_t keys_ = 0;
+};
+
+// Checks the checksum of the first of some stored blocks, and returns its size. Throws kCorrupt.
+size_t check_block(std::string_view stored_blocks);
+
+// Reads the keys of one block after another, with exact LCPs across them.
+class BlockDecoder {
+ public:
+  BlockDecoder() = default;
+  BlockDecoder(BlockDecoder&&) = default;  // but no copies: they would point into the original
+  BlockDecoder& operator=(BlockDecoder&&) = default;
+
+  // Moves to the first entry of a block that has passed `check_block`, and keeps no pointer into it.
+  void load(std::string_view stored_block);
+
+  // Moves to the next entry of the loaded block, if there is one.
+  bool next() {
+    if (numbers_.done()) return false;
+    const uint64_t lcp = numbers_.varint();
+    const uint64_t tagged = numbers_.varint();
+    const std::string_view suffix = suffixes_.bytes(tagged / 2);
+    if (lcp > entry_.key.size() || lcp + suffix.size() + kStepBytes > key_.size()) [[unlikely]]
+      make_room(lcp, suffix.size());
+    // Both buffers are padded, so that most suffixes take one copy of a fixed size.
+    char* const out = key_.data() + lcp;
+    std::memcpy(out, suffix.data(), kStepBytes);
+    if (suffix.size() > kStepBytes) std::memcpy(out, suffix.data(), suffix.size());
+    ordinal_ += entry_.count;
+    entry_ = {{key_.data(), lcp + suffix.size()},
+              static_cast<uint32_t>(lcp),
+              tagged % 2 == 0 ? 1 : numbers_.varint()};
+    return true;
+  }
+
+  const Entry& entry() const { return entry_; }
+  uint64_t ordinal() const { return ordinal_; }
+  void make_first() { entry_.lcp = 0; }
+  void skip_rest() { numbers_ = {}; }
+
+ private:
+  static constexpr size_t kStepBytes = 128;
+
+  void make_room(uint64_t lcp, size_t suffix_bytes);
+
+  std::string body_;
+  std::vector<char> key_;
+  ByteReader suffixes_;
+  ByteReader numbers_;
+  Entry entry_;
+  uint64_t ordinal_ = 0;
+};
+
+// A cursor over consecutive stored blocks, laid end to end. The bytes must outlive it.
+class BlockCursor {
+ public:
+  explicit BlockCursor(std::string_view stored_blocks) : rest_(stored_blocks) {}
+  bool next() { return decoder_.next() || load_block(); }
+  const Entry& entry() const { return decoder_.entry(); }
+  uint64_t ordinal() const { return decoder_.ordinal(); }  // of the entry's first repeat
+
+ private:
+  bool load_block();
+
+  std::string_view rest_;
+  BlockDecoder decoder_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,199 @@
+#include "format/key_file.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/error.h"
+#include "format/key_file_layout.h"
+
+namespace prefixsort {
+
+using namespace key_file_layout;
+
+namespace {
+
+[[noreturn]] void fail_damaged(const File& file, std::string_view what) {
+  fail(Fault::kCorrupt, "{} is damaged: {}", file.path().string(), what);
+}
+
+template <FixedRecord Record>
+Record read_record(const File& file, uint64_t offset) {
+  Record record{};
+  file.read_at(offset, reinterpret_cast<char*>(&record), sizeof record);
+  return record;
+}
+
+// The footer and directory of a file, checked.
+struct Contents {
+  Footer footer{};
+  uint64_t directory_offset = 0;
+  std::array<std::vector<uint64_t>, kLists> page_offsets;
+};
+
+Contents read_contents(const File& file) {
+  const uint64_t size = file.size();
+  if (size < sizeof(Footer)) fail_damaged(file, "it is cut short");
+  Contents contents{.footer = read_record<Footer>(file, size - sizeof(Footer))};
+  const Footer& footer = contents.footer;
+  if (footer.magic != kMagic) fail_damaged(file, "it does not end like a key file");
+  if (footer.version != kVersion) {
+    fail(Fault::kCorrupt, "{} has format version {}, and this program reads version {}; upgrade prefixsort",
+         file.path().string(), footer.version, kVersion);
+  }
+  uint64_t directory_bytes = 0;
+  for (size_t list = 0; list < kLists; ++list) {
+    if (footer.slots[list] > size / sizeof(Slot)) fail_damaged(file, "its index is larger than the file");
+    contents.page_offsets[list].resize((footer.slots[list] + kSlotsPerPage - 1) / kSlotsPerPage);
+    directory_bytes += contents.page_offsets[list].size() * sizeof(uint64_t);
+  }
+  if (directory_bytes > size - sizeof(Footer)) fail_damaged(file, "it is cut short");
+  contents.directory_offset = size - sizeof(Footer) - directory_bytes;
+  const std::string directory = file.read_at(contents.directory_offset, directory_bytes);
+  if (checksum_of(footer, directory) != footer.checksum) fail_damaged(file, "its footer fails its checksum");
+  ByteReader reader(directory);
+  for (std::vector<uint64_t>& offsets : contents.page_offsets) {
+    for (uint64_t& offset : offsets) offset = take_record<uint64_t>(reader);
+  }
+  return contents;
+}
+
+// The last of `count` numbers that is not past the goal, or 0.
+template <typename IsPast>
+uint64_t last_not_past(uint64_t count, IsPast is_past) {
+  uint64_t low = 0;
+  for (uint64_t high = count; high - low > 1;) {
+    const uint64_t middle = low + ((high - low) / 2);
+    (is_past(middle) ? high : low) = middle;
+  }
+  return low;
+}
+
+}  // namespace
+
+struct KeyFile::State {
+  File file;
+  Contents contents;
+
+  Slot slot(size_t list, uint64_t number) const {
+    if (number >= contents.footer.slots[list])
+      fail(Fault::kCorrupt, "{} has no block or record {}", file.path().string(), number);
+    const uint64_t page_offset = contents.page_offsets[list][number / kSlotsPerPage];
+    const auto slot = read_record<Slot>(file, page_offset + (number % kSlotsPerPage * sizeof(Slot)));
+    if (slot.checksum != checksum_of(slot, list, number) || slot.bytes > kMaxStoredBlockBytes ||
+        slot.first_key_bytes > kMaxKeyBytes) {
+      fail_damaged(file, "its index fails its checksum");
+    }
+    return slot;
+  }
+
+  std::string content(const Slot& slot, uint64_t offset, size_t size) const {
+    std::string bytes = file.read_at(offset, size);
+    if (checksum(bytes) != slot.content_checksum)
+      fail_damaged(file, fmt::format("the bytes at {} fail their checksum", offset));
+    return bytes;
+  }
+};
+
+KeyFile::KeyFile(File file) : state_(new State{std::move(file)}) {
+  state_->contents = read_contents(state_->file);
+}
+
+KeyFile::~KeyFile() = default;
+
+const Path& KeyFile::path() const { return state_->file.path(); }
+
+uint64_t KeyFile::keys() const { return state_->contents.footer.keys; }
+
+uint64_t KeyFile::blocks() const { return state_->contents.footer.slots[kBlockList]; }
+
+std::string KeyFile::first_key(uint64_t block) const {
+  const Slot slot = state_->slot(kBlockList, block);
+  return state_->content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+}
+
+uint64_t KeyFile::block_of_key(std::string_view key) const {
+  if (key.empty()) return 0;
+  return last_not_past(blocks(), [&](uint64_t block) { return first_key(block) > key; });
+}
+
+uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
+  if (ordinal >= keys()) return blocks();
+  return last_not_past(blocks(),
+                       [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
+}
+
+void KeyFile::read_block(uint64_t block, std::string& out) const {
+  const Slot slot = state_->slot(kBlockList, block);
+  const size_t start = out.size();
+  out.resize(start + slot.bytes);
+  state_->file.read_at(slot.offset, out.data() + start, slot.bytes);
+  const std::string_view stored = std::string_view(out).substr(start);
+  try {
+    // The first key ties the block to its slot, in case a write went to the wrong place.
+    if (check_block(stored) != slot.bytes ||
+        checksum(stored.substr(kBlockHeaderBytes, slot.first_key_bytes)) != slot.content_checksum) {
+      fail(Fault::kCorrupt, "it is not the one in the index");
+    }
+  } catch (const Error& error) {
+    out.resize(start);
+    fail_damaged(state_->file, fmt::format("block {}: {}", block, error.what()));
+  }
+}
+
+uint64_t KeyFile::records(Section section) const { return state_->contents.footer.slots[list_of(section)]; }
+
+std::string KeyFile::record(Section section, uint64_t number) const {
+  const Slot slot = state_->slot(list_of(section), number);
+  return state_->content(slot, slot.offset, slot.bytes);
+}
+
+void KeyFile::check() const {
+  const Contents contents = read_contents(state_->file);
+  if (contents.footer.checksum != state_->contents.footer.checksum)
+    fail_damaged(state_->file, "it has changed since it was opened");
+  uint64_t checked_bytes = 0;
+  std::string stored;
+  for (uint64_t block = 0; block < blocks(); ++block) {
+    stored.clear();
+    read_block(block, stored);
+    checked_bytes += sizeof(Slot) + stored.size();
+  }
+  for (const Section section : {Section::kNote, Section::kOrder, Section::kParts}) {
+    for (uint64_t number = 0; number < records(section); ++number)
+      checked_bytes += sizeof(Slot) + record(section, number).size();
+  }
+  if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
+}
+
+KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::optional<std::string> to)
+    : file_(&file), from_(std::string(from)) {
+  if (to.has_value()) to_.emplace(std::move(*to));
+}
+
+bool KeyFileCursor::seek() {
+  KeyBound from = *std::exchange(from_, std::nullopt);
+  next_block_ = file_->block_of_key(from.key());
+  while (step()) {
+    if (!from.is_reached_by(entry())) continue;
+    decoder_.make_first();
+    return !to_.has_value() || !to_->is_reached_by(entry()) || stop();
+  }
+  return false;
+}
+
+bool KeyFileCursor::load_block() {
+  if (next_block_ >= file_->blocks()) return false;
+  thread_local std::string stored;  // one for all the cursors of a merge
+  stored.clear();
+  file_->read_block(next_block_++, stored);
+  decoder_.load(stored);
+  return true;
+}
+
+bool KeyFileCursor::stop() {
+  decoder_.skip_rest();
+  next_block_ = file_->blocks();
+  return false;
+}
+
+}  // namespace prefixsort

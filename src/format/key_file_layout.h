@@ -1,0 +1,61 @@
+#pragma once
+
+// A key file, version 1. Numbers are little-endian.
+//
+//   blocks, records and index pages, in the order of writing | directory | footer
+//
+//   block       see key_block.cpp
+//   record      as given
+//   index page  up to 1,024 slots of one list: the blocks, or one section's records
+//   slot        offset:8 | first ordinal:8 | bytes:4 | first key bytes:4 | content checksum:8 | checksum:8
+//   directory   the offset:8 of each index page, list by list
+//   footer      keys:8 | slots in each of the four lists:8 | checksum:8 | version:4 | "PSKF"
+//
+// A slot's content checksum covers its record, or its block's first key. Its own checksum is seeded with
+// its list and number. The footer's checksum covers the directory and the counts.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/checksum.h"
+#include "format/fixed_record.h"
+#include "format/key_file.h"
+
+namespace prefixsort::key_file_layout {
+
+constexpr uint32_t kVersion = 1;
+constexpr std::array<char, 4> kMagic = {'P', 'S', 'K', 'F'};
+constexpr size_t kLists = 4;
+constexpr size_t kBlockList = 0;
+constexpr size_t kSlotsPerPage = 1024;
+constexpr size_t kMaxRecordBytes = size_t{4} << 20;
+
+constexpr size_t list_of(Section section) { return 1 + static_cast<size_t>(section); }
+
+struct Slot {
+  uint64_t offset;
+  uint64_t first_ordinal;
+  uint32_t bytes;
+  uint32_t first_key_bytes;
+  uint64_t content_checksum;
+  uint64_t checksum;
+};
+
+struct Footer {
+  uint64_t keys;
+  std::array<uint64_t, kLists> slots;
+  uint64_t checksum;
+  uint32_t version;
+  std::array<char, 4> magic;
+};
+
+inline uint64_t checksum_of(const Slot& slot, size_t list, uint64_t number) {
+  return checksum(bytes_of(slot).substr(0, offsetof(Slot, checksum)), (number * kLists) + list);
+}
+
+inline uint64_t checksum_of(const Footer& footer, std::string_view directory) {
+  return checksum(bytes_of(footer).substr(0, offsetof(Footer, checksum)), checksum(directory));
+}
+
+}  // namespace prefixsort::key_file_layout

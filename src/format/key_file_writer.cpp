@@ -1,0 +1,110 @@
+// The format is drawn in key_file_layout.h.
+
+#include "base/error.h"
+#include "format/key_file.h"
+#include "format/key_file_layout.h"
+
+namespace prefixsort {
+
+using namespace key_file_layout;
+
+namespace {
+
+constexpr size_t kWriteBytes = 256 << 10;
+constexpr uint64_t kStartSyncBytes = 4 << 20;
+
+struct List {
+  uint64_t slots = 0;
+  std::string page;
+  std::string page_offsets;
+};
+
+}  // namespace
+
+struct KeyFileWriter::State {
+  File file;
+  KeyFileOptions options;
+  BlockEncoder block;
+  std::array<List, kLists> lists;
+  std::string pending;
+  uint64_t written_bytes = 0;
+  uint64_t syncing_bytes = 0;
+  uint64_t front_coded_bytes = 0;
+
+  uint64_t offset() const { return written_bytes + pending.size(); }
+
+  void write_pending() {
+    file.write_at(written_bytes, pending);
+    written_bytes += pending.size();
+    pending.clear();
+    if (options.start_sync && written_bytes >= syncing_bytes + kStartSyncBytes) {
+      file.start_sync();
+      syncing_bytes = written_bytes;
+    }
+  }
+
+  void end_page(List& list) {
+    list.page_offsets += bytes_of(offset());
+    pending += list.page;
+    list.page.clear();
+  }
+
+  void add_slot(size_t list_number, Slot slot) {
+    List& list = lists[list_number];
+    slot.checksum = checksum_of(slot, list_number, list.slots++);
+    list.page += bytes_of(slot);
+    if (list.slots % kSlotsPerPage == 0) end_page(list);
+    if (pending.size() >= kWriteBytes) write_pending();
+  }
+
+  [[gnu::noinline]] void end_block() {
+    Slot slot{.offset = offset(),
+              .first_ordinal = block.first_ordinal(),
+              .first_key_bytes = static_cast<uint32_t>(block.first_key().size()),
+              .content_checksum = checksum(block.first_key())};
+    front_coded_bytes += block.front_coded_bytes();
+    block.finish_block(options.codec, pending);
+    slot.bytes = static_cast<uint32_t>(offset() - slot.offset);
+    add_slot(kBlockList, slot);
+  }
+};
+
+KeyFileWriter::KeyFileWriter(File file, KeyFileOptions options)
+    : state_(new State{std::move(file), options, BlockEncoder(options.block_bytes)}) {}
+
+KeyFileWriter::~KeyFileWriter() = default;
+
+void KeyFileWriter::add(const Entry& entry) {
+  invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
+  state_->block.add(entry);
+  if (state_->block.is_full()) state_->end_block();
+}
+
+void KeyFileWriter::add_record(Section section, std::string_view record) {
+  invariant(record.size() <= kMaxRecordBytes, "a record fits its format");
+  const Slot slot{.offset = state_->offset(),
+                  .bytes = static_cast<uint32_t>(record.size()),
+                  .content_checksum = checksum(record)};
+  state_->pending += record;
+  state_->add_slot(list_of(section), slot);
+}
+
+void KeyFileWriter::finish() {
+  State& state = *state_;
+  if (!state.block.is_empty()) state.end_block();
+  Footer footer{.keys = state.block.keys(), .version = kVersion, .magic = kMagic};
+  std::string directory;
+  for (size_t number = 0; number < kLists; ++number) {
+    List& list = state.lists[number];
+    if (!list.page.empty()) state.end_page(list);
+    directory += list.page_offsets;
+    footer.slots[number] = list.slots;
+  }
+  footer.checksum = checksum_of(footer, directory);
+  state.pending.append(directory).append(bytes_of(footer));
+  state.write_pending();
+}
+
+uint64_t KeyFileWriter::front_coded_bytes() const { return state_->front_coded_bytes; }
+
+}  // namespace prefixsort

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "input/line_reader.h"
+#include "sorter/pages.h"
+#include "strings/sort_keys.h"
+
+namespace prefixsort {
+
+// As many lines as can be sorted at once. Text grows up from the start of one reused buffer and the
+// keys' places grow down from its end, so that short and long keys alike can fill it.
+class Chunk {
+ public:
+  static constexpr size_t kMinBytes = size_t{4} << 20;
+  static constexpr size_t kMaxBytes = size_t{2} << 30;  // offsets have 32 bits
+
+  explicit Chunk(size_t memory_bytes);
+
+  // Drops the keys held and takes new ones, until it has about `goal_bytes` or is full. Returns false
+  // if there are none.
+  bool fill(LineReader& input, size_t goal_bytes);
+  size_t bytes() const { return indexed_bytes_; }
+  // Whether lines were read that the next `fill` will take first.
+  bool has_leftover() const { return indexed_bytes_ < read_bytes_; }
+  // The result is valid until the next `fill`.
+  SortedKeyCursor sort();
+
+ private:
+  size_t free_bytes() const;
+  KeyRef* keys_end() const;
+  void index_lines();
+
+  Pages pages_;
+  size_t read_bytes_ = 0;
+  size_t indexed_bytes_ = 0;
+  KeyRef* keys_;
+};
+
+}  // namespace prefixsort
