@@ -118,8 +118,8 @@ uint64_t KeyFile::block_of_key(std::string_view key) const {
 
 uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
   if (ordinal >= keys()) return blocks();
-  return last_not_past(blocks(),
-                       [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
+  return last_not_past(
+      blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
 }
 
 void KeyFile::read_block(uint64_t block, std::string& out) const {

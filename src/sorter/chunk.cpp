@@ -18,7 +18,8 @@ Chunk::Chunk(size_t memory_bytes)
 KeyRef* Chunk::keys_end() const { return reinterpret_cast<KeyRef*>(pages_.data() + pages_.size()); }
 
 size_t Chunk::free_bytes() const {
-  return static_cast<size_t>(reinterpret_cast<char*>(keys_) - pages_.data()) - read_bytes_ - kTextPaddingBytes;
+  return static_cast<size_t>(reinterpret_cast<char*>(keys_) - pages_.data()) - read_bytes_ -
+         kTextPaddingBytes;
 }
 
 bool Chunk::fill(LineReader& input, size_t goal_bytes) {

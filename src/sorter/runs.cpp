@@ -76,7 +76,8 @@ class RunMaker {
     while (keys.next()) {
       const Entry& entry = keys.entry();
       totals.add(entry.key, entry.count);
-      prefix_credit += (std::max(keys.distinguishing_bytes(), kUncreditedBytes) - kUncreditedBytes) * entry.count;
+      prefix_credit +=
+          (std::max(keys.distinguishing_bytes(), kUncreditedBytes) - kUncreditedBytes) * entry.count;
       longest_key_bytes = std::max(longest_key_bytes, entry.key.size());
       writer.add(entry);
     }

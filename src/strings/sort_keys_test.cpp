@@ -1,0 +1,55 @@
+#include "strings/sort_keys.h"
+
+#include "strings/test_keys.h"
+
+namespace prefixsort {
+namespace {
+
+void expect_sorts(std::vector<std::string> keys) {
+  std::vector<KeyRef> refs;
+  uint32_t offset = 0;
+  for (const std::string& key : keys) {
+    refs.push_back({offset, static_cast<uint32_t>(key.size()), 0});
+    offset += refs.back().length + 1;
+  }
+  const std::string text = as_lines(keys) + std::string(kTextPaddingBytes, '\xff');
+  sort_keys(text.data(), refs);
+
+  std::ranges::sort(keys);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    ASSERT_EQ(text.substr(refs[i].offset, refs[i].length), keys[i]);
+    ASSERT_EQ(refs[i].word, i == 0 ? 0 : naive_lcp(keys[i - 1], keys[i]));
+  }
+  expect_entries(SortedKeyCursor(text.data(), refs), count_keys(keys));
+}
+
+TEST(SortKeys, MatchesTheModelAtEverySmallSize) {
+  for (size_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_sorts(awkward_keys(seed, seed % 300));
+  }
+}
+
+TEST(SortKeys, MatchesTheModelOnManyKeys) {
+  for (size_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_sorts(awkward_keys(seed, 1000 + (seed * seed * 1000)));
+  }
+}
+
+TEST(SortKeys, SortsAChainOfPrefixes) {
+  for (const char byte : {'\0', 'a', '\xff'}) {
+    std::vector<std::string> keys;
+    for (size_t i = 0; i < 2000; ++i) keys.emplace_back(i * 7919 % 1999, byte);
+    expect_sorts(keys);
+  }
+}
+
+TEST(SortKeys, SortsKeysThatLeaveALongStemOneAtATime) {
+  std::vector<std::string> keys(1000, std::string(3000, 'm'));
+  for (size_t i = 0; i < keys.size(); ++i) keys[i][i * 7919 % 3000] = static_cast<char>('a' + (i % 26));
+  expect_sorts(keys);
+}
+
+}  // namespace
+}  // namespace prefixsort
