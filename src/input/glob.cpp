@@ -109,8 +109,10 @@ void for_each_match(const std::string& pattern, const Roots& roots, const GlobVi
   if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
   std::vector<std::string> steps;
-  for (const Path& step : Path(pattern).relative_path())
-    if (!step.empty() && step != ".") steps.push_back(step.string());
+  for (const Path& step : Path(pattern).relative_path()) {
+    const bool repeats_any_depth = step == "**" && !steps.empty() && steps.back() == "**";
+    if (!step.empty() && step != "." && !repeats_any_depth) steps.push_back(step.string());
+  }
   if (!steps.empty() && steps.back() == "**") steps.emplace_back("*");
   check_stem(pattern, steps, roots);
   Walker(roots, visit).walk("", steps);

@@ -1,0 +1,119 @@
+#include <libdeflate.h>
+#include <zstd.h>
+
+#include "input/listing.h"
+#include "input/test_support.h"
+
+namespace prefixsort {
+namespace {
+
+using std::string_literals::operator""s;
+
+std::string gzip(std::string_view text) {
+  libdeflate_compressor* compressor = libdeflate_alloc_compressor(1);
+  std::string out(libdeflate_gzip_compress_bound(compressor, text.size()), '\0');
+  out.resize(libdeflate_gzip_compress(compressor, text.data(), text.size(), out.data(), out.size()));
+  libdeflate_free_compressor(compressor);
+  return out;
+}
+
+std::string zstd(std::string_view text) {
+  ZSTD_CCtx* context = ZSTD_createCCtx();
+  ZSTD_CCtx_setParameter(context, ZSTD_c_checksumFlag, 1);
+  std::string out(ZSTD_compressBound(text.size()), '\0');
+  out.resize(ZSTD_compress2(context, out.data(), out.size(), text.data(), text.size()));
+  ZSTD_freeCCtx(context);
+  return out;
+}
+
+class CompressionTest : public InputTest {
+ protected:
+  std::string read(std::string_view bytes, const std::string& name = "keys") {
+    return read_all(open_files({write(name, bytes)}));
+  }
+};
+
+TEST_F(CompressionTest, MembersAndFramesMayEndAnywhereOrBeEmpty) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string text = random_lines(random, random() % (seed < 4 ? 4'000'000 : 5000));
+    const auto pack = seed % 2 == 0 ? gzip : zstd;
+    std::string packed = pack("");
+    for (size_t at = 0; at < text.size();) {
+      const size_t size = random() % 4 == 0 ? 0 : 1 + random() % text.size();
+      packed += pack(std::string_view(text).substr(at, size));
+      at += size;
+    }
+    ASSERT_TRUE(read(packed) == with_last_line_end(text)) << "seed " << seed;
+  }
+}
+
+TEST_F(CompressionTest, EveryCutIsRefused) {
+  for (const auto& [pack, name] : {std::pair{&gzip, "x.gz"}, std::pair{&zstd, "x.zst"}}) {
+    const std::string first = pack("one\ntwo\n");
+    const std::string packed = first + pack("three\nfour\n");
+    for (size_t size = 1; size < packed.size(); ++size)
+      if (size != first.size()) expect_refusal(name, [&] { read(packed.substr(0, size), name); });
+  }
+}
+
+TEST_F(CompressionTest, AFlippedBitNeverChangesTheKeys) {
+  const std::string text = "com,example)/a\ncom,example)/b\ncom,example)/c\n";
+  for (const auto& [pack, name] : {std::pair{&gzip, "x.gz"}, std::pair{&zstd, "x.zst"}}) {
+    for (size_t bit = 0; bit < 8 * pack(text).size(); ++bit) {
+      std::string packed = pack(text);
+      packed[bit / 8] = static_cast<char>(packed[bit / 8] ^ (1 << bit % 8));
+      try {
+        EXPECT_EQ(read(packed, name), text) << name << ", bit " << bit;
+      } catch (const Error& error) {
+        EXPECT_EQ(error.fault(), Fault::kBadInput);
+      }
+    }
+  }
+}
+
+TEST_F(CompressionTest, OnlyZerosMayFollowTheLastMember) {
+  EXPECT_EQ(read(gzip("a\n") + std::string(512, '\0')), "a\n");
+  expect_refusal("member 2", [&] { read(gzip("a\n") + "plain text\n"); });
+  expect_refusal("member 2", [&] { read(gzip("a\n") + std::string(512, '\0') + gzip("b\n")); });
+  expect_refusal("frame 2", [&] { read(zstd("a\n") + "plain text\n"); });
+}
+
+TEST_F(CompressionTest, BinaryKeysThatStartLikeGzipArePlain) {
+  for (const std::string& text : {"\x1f\x8b\n"s, "\x1f\x8bzzzzzzzzzz\n"s, "\x1f\x8b\x08\x01zzzzzzzz\n"s})
+    EXPECT_EQ(read(text), text);
+  EXPECT_EQ(read("plain\n", "unpacked.gz"), "plain\n");
+}
+
+TEST_F(CompressionTest, ASkippableFrameMayComeFirst) {
+  EXPECT_EQ(read("\x50\x2a\x4d\x18\x02\0\0\0xy"s + zstd("a\n")), "a\n");
+}
+
+TEST_F(CompressionTest, AWindowOverTheLimitIsRefused) {
+  const auto frame = [](int window_log) {
+    return "\x28\xb5\x2f\xfd\0"s + static_cast<char>((window_log - 10) << 3) + "\x11\0\0k\n"s;
+  };
+  EXPECT_EQ(read(frame(27)), "k\n");
+  expect_refusal("window of over 128 MiB", [&] { read(frame(28)); });
+  expect_refusal("window of over 8.00 MiB",
+                 [&] { read_all(open_files({write("x", frame(24))}), {.max_window_bytes = 9 << 20}); });
+}
+
+TEST_F(CompressionTest, OtherFormatsAreNotSortedAsKeys) {
+  expect_refusal("unpack it first", [&] { read("BZh91AY&SY", "x.bz2"); });
+}
+
+TEST_F(CompressionTest, ALongKeyIsNamedByItsUnpackedLine) {
+  const std::string text = std::string(1000, '\n') + std::string(kMaxKeyBytes + 1, 'k');
+  expect_refusal("keys, line 1001:", [&] { read(gzip(text)); });
+}
+
+TEST_F(CompressionTest, AFileBelongsToTheShareWhereItStarts) {
+  write("a", gzip("1\n2\n"));
+  const Listing listing(folder_ / "*", {folder_}, folder_);
+  EXPECT_EQ(read_all(listing.shares({0}, 1000)), "1\n2\n");
+  EXPECT_EQ(read_all(listing.shares({1, 2, 4, 999}, 1000)), "");
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,94 @@
+#include "input/line_reader.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "input/test_support.h"
+
+namespace prefixsort {
+namespace {
+
+using LineReaderTest = InputTest;
+
+InputPieces cut_at(const Path& path, std::vector<uint64_t> borders) {
+  return [path, borders = std::move(borders), next = size_t{1}]() mutable -> std::optional<InputPiece> {
+    if (next == borders.size()) return std::nullopt;
+    ++next;
+    return InputPiece{File::open(path), borders[next - 2], borders[next - 1]};
+  };
+}
+
+TEST_F(LineReaderTest, PiecesCutAnywhereHoldEachLineOnce) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string text = random_lines(random, random() % (seed < 6 ? 5'000'000 : 2 + seed * seed));
+    std::vector<uint64_t> borders = {0, seed % 2 == 0 ? UINT64_MAX : text.size()};
+    for (uint64_t cuts = random() % 20; cuts > 0; --cuts) borders.push_back(random() % (text.size() + 1));
+    std::ranges::sort(borders);
+    ASSERT_TRUE(read_all(cut_at(write("keys", text), borders)) == with_last_line_end(text))
+        << "seed " << seed;
+  }
+}
+
+TEST_F(LineReaderTest, FilesWithoutALastLineEndStayApart) {
+  EXPECT_EQ(read_all(open_files({write("a", "1\n2"), write("b", ""), write("c", "3\r")})), "1\n2\n3\r\n");
+}
+
+TEST_F(LineReaderTest, TheLongestKeyFitsTheSmallestBuffer) {
+  const std::string key(kMaxKeyBytes, 'k');
+  const std::string text = "a\n" + key + "\n" + key + "\nb\n" + key;
+  EXPECT_TRUE(read_all(cut_at(write("keys", text), {0, 3, kMaxKeyBytes + 4, text.size()})) == text + "\n");
+}
+
+TEST_F(LineReaderTest, ALongerKeyIsNamedByFileAndLine) {
+  const Path path = write("keys", "a\nb\nc\n" + std::string(kMaxKeyBytes + 1, 'k') + "\nd\n");
+  expect_refusal("keys, line 4:", [&] { read_all(open_files({path})); });
+  expect_refusal("keys, line 4:", [&] { read_all(cut_at(path, {3, 7})); });
+  std::string roomy(8 * kMaxKeyBytes, '\0');
+  expect_refusal("keys, line 4:", [&] { LineReader(open_files({path})).read(roomy.data(), roomy.size()); });
+}
+
+TEST_F(LineReaderTest, AnEndlessKeyIsNotReadWhole) {
+  expect_refusal("/dev/zero, line 1:", [] { read_all(open_files({"/dev/zero"})); });
+}
+
+TEST_F(LineReaderTest, ReadsAPipeThatTrickles) {
+  const Path pipe = folder_ / "pipe";
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  const std::string text = "first line\nsecond\n\nlast";
+  const std::jthread writer([&] {
+    std::ofstream out(pipe);
+    for (const char byte : text) out << byte << std::flush;
+  });
+  EXPECT_EQ(read_all(open_files({pipe})), text + "\n");
+}
+
+TEST_F(LineReaderTest, StandardInputIsReadOnceFromWhereItStands) {
+  const File saved(::dup(STDIN_FILENO), "saved");
+  ::dup2(File::open(write("keys", "title\na\nb\n")).descriptor(), STDIN_FILENO);
+  ::lseek(STDIN_FILENO, 6, SEEK_SET);
+  EXPECT_EQ(read_all(open_files({"-", "-"})), "a\nb\n");
+  ::dup2(saved.descriptor(), STDIN_FILENO);
+}
+
+TEST_F(LineReaderTest, BadNamesAreRefusedBeforeAnyIsRead) {
+  expect_refusal("absent", [&] { open_files({write("a", "1\n"), folder_ / "absent"}); });
+  expect_refusal("is a folder", [&] { open_files({folder_}); });
+}
+
+TEST_F(LineReaderTest, OnlyLeadingHeadersAreTakenWhereverTheFileIsCut) {
+  const std::string text = " CDX N b a\n!meta 1\n!meta 2\nkey\n!not a header\n CDX neither\n";
+  const Path path = write("index.cdx", text);
+  EXPECT_EQ(read_all(open_files({path})), text);
+  for (uint64_t cut = 0; cut <= text.size(); ++cut) {
+    std::string headers;
+    const auto take = [&](std::string_view line) { headers.append(line).append("|"); };
+    EXPECT_EQ(read_all(cut_at(path, {0, cut, UINT64_MAX}), {take}), "key\n!not a header\n CDX neither\n");
+    EXPECT_EQ(headers, " CDX N b a|!meta 1|!meta 2|");
+  }
+}
+
+}  // namespace
+}  // namespace prefixsort
