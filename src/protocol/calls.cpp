@@ -2,6 +2,8 @@
 
 namespace prefixsort {
 
+constexpr int64_t kCheckEveryMs = 100;
+
 void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
   ++in_flight_;
   network_.call(peer, request.SerializeAsString(), options, [inbox = inbox_, tag](Reply reply) {
@@ -16,15 +18,25 @@ void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptio
 Calls::Finished Calls::next() {
   invariant(in_flight_ > 0, "a call is in flight");
   for (;;) {
+    if (std::optional<Finished> finished = next_within(kCheckEveryMs)) return std::move(*finished);
+  }
+}
+
+std::optional<Calls::Finished> Calls::next_within(int64_t wait_ms) {
+  const auto has_reply = [&] { return !inbox_->replies.empty(); };
+  do {
     check_();
     std::unique_lock lock(inbox_->mutex);
-    const auto has_reply = [&] { return !inbox_->replies.empty(); };
-    if (!inbox_->arrived.wait_for(lock, std::chrono::milliseconds(100), has_reply)) continue;
-    Finished finished = std::move(inbox_->replies.front());
-    inbox_->replies.pop_front();
-    --in_flight_;
-    return finished;
-  }
+    const std::chrono::milliseconds turn(std::min(wait_ms, kCheckEveryMs));
+    if (inbox_->arrived.wait_for(lock, turn, has_reply)) {
+      Finished finished = std::move(inbox_->replies.front());
+      inbox_->replies.pop_front();
+      --in_flight_;
+      return finished;
+    }
+    wait_ms -= kCheckEveryMs;
+  } while (wait_ms > 0);
+  return std::nullopt;
 }
 
 Calls::Finished Calls::next_success() {

@@ -25,6 +25,8 @@ class Calls {
   void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options);
   size_t in_flight() const { return in_flight_; }
   Finished next();
+  // As `next`, but gives up after the time, and needs no call in flight.
+  std::optional<Finished> next_within(int64_t wait_ms);
   // As `next`, but throws the reply's error.
   Finished next_success();
 

@@ -1,0 +1,133 @@
+#include "client/cluster_client.h"
+
+#include <set>
+
+#include "base/clock.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kInformants = 3;
+constexpr size_t kHintTag = SIZE_MAX;
+constexpr int64_t kHintTimeoutMs = 3'000;
+constexpr int64_t kSearchEveryMs = 150;
+constexpr int64_t kDoubtAfterMs = 1'000;
+constexpr int64_t kRepeatAfterMs = 20'000;
+// A cluster that has never answered at all is down, not changing its leader.
+constexpr int64_t kFirstContactMs = 10'000;
+
+NetworkOptions client_options(const ClusterFile& cluster) {
+  const auto address_of = [&cluster](NodeId node) {
+    if (node >= cluster.nodes.size()) {
+      fail(Fault::kFailed, "it is not in {}; fetch the current cluster file", cluster.path.string());
+    }
+    return cluster.nodes[node].address;
+  };
+  return {.secret = cluster.token(), .tls = cluster.tls, .address_of = address_of};
+}
+
+}  // namespace
+
+// One request on its way to the leader. While no answer comes it keeps asking other nodes who leads, and
+// sends the request to each node that they name, so a paused leader holds up nothing.
+class ClusterClient::LeaderCall {
+ public:
+  LeaderCall(ClusterClient& client, const pb::Request& request, const AskOptions& options)
+      : client_(client), request_(request), options_(options), calls_(client.network_, [this] {
+          client_.check_running();
+          options_.check();
+        }) {}
+
+  std::string run() {
+    if (const NodeId leader = client_.leader_; leader != kNoNode) send_to(leader);
+    for (int64_t now_ms = started_ms_; now_ms < deadline_ms(); now_ms = steady_ms()) {
+      if (now_ms >= next_search_ms_) search();
+      auto finished = calls_.next_within(std::min(next_search_ms_, deadline_ms()) - now_ms);
+      if (!finished) continue;
+      if (finished->tag == kHintTag) {
+        take_hint(finished->reply);
+      } else if (is_answer(static_cast<NodeId>(finished->tag), finished->reply)) {
+        return std::move(finished->reply.body);
+      }
+    }
+    fail(Fault::kUnreachable, "no leader of the cluster in {} answers ({}); see `prefixsort cluster status`",
+         client_.cluster_.path.string(), trouble_);
+  }
+
+ private:
+  int64_t deadline_ms() const {
+    if (!client_.ever_answered_) return started_ms_ + std::min(options_.patience_ms, kFirstContactMs);
+    return started_ms_ + options_.hold_ms + options_.patience_ms;
+  }
+
+  void send_to(NodeId candidate) {
+    if (!candidates_.insert(candidate).second) return;
+    calls_.start(candidate, candidate, request_, {.timeout_ms = options_.hold_ms + kRepeatAfterMs});
+    next_search_ms_ = steady_ms() + options_.hold_ms + kDoubtAfterMs;
+  }
+
+  void search() {
+    pb::Request request;
+    request.mutable_find_leader();
+    for (size_t asked = 0; asked < kInformants; ++asked) {
+      const auto node = static_cast<NodeId>(client_.next_informant_++ % client_.cluster_.nodes.size());
+      calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs});
+    }
+    next_search_ms_ = steady_ms() + (candidates_.empty() ? kSearchEveryMs : kDoubtAfterMs / 2);
+  }
+
+  void take_hint(const Reply& reply) {
+    if (reply.error) {
+      if (!client_.ever_answered_) trouble_ = reply.error->what();
+      return;
+    }
+    client_.ever_answered_ = true;
+    const auto hint = parse<pb::LeaderHint>(reply.body);
+    if (hint.has_node()) return send_to(hint.node());
+    trouble_ = "the nodes have no leader, which needs most etcd members to be up";
+  }
+
+  bool is_answer(NodeId candidate, const Reply& reply) {
+    candidates_.erase(candidate);
+    const bool moved =
+        reply.error && (reply.error->fault() == Fault::kStale || reply.error->fault() == Fault::kUnreachable);
+    client_.leader_ = moved ? kNoNode : candidate;
+    if (!reply.error) return true;
+    if (!moved) throw Error(*reply.error);
+    trouble_ = reply.error->what();
+    next_search_ms_ = std::min(next_search_ms_, steady_ms() + kSearchEveryMs);
+    return false;
+  }
+
+  ClusterClient& client_;
+  const pb::Request& request_;
+  const AskOptions& options_;
+  Calls calls_;
+  std::set<NodeId> candidates_;
+  int64_t started_ms_ = steady_ms();
+  int64_t next_search_ms_ = 0;
+  std::string trouble_ = "no reply";
+};
+
+ClusterClient::ClusterClient(ClusterFile cluster)
+    : cluster_(std::move(cluster)), next_informant_(random_id() >> 1), network_(client_options(cluster_)) {}
+
+std::string ClusterClient::node_name(NodeId node) const {
+  return node < cluster_.nodes.size() ? cluster_.nodes[node].name : fmt::format("node {}", node);
+}
+
+std::string ClusterClient::machine_name(NodeId node) const {
+  return node < cluster_.nodes.size() ? cluster_.nodes[node].machine
+                                      : fmt::format("machine of node {}", node);
+}
+
+void ClusterClient::check_running() const {
+  if (stopped_) fail(Fault::kCancelled, "this process is shutting down");
+}
+
+std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {
+  return LeaderCall(*this, request, options).run();
+}
+
+}  // namespace prefixsort

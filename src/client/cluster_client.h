@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "catalog/cluster_file.h"
+#include "protocol/calls.h"
+
+namespace prefixsort {
+
+struct AskOptions {
+  int64_t patience_ms = 30'000;         // outlasts a change of leader
+  int64_t hold_ms = 0;                  // how long a healthy leader may keep the request before it answers
+  std::function<void()> check = [] {};  // called while waiting, and may throw to stop
+};
+
+// A client's connections to a cluster. Thread-safe.
+class ClusterClient {
+ public:
+  explicit ClusterClient(ClusterFile cluster);
+
+  const ClusterFile& cluster() const { return cluster_; }
+  Network& network() { return network_; }
+  // Also for nodes that joined after the cluster file was read.
+  std::string node_name(NodeId node) const;
+  std::string machine_name(NodeId node) const;
+
+  // Sends the request to the leader, and again to its successors, until one answers. Throws the
+  // leader's refusal, or kUnreachable when patience runs out.
+  template <typename Message = pb::Empty>
+  Message ask(const pb::Request& request, const AskOptions& options = {}) {
+    return parse<Message>(ask_leader(request, options));
+  }
+
+  // Makes every wait, now and later, throw kCancelled.
+  void stop() { stopped_ = true; }
+  void check_running() const;
+
+ private:
+  class LeaderCall;
+  std::string ask_leader(const pb::Request& request, const AskOptions& options);
+
+  ClusterFile cluster_;
+  std::atomic<NodeId> leader_ = kNoNode;
+  std::atomic<uint64_t> next_informant_;
+  std::atomic<bool> ever_answered_ = false;
+  std::atomic<bool> stopped_ = false;
+  Network network_;
+};
+
+}  // namespace prefixsort
