@@ -1,0 +1,89 @@
+#include "export/draft_folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void refuse_occupied(const Path& target) {
+  fail(Fault::kFailed, "{} exists and is not an empty folder; remove it, or export to another",
+       target.string());
+}
+
+[[noreturn]] void fail_to_create(const Path& path) {
+  const int number = errno;
+  fail(Fault::kDisk, "cannot create {}: {}", path.string(), describe_errno(number));
+}
+
+Path resolve(const Path& target) {
+  if (target.empty()) fail(Fault::kUsage, "the folder to export to has no name");
+  const Path real = fs::weakly_canonical(fs::absolute(target));
+  return real.has_filename() ? real : real.parent_path();
+}
+
+// Finds out now, not after all the work, what would make the final rename fail or strand a shell.
+void check_replaceable(const Path& target) {
+  struct stat own{};
+  struct stat parent{};
+  if (::lstat(target.c_str(), &own) != 0) return;
+  if (!S_ISDIR(own.st_mode) || !fs::is_empty(target)) refuse_occupied(target);
+  const bool is_mount_point =
+      ::stat(target.parent_path().c_str(), &parent) == 0 && parent.st_dev != own.st_dev;
+  if (is_mount_point || fs::equivalent(target, "."))
+    fail(Fault::kFailed, "{} is a mount point or the current folder; export to a new folder inside it",
+         target.string());
+}
+
+File lock_draft(const Path& path) {
+  if (::mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) fail_to_create(path);
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor < 0) fail_to_create(path);
+  File draft(descriptor, path);
+  const bool busy = ::flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  // The lock's last holder may have renamed this very folder into place since we opened it.
+  struct stat held{};
+  struct stat named{};
+  if (busy || ::fstat(descriptor, &held) != 0 || ::lstat(path.c_str(), &named) != 0 ||
+      held.st_ino != named.st_ino)
+    fail(Fault::kFailed, "another export is writing {}; wait for it, or export to another folder",
+         path.string());
+  return draft;
+}
+
+}  // namespace
+
+DraftFolder::DraftFolder(const Path& target) : target_(resolve(target)) {
+  check_replaceable(target_);
+  make_folder(target_.parent_path());
+  draft_ =
+      lock_draft(target_.parent_path() / fmt::format(".{}.prefixsort-draft", target_.filename().string()));
+  for (const fs::directory_entry& leftover : fs::directory_iterator(path())) fs::remove(leftover.path());
+  if (fs::exists(target_)) fs::permissions(path(), fs::status(target_).permissions());
+}
+
+DraftFolder::~DraftFolder() {
+  std::error_code ignored;
+  if (!published_) fs::remove_all(path(), ignored);
+}
+
+void DraftFolder::publish() {
+  draft_.sync();
+  // rename(2) replaces an empty folder and nothing else, so files that appeared meanwhile are safe.
+  if (::rename(path().c_str(), target_.c_str()) != 0) {
+    if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOTDIR) refuse_occupied(target_);
+    fail_to_create(target_);
+  }
+  published_ = true;
+  sync_folder(target_.parent_path());
+}
+
+}  // namespace prefixsort
