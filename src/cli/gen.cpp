@@ -1,0 +1,87 @@
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "base/size.h"
+#include "cli/command.h"
+#include "gen/generate.h"
+
+namespace prefixsort {
+namespace {
+
+struct GenOptions {
+  std::string kind = "urls";
+  std::string bytes = "10M";
+  uint64_t seed = 1;
+  uint64_t shards = 1;
+  std::optional<uint64_t> only_shard;
+  std::string folder;
+};
+
+void write_to_output(std::string_view lines) {
+  if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size() || std::fflush(stdout) != 0)
+    fail(Fault::kDisk, "cannot write to standard output: {}", describe_errno(errno));
+}
+
+Path shard_path(const Path& folder, uint64_t shard) { return folder / fmt::format("keys-{:05}.txt", shard); }
+
+void write_shard(const KeyRecipe& recipe, uint64_t shard, const Path& folder) {
+  const unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
+  if (folder.empty()) return generate_shard(recipe, shard, threads, write_to_output);
+  const File file = File::create(shard_path(folder, shard), 0666);
+  uint64_t offset = 0;
+  generate_shard(recipe, shard, threads, [&](std::string_view lines) {
+    file.write_at(offset, lines);
+    offset += lines.size();
+  });
+}
+
+void generate(const GenOptions& options) {
+  const KeyRecipe recipe{&find_key_kind(options.kind), options.seed, parse_size(options.bytes),
+                         options.shards};
+  if (options.only_shard >= recipe.shards)
+    fail(Fault::kUsage, "--shard counts from 0, so it must be below --shards ({})", recipe.shards);
+  if (!options.folder.empty()) {
+    if (const Path stale = shard_path(options.folder, recipe.shards); std::filesystem::exists(stale))
+      fail(Fault::kFailed, "{} is left from a run with more shards; empty the folder first", stale.string());
+    make_folder(options.folder);
+  }
+  if (options.only_shard) return write_shard(recipe, *options.only_shard, options.folder);
+  for (uint64_t shard = 0; shard < recipe.shards; ++shard) write_shard(recipe, shard, options.folder);
+}
+
+std::string describe_kinds() {
+  std::string text = "Kinds:";
+  for (const KeyKind& kind : key_kinds()) text += fmt::format("\n  {:12}{}", kind.name, kind.description);
+  return text;
+}
+
+void define_gen(CLI::App& program) {
+  auto options = std::make_shared<GenOptions>();
+  CLI::App& gen = *program.add_subcommand("gen", "Write synthetic keys, the same for the same options");
+  gen.add_option("kind", options->kind, "The kind of key")->type_name("KIND")->capture_default_str();
+  gen.add_option("--bytes", options->bytes, "How much to write, in all shards together")
+      ->type_name("SIZE")
+      ->capture_default_str();
+  gen.add_option("--seed", options->seed, "Another seed gives other keys")
+      ->type_name("N")
+      ->capture_default_str();
+  gen.add_option("--shards", options->shards, "How many shards to deal the keys to")
+      ->check(CLI::Range(1, 100'000).description(""))
+      ->type_name("N")
+      ->capture_default_str();
+  gen.add_option("--shard", options->only_shard, "Write only this shard, counted from 0")->type_name("K");
+  gen.add_option("-o,--dir", options->folder, "Write DIR/keys-00000.txt and so on, not standard output")
+      ->type_name("DIR");
+  gen.footer(describe_kinds());
+  gen.callback([options] { generate(*options); });
+}
+
+const Command gen_command(define_gen);
+
+}  // namespace
+}  // namespace prefixsort
