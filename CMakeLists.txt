@@ -68,3 +68,5 @@ foreach(program ${programs})
   add_executable(${name} ${program})
   target_link_libraries(${name} PRIVATE core)
 endforeach()
+
+include(packaging/install.cmake)

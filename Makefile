@@ -1,6 +1,6 @@
 JOBS ?= $(shell nproc)
 
-.PHONY: all tools format clean
+.PHONY: all tools package format clean
 
 all: build/build.ninja
 	cmake --build build -j $(JOBS) --target prefixsort
@@ -8,6 +8,9 @@ all: build/build.ninja
 # The binary, the unit tests and the benchmark programs.
 tools: build/build.ninja
 	cmake --build build -j $(JOBS)
+
+package: all
+	cd build && cpack
 
 format:
 	git ls-files -co --exclude-standard '*.cpp' '*.h' | xargs clang-format-19 -i

@@ -64,7 +64,7 @@ void define_gen(CLI::App& program) {
   auto options = std::make_shared<GenOptions>();
   CLI::App& gen = *program.add_subcommand("gen", "Write synthetic keys, the same for the same options");
   gen.add_option("kind", options->kind, "The kind of key")->type_name("KIND")->capture_default_str();
-  gen.add_option("--bytes", options->bytes, "How much to write, in all shards together")
+  gen.add_option("--bytes,--size", options->bytes, "How much to write, in all shards together")
       ->type_name("SIZE")
       ->capture_default_str();
   gen.add_option("--seed", options->seed, "Another seed gives other keys")

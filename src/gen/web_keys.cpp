@@ -50,7 +50,8 @@ class Site {
                                       "org", "net", "de",  "fr",  "jp",  "edu"};
     constexpr Choices<6> kHosts = {"www", "www", "www", "blog", "shop", "en"};
     Dice dice(seed, rank);
-    name_ = word(dice.next()) + word(dice.rank(kWordBits));
+    name_ = word(dice.next());
+    name_ += word(dice.rank(kWordBits));
     domain_ = dice.pick(kDomains);
     host_ = dice.pick(kHosts);
     scheme_ = dice.one_in(6) ? "http://" : "https://";

@@ -1,0 +1,56 @@
+"""Builds the Debian package, unpacks it elsewhere and uses what it holds."""
+
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+BUILD = Path(__file__).resolve().parent.parent / "build"
+
+
+def run(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=120, **options).stdout
+
+
+@pytest.fixture(scope="module")
+def usr(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder)
+    (package,) = folder.glob("prefixsort_*.deb")
+    run("dpkg-deb", "--extract", package, folder / "root")
+    return folder / "root/usr"
+
+
+def help_pages(program, words=()):
+    """Yields each command's words and its long options, as --help shows them."""
+    text = run(program, *words, "--help", text=True)
+    yield words, set(re.findall(r"^  (?:-\w,)?(--[\w-]+)", text, re.MULTILINE)) - {"--help", "--version"}
+    for command in re.findall(r"^  ([a-z][\w-]*)", text.partition("Subcommands:")[2], re.MULTILINE):
+        yield from help_pages(program, (*words, command))
+
+
+def complete(usr, *words):
+    script = """source "$1"; COMP_WORDS=("${@:2}"); COMP_CWORD=$(($# - 2))
+                _prefixsort; echo "${COMPREPLY[@]}" """
+    path = usr / "share/bash-completion/completions/prefixsort"
+    return run("bash", "-c", script, "bash", path, "prefixsort", *words, text=True).split()
+
+
+def test_the_program_needs_only_libc(usr):
+    libraries = set(re.findall(r"^\s*(lib[\w+-]+)\.so", run("ldd", usr / "bin/prefixsort", text=True), re.M))
+    assert libraries - {"libm"} == {"libc"}
+
+
+def test_the_manual_and_completion_cover_every_command_and_option(usr):
+    roff = run("gzip", "-dc", usr / "share/man/man1/prefixsort.1.gz")
+    assert run("groff", "-man", "-Tutf8", "-ww", "-z", input=roff, stderr=subprocess.STDOUT) == b""
+    manual = run("groff", "-man", "-Tascii", "-P-cbou", "-rLL=500n", input=roff).decode()
+    sections = dict(re.findall(r"^   prefixsort (.+)\n((?:(?: {7}.*)?\n)*)", manual, re.MULTILINE))
+    pages = [page for page in help_pages(usr / "bin/prefixsort") if page[0]]
+    assert "--seed" in dict(pages)[("gen",)]
+    for words, options in pages:
+        assert options <= set(re.findall(r"--[\w-]+", sections[" ".join(words)]))
+        assert words[-1] in complete(usr, *words[:-1], words[-1][0])
+        assert options <= set(complete(usr, *words, "--"))
