@@ -12,12 +12,18 @@ using namespace key_file_layout;
 
 namespace {
 
-[[noreturn]] void fail_damaged(const File& file, std::string_view what) {
+[[noreturn]] void fail_damaged(const Medium& file, std::string_view what) {
   fail(Fault::kCorrupt, "{} is damaged: {}", file.path().string(), what);
 }
 
+std::string read_bytes(const Medium& file, uint64_t offset, size_t size) {
+  std::string bytes(size, '\0');
+  file.read_at(offset, bytes.data(), size);
+  return bytes;
+}
+
 template <FixedRecord Record>
-Record read_record(const File& file, uint64_t offset) {
+Record read_record(const Medium& file, uint64_t offset) {
   Record record{};
   file.read_at(offset, reinterpret_cast<char*>(&record), sizeof record);
   return record;
@@ -30,7 +36,7 @@ struct Contents {
   std::array<std::vector<uint64_t>, kLists> page_offsets;
 };
 
-Contents read_contents(const File& file) {
+Contents read_contents(const Medium& file) {
   const uint64_t size = file.size();
   if (size < sizeof(Footer)) fail_damaged(file, "it is cut short");
   Contents contents{.footer = read_record<Footer>(file, size - sizeof(Footer))};
@@ -48,7 +54,7 @@ Contents read_contents(const File& file) {
   }
   if (directory_bytes > size - sizeof(Footer)) fail_damaged(file, "it is cut short");
   contents.directory_offset = size - sizeof(Footer) - directory_bytes;
-  const std::string directory = file.read_at(contents.directory_offset, directory_bytes);
+  const std::string directory = read_bytes(file, contents.directory_offset, directory_bytes);
   if (checksum_of(footer, directory) != footer.checksum) fail_damaged(file, "its footer fails its checksum");
   ByteReader reader(directory);
   for (std::vector<uint64_t>& offsets : contents.page_offsets) {
@@ -71,7 +77,8 @@ uint64_t last_not_past(uint64_t count, IsPast is_past) {
 }  // namespace
 
 struct KeyFile::State {
-  File file;
+  std::unique_ptr<Medium> medium;
+  const Medium& file = *medium;
   Contents contents;
 
   Slot slot(size_t list, uint64_t number) const {
@@ -87,14 +94,14 @@ struct KeyFile::State {
   }
 
   std::string content(const Slot& slot, uint64_t offset, size_t size) const {
-    std::string bytes = file.read_at(offset, size);
+    std::string bytes = read_bytes(file, offset, size);
     if (checksum(bytes) != slot.content_checksum)
       fail_damaged(file, fmt::format("the bytes at {} fail their checksum", offset));
     return bytes;
   }
 };
 
-KeyFile::KeyFile(File file) : state_(new State{std::move(file)}) {
+KeyFile::KeyFile(std::unique_ptr<Medium> medium) : state_(new State{std::move(medium)}) {
   state_->contents = read_contents(state_->file);
 }
 

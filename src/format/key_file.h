@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "format/codec.h"
 #include "format/key_block.h"
+#include "format/medium.h"
 #include "strings/entry.h"
 #include "strings/key_bound.h"
 
@@ -28,7 +29,8 @@ struct KeyFileOptions {
 
 class KeyFileWriter {
  public:
-  KeyFileWriter(File file, KeyFileOptions options);
+  KeyFileWriter(File file, KeyFileOptions options) : KeyFileWriter(medium_of(std::move(file)), options) {}
+  KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options);
   ~KeyFileWriter();
   // Keys must be strictly increasing, with exact LCPs.
   void add(const Entry& entry);
@@ -46,7 +48,8 @@ class KeyFileWriter {
 // An open key file. Thread-safe. It holds only 8 bytes for each 1,024 blocks. Damage throws kCorrupt.
 class KeyFile {
  public:
-  explicit KeyFile(File file);
+  explicit KeyFile(File file) : KeyFile(medium_of(std::move(file))) {}
+  explicit KeyFile(std::unique_ptr<Medium> medium);
   ~KeyFile();
 
   const Path& path() const;

@@ -22,7 +22,7 @@ struct List {
 }  // namespace
 
 struct KeyFileWriter::State {
-  File file;
+  std::unique_ptr<Medium> medium;
   KeyFileOptions options;
   BlockEncoder block;
   std::array<List, kLists> lists;
@@ -34,11 +34,11 @@ struct KeyFileWriter::State {
   uint64_t offset() const { return written_bytes + pending.size(); }
 
   void write_pending() {
-    file.write_at(written_bytes, pending);
+    medium->append(pending);
     written_bytes += pending.size();
     pending.clear();
     if (options.start_sync && written_bytes >= syncing_bytes + kStartSyncBytes) {
-      file.start_sync();
+      medium->start_sync();
       syncing_bytes = written_bytes;
     }
   }
@@ -69,8 +69,8 @@ struct KeyFileWriter::State {
   }
 };
 
-KeyFileWriter::KeyFileWriter(File file, KeyFileOptions options)
-    : state_(new State{std::move(file), options, BlockEncoder(options.block_bytes)}) {}
+KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options)
+    : state_(new State{std::move(medium), options, BlockEncoder(options.block_bytes)}) {}
 
 KeyFileWriter::~KeyFileWriter() = default;
 

@@ -22,12 +22,13 @@ size_t Chunk::free_bytes() const {
          kTextPaddingBytes;
 }
 
-bool Chunk::fill(LineReader& input, size_t goal_bytes) {
+bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
   read_bytes_ -= indexed_bytes_;
   std::memmove(pages_.data(), pages_.data() + indexed_bytes_, read_bytes_);
   indexed_bytes_ = 0;
   keys_ = keys_end();
   index_lines();
+  ReaderPool::Loan input(readers);
   while (read_bytes_ < goal_bytes && free_bytes() >= kReadBytes) {
     const size_t got = input.read(pages_.data() + read_bytes_, kReadBytes);
     if (got == 0) break;

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <span>
 
-#include "input/line_reader.h"
 #include "sorter/pages.h"
+#include "sorter/reader_pool.h"
 #include "strings/sort_keys.h"
 
 namespace prefixsort {
@@ -20,7 +20,7 @@ class Chunk {
 
   // Drops the keys held and takes new ones, until it has about `goal_bytes` or is full. Returns false
   // if there are none.
-  bool fill(LineReader& input, size_t goal_bytes);
+  bool fill(ReaderPool& readers, size_t goal_bytes);
   size_t bytes() const { return indexed_bytes_; }
   // Whether lines were read that the next `fill` will take first.
   bool has_leftover() const { return indexed_bytes_ < read_bytes_; }

@@ -1,26 +1,24 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <vector>
 
-#include "base/file.h"
-#include "sorter/runs.h"
+#include "sorter/run_store.h"
 
 namespace prefixsort {
 
-struct Run {
-  Path path;
-  uint64_t front_coded_bytes = 0;
+struct MergeOptions {
+  size_t max_runs = 1;
+  uint64_t memory_bytes = 0;
+  size_t threads = 1;
+  std::function<void(uint64_t)> progress = [](uint64_t) {};
 };
 
-// Set aside for a LineReader and its decompressor.
-constexpr uint64_t kReaderMemoryBytes = 3 << 20;
+// Merges runs, and removes those merged, until at most `max_runs` are left.
+void merge_down(std::vector<Run>& runs, RunStore& store, const MergeOptions& options);
 
-// The resident memory of one KeyFileWriter with its codec, and of one KeyFileCursor.
-uint64_t writer_memory_bytes(size_t block_bytes, size_t longest_key_bytes);
-uint64_t cursor_memory_bytes(size_t block_bytes, size_t longest_key_bytes);
-
-// Merges runs, and removes those merged, until at most `options.max_runs` are left.
-void merge_down(std::vector<Run>& runs, size_t longest_key_bytes, const RunOptions& options);
+size_t longest_key_bytes(std::span<const Run> runs);
 
 }  // namespace prefixsort

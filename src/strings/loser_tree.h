@@ -122,11 +122,11 @@ class MergedCursor {
   Entry entry_;
 };
 
-template <typename Cursor>
-std::vector<Cursor*> pointers_to(std::vector<Cursor>& cursors) {
-  std::vector<Cursor*> pointers;
-  pointers.reserve(cursors.size());
-  for (Cursor& cursor : cursors) pointers.push_back(&cursor);
+template <typename Items>
+std::vector<typename Items::value_type*> pointers_to(Items& items) {
+  std::vector<typename Items::value_type*> pointers;
+  pointers.reserve(items.size());
+  for (auto& item : items) pointers.push_back(&item);
   return pointers;
 }
 

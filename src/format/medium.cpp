@@ -1,0 +1,28 @@
+#include "format/medium.h"
+
+namespace prefixsort {
+namespace {
+
+class FileMedium : public Medium {
+ public:
+  explicit FileMedium(File file) : file_(std::move(file)) {}
+
+  const Path& path() const override { return file_.path(); }
+  uint64_t size() const override { return file_.size(); }
+  void read_at(uint64_t offset, char* out, size_t size) const override { file_.read_at(offset, out, size); }
+  void append(std::string_view bytes) override {
+    file_.write_at(appended_bytes_, bytes);
+    appended_bytes_ += bytes.size();
+  }
+  void start_sync() override { file_.start_sync(); }
+
+ private:
+  File file_;
+  uint64_t appended_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Medium> medium_of(File file) { return std::make_unique<FileMedium>(std::move(file)); }
+
+}  // namespace prefixsort

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+// Where the bytes of a key file lie: in a file of their own, or in a stretch of scratch space.
+class Medium {
+ public:
+  virtual ~Medium() = default;
+  virtual const Path& path() const = 0;  // for messages
+  virtual uint64_t size() const = 0;
+  // Thread-safe. Reading past the end throws kCorrupt.
+  virtual void read_at(uint64_t offset, char* out, size_t size) const = 0;
+  virtual void append(std::string_view bytes) = 0;
+  virtual void start_sync() {}
+};
+
+// Appending starts at the file's first byte.
+std::unique_ptr<Medium> medium_of(File file);
+
+}  // namespace prefixsort

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <cstring>
+#include <mutex>
+
+#include "sorter/output_file.h"
+#include "sorter/pages.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+// Lets numbered stretches of the output through in order.
+class Turns {
+ public:
+  // Throws kCancelled after `abandon`.
+  void wait_for(uint64_t number);
+  void pass_on();
+  void abandon();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  uint64_t number_ = 0;
+  bool abandoned_ = false;
+};
+
+// Turns entries into lines. It buffers a stretch until its turn comes, and streams what does not fit.
+class LineWriter {
+ public:
+  static constexpr size_t kMinBufferBytes = kMaxKeyBytes + 1;
+
+  LineWriter(OutputFile& output, Turns& turns, size_t buffer_bytes, bool unique)
+      : output_(output), turns_(turns), buffer_(std::max(buffer_bytes, kMinBufferBytes)), unique_(unique) {}
+
+  template <typename Cursor>
+  void write_stretch(uint64_t number, Cursor&& keys) {
+    number_ = number;
+    while (keys.next()) {
+      const Entry& entry = keys.entry();
+      add(entry.key);
+      if (entry.count > 1 && !unique_) repeat(entry.key, entry.count - 1);
+    }
+    end_stretch();
+  }
+
+ private:
+  void add(std::string_view key) {
+    if (key.size() >= buffer_.size() - filled_bytes_) [[unlikely]]
+      flush();
+    char* const out = buffer_.data() + filled_bytes_;
+    std::memcpy(out, key.data(), key.size());
+    out[key.size()] = '\n';
+    filled_bytes_ += key.size() + 1;
+  }
+  void repeat(std::string_view key, uint64_t count);
+  OutputFile::Claim claim();
+  void flush();
+  void end_stretch();
+
+  OutputFile& output_;
+  Turns& turns_;
+  Pages buffer_;
+  bool unique_;
+  size_t filled_bytes_ = 0;
+  uint64_t number_ = 0;
+};
+
+}  // namespace prefixsort

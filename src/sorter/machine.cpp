@@ -1,0 +1,66 @@
+#include "sorter/machine.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+
+#include "base/file.h"
+
+namespace prefixsort {
+namespace {
+
+uint64_t soft_limit(int resource) {
+  rlimit limit{};
+  return ::getrlimit(resource, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+}
+
+uint64_t number_in(const Path& path) {
+  uint64_t number = 0;
+  return std::ifstream(path) >> number ? number : UINT64_MAX;
+}
+
+// The lowest limit on our control group or one above it.
+uint64_t control_group_limit_bytes() {
+  const Path root = "/sys/fs/cgroup";
+  uint64_t bytes = std::min(number_in(root / "memory.max"), number_in(root / "memory/memory.limit_in_bytes"));
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (Path group = line.substr(4); !group.empty(); group = group.parent_path())
+      bytes = std::min(bytes, number_in(root / group / "memory.max"));
+  }
+  return bytes;
+}
+
+uint64_t available_bytes() {
+  std::ifstream figures("/proc/meminfo");
+  for (std::string word; figures >> word;) {
+    if (uint64_t kibibytes = 0; word == "MemAvailable:" && figures >> kibibytes) return kibibytes << 10;
+  }
+  return physical_memory_bytes();
+}
+
+}  // namespace
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return CPU_SETSIZE;  // it fails only on more
+  return static_cast<size_t>(CPU_COUNT(&cores));
+}
+
+uint64_t physical_memory_bytes() {
+  return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * static_cast<uint64_t>(::getpagesize());
+}
+
+uint64_t usable_memory_bytes() {
+  return std::min({available_bytes(), control_group_limit_bytes(), soft_limit(RLIMIT_AS) / 2,
+                   soft_limit(RLIMIT_DATA) / 2});
+}
+
+size_t spare_descriptors() { return std::max<uint64_t>(soft_limit(RLIMIT_NOFILE) / 2, 6) - 4; }
+
+}  // namespace prefixsort

@@ -1,0 +1,183 @@
+#include "sorter/output_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <tuple>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kWindowBytes = OutputFile::kFillMemoryBytes;
+constexpr size_t kLeastMappedBytes = 256 << 10;
+
+[[noreturn]] void fail_to_write(const Path& path) {
+  const int number = errno;
+  fail(Fault::kDisk, "cannot write {}: {}{}", path.string(), describe_errno(number),
+       number == ENOSPC ? "; free some space and try again" : "");
+}
+
+File adopt(int descriptor, const Path& path) {
+  if (descriptor < 0) fail_to_write(path);
+  return {descriptor, path};
+}
+
+void write_stream(const File& file, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t put = ::write(file.descriptor(), bytes.data(), bytes.size());
+    if (put >= 0) {
+      bytes.remove_prefix(static_cast<size_t>(put));
+    } else if (errno == EAGAIN) {
+      pollfd waiting{file.descriptor(), POLLOUT, 0};
+      ::poll(&waiting, 1, -1);
+    } else if (errno != EINTR) {
+      fail_to_write(file.path());
+    }
+  }
+}
+
+// Stops at a link in /proc, such as /dev/stdout leads to: that names an open file, not a place.
+Path follow_links(Path path) {
+  constexpr int kMaxLinks = 40;
+  for (int links = 0; links < kMaxLinks && std::filesystem::is_symlink(path); ++links) {
+    struct statfs system{};
+    if (::statfs(path.parent_path().c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) break;
+    path = path.parent_path() / std::filesystem::read_symlink(path);
+  }
+  return path;
+}
+
+Path draft_name_for(const Path& target) {
+  return target.parent_path() / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
+}
+
+}  // namespace
+
+OutputFile::OutputFile(const Path& path) {
+  if (path.empty()) {
+    file_ = adopt(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0), "standard output");
+    return;
+  }
+  const Path target = follow_links(std::filesystem::absolute(path));
+  struct stat old{};
+  const bool exists = ::lstat(target.c_str(), &old) == 0;
+  if (!exists && errno != ENOENT) fail_to_write(path);
+  if (exists && !S_ISREG(old.st_mode)) {
+    file_ = adopt(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), path);
+    return;
+  }
+  if (exists && ::faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) fail_to_write(path);
+  target_ = target;
+  open_draft(path);
+  if (exists) {
+    // Only root may give a file away, but any member may keep its group.
+    if (::fchown(file_.descriptor(), old.st_uid, old.st_gid) != 0)
+      std::ignore = ::fchown(file_.descriptor(), static_cast<uid_t>(-1), old.st_gid);
+    ::fchmod(file_.descriptor(), old.st_mode & ACCESSPERMS);
+  }
+}
+
+void OutputFile::open_draft(const Path& path) {
+  // A nameless draft vanishes even on SIGKILL. Network file systems have no such thing.
+  int descriptor = ::open(target_.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, DEFFILEMODE);
+  if (descriptor < 0 && errno == EOPNOTSUPP) {
+    draft_name_ = draft_name_for(target_);
+    descriptor = ::open(draft_name_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, DEFFILEMODE);
+  }
+  file_ = adopt(descriptor, path);
+  // On these, write() admits one thread at a time, and a mapping admits all.
+  struct statfs system{};
+  ::fstatfs(descriptor, &system);
+  allocates_ahead_ = system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC;
+  can_map_ = allocates_ahead_ || system.f_type == TMPFS_MAGIC;
+}
+
+OutputFile::~OutputFile() {
+  if (!draft_name_.empty()) ::unlink(draft_name_.c_str());
+}
+
+OutputFile::Claim OutputFile::claim(std::string_view bytes) {
+  if (target_.empty()) {
+    write_stream(file_, bytes);
+    return {};
+  }
+  claimed_bytes_ += bytes.size();
+  if (can_map_ && bytes.size() >= kLeastMappedBytes && claimed_bytes_ > file_bytes_) grow();
+  return {claimed_bytes_ - bytes.size(), bytes};
+}
+
+// A failure here only sends `fill` down the plain path, which names the cause if there is one.
+void OutputFile::grow() {
+  constexpr uint64_t kMostAheadBytes = 256 << 20;
+  const uint64_t wanted_bytes = claimed_bytes_ + std::min(claimed_bytes_, kMostAheadBytes);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  const uint64_t bytes =
+      std::min<uint64_t>(((wanted_bytes / kWindowBytes) + 1) * kWindowBytes, limit.rlim_cur);
+  if (allocates_ahead_) {
+    ::fallocate(file_.descriptor(), 0, static_cast<off_t>(file_bytes_),
+                static_cast<off_t>(bytes - file_bytes_));
+  } else {
+    std::ignore = ::ftruncate(file_.descriptor(), static_cast<off_t>(bytes));
+  }
+  file_bytes_ = bytes;
+}
+
+void OutputFile::fill(const Claim& claim) const {
+  const bool maps = can_map_ && claim.bytes.size() >= kLeastMappedBytes;
+  for (size_t done = 0; done < claim.bytes.size();) {
+    const uint64_t offset = claim.offset + done;
+    const std::string_view bytes = claim.bytes.substr(done, kWindowBytes - (offset % kWindowBytes));
+    if (!maps || !fill_by_mapping(offset, bytes)) file_.write_at(offset, bytes);
+    done += bytes.size();
+  }
+}
+
+bool OutputFile::fill_by_mapping(uint64_t offset, std::string_view bytes) const {
+  const size_t skipped_bytes = offset % kWindowBytes;
+  void* const window = ::mmap(nullptr, kWindowBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.descriptor(),
+                              static_cast<off_t>(offset - skipped_bytes));
+  if (window == MAP_FAILED) return false;
+  ::madvise(window, kWindowBytes, MADV_HUGEPAGE);
+  // Faulting the pages in first turns a full disk into an error instead of SIGBUS.
+  char* const out = static_cast<char*>(window) + skipped_bytes;
+  const size_t lead_bytes = skipped_bytes % static_cast<size_t>(::getpagesize());
+  const bool is_ready = ::madvise(out - lead_bytes, lead_bytes + bytes.size(), MADV_POPULATE_WRITE) == 0;
+  if (is_ready) std::memcpy(out, bytes.data(), bytes.size());
+  ::munmap(window, kWindowBytes);
+  return is_ready;
+}
+
+void OutputFile::commit(const std::vector<Path>& inputs) {
+  if (target_.empty()) return;
+  if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
+  // Closing a descriptor is when a network file system reports a failed write.
+  if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());
+  const auto is_target = [this](const Path& input) {
+    std::error_code missing;
+    return std::filesystem::equivalent(input == "-" ? "/dev/stdin" : input, target_, missing);
+  };
+  if (std::ranges::any_of(inputs, is_target)) file_.sync();
+  if (draft_name_.empty()) {
+    draft_name_ = draft_name_for(target_);
+    const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
+    if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, draft_name_.c_str(), AT_SYMLINK_FOLLOW) != 0)
+      fail_to_write(file_.path());
+  }
+  if (::rename(draft_name_.c_str(), target_.c_str()) != 0) fail_to_write(file_.path());
+  draft_name_.clear();
+}
+
+}  // namespace prefixsort

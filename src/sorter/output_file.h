@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+// Where sorted text goes. A regular file is written as a draft beside its final place and appears whole
+// or not at all. Standard output, a pipe or a device is written as it is.
+class OutputFile {
+ public:
+  // An empty path is standard output. Symbolic links are followed, and stay.
+  explicit OutputFile(const Path& path);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile();
+
+  // Writing has two steps. Calls of `claim` must come one at a time, in the order of the output.
+  // Each returns what is left for `fill`, which any number of threads may then do at once.
+  struct Claim {
+    uint64_t offset = 0;
+    std::string_view bytes;
+  };
+  Claim claim(std::string_view bytes);
+  void fill(const Claim& claim) const;
+
+  // Puts the draft in place. If it replaces one of the inputs, it is first made to survive a power cut.
+  void commit(const std::vector<Path>& inputs);
+
+  static constexpr uint64_t kFillMemoryBytes = 2 << 20;  // resident during each `fill`
+
+ private:
+  void open_draft(const Path& path);
+  void grow();
+  bool fill_by_mapping(uint64_t offset, std::string_view bytes) const;
+
+  File file_;
+  Path target_;      // empty for a stream
+  Path draft_name_;  // empty while the draft has none
+  uint64_t claimed_bytes_ = 0;
+  uint64_t file_bytes_ = 0;
+  bool can_map_ = false;
+  bool allocates_ahead_ = false;
+};
+
+}  // namespace prefixsort

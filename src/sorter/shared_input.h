@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "input/line_reader.h"
+
+namespace prefixsort {
+
+// A list of files that several readers work through together. It must outlive them.
+class SharedInput {
+ public:
+  explicit SharedInput(const std::vector<Path>& paths);
+
+  // The size on disk, if all inputs are regular files.
+  std::optional<uint64_t> expected_bytes() const { return expected_bytes_; }
+  // Each piece goes to whichever reader asks first. Use one of the two only.
+  InputPieces pieces();
+  InputPieces whole_files();
+
+ private:
+  std::optional<InputPiece> next_piece();
+
+  std::mutex mutex_;
+  InputPieces files_;
+  std::optional<uint64_t> expected_bytes_ = 0;
+  std::optional<InputPiece> rest_;  // of the file that is being cut
+  uint64_t rest_end_ = 0;
+};
+
+}  // namespace prefixsort

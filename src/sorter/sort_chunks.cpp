@@ -1,0 +1,38 @@
+#include "sorter/sort_chunks.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "sorter/chunk.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+
+ChunkPlan plan_chunks(uint64_t memory_bytes, size_t most_threads, uint64_t own_bytes) {
+  const uint64_t least_bytes = own_bytes + Chunk::kMinBytes;
+  const size_t threads =
+      std::clamp<uint64_t>(memory_bytes / least_bytes, 1, std::max<size_t>(most_threads, 1));
+  return {threads, std::max(memory_bytes / threads, least_bytes) - own_bytes};
+}
+
+std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
+                             const std::function<Run(SortedKeyCursor&)>& write) {
+  std::atomic<uint64_t> read_bytes = 0;
+  std::mutex mutex;
+  std::vector<Run> runs;
+  Crew crew;
+  crew.run(plan.threads, [&] {
+    Chunk chunk(plan.chunk_memory_bytes);
+    while (!crew.has_failed() && chunk.fill(readers, plan.goal_bytes(read_bytes))) {
+      read_bytes += chunk.bytes();
+      SortedKeyCursor keys = chunk.sort();
+      const Run run = write(keys);
+      const std::scoped_lock lock(mutex);
+      runs.push_back(run);
+    }
+  });
+  return runs;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "sorter/reader_pool.h"
+#include "sorter/run_store.h"
+#include "strings/sort_keys.h"
+
+namespace prefixsort {
+
+// What one LineReader may hold, apart from a zstd file's window.
+constexpr uint64_t kReaderMemoryBytes = kMaxKeyBytes + (256 << 10);
+
+struct ChunkPlan {
+  size_t threads = 1;
+  uint64_t chunk_memory_bytes = 0;                          // for each thread
+  std::function<uint64_t(uint64_t read_bytes)> goal_bytes;  // of the next chunk's text
+};
+
+// Divides memory among as many threads as it is enough for, each of which also needs `own_bytes`.
+ChunkPlan plan_chunks(uint64_t memory_bytes, size_t most_threads, uint64_t own_bytes);
+
+// Sorts the input in chunks, and has `write` turn each into a run on the thread that sorted it.
+std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
+                             const std::function<Run(SortedKeyCursor&)>& write);
+
+}  // namespace prefixsort
