@@ -1,7 +1,6 @@
 """Builds the Debian package, unpacks it elsewhere and uses what it holds."""
 
 import re
-import shlex
 import subprocess
 from pathlib import Path
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <cerrno>
 
@@ -43,7 +44,7 @@ File Roots::open(const Path& path) const {
   const File pin(pin_descriptor, path);
   const Path pinned = fmt::format("/proc/self/fd/{}", pin.descriptor());
   if (place_of_real(std::filesystem::read_symlink(pinned)) != Place::kInside) refuse(path);
-  if (!std::filesystem::is_regular_file(pinned))
+  if (struct stat status{}; ::fstat(pin.descriptor(), &status) != 0 || !S_ISREG(status.st_mode))
     fail(Fault::kBadInput, "{} is not a regular file; narrow the pattern, or pipe it to submit",
          path.string());
   const int descriptor = ::open(pinned.c_str(), O_RDONLY | O_CLOEXEC);

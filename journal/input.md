@@ -1,0 +1,34 @@
+# Reading input
+
+## Listing a million files in a 64 MiB node
+
+The usual way is to expand the pattern into a list and sort it. As a stand-in for that, Python's
+`sorted(glob(...))` took 228 MiB and 1.9 s for a million 50-byte paths in one folder. The walk therefore
+hands each match to a small external sort (2 MiB batches, one merge), and keeps one mark for every 256 files
+to find a share. That took 6.4 MiB and 3.8 s, which includes a `stat` and an access check for each file
+(`input_bench`, one EPYC core, tmpfs, three runs).
+
+Sending the list between nodes was ruled out without trying it: a million names are far over the 256 KiB
+that a node may spend on overhead. Nodes list for themselves and compare a fingerprint.
+
+## Staying inside the input roots
+
+Resolving a path and then opening it leaves a gap in which a link can be swapped. `openat2` with
+`RESOLVE_BENEATH` closes the gap, but refuses absolute links within a root and links from one root to another,
+and needs Linux 5.6. It was not built. We pin the file with `O_PATH`, ask `/proc/self/fd` where it lies, and
+reopen that descriptor. Opening and reading a one-line file then takes about 20 microseconds, and the profile
+is flat and in the kernel. Replacing one of the three `/proc` look-ups with `fstat` took it from 22 to 19.
+
+A file weighs its bytes plus 4 KiB when shares are cut: 20 microseconds is what 4 KiB takes at 200 MB/s.
+
+## Telling gzip from binary keys
+
+Keys may hold any bytes, and one random file in 65,536 starts with `1f 8b`. Checking the method, flags, effort
+and system bytes as well leaves about one in 10^11. The strict check alone would read a gzip file with a
+damaged header as keys, without a word, so for names that end in `.gz` or `.zst` a header with one wrong byte
+counts as damage. A test flips every bit of a small file of each kind.
+
+## Which inflater
+
+zlib gives 249 MB/s. libdeflate needs a whole member in memory, and a member can be gigabytes. Debian 12 has
+ISA-L only as a shared library, and the binary must be static. Neither was measured.
