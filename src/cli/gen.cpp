@@ -1,5 +1,3 @@
-#include <cerrno>
-#include <cstdio>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -8,6 +6,7 @@
 #include "base/file.h"
 #include "base/size.h"
 #include "cli/command.h"
+#include "cli/terminal.h"
 #include "gen/generate.h"
 
 namespace prefixsort {
@@ -21,11 +20,6 @@ struct GenOptions {
   std::optional<uint64_t> only_shard;
   std::string folder;
 };
-
-void write_to_output(std::string_view lines) {
-  if (std::fwrite(lines.data(), 1, lines.size(), stdout) != lines.size() || std::fflush(stdout) != 0)
-    fail(Fault::kDisk, "cannot write to standard output: {}", describe_errno(errno));
-}
 
 Path shard_path(const Path& folder, uint64_t shard) { return folder / fmt::format("keys-{:05}.txt", shard); }
 

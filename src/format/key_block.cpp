@@ -78,6 +78,11 @@ size_t check_block(std::string_view stored_blocks) {
   return size;
 }
 
+uint64_t first_ordinal_of(std::string_view stored_blocks) {
+  ByteReader reader(stored_blocks);
+  return take_record<Header>(reader).first_ordinal;
+}
+
 void BlockDecoder::load(std::string_view stored_block) {
   skip_rest();
   ByteReader reader(stored_block);

@@ -1,0 +1,36 @@
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/table_read.h"
+
+namespace prefixsort {
+namespace {
+
+struct CatOptions {
+  std::string table;
+  Selection selection;
+};
+
+void define_cat(CLI::App& program) {
+  auto options = std::make_shared<CatOptions>();
+  Selection& selection = options->selection;
+  CLI::App& command = *program.add_subcommand("cat", "Print a table's keys, in order");
+  command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
+  command.add_option("--part", selection.part, "Only this part, counted from 0")
+      ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""))
+      ->type_name("K");
+  command.add_option("--prefix", selection.prefix, "Only keys that start with this")->type_name("P");
+  command.add_option("--from", selection.bounds.from, "Only keys from this one on")->type_name("KEY");
+  // CLI11 would take an empty value for none, but no key is below the empty one.
+  const auto take_to = [&selection](const std::string& key) { selection.bounds.to = key; };
+  command.add_option_function<std::string>("--to", take_to, "Only keys below this one")->type_name("KEY");
+  command.callback([options, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    TableRead(client, options->table, options->selection).write_lines(write_to_output);
+  });
+}
+
+const Command cat_command(define_cat);
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,65 @@
+#include "base/clock.h"
+#include "base/duration.h"
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+#include "cli/terminal.h"
+#include "client/export_table.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int kMaxParts = 1'000'000;
+
+struct ExportArguments {
+  std::string table;
+  std::string dir;
+  std::string format = "text";
+  std::optional<uint64_t> parts;
+};
+
+std::map<std::string, ExportFormat> formats() {
+  return {{"text", ExportFormat::kText},
+          {"gzip", ExportFormat::kGzip},
+          {"zstd", ExportFormat::kZstd},
+          {"zipnum", ExportFormat::kZipNum}};
+}
+
+void run_export(ClusterClient& client, const ExportArguments& arguments) {
+  const int64_t start_ms = steady_ms();
+  OpenTable table(client, arguments.table);
+  const pb::Totals& totals = table.summary().totals();
+  ProgressBar bar;
+  const auto progress = [&](uint64_t bytes) {
+    bar.show("exporting", bytes, totals.bytes(), ProgressBar::Unit::kBytes);
+  };
+  const uint64_t parts =
+      export_table(table, {arguments.dir, formats().at(arguments.format), arguments.parts, progress});
+  bar.clear();
+  tell("exported {} to {}: {} in {}, {}", arguments.table, arguments.dir, format_count(totals.keys(), "key"),
+       format_count(parts, "part"), format_duration(steady_ms() - start_ms));
+}
+
+void define_export(CLI::App& program) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App& command = *program.add_subcommand("export", "Write a table to a folder of numbered files");
+  command.add_option("table", arguments->table, "The table")->required()->type_name("TABLE");
+  command.add_option("dir", arguments->dir, "A new or empty folder")->required()->type_name("DIR");
+  command.add_option("--format", arguments->format, "text, gzip, zstd or zipnum")
+      ->check(CLI::IsMember(formats()).description(""))
+      ->type_name("FORMAT")
+      ->capture_default_str();
+  command
+      .add_option("--parts", arguments->parts, "Cut into this many files of even size, not the table's parts")
+      ->check(CLI::Range(1, kMaxParts).description(""))
+      ->type_name("N");
+  command.callback([arguments, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    run_export(client, *arguments);
+  });
+}
+
+const Command export_command(define_export);
+
+}  // namespace
+}  // namespace prefixsort

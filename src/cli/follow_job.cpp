@@ -1,0 +1,86 @@
+#include "cli/follow_job.h"
+
+#include "base/duration.h"
+#include "base/size.h"
+#include "cli/progress_bar.h"
+#include "cli/terminal.h"
+#include "client/job_json.h"
+#include "client/jobs.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+std::string ratio(uint64_t part, uint64_t whole, std::string_view whole_name) {
+  if (whole == 0) return "";
+  return fmt::format("{:.2f} x {}", static_cast<double>(part) / static_cast<double>(whole), whole_name);
+}
+
+Rows traffic_rows(const Json& report) {
+  const uint64_t total = report["total_bytes"];
+  const uint64_t prefix_sum = report["distinguishing_prefix_sum"];
+  Rows rows = {{"  input", format_size(report["input_bytes"]),
+                "D (distinguishing prefixes) is " + format_size(prefix_sum)},
+               {"  on the wire", format_size(total), ratio(total, report["input_bytes"], "the input")}};
+  for (const std::string name : kCounterNames) {
+    const uint64_t bytes = report["bytes"][name];
+    std::string note;
+    if (name == "sort") {
+      note = fmt::format("{}{}the bound is {}", ratio(bytes, prefix_sum, "D"), prefix_sum > 0 ? "; " : "",
+                         format_size(report["sort_bound"]));
+    }
+    if (name == "mirror" && report["mirror_state"] == "running")
+      note = "so far; it goes on in the background";
+    if (bytes > 0 || !note.empty()) rows.push_back({"    " + name, format_size(bytes), note});
+  }
+  return rows;
+}
+
+void print_summary(const Json& report) {
+  tell("committed {}: {} in {}, {} on {}", report["table"].get<std::string>(),
+       format_count(report["keys"], "key"), format_count(report["parts"], "part"),
+       format_duration(std::llround(report["seconds"].get<double>() * 1000)),
+       format_count(report["nodes"], "node"));
+  std::string traffic = format_columns("<><", traffic_rows(report));
+  traffic.pop_back();
+  write_message(traffic);
+  if (report["keys"] != report["input_keys"]) {
+    tell("  dropped {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
+         format_count(report["dropped"]["headers"], "header line"));
+  }
+  if (!report["crash_free"].get<bool>())
+    tell("  a node was lost during the job, so the bound does not apply");
+}
+
+}  // namespace
+
+pb::JobView follow_job(ClusterClient& client, uint64_t job, bool until_mirrored) {
+  ProgressBar bar;
+  const auto on_progress = [&](const pb::JobView& view) {
+    if (has_ended(view) && !until_mirrored) return;
+    const std::string& phase = has_ended(view) ? "mirroring" : view.phase();
+    bar.show(phase.empty() ? job_state_name(view.record().state()) : phase, view.done(), view.total(),
+             phase == "exchanging" ? ProgressBar::Unit::kBytes : ProgressBar::Unit::kSteps);
+  };
+  const auto on_outage = [&](const Error& error) {
+    bar.clear();
+    tell("still waiting for job {}: {}", job_name(job), error.what());
+  };
+  return wait_for_job(client, job, {until_mirrored, on_progress, on_outage});
+}
+
+void announce_verdict(const ClusterClient& client, const pb::JobView& job) {
+  const pb::JobRecord& record = job.record();
+  if (record.state() == pb::JOB_CANCELLED) {
+    fail(Fault::kCancelled, "job {} was cancelled; nothing was committed", job_name(record.id()));
+  }
+  if (record.state() != pb::JOB_COMMITTED) {
+    fail(Fault::kFailed, "job {} failed and committed nothing: {}", job_name(record.id()),
+         printable(record.error()));
+  }
+  if (record.has_spec()) print_summary(report_json(client, job));
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,55 @@
+#include "base/clock.h"
+#include "base/duration.h"
+#include "base/size.h"
+#include "cli/client_files.h"
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/job_spec.h"
+
+namespace prefixsort {
+namespace {
+
+struct LoadOptions {
+  std::string name;
+  std::vector<std::string> files;
+  std::optional<std::string> local;
+};
+
+void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& options) {
+  check_name("dataset", options.name);
+  const int64_t start_ms = steady_ms();
+  ClientFiles files(options.files);
+  ClusterClient client(load_cluster());
+  Upload upload(client);
+  if (options.local) {
+    upload.store_local(*options.local);
+  } else {
+    files.store(upload);
+  }
+  upload.commit(options.name);
+  tell("loaded {}: {}, {}, in {}", options.name, format_count(upload.totals().keys, "line"),
+       format_size(upload.totals().bytes), format_duration(steady_ms() - start_ms));
+}
+
+void define_load(CLI::App& program) {
+  auto options = std::make_shared<LoadOptions>();
+  CLI::App& command = *program.add_subcommand("load", "Store input on two machines, for `submit --dataset`");
+  command.add_option("name", options->name, "The dataset to make or replace")->required()->type_name("NAME");
+  CLI::Option* files =
+      command.add_option("files", options->files, "The client's own files; standard input by default");
+  const auto take_local = [options](const std::string& pattern) {
+    options->local = absolute_pattern(pattern);
+  };
+  command
+      .add_option_function<std::string>("--local", take_local,
+                                        "Each node's own files; {node} stands for its name")
+      ->type_name("GLOB")
+      ->excludes(files->type_name("FILE"));
+  command.callback([options, load_cluster = add_cluster_option(command)] { load(load_cluster, *options); });
+}
+
+const Command load_command(define_load);
+
+}  // namespace
+}  // namespace prefixsort

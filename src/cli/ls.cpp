@@ -1,0 +1,71 @@
+#include "base/size.h"
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/tables.h"
+
+namespace prefixsort {
+namespace {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+struct LsOptions {
+  std::optional<std::string> table;
+  bool json = false;
+};
+
+std::string describe_copies(const Json& stored) {
+  if (stored["unreadable"] > 0) return "UNREADABLE";
+  if (stored["at_risk"] > 0) return "AT RISK";
+  return stored.value("mirrored", true) ? "mirrored" : "spread";
+}
+
+std::string format_tables(const Json& list) {
+  Rows rows = {{"NAME", "KIND", "KEYS", "BYTES", "PARTS", "COPIES", "COMMITTED"}};
+  for (const std::string kind : {"table", "dataset"}) {
+    for (const Json& stored : list[kind + "s"]) {
+      rows.push_back({stored["name"], kind, format_count(stored["keys"]), format_size(stored["bytes"]),
+                      stored.contains("parts") ? format_count(stored["parts"]) : "-", describe_copies(stored),
+                      format_time(stored["committed_unix_ms"])});
+    }
+  }
+  return format_columns("<<>>><<", rows);
+}
+
+std::string format_parts(const Json& table) {
+  Rows rows = {{"PART", "KEYS", "BYTES", "MACHINES", "MIRRORED", ""}};
+  for (const Json& part : table["parts"]) {
+    const auto machines = part["machines"].get<std::vector<std::string>>();
+    rows.push_back({part["part"].dump(), format_count(part["keys"]), format_size(part["bytes"]),
+                    machines.empty() ? "-" : fmt::to_string(fmt::join(machines, ",")),
+                    part["mirrored"].get<bool>() ? "yes" : "no",
+                    part["at_risk"].get<bool>() ? "AT RISK" : ""});
+  }
+  return format_columns(">>><<<", rows);
+}
+
+void list(ClusterClient& client, const LsOptions& options) {
+  if (!options.table) {
+    const Json json = tables_json(list_tables(client));
+    return write_to_output(options.json ? to_text(json) : format_tables(json));
+  }
+  OpenTable table(client, *options.table);
+  const Json json = parts_json(table);
+  write_to_output(options.json ? to_text(json) : format_parts(json));
+}
+
+void define_ls(CLI::App& program) {
+  auto options = std::make_shared<LsOptions>();
+  CLI::App& command = *program.add_subcommand("ls", "List the tables and datasets, or one table's parts");
+  command.add_option("table", options->table, "The table whose parts to list")->type_name("TABLE");
+  command.add_flag("--json", options->json, "Print JSON");
+  command.callback([options, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    list(client, *options);
+  });
+}
+
+const Command ls_command(define_ls);
+
+}  // namespace
+}  // namespace prefixsort

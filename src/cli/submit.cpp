@@ -1,0 +1,129 @@
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/clock.h"
+#include "cli/client_files.h"
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/follow_job.h"
+#include "cli/terminal.h"
+#include "client/job_json.h"
+#include "client/job_spec.h"
+#include "client/jobs.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+struct SubmitOptions {
+  JobRequest request;
+  std::vector<std::string> files;
+  std::string report;
+  bool detach = false;
+};
+
+void check_writable(const Path& report) {
+  const Path path =
+      std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
+  if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
+  if (::access(path.c_str(), W_OK) != 0) {
+    fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
+  }
+}
+
+void write_report(const ClusterClient& client, const pb::JobView& job, const std::string& path) {
+  if (path.empty()) return;
+  std::ofstream file(path);
+  file << to_text(report_json(client, job));
+  file.close();
+  if (file) return;
+  fail(Fault::kDisk, "cannot write {}: {}. Job {} is {}; `prefixsort job report` has its report", path,
+       describe_errno(errno), job_name(job.record().id()), job_state_name(job.record().state()));
+}
+
+// Hands the job over, and fills in its id as soon as it has one.
+void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecord& record) {
+  const auto announce = [&](uint64_t job) {
+    record.set_id(job);
+    if (!options.detach) tell("job {}", job_name(job));
+  };
+  if (record.spec().input_kind() != pb::INPUT_UPLOAD) {
+    announce(new_job_id());
+    return submit_job(client, record.id(), record.spec());
+  }
+  ClientFiles files(options.files);
+  Upload upload(client);
+  announce(upload.job());
+  files.store(upload);
+  upload.submit(record.spec());
+}
+
+void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
+  pb::JobView view;
+  pb::JobRecord& record = *view.mutable_record();
+  *record.mutable_spec() = options.request.to_spec();
+  record.set_submitted_unix_ms(unix_ms());
+  if (!options.report.empty()) check_writable(options.report);
+  ClusterClient client(load_cluster());
+  try {
+    start_job(client, options, record);
+  } catch (const Error& error) {
+    // The cluster has no report on a job that it never accepted. Without an answer, the verdict is open.
+    record.set_state(pb::JOB_FAILED);
+    record.set_error(error.what());
+    record.set_ended_unix_ms(unix_ms());
+    if (error.fault() != Fault::kUnreachable) write_report(client, view, options.report);
+    throw;
+  }
+  if (options.detach) return write_to_output(job_name(record.id()) + "\n");
+  view = follow_job(client, record.id(), false);
+  write_report(client, view, options.report);
+  announce_verdict(client, view);
+}
+
+void add_input_options(CLI::App& command, SubmitOptions& options) {
+  std::vector<CLI::Option*> inputs = {
+      command.add_option("files", options.files, "The client's own files; standard input by default")
+          ->type_name("FILE")};
+  const auto add = [&](const char* name, pb::InputKind kind, const char* description) {
+    const auto take = [&request = options.request, kind](const std::string& value) {
+      request.input_kind = kind;
+      request.input = kind == pb::INPUT_DATASET ? value : absolute_pattern(value);
+    };
+    CLI::Option* option = command.add_option_function<std::string>(name, take, description);
+    for (CLI::Option* other : inputs) option->excludes(other);
+    inputs.push_back(option->type_name(kind == pb::INPUT_DATASET ? "NAME" : "GLOB"));
+  };
+  add("--dataset", pb::INPUT_DATASET, "Input stored earlier by `prefixsort load`");
+  add("--shared", pb::INPUT_SHARED, "Files that every node can read");
+  add("--local", pb::INPUT_LOCAL, "Each node's own files; {node} stands for its name");
+}
+
+void define_submit(CLI::App& program) {
+  auto options = std::make_shared<SubmitOptions>();
+  JobRequest& request = options->request;
+  CLI::App& command = *program.add_subcommand("submit", "Sort keys into a table, on the cluster");
+  command.add_option("table", request.table, "The table to make or replace")->required()->type_name("TABLE");
+  add_input_options(command, *options);
+  const auto add_setting = [&](const char* name, std::string& value, const char* type,
+                               const char* description) {
+    command.add_option(name, value, description)->type_name(type)->capture_default_str();
+  };
+  add_setting("--part-size", request.part_size, "SIZE", "The most bytes of keys in a part");
+  add_setting("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
+  add_setting("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
+  add_setting("--patience", request.patience, "DURATION", "How long to wait for a node that the job needs");
+  command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
+  command.add_flag("--skip-cdx-header", request.skip_cdx_header,
+                   "Drop the header lines of CDX and CDXJ files");
+  CLI::Option* report = command.add_option("--report", options->report, "Write the job's report, as JSON");
+  command.add_flag("--detach", options->detach, "Print the job's id, and do not wait for its verdict")
+      ->excludes(report->type_name("FILE"));
+  command.callback([options, load_cluster = add_cluster_option(command)] { submit(load_cluster, *options); });
+}
+
+const Command submit_command(define_submit);
+
+}  // namespace
+}  // namespace prefixsort

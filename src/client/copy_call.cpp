@@ -1,0 +1,119 @@
+#include "client/copy_call.h"
+
+#include <limits>
+
+#include "base/clock.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kReplyTimeoutMs = 30'000;
+constexpr int64_t kLocateEveryMs = 250;
+constexpr int64_t kUnreadableLimitMs = 15'000;
+constexpr int64_t kSilenceLimitMs = 60'000;
+constexpr int64_t kRebuildLimitMs = 1'800'000;
+constexpr double kWorstDelay = std::numeric_limits<double>::max();
+
+}  // namespace
+
+CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder)
+    : table_(table),
+      range_(range),
+      request_(std::move(request)),
+      only_holder_(only_holder),
+      calls_(table.client().network(), [&client = table.client()] { client.check_running(); }) {
+  if (only_holder == kNoNode) {
+    ask_another();
+  } else {
+    ask(only_holder);
+  }
+}
+
+void CopyCall::finish(const std::function<void(const std::string&)>& accept, int64_t hedge_ms) {
+  if (only_holder_ != kNoNode) return accept(calls_.next_success().reply.body);
+  // Time that the caller spent elsewhere is not held against the node.
+  started_ms_ = last_rebuilding_ms_ = last_readable_ms_ = steady_ms();
+  for (auto& [holder, since_ms] : asked_ms_) since_ms = started_ms_;
+  int64_t wait_ms = asked_ms_.empty() ? 0 : hedge_ms;
+  for (;;) {
+    if (const auto finished = calls_.next_within(wait_ms)) {
+      if (take(*finished, accept)) return;
+      ask_another();
+    } else if (!ask_another()) {
+      look_for_copies();
+    }
+    wait_ms = kLocateEveryMs;
+  }
+}
+
+void CopyCall::ask(NodeId holder) {
+  pb::FileName& name = request_.has_read_blocks() ? *request_.mutable_read_blocks()->mutable_name()
+                                                  : *request_.mutable_read_parts()->mutable_name();
+  name = table_.range(range_).segment();
+  asked_ms_[holder] = steady_ms();
+  calls_.start(holder, holder, request_, {.timeout_ms = kReplyTimeoutMs});
+}
+
+bool CopyCall::ask_another() {
+  const pb::RangeView view = table_.range(range_);
+  NodeId best = kNoNode;
+  for (const NodeId holder : view.holders()) {
+    if (asked_ms_.contains(holder) || failed_.contains(holder)) continue;
+    if (best == kNoNode || table_.delay_of(holder) < table_.delay_of(best)) best = holder;
+  }
+  if (best != kNoNode) ask(best);
+  return best != kNoNode;
+}
+
+bool CopyCall::take(const Calls::Finished& finished, const std::function<void(const std::string&)>& accept) {
+  const auto holder = static_cast<NodeId>(finished.tag);
+  const int64_t now_ms = steady_ms();
+  try {
+    if (finished.reply.error) throw Error(*finished.reply.error);
+    accept(finished.reply.body);
+  } catch (const Error& error) {
+    note_failure(holder, error);
+    return false;
+  }
+  // The losers of a hedge are charged too, a little more than they have cost so far.
+  for (const auto& [node, since_ms] : asked_ms_) {
+    const int64_t waited_ms = now_ms - since_ms + (node == holder ? 0 : kLeastHedgeMs);
+    table_.record_delay(node,
+                        static_cast<double>(waited_ms) / static_cast<double>(finished.reply.body.size() + 1));
+  }
+  return true;
+}
+
+void CopyCall::note_failure(NodeId holder, const Error& error) {
+  asked_ms_.erase(holder);
+  failed_.insert(holder);
+  table_.record_delay(holder, kWorstDelay);
+  trouble_ = fmt::format("{}: {}", table_.client().node_name(holder), error.what());
+  if (error.fault() != Fault::kCorrupt) return;
+  // If the node finds its file damaged, it drops it, and the leader has it rebuilt.
+  pb::Request check;
+  *check.mutable_check_file() = table_.range(range_).segment();
+  table_.client().network().call(holder, check.SerializeAsString(), {}, [](const Reply&) {});
+}
+
+void CopyCall::look_for_copies() {
+  const bool located = table_.locate(range_);
+  const pb::RangeView view = table_.range(range_);
+  const int64_t now_ms = steady_ms();
+  if (!view.unreadable()) last_readable_ms_ = now_ms;
+  if (located && view.holders().empty()) last_rebuilding_ms_ = now_ms;
+  if (now_ms - last_readable_ms_ > kUnreadableLimitMs) {
+    fail(Fault::kUnreachable,
+         "cannot read {}: too many of its copies are away or damaged; bring back the nodes that `prefixsort "
+         "cluster status` shows as down",
+         table_.describe(range_));
+  }
+  if (now_ms - last_rebuilding_ms_ > kSilenceLimitMs || now_ms - started_ms_ > kRebuildLimitMs) {
+    fail(Fault::kUnreachable, "cannot read {} ({}); see `prefixsort cluster status`", table_.describe(range_),
+         trouble_);
+  }
+  failed_.clear();
+  ask_another();
+}
+
+}  // namespace prefixsort

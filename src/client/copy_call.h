@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "client/open_table.h"
+
+namespace prefixsort {
+
+// A `read_blocks` or `read_parts` that any copy of a range may answer. It goes to the quickest copy known,
+// and to another as well if that one is slow or fails. If none is left, it waits for a rebuilt one.
+class CopyCall {
+ public:
+  static constexpr int64_t kLeastHedgeMs = 50;
+
+  // Sends the request at once. If `only_holder` is a node, no other is asked, and its failure is final.
+  CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder = kNoNode);
+
+  // Hands replies to `accept` until it takes one without throwing.
+  void finish(const std::function<void(const std::string&)>& accept, int64_t hedge_ms = kLeastHedgeMs);
+
+ private:
+  void ask(NodeId holder);
+  bool ask_another();
+  bool take(const Calls::Finished& finished, const std::function<void(const std::string&)>& accept);
+  void note_failure(NodeId holder, const Error& error);
+  void look_for_copies();
+
+  OpenTable& table_;
+  size_t range_;
+  pb::Request request_;
+  NodeId only_holder_;
+  Calls calls_;
+  std::map<NodeId, int64_t> asked_ms_;  // the calls in flight, and since when they are waited for
+  std::set<NodeId> failed_;             // since the range was last located
+  int64_t started_ms_ = 0;
+  int64_t last_rebuilding_ms_ = 0;
+  int64_t last_readable_ms_ = 0;
+  std::string trouble_ = "no copy answers";
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,170 @@
+#include "client/job_json.h"
+
+#include <map>
+#include <numeric>
+
+#include "base/clock.h"
+#include "client/job_spec.h"
+#include "client/jobs.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kOverheadBytesPerNode = 256 << 10;
+constexpr std::array kStateNames = {"loading", "queued", "running", "committed", "failed", "cancelled"};
+constexpr std::array kMirrorStateNames = {"none", "running", "done", "off"};
+constexpr std::array kInputKindNames = {"upload", "dataset", "shared", "local"};
+
+template <typename Number>
+double to_seconds(Number ms) {
+  return static_cast<double>(ms) / 1000;
+}
+
+template <typename Counts>
+uint64_t sum(const Counts& counts) {
+  return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+}
+
+Json by_counter(const ByteCounts& counts) {
+  Json json;
+  for (size_t counter = 0; counter < kCounters; ++counter) json[kCounterNames.at(counter)] = counts[counter];
+  return json;
+}
+
+// All lives of one node, or of all nodes.
+struct Usage {
+  void add(const pb::NodeCounts& life) {
+    for (int counter = 0; counter < std::min<int>(life.sent_size(), kCounters); ++counter) {
+      sent[counter] += life.sent(counter);
+    }
+    received += sum(life.received());
+    peak_memory_bytes = std::max(peak_memory_bytes, life.peak_memory_bytes());
+    cpu_ms += life.cpu_ms();
+    messages += life.messages();
+    sample_bytes += life.sample_bytes();
+    lost = lost || life.lost();
+  }
+
+  ByteCounts sent{};
+  uint64_t received = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t cpu_ms = 0;
+  uint64_t messages = 0;
+  uint64_t sample_bytes = 0;
+  bool lost = false;
+};
+
+Json identity_json(const pb::JobView& job) {
+  const pb::JobRecord& record = job.record();
+  const int64_t end_ms = has_ended(job) ? record.ended_unix_ms() : unix_ms();
+  Json json = {{"job", job_name(record.id())},
+               {"table", record.spec().table()},
+               {"state", job_state_name(record.state())},
+               {"submitted_unix_ms", record.submitted_unix_ms()},
+               {"seconds", to_seconds(std::max<int64_t>(0, end_ms - record.submitted_unix_ms()))},
+               {"mirror_state", kMirrorStateNames.at(job.mirror_state())}};
+  if (!record.error().empty()) json["error"] = record.error();
+  return json;
+}
+
+Json options_json(const pb::JobSpec& spec) {
+  return {{"input_kind", kInputKindNames.at(spec.input_kind())},
+          {"input", spec.input()},
+          {"part_size", spec.layout().part_bytes()},
+          {"mirror", mirror_mode_name(spec.mirror())},
+          {"unique", spec.layout().unique()},
+          {"skip_cdx_header", spec.skip_cdx_header()},
+          {"optimize", spec.optimize_cpu() ? "cpu" : "bytes"}};
+}
+
+Json keys_json(const pb::JobView& job) {
+  const pb::Report& report = job.report();
+  const pb::InputSummary& input = report.input();
+  const bool committed = job.record().state() == pb::JOB_COMMITTED;
+  return {{"keys", report.kept().keys()},
+          {"output_bytes", report.kept().bytes()},
+          {"input_keys", input.totals().keys() + input.header_lines()},
+          {"input_bytes", input.totals().bytes() + input.header_bytes()},
+          {"dropped",
+           {{"duplicates", committed ? input.totals().keys() - report.kept().keys() : 0},
+            {"headers", input.header_lines()}}},
+          {"parts", report.parts()},
+          {"nodes", job.record().nodes()},
+          {"distinguishing_prefix_sum", report.prefix_sum()},
+          {"sort_bound", (2 * report.prefix_sum()) + (kOverheadBytesPerNode * job.record().nodes())},
+          {"crash_free", !report.crashed()}};
+}
+
+Json work_json(const pb::Report& report) {
+  const auto moment = [](int64_t ms) { return ms > 0 ? Json(to_seconds(ms)) : Json(); };
+  return {{"phases",
+           {{"sorted", moment(report.sorted_ms())},
+            {"planned", moment(report.planned_ms())},
+            {"mirrored", moment(report.mirrored_ms())}}},
+          {"ranges", report.ranges()},
+          {"ranges_kept", report.ranges_kept()},
+          {"races", report.races()},
+          {"tie_rounds", report.tie_rounds()},
+          {"coordinator_cpu_seconds", to_seconds(report.coordinator_cpu_ms())}};
+}
+
+Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
+  Usage total;
+  std::map<NodeId, Usage> nodes;
+  for (NodeId node = 0; node < job.record().nodes(); ++node) nodes[node] = {};
+  for (const pb::NodeCounts& life : job.report().nodes()) {
+    total.add(life);
+    nodes[life.node()].add(life);
+  }
+  Json unknown = Json::array();
+  Json per_node = Json::array();
+  for (const auto& [node, usage] : nodes) {
+    if (usage.lost) unknown.push_back(client.node_name(node));
+    per_node.push_back({{"name", client.node_name(node)},
+                        {"sent", sum(usage.sent)},
+                        {"received", usage.received},
+                        {"peak_memory_bytes", usage.peak_memory_bytes},
+                        {"cpu_seconds", to_seconds(usage.cpu_ms)},
+                        {"bytes", by_counter(usage.sent)},
+                        {"messages", usage.messages},
+                        {"sample_bytes", usage.sample_bytes}});
+  }
+  return {{"bytes", by_counter(total.sent)},
+          {"total_bytes", sum(total.sent)},
+          {"etcd_bytes", job.report().etcd_bytes()},
+          {"unknown", std::move(unknown)},
+          {"per_node", std::move(per_node)}};
+}
+
+}  // namespace
+
+std::string job_state_name(pb::JobState state) { return kStateNames.at(state); }
+
+Json job_json(const ClusterClient& client, const pb::JobView& job) {
+  Json json = identity_json(job);
+  json.update({{"phase", job.phase()},
+               {"done", job.done()},
+               {"total", job.total()},
+               {"input_bytes", job.input_bytes()},
+               {"stragglers", Json::array()}});
+  for (const NodeId node : job.stragglers()) json["stragglers"].push_back(client.node_name(node));
+  return json;
+}
+
+Json jobs_json(const ClusterClient& client, const pb::JobList& list) {
+  Json jobs = Json::array();
+  for (const pb::JobView& job : list.jobs()) jobs.push_back(job_json(client, job));
+  return {{"jobs", std::move(jobs)}};
+}
+
+Json report_json(const ClusterClient& client, const pb::JobView& job) {
+  Json json = identity_json(job);
+  json["options"] = options_json(job.record().spec());
+  json.update(keys_json(job));
+  json.update(work_json(job.report()));
+  json.update(traffic_json(client, job));
+  return json;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <array>
+
+#include "client/cluster_client.h"
+#include "client/json.h"
+
+namespace prefixsort {
+
+// In the order of `Counter`.
+constexpr std::array<const char*, kCounters> kCounterNames = {"sort", "replication", "mirror", "upkeep",
+                                                              "load"};
+
+std::string job_state_name(pb::JobState state);
+// A job's state and progress. docs/commands.md lists the fields of both.
+Json job_json(const ClusterClient& client, const pb::JobView& job);
+Json jobs_json(const ClusterClient& client, const pb::JobList& list);
+Json report_json(const ClusterClient& client, const pb::JobView& job);
+
+}  // namespace prefixsort

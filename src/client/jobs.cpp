@@ -1,0 +1,94 @@
+#include "client/jobs.h"
+
+#include <charconv>
+
+#include "base/clock.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr unsigned kJobIdBits = 48;
+constexpr uint32_t kProgressEveryMs = 250;
+constexpr int64_t kOutageNoticeMs = 10'000;
+constexpr int64_t kLongestOutageMs = 3'600'000;
+
+}  // namespace
+
+uint64_t new_job_id() { return std::max<uint64_t>(1, random_id() >> (64 - kJobIdBits)); }
+
+uint64_t parse_job_id(const std::string& text) {
+  uint64_t job = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), job, 16);
+  if (error != std::errc() || end != text.data() + text.size() || job == 0 || job >> kJobIdBits != 0) {
+    fail(Fault::kUsage, "'{}' is not a job's id; `prefixsort job list` shows them", text);
+  }
+  return job;
+}
+
+bool has_ended(const pb::JobView& job) {
+  const pb::JobState state = job.record().state();
+  return state == pb::JOB_COMMITTED || state == pb::JOB_FAILED || state == pb::JOB_CANCELLED;
+}
+
+void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, const pb::Dataset& upload) {
+  pb::Request request;
+  request.mutable_submit()->set_job(job);
+  *request.mutable_submit()->mutable_spec() = spec;
+  *request.mutable_submit()->mutable_upload() = upload;
+  try {
+    client.ask(request, {.patience_ms = kHandOverPatienceMs});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable) throw;
+    fail(Fault::kUnreachable, "{}. `prefixsort job status {}` will tell whether the job was accepted",
+         error.what(), job_name(job));
+  }
+}
+
+pb::JobView fetch_job(ClusterClient& client, uint64_t job, bool with_report) {
+  pb::Request request;
+  request.mutable_watch_job()->set_job(job);
+  request.mutable_watch_job()->set_report(with_report);
+  return client.ask<pb::JobView>(request);
+}
+
+pb::JobView cancel_job(ClusterClient& client, uint64_t job) {
+  pb::Request request;
+  request.set_cancel_job(job);
+  return client.ask<pb::JobView>(request);
+}
+
+pb::JobList list_jobs(ClusterClient& client) {
+  pb::Request request;
+  request.mutable_list_jobs();
+  return client.ask<pb::JobList>(request);
+}
+
+pb::JobView wait_for_job(ClusterClient& client, uint64_t job, const WaitOptions& options) {
+  pb::Request request;
+  pb::WatchJob& watch = *request.mutable_watch_job();
+  watch.set_job(job);
+  watch.set_wait_ms(kProgressEveryMs);
+  watch.set_mirrored(options.until_mirrored);
+  std::optional<int64_t> outage_since_ms;
+  for (;;) {
+    try {
+      auto view = client.ask<pb::JobView>(request, {kOutageNoticeMs, kProgressEveryMs});
+      outage_since_ms.reset();
+      if (watch.report()) return view;
+      options.on_progress(view);
+      // A report is dear on a large cluster, so it is asked for only at the end.
+      const bool mirroring = options.until_mirrored && view.mirror_state() == pb::MIRROR_STATE_RUNNING;
+      watch.set_report(has_ended(view) && !mirroring);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreachable) throw;
+      if (!outage_since_ms) options.on_outage(error);
+      outage_since_ms = outage_since_ms.value_or(steady_ms());
+      if (steady_ms() - *outage_since_ms < kLongestOutageMs) continue;
+      fail(Fault::kUnreachable, "{}. The job goes on once the cluster is back: run `prefixsort job wait {}`",
+           error.what(), job_name(job));
+    }
+  }
+}
+
+}  // namespace prefixsort

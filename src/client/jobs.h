@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/cluster_client.h"
+
+namespace prefixsort {
+
+// Handing over input that is already stored is worth outlasting a restart of the cluster.
+constexpr int64_t kHandOverPatienceMs = 120'000;
+
+uint64_t new_job_id();
+uint64_t parse_job_id(const std::string& text);  // throws kUsage
+bool has_ended(const pb::JobView& job);
+
+void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, const pb::Dataset& upload = {});
+pb::JobView fetch_job(ClusterClient& client, uint64_t job, bool with_report);
+pb::JobView cancel_job(ClusterClient& client, uint64_t job);
+pb::JobList list_jobs(ClusterClient& client);
+
+struct WaitOptions {
+  bool until_mirrored = false;
+  std::function<void(const pb::JobView&)> on_progress;
+  std::function<void(const Error&)> on_outage;  // once each time that the cluster stops answering
+};
+
+// Waits for the verdict, through changes of leader and restarts of the cluster. The result has the report.
+pb::JobView wait_for_job(ClusterClient& client, uint64_t job, const WaitOptions& options);
+
+}  // namespace prefixsort

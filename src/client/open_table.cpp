@@ -1,0 +1,79 @@
+#include "client/open_table.h"
+
+#include "client/job_spec.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kLocatePatienceMs = 1'500;
+
+pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds) {
+  check_name("table", name);
+  pb::Request request;
+  request.mutable_open_table()->set_name(name);
+  if (bounds) {
+    pb::Bounds& message = *request.mutable_open_table()->mutable_bounds();
+    message.set_from(bounds->from);
+    if (bounds->to) message.set_to(std::max(bounds->from, *bounds->to));
+  }
+  return client.ask<pb::TableView>(request);
+}
+
+}  // namespace
+
+OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds)
+    : client_(client), view_(open(client, name, bounds)), pin_(client, view_.summary().job()) {}
+
+pb::RangeView OpenTable::range(size_t range) const {
+  const std::lock_guard lock(mutex_);
+  return view_.ranges(static_cast<int>(range));
+}
+
+Slice OpenTable::whole(size_t range) const { return {range, 0, this->range(range).totals().keys()}; }
+
+std::vector<Slice> OpenTable::everything() const {
+  std::vector<Slice> slices;
+  slices.reserve(ranges());
+  for (size_t range = 0; range < ranges(); ++range) slices.push_back(whole(range));
+  return slices;
+}
+
+std::string OpenTable::describe(size_t range) const {
+  const pb::RangeView view = this->range(range);
+  if (view.parts() == 1) return fmt::format("part {} of table {}", view.first_part(), summary().name());
+  return fmt::format("parts {} to {} of table {}", view.first_part(), view.first_part() + view.parts() - 1,
+                     summary().name());
+}
+
+bool OpenTable::locate(size_t range) {
+  pb::Request request;
+  request.mutable_locate()->set_job(summary().job());
+  request.mutable_locate()->set_range(this->range(range).range());
+  pb::RangeView found;
+  try {
+    found = client_.ask<pb::RangeView>(request, {.patience_ms = kLocatePatienceMs});
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kUnreachable) return false;
+    fail(error.fault(), "cannot go on reading {}: {}", describe(range), error.what());
+  }
+  const std::lock_guard lock(mutex_);
+  pb::RangeView& view = *view_.mutable_ranges(static_cast<int>(range));
+  *view.mutable_segment() = found.segment();
+  *view.mutable_holders() = found.holders();
+  view.set_unreadable(found.unreadable());
+  view.set_at_risk(found.at_risk());
+  return true;
+}
+
+double OpenTable::delay_of(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = delays_.find(node);
+  return found == delays_.end() ? 0 : found->second;
+}
+
+void OpenTable::record_delay(NodeId node, double ms_per_byte) {
+  const std::lock_guard lock(mutex_);
+  delays_[node] = ms_per_byte;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "client/key_bounds.h"
+#include "client/pin.h"
+
+namespace prefixsort {
+
+// The keys at some ordinals of one range. `range` is a position among the ranges that were opened.
+struct Slice {
+  size_t range = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// One version of a table, which stays readable while this lives, even if the table is replaced or
+// removed. Thread-safe.
+class OpenTable {
+ public:
+  // Opens the ranges that overlap the bounds. Without bounds, it also lists the spread copy.
+  OpenTable(ClusterClient& client, const std::string& name,
+            const std::optional<KeyBounds>& bounds = KeyBounds{});
+
+  ClusterClient& client() const { return client_; }
+  const pb::TableSummary& summary() const { return view_.summary(); }
+  const auto& spread_copy() const { return view_.spread_copy(); }
+  size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
+  pb::RangeView range(size_t range) const;
+  Slice whole(size_t range) const;
+  std::vector<Slice> everything() const;
+  std::string describe(size_t range) const;  // "parts 3 to 5 of table urls"
+
+  // Asks the leader where the range is now. False if no leader answers at once.
+  bool locate(size_t range);
+
+  // How long a reader last had to wait for this node, for each byte. 0 if it has not been tried.
+  double delay_of(NodeId node) const;
+  void record_delay(NodeId node, double ms_per_byte);
+
+ private:
+  ClusterClient& client_;
+  mutable std::mutex mutex_;
+  pb::TableView view_;
+  std::map<NodeId, double> delays_;
+  Pin pin_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,46 @@
+#include "client/table_cursor.h"
+
+#include "protocol/ids.h"
+
+namespace prefixsort {
+
+TableCursor::TableCursor(OpenTable& table, ReadOptions options)
+    : table_(table), stream_(table, std::move(options)), before_from_(!stream_.bounds().from.empty()) {}
+
+bool TableCursor::next() {
+  for (;;) {
+    if (!blocks_.next() || blocks_.ordinal() >= batch_.slice.end) [[unlikely]] {
+      if (!next_batch()) return false;
+      continue;
+    }
+    const Entry& stored = blocks_.entry();
+    const uint64_t begin = std::max(blocks_.ordinal(), batch_.slice.begin);
+    const uint64_t end = std::min(blocks_.ordinal() + stored.count, batch_.slice.end);
+    if (begin >= end || (before_from_ && stored.key < stream_.bounds().from)) continue;
+    before_from_ = false;
+    if (batch_.reaches_bound && stored.key >= stream_.bounds().to) return false;
+    entry_ = {stored.key, 0, end - begin};
+    range_totals_.add(entry_.key, entry_.count);
+    return true;
+  }
+}
+
+bool TableCursor::next_batch() {
+  if (range_totals_.keys > 0) check_range();
+  const size_t range = batch_.slice.range;
+  const bool more = stream_.next(batch_);
+  if (batch_.slice.range != range) range_totals_ = {};
+  blocks_ = BlockCursor(more ? std::string_view(batch_.blocks) : std::string_view());
+  return more;
+}
+
+// Batches are known to follow on from one another, so a range read whole always reaches its count.
+void TableCursor::check_range() {
+  const Totals committed = to_totals(table_.range(batch_.slice.range).totals());
+  if (range_totals_.keys == committed.keys && range_totals_ != committed) {
+    fail(Fault::kCorrupt, "the keys of {} do not match the digest that was committed",
+         table_.describe(batch_.slice.range));
+  }
+}
+
+}  // namespace prefixsort

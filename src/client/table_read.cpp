@@ -1,0 +1,46 @@
+#include "client/table_read.h"
+
+#include "client/tables.h"
+
+namespace prefixsort {
+namespace {
+
+KeyBounds bounds_of(const Selection& selection) {
+  KeyBounds bounds = selection.bounds;
+  bounds.keep_prefix(selection.prefix);
+  return bounds;
+}
+
+std::vector<Slice> slices_of(OpenTable& table, const Selection& selection) {
+  if (!selection.part) return table.everything();
+  return {find_part(table, *selection.part).slice};
+}
+
+}  // namespace
+
+TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
+                     uint32_t max_batch_bytes)
+    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection)),
+      cursor_(table_, {.slices = slices_of(table_, selection),
+                       .bounds = bounds_of(selection),
+                       .max_batch_bytes = max_batch_bytes}) {}
+
+void TableRead::write_lines(const std::function<void(std::string_view)>& write) {
+  constexpr size_t kPieceBytes = 64 << 10;
+  std::string piece(kPieceBytes, '\0');
+  size_t used = 0;
+  while (cursor_.next()) {
+    const std::string_view key = cursor_.entry().key;
+    for (uint64_t left = cursor_.entry().count; left > 0; --left) {
+      if (used + key.size() >= piece.size()) [[unlikely]] {
+        if (used > 0) write({piece.data(), std::exchange(used, 0)});
+        piece.resize(std::max(piece.size(), key.size() + 1));
+      }
+      used += key.copy(&piece[used], key.size());
+      piece[used++] = '\n';
+    }
+  }
+  if (used > 0) write({piece.data(), used});
+}
+
+}  // namespace prefixsort

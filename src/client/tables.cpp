@@ -1,0 +1,139 @@
+#include "client/tables.h"
+
+#include <set>
+
+#include "client/copy_call.h"
+#include "client/job_spec.h"
+#include "protocol/ids.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kListingThreads = 8;
+
+Json stored_json(const pb::TableSummary& summary) {
+  return {{"name", summary.name()},
+          {"job", job_name(summary.job())},
+          {"keys", summary.totals().keys()},
+          {"bytes", summary.totals().bytes()},
+          {"stored_bytes", summary.stored_bytes()},
+          {"committed_unix_ms", summary.committed_unix_ms()},
+          {"at_risk", summary.ranges_at_risk()},
+          {"unreadable", summary.ranges_unreadable()}};
+}
+
+Json table_json(const pb::TableSummary& summary) {
+  Json json = stored_json(summary);
+  json.update({{"mirrored", summary.mirrored()}, {"parts", summary.parts()}});
+  return json;
+}
+
+Json part_json(const OpenTable& table, const Part& part) {
+  const pb::RangeView range = table.range(part.slice.range);
+  std::set<std::string> machines;
+  Json nodes = Json::array();
+  for (const NodeId node : range.holders()) {
+    machines.insert(table.client().machine_name(node));
+    nodes.push_back(table.client().node_name(node));
+  }
+  return {{"part", part.number},
+          {"keys", part.slice.end - part.slice.begin},
+          {"bytes", part.bytes},
+          {"machines", machines},
+          {"nodes", nodes},
+          {"mirrored", machines.size() > 1},
+          {"at_risk", range.at_risk()}};
+}
+
+}  // namespace
+
+pb::TableList list_tables(ClusterClient& client) {
+  pb::Request request;
+  request.mutable_list_tables();
+  return client.ask<pb::TableList>(request);
+}
+
+void remove_table(ClusterClient& client, const std::string& name, bool is_dataset) {
+  check_name(is_dataset ? "dataset" : "table", name);
+  pb::Request request;
+  request.mutable_remove()->set_name(name);
+  request.mutable_remove()->set_dataset(is_dataset);
+  request.mutable_remove()->set_request(random_id());
+  client.ask(request);
+}
+
+std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder) {
+  const pb::RangeView view = table.range(range);
+  std::vector<Part> parts;
+  uint64_t keys = 0;
+  uint64_t bytes = 0;
+  while (parts.size() < view.parts()) {
+    pb::Request request;
+    request.mutable_read_parts()->set_first(parts.size());
+    pb::PartSizes sizes;
+    CopyCall(table, range, request, holder).finish([&](const std::string& body) {
+      sizes = parse<pb::PartSizes>(body);
+      if (sizes.keys().empty() || sizes.keys_size() != sizes.bytes_size()) {
+        fail(Fault::kCorrupt, "its list of parts is cut short");
+      }
+    });
+    for (int at = 0; at < sizes.keys_size(); ++at) {
+      parts.push_back(
+          {view.first_part() + parts.size(), {range, keys, keys + sizes.keys(at)}, sizes.bytes(at)});
+      keys += sizes.keys(at);
+      bytes += sizes.bytes(at);
+    }
+  }
+  if (parts.size() != view.parts() || keys != view.totals().keys() || bytes != view.totals().bytes()) {
+    fail(Fault::kCorrupt, "the sizes of {} do not add up to what was committed", table.describe(range));
+  }
+  return parts;
+}
+
+std::vector<Part> read_parts(OpenTable& table) {
+  std::vector<std::vector<Part>> by_range(table.ranges());
+  std::atomic<size_t> next = 0;
+  Crew crew;
+  crew.run(kListingThreads, [&] {
+    for (size_t range = next++; range < by_range.size() && !crew.has_failed(); range = next++) {
+      const pb::RangeView view = table.range(range);
+      // The manifest says all about a range of one part, even if no copy can be read.
+      by_range[range] =
+          view.parts() == 1
+              ? std::vector<Part>{{view.first_part(), table.whole(range), view.totals().bytes()}}
+              : read_parts(table, range);
+    }
+  });
+  std::vector<Part> parts;
+  for (const std::vector<Part>& some : by_range) parts.insert(parts.end(), some.begin(), some.end());
+  return parts;
+}
+
+Part find_part(OpenTable& table, uint64_t number) {
+  for (size_t range = 0; range < table.ranges(); ++range) {
+    const pb::RangeView view = table.range(range);
+    if (number >= view.first_part() && number - view.first_part() < view.parts()) {
+      return read_parts(table, range)[number - view.first_part()];
+    }
+  }
+  fail(Fault::kMissing, "table {} has no part {}: it has {}, counted from 0", table.summary().name(), number,
+       table.summary().parts());
+}
+
+Json tables_json(const pb::TableList& list) {
+  Json json = {{"tables", Json::array()}, {"datasets", Json::array()}};
+  for (const pb::TableSummary& table : list.tables()) json["tables"].push_back(table_json(table));
+  for (const pb::TableSummary& dataset : list.datasets()) json["datasets"].push_back(stored_json(dataset));
+  return json;
+}
+
+Json parts_json(OpenTable& table) {
+  Json parts = Json::array();
+  for (const Part& part : read_parts(table)) parts.push_back(part_json(table, part));
+  Json json = table_json(table.summary());
+  json["parts"] = std::move(parts);
+  return json;
+}
+
+}  // namespace prefixsort

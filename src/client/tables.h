@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/json.h"
+#include "client/open_table.h"
+
+namespace prefixsort {
+
+pb::TableList list_tables(ClusterClient& client);
+void remove_table(ClusterClient& client, const std::string& name, bool is_dataset);
+
+struct Part {
+  uint64_t number = 0;
+  Slice slice;
+  uint64_t bytes = 0;
+};
+
+// The parts of one range, as any copy lists them, or only `holder`'s. Checked against the range's totals.
+std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder = kNoNode);
+// All parts of a table that was opened without bounds.
+std::vector<Part> read_parts(OpenTable& table);
+// Throws kMissing if the table has no such part.
+Part find_part(OpenTable& table, uint64_t number);
+
+Json tables_json(const pb::TableList& list);
+// The table and its parts.
+Json parts_json(OpenTable& table);
+
+}  // namespace prefixsort

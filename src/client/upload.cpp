@@ -1,0 +1,132 @@
+#include "client/upload.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/jobs.h"
+#include "client/status.h"
+#include "load/liveness.h"
+#include "load/store_chunks.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kChunksPerNode = 4;
+constexpr int kPartnersPerNode = 16;
+
+bool is_up(const pb::StatusReply& status, NodeId node) {
+  return node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
+}
+
+std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusReply& status) {
+  std::vector<NodeId> targets;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    if (is_up(status, node) && !cluster.nodes[node].drained) targets.push_back(node);
+  }
+  const auto is_apart = [&](NodeId node) {
+    return cluster.nodes[node].machine != cluster.nodes[targets[0]].machine;
+  };
+  if (std::ranges::none_of(targets, is_apart)) {
+    fail(Fault::kFailed,
+         "input is stored on two machines, but fewer are up; see `prefixsort cluster status`");
+  }
+  return targets;
+}
+
+uint64_t begin_load(ClusterClient& client) {
+  pb::Request request;
+  request.set_begin_load(new_job_id());
+  client.ask(request);
+  return request.begin_load();
+}
+
+// The next few nodes after this one that are on other machines.
+void add_partners(const ClusterFile& cluster, const std::vector<NodeId>& nodes, size_t at,
+                  pb::LoadLocal& load) {
+  for (size_t step = 1; step < nodes.size() && load.partners_size() < kPartnersPerNode; ++step) {
+    const NodeId other = nodes[(at + step) % nodes.size()];
+    if (cluster.nodes[other].machine != cluster.nodes[nodes[at]].machine) load.add_partners(other);
+  }
+}
+
+}  // namespace
+
+Upload::Upload(ClusterClient& client)
+    : client_(client),
+      status_(fetch_status(client)),
+      targets_(find_targets(client.cluster(), status_)),
+      job_(begin_load(client)),
+      pin_(client, job_) {}
+
+Totals Upload::totals() const {
+  Totals totals;
+  for (const pb::Chunk& chunk : dataset_.chunks()) totals += to_totals(chunk.totals());
+  return totals;
+}
+
+void Upload::check() const {
+  client_.check_running();
+  if (pin_.is_lost()) {
+    fail(Fault::kCancelled, "load {} was cancelled, or out of touch for too long; run it again",
+         job_name(job_));
+  }
+}
+
+void Upload::store(InputPieces pieces, const UploadOptions& options) {
+  ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes,
+                                         kChunksPerNode * targets_.size(), options.max_window_bytes});
+  const std::vector<NodeConfig>& nodes = client_.cluster().nodes;
+  const auto are_apart = [&](NodeId a, NodeId b) { return nodes[a].machine != nodes[b].machine; };
+  Placement placement(targets_, targets_, are_apart, job_);
+  dataset_ = store_chunks(client_.network(), cutter, placement,
+                          {job_, options.threads, [this] { check(); }, options.stored});
+}
+
+void Upload::store_local(const std::string& pattern) {
+  const ClusterFile& cluster = client_.cluster();
+  if (static_cast<size_t>(status_.nodes_size()) > cluster.nodes.size()) {
+    fail(Fault::kFailed, "{} lacks some of the nodes; fetch the current cluster file", cluster.path.string());
+  }
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    if (is_up(status_, node) || cluster.nodes[node].drained) continue;
+    fail(Fault::kFailed, "node {} is down, so its files cannot be loaded; start it or drain it",
+         cluster.nodes[node].name);
+  }
+  Liveness liveness(client_.network(), targets_);
+  Calls calls(client_.network(), [&] {
+    check();
+    liveness.check();
+  });
+  for (size_t at = 0; at < targets_.size(); ++at) {
+    pb::Request request;
+    request.mutable_load_local()->set_job(job_);
+    request.mutable_load_local()->set_pattern(pattern);
+    add_partners(cluster, targets_, at, *request.mutable_load_local());
+    calls.start(at, targets_[at], request, {{job_, Counter::kLoad}});
+  }
+  std::vector<pb::Loaded> loads(targets_.size());
+  while (calls.in_flight() > 0) {
+    const auto [at, reply] = calls.next();
+    if (reply.error)
+      fail(reply.error->fault(), "{}: {}", client_.node_name(targets_[at]), reply.error->what());
+    loads[at] = parse<pb::Loaded>(reply.body);
+    liveness.release(targets_[at]);
+  }
+  if (std::ranges::all_of(loads, [](const pb::Loaded& load) { return load.files() == 0; })) {
+    fail(Fault::kBadInput, "{} matches no file on any node; check the pattern", pattern);
+  }
+  for (const pb::Loaded& load : loads) dataset_.mutable_chunks()->MergeFrom(load.chunks());
+}
+
+void Upload::commit(const std::string& dataset_name) {
+  pb::Request request;
+  request.mutable_commit_load()->set_job(job_);
+  request.mutable_commit_load()->set_name(dataset_name);
+  *request.mutable_commit_load()->mutable_dataset() = dataset_;
+  client_.ask(request, {.patience_ms = kHandOverPatienceMs});
+}
+
+void Upload::submit(const pb::JobSpec& spec) { submit_job(client_, job_, spec, dataset_); }
+
+}  // namespace prefixsort

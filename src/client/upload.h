@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/pin.h"
+#include "input/line_reader.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+struct UploadOptions {
+  Path scratch;
+  uint64_t expected_bytes = 0;  // a lower bound, if one is known
+  size_t threads = 1;
+  uint64_t max_window_bytes = LineReaderOptions().max_window_bytes;
+  std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};  // called from all threads
+};
+
+// Input being stored on the cluster, two copies of each chunk. Unless it is committed or submitted, it
+// gets deleted again.
+class Upload {
+ public:
+  explicit Upload(ClusterClient& client);
+
+  uint64_t job() const { return job_; }
+  Totals totals() const;
+
+  // Call one of these two, once.
+  void store(InputPieces pieces, const UploadOptions& options);
+  void store_local(const std::string& pattern);
+
+  // And then one of these two.
+  void commit(const std::string& dataset_name);
+  void submit(const pb::JobSpec& spec);
+
+ private:
+  void check() const;
+
+  ClusterClient& client_;
+  pb::StatusReply status_;
+  std::vector<NodeId> targets_;  // live and not drained
+  uint64_t job_;
+  Pin pin_;
+  pb::Dataset dataset_;
+};
+
+}  // namespace prefixsort

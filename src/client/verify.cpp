@@ -1,0 +1,195 @@
+#include "client/verify.h"
+
+#include <algorithm>
+
+#include "client/table_cursor.h"
+#include "client/tables.h"
+#include "load/liveness.h"
+#include "protocol/ids.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kThreads = 16;
+
+struct Edges {
+  std::string first_key;
+  std::string last_key;
+};
+
+// Holds a stream of keys to the sizes that a copy lists for its parts.
+class PartCheck {
+ public:
+  explicit PartCheck(std::vector<Part> parts) : parts_(std::move(parts)) {}
+
+  void add(const Entry& entry) {
+    for (uint64_t left = entry.count; left > 0;) {
+      const Part& part = parts_.at(at_);
+      const uint64_t count = std::min(left, part.slice.end - ordinal_);
+      left -= count;
+      ordinal_ += count;
+      bytes_ += count * (entry.key.size() + 1);
+      if (ordinal_ < part.slice.end) return;
+      if (bytes_ != part.bytes) {
+        fail(Fault::kCorrupt, "part {} holds {} bytes, but lists {}", part.number, bytes_, part.bytes);
+      }
+      bytes_ = 0;
+      ++at_;
+    }
+  }
+
+ private:
+  std::vector<Part> parts_;
+  size_t at_ = 0;
+  uint64_t ordinal_ = 0;
+  uint64_t bytes_ = 0;
+};
+
+class Verifier {
+ public:
+  Verifier(ClusterClient& client, const std::string& name)
+      : client_(client), table_(client, name, std::nullopt), edges_(table_.ranges()) {
+    verdict_.table = table_.summary();
+  }
+
+  Verdict run(const std::function<void(uint64_t, uint64_t)>& progress) {
+    const size_t tasks = table_.ranges() + static_cast<size_t>(table_.spread_copy().size());
+    std::atomic<size_t> next = 0;
+    std::atomic<uint64_t> done_bytes = 0;
+    Crew().run(kThreads, [&] {
+      for (size_t task = next++; task < tasks; task = next++) {
+        if (task >= table_.ranges()) {
+          verify_spread_file(table_.spread_copy()[static_cast<int>(task - table_.ranges())]);
+          continue;
+        }
+        verify_range(task);
+        progress(done_bytes += table_.range(task).totals().bytes(), verdict_.table.totals().bytes());
+      }
+    });
+    check_whole();
+    std::ranges::sort(verdict_.damage);
+    std::ranges::sort(verdict_.warnings);
+    return verdict_;
+  }
+
+ private:
+  void verify_range(size_t range) {
+    const pb::RangeView view = table_.range(range);
+    for (const NodeId holder : view.holders()) {
+      const auto where = fmt::format("{} on {}", table_.describe(range), client_.node_name(holder));
+      record(where, verdict_.good_copies, [&] {
+        check_file(holder, view.segment());
+        edges_[range] = read_copy(range, holder);
+      });
+    }
+    if (edges_[range]) return;
+    try {
+      edges_[range] = read_copy(range, kNoNode);  // waits for a rebuilt copy
+      const std::lock_guard lock(mutex_);
+      ++verdict_.good_copies;
+    } catch (const Error& error) {
+      const std::lock_guard lock(mutex_);
+      verdict_.damage.emplace_back(error.what());
+    }
+  }
+
+  void verify_spread_file(const pb::TableView::Placed& file) {
+    const char* kind = file.name().kind() == pb::KIND_SOURCE ? "the runs" : "a spare";
+    const auto where = fmt::format("{} of the spread copy on {}", kind, client_.node_name(file.node()));
+    record(where, verdict_.good_spread_files, [&] {
+      try {
+        check_file(file.node(), file.name());
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kMissing || is_still_needed(file)) throw;
+      }
+    });
+  }
+
+  // The spread copy is freed as soon as the mirror is whole, which may be during the check.
+  bool is_still_needed(const pb::TableView::Placed& file) {
+    const OpenTable now(client_, table_.summary().name(), std::nullopt);
+    return std::ranges::any_of(now.spread_copy(), [&](const pb::TableView::Placed& other) {
+      return other.SerializeAsString() == file.SerializeAsString();
+    });
+  }
+
+  void record(const std::string& where, uint64_t& successes, const std::function<void()>& check) {
+    try {
+      check();
+      const std::lock_guard lock(mutex_);
+      ++successes;
+    } catch (const Error& error) {
+      const std::lock_guard lock(mutex_);
+      if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kDisk) {
+        verdict_.damage.push_back(fmt::format("damage in {}: {}", where, error.what()));
+      } else {
+        verdict_.warnings.push_back(fmt::format("could not check {}: {}", where, error.what()));
+      }
+    }
+  }
+
+  void check_file(NodeId node, const pb::FileName& name) {
+    pb::Request request;
+    *request.mutable_check_file() = name;
+    Liveness liveness(client_.network(), {node});
+    Calls calls(client_.network(), [&] { liveness.check(); });
+    calls.start(0, node, request, {});
+    calls.next_success();
+  }
+
+  // The cursor checks the count and the digest.
+  Edges read_copy(size_t range, NodeId holder) {
+    PartCheck parts(read_parts(table_, range, holder));
+    TableCursor cursor(table_, {.slices = {table_.whole(range)}, .only_holder = holder});
+    Edges edges;
+    for (bool first = true; cursor.next(); first = false) {
+      const std::string_view key = cursor.entry().key;
+      if (first) edges.first_key = key;
+      if (!first && key <= edges.last_key) fail(Fault::kCorrupt, "keys are out of order");
+      edges.last_key = key;
+      parts.add(cursor.entry());
+    }
+    return edges;
+  }
+
+  void check_whole() {
+    Totals totals;
+    uint64_t parts = 0;
+    for (size_t range = 0; range < table_.ranges(); ++range) {
+      const pb::RangeView view = table_.range(range);
+      if (view.first_part() != parts) verdict_.damage.push_back(table_.describe(range) + ": misnumbered");
+      totals += to_totals(view.totals());
+      parts += view.parts();
+      if (range == 0) continue;
+      const std::optional<Edges>& before = edges_[range - 1];
+      const std::optional<Edges>& after = edges_[range];
+      if (before && after && before->last_key >= after->first_key) {
+        verdict_.damage.push_back(table_.describe(range) + ": out of order with the part before");
+      }
+    }
+    if (totals != to_totals(verdict_.table.totals()) || parts != verdict_.table.parts()) {
+      verdict_.damage.emplace_back("the parts do not add up to the table that was committed");
+    }
+    if (verdict_.table.ranges_at_risk() == 0) return;
+    verdict_.warnings.push_back(fmt::format(
+        "copies are missing: {} of {} ranges would not survive the loss of one more machine. They "
+        "are being repaired; see `prefixsort cluster status`",
+        verdict_.table.ranges_at_risk(), table_.ranges()));
+  }
+
+  ClusterClient& client_;
+  OpenTable table_;
+  std::vector<std::optional<Edges>> edges_;  // of each range that had a good copy
+  std::mutex mutex_;
+  Verdict verdict_;
+};
+
+}  // namespace
+
+Verdict verify_table(ClusterClient& client, const std::string& name,
+                     const std::function<void(uint64_t, uint64_t)>& progress) {
+  return Verifier(client, name).run(progress);
+}
+
+}  // namespace prefixsort

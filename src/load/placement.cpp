@@ -1,0 +1,49 @@
+#include "load/placement.h"
+
+#include "base/error.h"
+
+namespace prefixsort {
+
+constexpr int64_t kAvoidMs = 60'000;
+
+Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart,
+                     uint64_t seed)
+    : holders_(std::move(holders)),
+      partners_(std::move(partners)),
+      are_apart_(std::move(are_apart)),
+      holder_turn_(seed % holders_.size()) {
+  // Each holder starts just after itself, so one round of chunks gives every node one second copy.
+  for (size_t at = 0; at < holders_.size(); ++at) partner_turns_[holders_[at]] = at + 1;
+}
+
+Placement::Slot Placement::next_slot(int64_t now_ms) {
+  const std::lock_guard lock(mutex_);
+  const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms);
+  return {holder, (uint64_t{holder} << 32) | chunk_counts_[holder]++};
+}
+
+NodeId Placement::next_partner(NodeId holder, int64_t now_ms) {
+  const std::lock_guard lock(mutex_);
+  const auto is_apart = [&](NodeId node) { return are_apart_(holder, node); };
+  return choose(partners_, partner_turns_[holder], is_apart, now_ms);
+}
+
+void Placement::report_failure(NodeId node, int64_t now_ms) {
+  const std::lock_guard lock(mutex_);
+  avoid_until_ms_[node] = now_ms + kAvoidMs;
+}
+
+NodeId Placement::choose(const std::vector<NodeId>& nodes, uint64_t& turn,
+                         const std::function<bool(NodeId)>& allowed, int64_t now_ms) {
+  NodeId fallback = kNoNode;
+  for (size_t tried = 0; tried < nodes.size(); ++tried) {
+    const NodeId node = nodes[turn++ % nodes.size()];
+    if (!allowed(node)) continue;
+    if (avoid_until_ms_[node] <= now_ms) return node;
+    if (fallback == kNoNode || avoid_until_ms_[node] < avoid_until_ms_[fallback]) fallback = node;
+  }
+  invariant(fallback != kNoNode, "every holder has a partner");
+  return fallback;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/node_id.h"
+
+namespace prefixsort {
+
+// Chooses the two nodes of each chunk, in turn, and steers around nodes that have just failed. Thread-safe.
+class Placement {
+ public:
+  using AreApart = std::function<bool(NodeId, NodeId)>;  // on different machines
+
+  // Every holder needs some partner that is apart from it.
+  Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart, uint64_t seed);
+
+  struct Slot {
+    NodeId holder = kNoNode;
+    uint64_t chunk_id = 0;  // never repeated, and consecutive on one holder
+  };
+  Slot next_slot(int64_t now_ms);
+  NodeId next_partner(NodeId holder, int64_t now_ms);
+  void report_failure(NodeId node, int64_t now_ms);
+
+ private:
+  // The next node that is allowed and has not failed lately, or else the one that failed longest ago.
+  NodeId choose(const std::vector<NodeId>& nodes, uint64_t& turn, const std::function<bool(NodeId)>& allowed,
+                int64_t now_ms);
+
+  std::mutex mutex_;
+  std::vector<NodeId> holders_;
+  std::vector<NodeId> partners_;
+  AreApart are_apart_;
+  uint64_t holder_turn_;
+  std::map<NodeId, uint64_t> partner_turns_;
+  std::map<NodeId, uint32_t> chunk_counts_;
+  std::map<NodeId, int64_t> avoid_until_ms_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,127 @@
+#include "load/store_chunks.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
+#include "load/liveness.h"
+#include "protocol/ids.h"
+#include "protocol/send_file.h"
+#include "sorter/crew.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kRetryForMs = 20'000;
+constexpr int kLeastTries = 6;
+constexpr int kPartnersPerHolder = 2;
+// For a node that still answers while its disk hangs: a minute, and 50 KB a second.
+constexpr int64_t transfer_limit_ms(uint64_t bytes) { return 60'000 + static_cast<int64_t>(bytes / 50); }
+
+// One chunk on its way to two machines. Copies left by failed tries are in no dataset, so they get deleted.
+class Delivery {
+ public:
+  Delivery(Network& network, Placement& placement, uint64_t job, const File& file,
+           const std::function<void()>& check)
+      : network_(network), placement_(placement), charge_{job, Counter::kLoad}, file_(file), check_(check) {}
+
+  // Returns the chunk's id.
+  uint64_t run() {
+    for (;;) {
+      const Placement::Slot slot = placement_.next_slot(steady_ms());
+      const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
+      if (!send(name, slot.holder)) continue;
+      for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
+        if (copy(name, slot.holder, placement_.next_partner(slot.holder, steady_ms()))) return slot.chunk_id;
+      }
+      placement_.report_failure(slot.holder, steady_ms());
+    }
+  }
+
+ private:
+  using Check = std::function<void()>;
+
+  bool send(const pb::FileName& name, NodeId holder) {
+    return succeeds({holder},
+                    [&](const Check& check) { send_file(network_, file_, holder, name, charge_, check); });
+  }
+
+  bool copy(const pb::FileName& name, NodeId holder, NodeId partner) {
+    pb::Request request;
+    *request.mutable_copy_file()->mutable_name() = name;
+    request.mutable_copy_file()->set_target(partner);
+    return succeeds({holder, partner}, [&](const Check& check) {
+      Calls calls(network_, check);
+      calls.start(0, holder, request, {charge_});
+      calls.next_success();
+    });
+  }
+
+  // A failure is blamed on the last of the nodes, which is the one that receives.
+  bool succeeds(const std::vector<NodeId>& nodes, const std::function<void(const Check&)>& transfer) {
+    Liveness liveness(network_, nodes, charge_);
+    const int64_t deadline_ms = steady_ms() + transfer_limit_ms(file_.size());
+    try {
+      transfer([&] {
+        check_();
+        liveness.check();
+        if (steady_ms() > deadline_ms) fail(Fault::kUnreachable, "node {} is too slow", nodes.back());
+      });
+      return true;
+    } catch (const Error& error) {
+      check_();
+      placement_.report_failure(nodes.back(), steady_ms());
+      pause_or_give_up(error);
+      return false;
+    }
+  }
+
+  void pause_or_give_up(const Error& error) {
+    if (failures_++ == 0) first_failure_ms_ = steady_ms();
+    if (failures_ < kLeastTries) return;
+    if (steady_ms() - first_failure_ms_ > kRetryForMs) {
+      fail(Fault::kFailed, "cannot store the input on two machines: {}; see `prefixsort cluster status`",
+           error.what());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  }
+
+  Network& network_;
+  Placement& placement_;
+  Charge charge_;
+  const File& file_;
+  const Check& check_;
+  int failures_ = 0;
+  int64_t first_failure_ms_ = 0;
+};
+
+}  // namespace
+
+pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
+                         const StoreOptions& options) {
+  Crew crew;
+  const std::function<void()> check = [&] {
+    options.check();
+    if (crew.has_failed()) fail(Fault::kCancelled, "the load has failed");
+  };
+  std::mutex mutex;
+  pb::Dataset dataset;
+  const auto store = [&](const ChunkFile& file, bool header) {
+    const uint64_t id = Delivery(network, placement, options.job, file.file(), check).run();
+    options.stored(file.totals().bytes);
+    const std::lock_guard lock(mutex);
+    pb::Chunk& chunk = *dataset.add_chunks();
+    chunk.set_id(id);
+    *chunk.mutable_totals() = to_message(file.totals());
+    chunk.set_header(header);
+  };
+  crew.run(options.threads, [&] {
+    while (const std::optional<ChunkFile> file = cutter.next(check)) store(*file, false);
+  });
+  if (const std::optional<ChunkFile> headers = cutter.take_headers()) store(*headers, true);
+  std::sort(dataset.mutable_chunks()->begin(), dataset.mutable_chunks()->end(),
+            [](const pb::Chunk& a, const pb::Chunk& b) { return a.id() < b.id(); });
+  return dataset;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "load/chunk_cutter.h"
+#include "load/placement.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+struct StoreOptions {
+  uint64_t job = 0;
+  size_t threads = 1;
+  // Both are called from all threads. `check` is called often, and may throw to stop.
+  std::function<void()> check = [] {};
+  std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};
+};
+
+// Stores every chunk on two machines, going to other nodes when one fails or stalls.
+// Returns the chunks in the order of their ids.
+pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
+                         const StoreOptions& options);
+
+}  // namespace prefixsort
