@@ -1,8 +1,9 @@
 // The cluster file is one JSON object; docs/cluster.md describes each field.
 //
 //   {"version": 1, "local": false, "tls": true, "secrets": "secrets",
-//    "memory_bytes": 1073741824, "threads": 1, "input_roots": ["/data"],
-//    "etcd":  [{"machine": "m0", "address": "a:7002", "peer_address": "a:7003", "dir": "..."}, ...],
+//    "memory_bytes": 1073741824, "threads": 1, "input_roots": ["/data"], "keepers": ["n0", "n1", "n2"],
+//    "etcd":  [{"machine": "m0", "address": "a:7002", "peer_address": "a:7003",
+//               "beacon_address": "a:7004", "dir": "..."}, ...],
 //    "nodes": [{"name": "n0", "machine": "m0", "address": "a:7000", "http_address": "a:7001",
 //               "dir": "...", "drained": false}, ...]}
 #include "catalog/cluster_file.h"
@@ -20,7 +21,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kVersion = 1;
-constexpr size_t kLeastMachines = 3;
 constexpr size_t kLongestName = 63;
 constexpr size_t kShortestToken = 16;
 constexpr unsigned kMostThreads = 1024;
@@ -46,7 +46,8 @@ std::vector<std::string> addresses_of(const ClusterFile& cluster) {
     all.push_back(node.address);
     if (!node.http_address.empty()) all.push_back(node.http_address);
   }
-  for (const EtcdConfig& member : cluster.etcd) all.insert(all.end(), {member.address, member.peer_address});
+  for (const EtcdConfig& member : cluster.etcd)
+    all.insert(all.end(), {member.address, member.peer_address, member.beacon_address});
   return all;
 }
 
@@ -64,6 +65,14 @@ void check_machines(const ClusterFile& cluster) {
     if (!machines.contains(member.machine))
       fail(Fault::kUsage, "the etcd machine '{}' has no node: name one that has", member.machine);
   }
+}
+
+void check_keepers(const ClusterFile& cluster) {
+  if (cluster.keepers.size() < kLeastMachines)
+    fail(Fault::kUsage, "\"keepers\" must name three nodes or more");
+  std::set<std::string> taken;
+  for (const NodeId keeper : cluster.keepers)
+    check_unique(taken, cluster.nodes.at(keeper).machine, "keeper machine");
 }
 
 Path resolve(const Path& folder, const Json& value) {
@@ -94,7 +103,8 @@ void parse(const Json& json, ClusterFile& cluster) {
                              node.value("drained", false)});
   for (const Json& member : json.at("etcd"))
     cluster.etcd.push_back({member.at("machine"), member.at("address"), member.at("peer_address"),
-                            resolve(folder, member.at("dir"))});
+                            resolve(folder, member.at("dir")), member.at("beacon_address")});
+  for (const Json& name : json.at("keepers")) cluster.keepers.push_back(cluster.find_node(name));
   for (const Json& root : json.at("input_roots")) cluster.input_roots.push_back(resolve(folder, root));
   cluster.memory_bytes = whole_number(json, "memory_bytes");
   cluster.threads = static_cast<unsigned>(std::min<uint64_t>(whole_number(json, "threads"), UINT32_MAX));
@@ -127,6 +137,7 @@ void ClusterFile::check() const {
     check_unique(names, node.name, "node name");
   }
   check_machines(*this);
+  check_keepers(*this);
   std::set<std::string> addresses;
   for (const std::string& address : addresses_of(*this))
     check_unique(addresses, HostPort::parse(address).text(), "address");
@@ -146,12 +157,14 @@ void ClusterFile::save() const {
                {"threads", threads},
                {"input_roots", Json::array()}};
   for (const Path& root : input_roots) json["input_roots"].push_back(root.string());
+  for (const NodeId keeper : keepers) json["keepers"].push_back(nodes[keeper].name);
   // On real hosts a data folder stays where it is, wherever the file is copied to.
   const auto place = [&](const Path& dir) { return local ? shorten(folder, dir) : dir.string(); };
   for (const EtcdConfig& member : etcd)
     json["etcd"].push_back({{"machine", member.machine},
                             {"address", member.address},
                             {"peer_address", member.peer_address},
+                            {"beacon_address", member.beacon_address},
                             {"dir", place(member.dir)}});
   for (const NodeConfig& node : nodes)
     json["nodes"].push_back({{"name", node.name},
@@ -183,20 +196,12 @@ NodeId ClusterFile::find_node(const std::string& name) const {
   return static_cast<NodeId>(found - nodes.begin());
 }
 
-std::vector<NodeId> ClusterFile::keepers() const {
-  std::vector<NodeId> result;
-  result.reserve(etcd.size());
-  for (const EtcdConfig& member : etcd)
-    result.push_back(
-        static_cast<NodeId>(std::ranges::find(nodes, member.machine, &NodeConfig::machine) - nodes.begin()));
-  return result;
-}
-
 std::optional<size_t> ClusterFile::runs_etcd(NodeId node) const {
-  const std::vector<NodeId> hosts = keepers();
-  const auto found = std::ranges::find(hosts, node);
-  if (local || found == hosts.end()) return std::nullopt;
-  return found - hosts.begin();
+  const std::string& machine = nodes.at(node).machine;
+  const auto member = std::ranges::find(etcd, machine, &EtcdConfig::machine);
+  const bool is_first = std::ranges::find(nodes, machine, &NodeConfig::machine) == nodes.begin() + node;
+  if (local || member == etcd.end() || !is_first) return std::nullopt;
+  return member - etcd.begin();
 }
 
 }  // namespace prefixsort

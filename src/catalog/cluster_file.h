@@ -10,6 +10,7 @@
 
 namespace prefixsort {
 
+constexpr size_t kLeastMachines = 3;
 constexpr uint64_t kLeastNodeMemoryBytes = uint64_t{64} << 20;
 
 struct NodeConfig {
@@ -19,6 +20,8 @@ struct NodeConfig {
   std::string http_address;  // host:port
   Path dir;
   bool drained = false;  // takes no new data, and its copies move elsewhere
+
+  bool operator==(const NodeConfig&) const = default;
 };
 
 struct EtcdConfig {
@@ -26,6 +29,9 @@ struct EtcdConfig {
   std::string address;       // host:port for clients
   std::string peer_address;  // host:port
   Path dir;
+  std::string beacon_address;  // host:port; open only while the member has no disk to vote from
+
+  bool operator==(const EtcdConfig&) const = default;
 };
 
 // The cluster file, the same on every host. Nodes are only ever appended, because ids are positions.
@@ -33,6 +39,7 @@ struct ClusterFile {
   Path path;
   std::vector<NodeConfig> nodes;
   std::vector<EtcdConfig> etcd;
+  std::vector<NodeId> keepers;  // the nodes that record the catalogue on their data disks
   std::vector<Path> input_roots;
   uint64_t memory_bytes = uint64_t{1} << 30;
   unsigned threads = 1;
@@ -41,6 +48,8 @@ struct ClusterFile {
   // True if `cluster up` starts and stops the processes. Otherwise etcd runs under the nodes.
   bool local = false;
 
+  bool operator==(const ClusterFile&) const = default;
+
   // Checks everything, at least three machines included. Relative paths count from the file's folder.
   static ClusterFile load(const Path& path);
   void check() const;  // what `load` checks; throws kUsage
@@ -48,8 +57,6 @@ struct ClusterFile {
   std::string token() const;
   NodeId find_node(const std::string& name) const;  // throws kUsage
 
-  // The nodes that keep the catalogue's records: for each etcd member, the first node of its machine.
-  std::vector<NodeId> keepers() const;
   // The etcd member that this node must run, if any.
   std::optional<size_t> runs_etcd(NodeId node) const;
 

@@ -3,9 +3,9 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/error.h"
+#include "net/socket.h"
 
 namespace prefixsort {
 namespace {
@@ -25,17 +25,15 @@ bool is_ipv6(const std::string& host) {
 }  // namespace
 
 HostPort HostPort::parse(const std::string& address) {
-  const size_t colon = std::min(address.rfind(':'), address.size());
-  HostPort result{address.substr(0, colon)};
-  const bool bracketed = result.host.starts_with('[') && result.host.ends_with(']');
-  if (bracketed) result.host = result.host.substr(1, result.host.size() - 2);
-  const char* end = address.data() + address.size();
-  const auto [stop, problem] =
-      std::from_chars(address.data() + std::min(colon + 1, address.size()), end, result.port);
-  const bool host_is_valid = bracketed ? is_ipv6(result.host) : is_host_name(result.host);
-  if (!host_is_valid || problem != std::errc() || stop != end || result.port == 0)
+  const auto [host, port] = split_address(address);
+  if (port == 0 || !(address.starts_with('[') ? is_ipv6(host) : is_host_name(host)))
     fail(Fault::kUsage, "'{}' is not an address: write host:port, or [host]:port for IPv6", address);
-  return result;
+  return {host, port};
+}
+
+bool HostPort::is_number() const {
+  in_addr ignored{};
+  return inet_pton(AF_INET, host.c_str(), &ignored) == 1 || is_ipv6(host);
 }
 
 std::string HostPort::text() const {

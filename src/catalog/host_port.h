@@ -12,6 +12,7 @@ struct HostPort {
 
   static HostPort parse(const std::string& address);  // throws kUsage
   std::string text() const;
+  bool is_number() const;  // an IP address, not a name
   bool is_loopback() const;
 };
 

@@ -1,0 +1,165 @@
+#include "catalog/catalog.h"
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "catalog/keeper.h"
+#include "catalog/keeper_feed.h"
+#include "catalog/recovery.h"
+
+namespace prefixsort {
+namespace {
+
+// What a term shares with its catalogue, which it may outlive.
+struct Shared {
+  explicit Shared(Catalog::Options given) : options(std::move(given)) {}
+
+  // Most nodes never call etcd, so they never load the certificates.
+  EtcdAccess& etcd() {
+    const std::scoped_lock lock(mutex);
+    if (!access) {
+      access = std::make_unique<EtcdAccess>(options.cluster, options.meter);
+      access->preferred = options.self % access->addresses.size();
+    }
+    return *access;
+  }
+
+  const Catalog::Options options;
+  std::mutex mutex;
+  std::unique_ptr<EtcdAccess> access;
+  std::atomic<int> terms = 0;  // held or being won by this node
+};
+
+class LeaderTerm final : public Catalog::Term {
+ public:
+  LeaderTerm(std::shared_ptr<Shared> shared, std::unique_ptr<Lease> lease)
+      : shared_(std::move(shared)),
+        lease_(std::move(lease)),
+        keepers_(shared_->options, *lease_),
+        store_(shared_->etcd(), *lease_),
+        confirmer_(shared_->etcd()) {
+    ++shared_->terms;
+  }
+  ~LeaderTerm() override {
+    lease_->end({});
+    --shared_->terms;
+  }
+
+  void begin() {
+    Recovered recovered = recover(keepers_, store_);
+    records_ = std::move(recovered.records);
+    head_ = recovered.head;
+    epoch_ = head_.epoch;
+    // What was found may never have reached a majority. It must, under this epoch, before it is served.
+    feed_ = std::make_unique<KeeperFeed>(keepers_, shared_->etcd(), *lease_, recovered.previous, head_);
+    feed_->await_majority();
+    lease_->announce(confirmer_, epoch_);
+  }
+
+  uint64_t epoch() const override { return epoch_; }
+  Catalog::Records take_records() override { return std::move(records_); }
+  bool holds() const override { return lease_->holds(); }
+
+  void confirm() override {
+    const std::scoped_lock lock(confirm_mutex_);
+    or_end_term([&] { lease_->confirm(confirmer_); });
+  }
+
+  uint64_t write(const Catalog::Records& changes, Charge charge) override {
+    const std::scoped_lock lock(write_mutex_);
+    const uint64_t bytes_before = store_.wire_bytes();
+    const Stamp next{epoch_, head_.sequence + 1};
+    or_end_term([&] {
+      store_.write(head_, next, changes, charge);
+      feed_->add(next, changes, charge);
+      feed_->await_majority();
+    });
+    head_ = next;
+    return store_.wire_bytes() - bytes_before;
+  }
+
+ private:
+  void or_end_term(const std::function<void()>& action) {
+    if (!holds()) fail(Fault::kStale, "this node no longer leads");
+    try {
+      action();
+    } catch (const std::exception& error) {
+      lease_->end(error.what());
+      fail(Fault::kStale, "{}", error.what());
+    }
+  }
+
+  std::shared_ptr<Shared> shared_;
+  std::unique_ptr<Lease> lease_;
+  KeeperGroup keepers_;
+  uint64_t epoch_ = 0;
+  Catalog::Records records_;
+  std::mutex write_mutex_;
+  EtcdStore store_;
+  Stamp head_;
+  std::mutex confirm_mutex_;
+  EtcdClient confirmer_;
+  std::unique_ptr<KeeperFeed> feed_;
+};
+
+}  // namespace
+
+struct Catalog::State {
+  explicit State(Options options)
+      : keeper(options.folder), shared(std::make_shared<Shared>(std::move(options))) {}
+
+  // A key that this node left behind, in an earlier term or life, need not be waited out.
+  bool is_left_over(const LeaderKey& key) const {
+    return key.node == shared->options.self && shared->terms == 0;
+  }
+
+  Keeper keeper;
+  std::shared_ptr<Shared> shared;
+  std::mutex campaign_mutex;
+  int64_t rest_until_ms = 0;
+  std::string last_obstacle;
+};
+
+Catalog::Catalog(Options options) : state_(std::make_unique<State>(std::move(options))) {}
+
+Catalog::~Catalog() = default;
+
+std::optional<Catalog::Leader> Catalog::leader() {
+  EtcdClient etcd(state_->shared->etcd());
+  const std::optional<LeaderKey> key = read_leader_key(etcd);
+  if (!key || key->epoch == 0 || state_->is_left_over(*key)) return std::nullopt;
+  return Leader{key->node, key->epoch};
+}
+
+std::unique_ptr<Catalog::Term> Catalog::campaign() {
+  State& state = *state_;
+  const std::scoped_lock lock(state.campaign_mutex);
+  if (steady_ms() < state.rest_until_ms) return nullptr;
+  EtcdClient etcd(state.shared->etcd());
+  std::optional<int64_t> won_ms;
+  try {
+    const std::optional<LeaderKey> key = read_leader_key(etcd);
+    if (key && !state.is_left_over(*key)) return nullptr;
+    auto lease = Lease::acquire(state.shared->etcd(), etcd, state.shared->options.self, key);
+    if (!lease) return nullptr;
+    won_ms = steady_ms();
+    auto term = std::make_unique<LeaderTerm>(state.shared, std::move(lease));
+    term->begin();
+    state.last_obstacle.clear();
+    return term;
+  } catch (const Error& error) {
+    // A node that reaches etcd but not the keepers must leave the key to others half of the time.
+    if (won_ms) state.rest_until_ms = 2 * steady_ms() - *won_ms;
+    if (std::exchange(state.last_obstacle, error.what()) != error.what())
+      log("cannot_lead", "{}", error.what());
+    return nullptr;
+  }
+}
+
+std::string Catalog::serve_peer(std::string_view request) {
+  keeper::Request message;
+  if (!message.ParseFromArray(request.data(), static_cast<int>(request.size())))
+    fail(Fault::kCorrupt, "a request to the catalogue's keeper does not parse");
+  return state_->keeper.serve(message).SerializeAsString();
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "catalog/etcd_connection.h"
+#include "net/meter.h"
+
+namespace prefixsort {
+
+// What the etcd clients of one process share.
+struct EtcdAccess {
+  EtcdAccess(const ClusterFile& cluster, Meter* meter);
+
+  EtcdCredentials credentials;
+  std::vector<std::string> addresses;
+  Meter* meter;                       // may be null
+  std::atomic<size_t> preferred = 0;  // the member to ask first
+};
+
+// Calls etcd's JSON gateway over one kept-alive connection, which moves on to the next member when one
+// fails or is slow. For one thread at a time.
+class EtcdClient {
+ public:
+  using Json = nlohmann::json;
+  using KeepTrying = std::function<bool()>;
+
+  explicit EtcdClient(EtcdAccess& access) : access_(access) {}
+
+  // Asks at least once, and again while `keep_trying` says so: the request must be safe to repeat.
+  // Throws kUnreachable if no member answered, and kFailed if etcd refuses the request for good.
+  Json call(const std::string& method, const Json& request, const KeepTrying& keep_trying,
+            Charge charge = {});
+  // Asks one member once.
+  Json call_member(size_t member, const std::string& method, const Json& request, int64_t timeout_ms,
+                   Charge charge = {});
+  // Whether the member answers a read that needs a quorum.
+  bool member_serves(size_t member, int64_t timeout_ms);
+
+  uint64_t wire_bytes() const { return wire_bytes_; }
+
+ private:
+  void count_bytes(Charge charge);
+
+  EtcdAccess& access_;
+  std::unique_ptr<EtcdConnection> connection_;
+  size_t connected_member_ = 0;
+  uint64_t wire_bytes_ = 0;
+};
+
+EtcdClient::KeepTrying for_ms(int64_t duration_ms);
+
+// The gateway writes bytes as base64 and 64-bit numbers as strings, and leaves out empty fields.
+std::string to_base64(std::string_view bytes);
+std::string bytes_field(const nlohmann::json& object, const char* name);
+uint64_t number_field(const nlohmann::json& object, const char* name);
+
+}  // namespace prefixsort

@@ -1,0 +1,113 @@
+#include "catalog/etcd_connection.h"
+
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+
+#include "base/error.h"
+#include "catalog/host_port.h"
+
+namespace prefixsort {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+
+namespace {
+
+// A request may still sit in socket buffers when its last byte is written, so a large one waits longer.
+constexpr size_t kSlowestBytesPerMs = 200;
+
+}  // namespace
+
+struct EtcdCredentials::State {
+  asio::ssl::context context{asio::ssl::context::tls_client};
+};
+
+EtcdCredentials::EtcdCredentials(const ClusterFile& cluster) : state_(std::make_unique<State>()) {
+  try {
+    // The authority signs only this cluster's certificate, so host names need no check.
+    state_->context.set_verify_mode(asio::ssl::verify_peer);
+    state_->context.load_verify_file(cluster.authority_file());
+    state_->context.use_certificate_chain_file(cluster.certificate_file());
+    state_->context.use_private_key_file(cluster.key_file(), asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    fail(Fault::kFailed, "cannot load the certificates in {} ({}): copy the cluster's secrets there",
+         cluster.secrets.string(), error.what());
+  }
+}
+
+EtcdCredentials::~EtcdCredentials() = default;
+
+struct EtcdConnection::State {
+  State(asio::ssl::context& context, std::string member) : address(std::move(member)), stream(io, context) {}
+
+  // Runs one asynchronous step to its end.
+  template <typename Start>
+  void await(int64_t timeout_ms, Start start) {
+    beast::error_code outcome;
+    stream.next_layer().expires_after(std::chrono::milliseconds(timeout_ms));
+    start([&outcome](beast::error_code error, auto&&...) { outcome = error; });
+    io.restart();
+    io.run();
+    check(outcome);
+  }
+
+  void check(beast::error_code error) const {
+    if (error) fail(Fault::kUnreachable, "etcd at {}: {}", address, error.message());
+  }
+
+  void connect(int64_t timeout_ms) {
+    const HostPort place = HostPort::parse(address);
+    beast::error_code error;
+    const auto found = asio::ip::tcp::resolver(io).resolve(place.host, std::to_string(place.port),
+                                                           asio::ip::tcp::resolver::numeric_service, error);
+    check(error);
+    await(timeout_ms, [&](auto done) { stream.next_layer().async_connect(found, done); });
+    check(stream.next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error));
+    await(timeout_ms, [&](auto done) { stream.async_handshake(asio::ssl::stream_base::client, done); });
+    connected = true;
+  }
+
+  std::string address;
+  asio::io_context io{1};
+  beast::ssl_stream<beast::tcp_stream> stream;
+  beast::flat_buffer buffer;
+  bool connected = false;
+  WireBytes reported;
+};
+
+EtcdConnection::EtcdConnection(const EtcdCredentials& credentials, const std::string& address)
+    : state_(std::make_unique<State>(credentials.state_->context, address)) {}
+
+EtcdConnection::~EtcdConnection() = default;
+
+EtcdConnection::Response EtcdConnection::post(const std::string& target, std::string body,
+                                              int64_t timeout_ms) {
+  State& state = *state_;
+  if (!state.connected) state.connect(timeout_ms);
+  timeout_ms += static_cast<int64_t>(body.size() / kSlowestBytesPerMs);
+  http::request<http::string_body> request(http::verb::post, target, 11, std::move(body));
+  request.set(http::field::host, "etcd");
+  // A member that is cut off then refuses at once, rather than hold the request.
+  request.set("Grpc-Metadata-hasleader", "true");
+  request.prepare_payload();
+  state.await(timeout_ms, [&](auto done) { http::async_write(state.stream, request, done); });
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(UINT32_MAX);
+  state.buffer.reserve(size_t{16} << 10);
+  while (!parser.is_done())
+    state.await(timeout_ms,
+                [&](auto done) { http::async_read_some(state.stream, state.buffer, parser, done); });
+  return {parser.get().result_int(), std::move(parser.get().body())};
+}
+
+EtcdConnection::WireBytes EtcdConnection::take_wire_bytes() {
+  SSL* session = state_->stream.native_handle();
+  const WireBytes total{BIO_number_written(SSL_get_wbio(session)), BIO_number_read(SSL_get_rbio(session))};
+  const WireBytes before = std::exchange(state_->reported, total);
+  return {total.sent - before.sent, total.received - before.received};
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// The cluster's certificates, loaded once for any number of connections.
+class EtcdCredentials {
+ public:
+  explicit EtcdCredentials(const ClusterFile& cluster);
+  ~EtcdCredentials();
+
+ private:
+  friend class EtcdConnection;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// One kept-alive HTTPS connection to one etcd member, with mutual TLS. It has no thread of its own.
+class EtcdConnection {
+ public:
+  struct Response {
+    unsigned status = 0;
+    std::string body;
+  };
+  struct WireBytes {
+    uint64_t sent = 0;
+    uint64_t received = 0;
+  };
+
+  EtcdConnection(const EtcdCredentials& credentials, const std::string& address);
+  ~EtcdConnection();
+
+  // Connects first if need be. Throws kUnreachable if the member is silent for `timeout_ms`, after which
+  // the connection is of no more use.
+  Response post(const std::string& target, std::string body, int64_t timeout_ms);
+  // Since the last call, TLS included.
+  WireBytes take_wire_bytes();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace prefixsort

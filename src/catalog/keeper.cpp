@@ -1,0 +1,124 @@
+// The folder holds `records` (see record_log.cpp) and `promise`, one line of text:
+//
+//   promise = "1 " | the highest epoch that fenced this keeper | " " | checksum of that number | LF
+#include "catalog/keeper.h"
+
+#include <charconv>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/log.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kFetchBytes = size_t{1} << 20;
+constexpr uint64_t kSlackBytes = uint64_t{4} << 20;
+constexpr const char* kLogName = "records";
+constexpr const char* kDraftName = "records.draft";
+constexpr const char* kPromiseName = "promise";
+
+std::string promise_text(uint64_t epoch) {
+  return fmt::format("1 {} {:016x}\n", epoch, checksum(std::to_string(epoch)));
+}
+
+std::optional<uint64_t> read_promise(const Path& path) {
+  if (!std::filesystem::exists(path)) return 0;
+  const std::string text = read_file(path);
+  uint64_t epoch = 0;
+  std::from_chars(text.data() + std::min<size_t>(2, text.size()), text.data() + text.size(), epoch);
+  return text == promise_text(epoch) ? std::optional(epoch) : std::nullopt;
+}
+
+}  // namespace
+
+keeper::Answer Keeper::serve(const keeper::Request& request) {
+  const std::scoped_lock lock(mutex_);
+  if (!loaded_) load();
+  keeper::Answer answer;
+  answer.set_accepted(act(request, answer));
+  answer.set_promised_epoch(promised_epoch());
+  answer.set_standing(standing_);
+  set_stamp(answer.mutable_stamp(), stamp());
+  return answer;
+}
+
+void Keeper::load() {
+  make_folder(folder_);
+  const std::optional<uint64_t> promise = read_promise(folder_ / kPromiseName);
+  fenced_epoch_ = promise.value_or(0);
+  if (std::filesystem::exists(folder_ / kLogName)) {
+    log_ = RecordLog::open(folder_ / kLogName);
+    standing_ = log_->is_intact() && promise ? keeper::SOUND : keeper::DOUBTFUL;
+  }
+  if (standing_ == keeper::DOUBTFUL)
+    log("keeper_doubtful", "{} is a copy or is damaged, so it counts only once it has caught up",
+        folder_.string());
+  loaded_ = true;
+}
+
+bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
+  if (request.action_case() == keeper::Request::ACTION_NOT_SET) return true;
+  if (request.epoch() < promised_epoch()) return false;
+  if (request.has_fence()) return fence(request.epoch());
+  if (request.has_append()) return append(request.append());
+  if (request.has_install()) return install(request.install());
+  if (log_) answer.set_log_piece(log_->read(request.fetch_offset(), kFetchBytes));
+  return true;
+}
+
+bool Keeper::fence(uint64_t epoch) {
+  // An epoch is granted once, so that two leaders never share one.
+  if (epoch == promised_epoch()) return false;
+  write_file(folder_ / kPromiseName, promise_text(epoch));
+  fenced_epoch_ = epoch;
+  return true;
+}
+
+bool Keeper::append(const keeper::Request::Append& request) {
+  if (!log_ || standing_ != keeper::SOUND || to_stamp(request.previous()) != stamp()) return false;
+  // After a failed write or sync the file cannot be trusted, until a leader has replaced it.
+  standing_ = keeper::DOUBTFUL;
+  log_->append(request.entry());
+  log_->sync();
+  if (log_->size_bytes() > 2 * compact_bytes_ + kSlackBytes) compact();
+  standing_ = keeper::SOUND;
+  return true;
+}
+
+bool Keeper::install(const keeper::Request::Install& request) {
+  const Stamp offered = to_stamp(request.entry().stamp());
+  if (offered < stamp()) return false;
+  if (request.page() == 0) {
+    make_folder(folder_);
+    draft_ = RecordLog::create(folder_ / kDraftName);
+    draft_pages_ = 0;
+  } else if (!draft_ || draft_->stamp() != offered || request.page() != draft_pages_) {
+    return false;
+  }
+  draft_->append(request.entry());
+  ++draft_pages_;
+  if (!request.last()) return true;
+  write_file(folder_ / kPromiseName, promise_text(promised_epoch()));
+  adopt_draft();
+  standing_ = keeper::SOUND;
+  return true;
+}
+
+void Keeper::compact() {
+  invariant(log_.has_value(), "only a keeper with a log compacts");
+  draft_ = RecordLog::create(folder_ / kDraftName);
+  log_->copy_live_records(*draft_);
+  adopt_draft();
+}
+
+void Keeper::adopt_draft() {
+  draft_.reset();
+  if (log_) standing_ = keeper::DOUBTFUL;
+  publish_file(folder_ / kDraftName, folder_ / kLogName);
+  log_ = RecordLog::open(folder_ / kLogName);
+  if (!log_->is_intact()) fail(Fault::kCorrupt, "{} reads back damaged", (folder_ / kLogName).string());
+  compact_bytes_ = log_->size_bytes();
+}
+
+}  // namespace prefixsort

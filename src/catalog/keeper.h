@@ -1,0 +1,41 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "catalog/record_log.h"
+
+namespace prefixsort {
+
+// One node's copy of the catalogue, on its data disk. It takes writes only in order, and only from the
+// latest leader that it has heard of.
+class Keeper {
+ public:
+  explicit Keeper(Path folder) : folder_(std::move(folder)) {}
+
+  // Whatever it accepts is synced before it returns. Thread-safe.
+  keeper::Answer serve(const keeper::Request& request);
+
+ private:
+  void load();
+  bool act(const keeper::Request& request, keeper::Answer& answer);
+  bool fence(uint64_t epoch);
+  bool append(const keeper::Request::Append& request);
+  bool install(const keeper::Request::Install& request);
+  void compact();
+  void adopt_draft();
+  Stamp stamp() const { return log_ ? log_->stamp() : Stamp{}; }
+  uint64_t promised_epoch() const { return std::max(fenced_epoch_, stamp().epoch); }
+
+  Path folder_;
+  std::mutex mutex_;
+  bool loaded_ = false;
+  keeper::Standing standing_ = keeper::EMPTY;
+  uint64_t fenced_epoch_ = 0;
+  std::optional<RecordLog> log_;
+  uint64_t compact_bytes_ = 0;  // the log's size when it was last written afresh
+  std::optional<RecordLog> draft_;
+  uint64_t draft_pages_ = 0;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,72 @@
+#include "catalog/keeper_group.h"
+
+#include "base/clock.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kAskMs = 10000;
+constexpr size_t kSlowestBytesPerMs = 50;
+constexpr int64_t kAskAllMs = 3000;
+constexpr int64_t kGraceMs = 50;
+constexpr std::chrono::milliseconds kLeaseCheckGap{25};
+
+}  // namespace
+
+// Shared with the callbacks, which may come after the caller has given up.
+struct KeeperGroup::Round {
+  Round(size_t keepers, size_t calls) : answers(keepers), open_calls(calls) {}
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  Answers answers;
+  size_t open_calls;
+  std::string failure = "no answer";
+};
+
+keeper::Answer KeeperGroup::ask(size_t keeper, const keeper::Request& request, Charge charge) const {
+  const auto round = std::make_shared<Round>(size(), 1);
+  std::string bytes = request.SerializeAsString();
+  const int64_t timeout_ms = kAskMs + static_cast<int64_t>(bytes.size() / kSlowestBytesPerMs);
+  send(keeper, std::move(bytes), charge, round);
+  wait(*round, timeout_ms, [](const Answers&) { return false; });
+  const std::scoped_lock lock(round->mutex);
+  std::optional<keeper::Answer>& answer = round->answers[keeper];
+  if (!answer) fail(Fault::kUnreachable, "keeper {}: {}", name(keeper), round->failure);
+  return std::move(*answer);
+}
+
+KeeperGroup::Answers KeeperGroup::ask_all(const keeper::Request& request, const Enough& enough) const {
+  const auto round = std::make_shared<Round>(size(), size());
+  for (size_t keeper = 0; keeper < size(); ++keeper) send(keeper, request.SerializeAsString(), {}, round);
+  wait(*round, kAskAllMs, enough);
+  const std::scoped_lock lock(round->mutex);
+  return round->answers;
+}
+
+void KeeperGroup::send(size_t keeper, std::string request, Charge charge,
+                       const std::shared_ptr<Round>& round) const {
+  options_.call_peer(options_.cluster.keepers[keeper], std::move(request), charge,
+                     [round, keeper](const Reply& reply) {
+                       const std::scoped_lock lock(round->mutex);
+                       keeper::Answer answer;
+                       if (reply.error) {
+                         round->failure = reply.error->what();
+                       } else if (answer.ParseFromString(reply.body)) {
+                         round->answers[keeper] = std::move(answer);
+                       }
+                       --round->open_calls;
+                       round->changed.notify_all();
+                     });
+}
+
+void KeeperGroup::wait(Round& round, int64_t timeout_ms, const Enough& enough) const {
+  int64_t deadline_ms = steady_ms() + timeout_ms;
+  std::unique_lock lock(round.mutex);
+  while (round.open_calls > 0 && lease_.holds() && steady_ms() < deadline_ms) {
+    if (enough(round.answers)) deadline_ms = std::min(deadline_ms, steady_ms() + kGraceMs);
+    round.changed.wait_for(lock, kLeaseCheckGap);
+  }
+}
+
+}  // namespace prefixsort

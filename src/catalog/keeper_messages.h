@@ -1,0 +1,21 @@
+#pragma once
+
+#include "catalog/keeper.pb.h"
+#include "catalog/stamp.h"
+
+namespace prefixsort {
+
+inline Stamp to_stamp(const keeper::Stamp& message) { return {message.epoch(), message.sequence()}; }
+
+inline void set_stamp(keeper::Stamp* message, Stamp stamp) {
+  message->set_epoch(stamp.epoch);
+  message->set_sequence(stamp.sequence);
+}
+
+inline void add_change(keeper::Entry* entry, std::string key, std::string value) {
+  keeper::Change* change = entry->add_changes();
+  change->set_key(std::move(key));
+  change->set_value(std::move(value));
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "catalog/etcd_client.h"
+
+namespace prefixsort {
+
+// Who holds the leader key in etcd. The epoch is 0 until the holder is ready to serve.
+struct LeaderKey {
+  NodeId node = kNoNode;
+  uint64_t epoch = 0;
+  uint64_t lease_id = 0;
+};
+
+std::optional<LeaderKey> read_leader_key(EtcdClient& etcd);
+
+// Ownership of the leader key, renewed in the background and given up on destruction.
+class Lease {
+ public:
+  // Null if another node got there first. The key `left_over` from this node's past is taken at once.
+  static std::unique_ptr<Lease> acquire(EtcdAccess& access, EtcdClient& etcd, NodeId self,
+                                        const std::optional<LeaderKey>& left_over);
+
+  Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms);
+  ~Lease();
+
+  bool holds() const;
+  EtcdClient::KeepTrying while_held() const {
+    return [this] { return holds(); };
+  }
+  // Makes `holds` false for good.
+  void end(std::string_view reason);
+  // The comparison that makes a transaction conditional on this lease.
+  nlohmann::json guard() const;
+  // These throw kStale if the key is no longer ours.
+  void announce(EtcdClient& etcd, uint64_t epoch) const;
+  void confirm(EtcdClient& etcd) const;
+
+ private:
+  void renew_until_ended();
+  void renew();
+  void run_guarded(EtcdClient& etcd, const nlohmann::json& operations) const;
+
+  EtcdClient etcd_;
+  NodeId self_;
+  uint64_t id_;
+  mutable std::mutex mutex_;
+  std::condition_variable ended_;
+  int64_t good_until_ms_;
+  std::thread renewer_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace prefixsort {
+
+// Names one state of the catalogue. An epoch has one writer, so equal stamps mean equal records, and a
+// later stamp includes every write confirmed under an earlier one. Epoch 0 is the empty catalogue.
+struct Stamp {
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+  auto operator<=>(const Stamp&) const = default;
+};
+
+using RecordMap = std::map<std::string, std::string>;
+
+}  // namespace prefixsort
