@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// What an etcd member's disk is good for. The values go over the network.
+enum class EtcdDisk : char { kEmpty = 'E', kCopy = 'C', kOwn = 'O' };
+
+// An etcd member that may not vote runs no etcd, so it cannot say through etcd that it is there. It
+// shows a beacon instead: a port that answers every connection with one byte, the state of its disk.
+class Beacon {
+ public:
+  Beacon(const std::string& address, EtcdDisk disk);
+  ~Beacon();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// How many members, the caller included, show a beacon.
+struct Beacons {
+  size_t empty = 0;
+  size_t copies = 0;
+  size_t total() const { return empty + copies; }
+};
+Beacons count_beacons(const ClusterFile& cluster);
+
+}  // namespace prefixsort

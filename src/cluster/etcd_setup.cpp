@@ -1,0 +1,123 @@
+// A member's folder holds etcd's own `member/` and a mark, `joined`: "1 " | that file's identity | LF.
+#include "cluster/etcd_setup.h"
+
+#include <fmt/ranges.h>
+
+#include "catalog/file_identity.h"
+#include "catalog/host_port.h"
+
+namespace prefixsort {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int64_t kProbeMs = 1000;
+constexpr int64_t kMembershipMs = 5000;
+constexpr const char* kMarkName = "joined";
+constexpr const char* kDataName = "member";
+
+std::string mark_text(const File& file) { return fmt::format("1 {}\n", file_identity(file)); }
+
+std::string url(const std::string& address) { return "https://" + address; }
+
+// etcd binds only to numbers.
+std::string listen_url(const std::string& address) {
+  HostPort place = HostPort::parse(address);
+  if (!place.is_number() && !place.is_loopback()) place.host = "0.0.0.0";
+  return url(place.text());
+}
+
+bool is_entry_of(const Json& entry, const EtcdConfig& member) {
+  return entry.at("peerURLs").at(0) == url(member.peer_address);
+}
+
+}  // namespace
+
+EtcdSetup::EtcdSetup(const ClusterFile& cluster, size_t index)
+    : cluster_(cluster), index_(index), access_(cluster, nullptr), etcd_(access_) {}
+
+EtcdDisk inspect_etcd_disk(const Path& folder) {
+  const Path mark = folder / kMarkName;
+  const Path log = folder / kDataName / "wal";
+  if (!exists(mark) || !exists(log) || is_empty(log)) return EtcdDisk::kEmpty;
+  return read_file(mark) == mark_text(File::open(mark)) ? EtcdDisk::kOwn : EtcdDisk::kCopy;
+}
+
+void EtcdSetup::mark_disk_as_own() const {
+  if (disk() == EtcdDisk::kOwn) return;
+  const Path draft = config().dir / "joined.draft";
+  const File file = File::create(draft);
+  file.write_at(0, mark_text(file));
+  publish_file(draft, config().dir / kMarkName);
+}
+
+void EtcdSetup::empty_disk() const {
+  make_folder(config().dir);
+  permissions(config().dir, std::filesystem::perms::owner_all);
+  remove(config().dir / kMarkName);
+  sync_folder(config().dir);
+  remove_all(config().dir / kDataName);
+}
+
+bool EtcdSetup::serves() { return etcd_.member_serves(index_, kProbeMs); }
+
+std::optional<size_t> EtcdSetup::find_serving_peer() {
+  for (size_t peer = 0; peer < cluster_.etcd.size(); ++peer)
+    if (peer != index_ && etcd_.member_serves(peer, kProbeMs)) return peer;
+  return std::nullopt;
+}
+
+EtcdSetup::Command EtcdSetup::command() const {
+  std::vector<const EtcdConfig*> members;
+  members.reserve(cluster_.etcd.size());
+  for (const EtcdConfig& member : cluster_.etcd) members.push_back(&member);
+  return command_for(members, "new");
+}
+
+EtcdSetup::Command EtcdSetup::rejoin(size_t peer) {
+  const auto call = [&](const std::string& method, const Json& request) {
+    return etcd_.call_member(peer, "cluster/member/" + method, request, kMembershipMs);
+  };
+  const Json before = call("list", Json::object());
+  empty_disk();
+  for (const Json& entry : before.at("members"))
+    if (is_entry_of(entry, config())) call("remove", {{"ID", entry.at("ID")}});
+  const Json after = call("add", {{"peerURLs", Json::array({url(config().peer_address)})}});
+  std::vector<const EtcdConfig*> members;
+  for (const Json& entry : after.at("members"))
+    for (const EtcdConfig& member : cluster_.etcd)
+      if (is_entry_of(entry, member)) members.push_back(&member);
+  return command_for(members, "existing");
+}
+
+EtcdSetup::Command EtcdSetup::command_for(const std::vector<const EtcdConfig*>& members,
+                                          const std::string& state) const {
+  std::vector<std::string> peers;
+  peers.reserve(members.size());
+  for (const EtcdConfig* member : members) peers.push_back(member->machine + "=" + url(member->peer_address));
+  const int election_ms = cluster_.local ? 500 : 1000;
+  Command command = {"etcd", "--name=" + config().machine, "--data-dir=" + config().dir.string(),
+                     "--listen-client-urls=" + listen_url(config().address),
+                     "--advertise-client-urls=" + url(config().address),
+                     "--listen-peer-urls=" + listen_url(config().peer_address),
+                     "--initial-advertise-peer-urls=" + url(config().peer_address),
+                     fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                     "--initial-cluster-state=" + state, fmt::format("--election-timeout={}", election_ms),
+                     fmt::format("--heartbeat-interval={}", election_ms / 10), "--pre-vote",
+                     // The check would hold up a rejoin for five seconds after any member's start.
+                     "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
+                     "--auto-compaction-retention=5m", "--snapshot-count=5000", "--max-wals=2",
+                     "--quota-backend-bytes=8589934592", "--max-txn-ops=1000000",
+                     "--max-request-bytes=67108864",
+                     // A host's packets may leave from an address that the certificate doesn't name.
+                     "--experimental-peer-skip-client-san-verification", "--logger=zap",
+                     "--log-outputs=stderr", "--log-level=error"};
+  for (const std::string side : {"--", "--peer-"})
+    command.insert(command.end(),
+                   {side + "client-cert-auth", side + "trusted-ca-file=" + cluster_.authority_file().string(),
+                    side + "cert-file=" + cluster_.certificate_file().string(),
+                    side + "key-file=" + cluster_.key_file().string()});
+  return command;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// What the user may set for all nodes. What is left out keeps its value, or gets its default.
+struct NodeSettings {
+  std::optional<uint64_t> memory_bytes;
+  std::optional<unsigned> threads;
+  std::vector<Path> input_roots;
+};
+
+struct LocalRequest {
+  Path folder;
+  std::optional<size_t> nodes;
+  std::optional<size_t> machines;
+  NodeSettings settings;
+};
+
+// Writes the file and secrets of a cluster on loopback, or brings an existing file up to the request.
+ClusterFile lay_out_local_cluster(const LocalRequest& request);
+
+struct HostsRequest {
+  Path folder;
+  std::vector<std::string> hosts;  // a host that is named again gets a further node, on the same machine
+  unsigned first_port = 7400;
+  Path data_folder = "/var/lib/prefixsort";
+  NodeSettings settings;
+};
+
+// Writes the file and secrets of a cluster on real hosts. Never replaces an existing one.
+ClusterFile lay_out_hosts(const HostsRequest& request);
+// Appends a node on that host, with ports and a folder like the first node's, and saves the file.
+void add_host(ClusterFile& cluster, const std::string& host);
+
+}  // namespace prefixsort

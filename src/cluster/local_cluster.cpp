@@ -1,0 +1,170 @@
+#include "cluster/local_cluster.h"
+
+#include <thread>
+
+#include "base/clock.h"
+#include "catalog/etcd_client.h"
+#include "client/status.h"
+#include "cluster/etcd_member.h"
+#include "cluster/etcd_setup.h"
+#include "cluster/local_files.h"
+#include "cluster/process.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kReadyMs = 60'000;
+constexpr int64_t kReadyMsPerNode = 100;
+constexpr int64_t kProbeMs = 1000;
+constexpr std::chrono::milliseconds kPollGap{25};
+constexpr uint64_t kLogTailBytes = 600;
+
+struct Started {
+  std::string label;
+  Path log;
+  Process process;
+  bool was_running = false;
+};
+
+std::vector<Process> load_all(const std::vector<Path>& pid_files) {
+  std::vector<Process> processes;
+  for (const Path& file : pid_files)
+    if (const std::optional<Process> process = Process::load(file)) processes.push_back(*process);
+  return processes;
+}
+
+std::string last_line(const Path& log) {
+  const File file = File::open(log);
+  const uint64_t size = std::min(file.size(), kLogTailBytes);
+  std::string tail = file.read_at(file.size() - size, size);
+  tail.erase(tail.find_last_not_of('\n') + 1);
+  return tail.substr(tail.rfind('\n') + 1);
+}
+
+// Runs `prefixsort COMMAND --cluster FILE OPTION=NAME`, unless it runs already.
+Started ensure_running(const ClusterFile& cluster, const std::string& command, const std::string& option,
+                       const std::string& name, const Path& pid_file) {
+  const std::string label = command + " " + name;
+  const Path log = log_folder(cluster) / fmt::format("{}-{}.log", command, name);
+  if (const std::optional<Process> known = Process::load(pid_file)) {
+    if (known->is_running()) return {label, log, *known, true};
+    end_processes({*known});
+  }
+  const Process process = Process::start_detached(
+      {std::filesystem::read_symlink("/proc/self/exe"), command, "--cluster", cluster.path, option, name},
+      log);
+  process.save(pid_file);
+  return {label, log, process};
+}
+
+Started ensure_member(const ClusterFile& cluster, size_t member) {
+  const Path etcd_file = etcd_pid_file(cluster, member);
+  const Path supervisor_file = supervisor_pid_file(cluster, member);
+  // When either of the two is killed, the other follows only a moment later.
+  const std::vector<Process> pair = load_all({supervisor_file, etcd_file});
+  if (!std::ranges::all_of(pair, &Process::is_running)) {
+    end_processes(pair);
+    remove(etcd_file);
+  }
+  return ensure_running(cluster, "etcd", "--machine", cluster.etcd[member].machine, supervisor_file);
+}
+
+class Readiness {
+ public:
+  Readiness(const ClusterFile& cluster, std::vector<Started> members, std::vector<Started> nodes)
+      : cluster_(cluster), members_(std::move(members)), nodes_(std::move(nodes)) {}
+
+  void await() {
+    EtcdAccess access(cluster_, nullptr);
+    EtcdClient etcd(access);
+    for (size_t member = 0; member < members_.size(); ++member)
+      while (!member_is_ready(etcd, member)) keep_waiting_for(members_[member]);
+    ClusterClient client(cluster_);
+    while (const Started* late = find_late_node(client)) keep_waiting_for(*late);
+  }
+
+ private:
+  bool member_is_ready(EtcdClient& etcd, size_t member) const {
+    return etcd.member_serves(member, kProbeMs) &&
+           inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
+  }
+
+  const Started* find_late_node(ClusterClient& client) const {
+    pb::StatusReply status;
+    try {
+      status = fetch_status(client, {.patience_ms = kProbeMs});
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreachable) throw;
+    }
+    // The pid tells a restarted node from its earlier life, which the leader may still take for up.
+    for (int node = 0; node < static_cast<int>(nodes_.size()); ++node)
+      if (node >= status.nodes_size() || !status.nodes(node).up() ||
+          static_cast<pid_t>(status.nodes(node).pid()) != nodes_[node].process.pid())
+        return &nodes_[node];
+    return nullptr;
+  }
+
+  void keep_waiting_for(const Started& late) {
+    if (steady_ms() >= next_check_ms_) {
+      next_check_ms_ = steady_ms() + kProbeMs;
+      for (const auto* group : {&members_, &nodes_})
+        for (const Started& one : *group)
+          if (!one.process.is_running())
+            fail(Fault::kFailed, "{} has stopped; {} ends with: {}", one.label, one.log.string(),
+                 last_line(one.log));
+    }
+    if (steady_ms() > deadline_ms_)
+      fail(Fault::kFailed, "{} (pid {}) is not ready: see whether it is paused, and read {}", late.label,
+           late.process.pid(), late.log.string());
+    std::this_thread::sleep_for(kPollGap);
+  }
+
+  const ClusterFile& cluster_;
+  std::vector<Started> members_;
+  std::vector<Started> nodes_;
+  int64_t deadline_ms_ = steady_ms() + kReadyMs + kReadyMsPerNode * static_cast<int64_t>(nodes_.size());
+  int64_t next_check_ms_ = 0;
+};
+
+}  // namespace
+
+size_t start_local_cluster(const ClusterFile& cluster) {
+  require_etcd_program();
+  make_folder(pid_folder(cluster));
+  make_folder(log_folder(cluster));
+  std::vector<Started> members;
+  std::vector<Started> nodes;
+  {
+    const File lock = lock_folder(pid_folder(cluster));
+    for (size_t member = 0; member < cluster.etcd.size(); ++member)
+      members.push_back(ensure_member(cluster, member));
+    for (size_t node = 0; node < cluster.nodes.size(); ++node)
+      nodes.push_back(
+          ensure_running(cluster, "node", "--name", cluster.nodes[node].name, node_pid_file(cluster, node)));
+  }
+  const size_t found_running = std::ranges::count_if(nodes, &Started::was_running);
+  Readiness(cluster, std::move(members), std::move(nodes)).await();
+  return found_running;
+}
+
+void stop_local_cluster(const ClusterFile& cluster) {
+  if (!cluster.local)
+    fail(Fault::kUsage, "{} is for real hosts: stop `prefixsort node` on each of them",
+         cluster.path.string());
+  if (!exists(pid_folder(cluster))) return;
+  const File lock = lock_folder(pid_folder(cluster));
+  std::vector<Path> node_files;
+  std::vector<Path> etcd_files;
+  for (size_t node = 0; node < cluster.nodes.size(); ++node)
+    node_files.push_back(node_pid_file(cluster, node));
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    etcd_files.insert(etcd_files.end(),
+                      {supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)});
+  // Nodes go first, so that the leader can resign and the next start need not wait out its lease.
+  for (const std::vector<Path>& files : {node_files, etcd_files}) {
+    end_processes(load_all(files));
+    for (const Path& file : files) remove(file);
+  }
+}
+
+}  // namespace prefixsort

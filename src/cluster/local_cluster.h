@@ -1,0 +1,13 @@
+#pragma once
+
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// Starts whichever etcd members and nodes are not running, and returns once all are ready. Returns how
+// many nodes it found running.
+size_t start_local_cluster(const ClusterFile& cluster);
+// Ends all of the cluster's processes. Their data stays.
+void stop_local_cluster(const ClusterFile& cluster);
+
+}  // namespace prefixsort

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
+
+#include "base/error.h"
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// A local cluster keeps its pid files and logs beside the data folders, so that those can be emptied.
+
+inline Path pid_folder(const ClusterFile& cluster) { return cluster.path.parent_path() / "run"; }
+inline Path log_folder(const ClusterFile& cluster) { return cluster.path.parent_path() / "logs"; }
+
+inline Path node_pid_file(const ClusterFile& cluster, size_t node) {
+  return pid_folder(cluster) / ("node-" + cluster.nodes[node].name + ".pid");
+}
+inline Path etcd_pid_file(const ClusterFile& cluster, size_t member) {
+  return pid_folder(cluster) / ("etcd-" + cluster.etcd[member].machine + ".pid");
+}
+// Of the `prefixsort etcd` process that looks after the member.
+inline Path supervisor_pid_file(const ClusterFile& cluster, size_t member) {
+  return pid_folder(cluster) / ("supervisor-" + cluster.etcd[member].machine + ".pid");
+}
+
+// Waits for the folder's lock, which is held until the result is destroyed.
+inline File lock_folder(const Path& folder) {
+  File file = File::open(folder);
+  if (::flock(file.descriptor(), LOCK_EX) != 0)
+    fail(Fault::kDisk, "cannot lock {}: {}", folder.string(), describe_errno(errno));
+  return file;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,127 @@
+#include "catalog/keeper_messages.h"
+#include "cluster/test_cluster.h"
+
+namespace prefixsort {
+namespace {
+
+using Records = Catalog::Records;
+
+const Records kAcknowledged = {{"table", "acknowledged"}};
+
+void await_sound_keeper(TestCluster& cluster, NodeId node, uint64_t epoch) {
+  await("a keeper to catch up", [&] {
+    keeper::Answer answer;
+    answer.ParseFromString(cluster.node(node).serve_peer(""));
+    return answer.standing() == keeper::SOUND && answer.stamp().epoch() == epoch;
+  });
+}
+
+// The case in which etcd alone loses a write. Machine 1 lags. Machines 0 and 2 acknowledge a write and go
+// down. Then 1 returns, and so does 0, with the disk that `spoil` leaves it.
+void lose_one_of_two_copies(TestCluster& cluster, const std::function<void(const Path&)>& spoil) {
+  const std::vector<Path> disks = {cluster.file.etcd[0].dir, cluster.file.nodes[0].dir};
+  cluster.elect(2)->write({{"table", "old"}}, {});
+  for (const size_t machine : {0, 1}) {
+    cluster.stop_etcd(machine);
+    cluster.stop_node(machine);
+  }
+  for (const Path& disk : disks) cluster.save(disk);
+  cluster.start_etcd(0);
+  cluster.start_node(0);
+  cluster.elect(2)->write(kAcknowledged, {});
+  for (const size_t machine : {0, 2}) {
+    cluster.stop_etcd(machine);
+    cluster.stop_node(machine);
+  }
+  for (const Path& disk : disks) spoil(disk);
+  for (const size_t machine : {0, 1}) {
+    cluster.start_etcd(machine);
+    cluster.start_node(machine);
+  }
+}
+
+void expect_no_vote_until_the_last_copy_returns(TestCluster& cluster) {
+  // Four election timeouts.
+  for (const int64_t end_ms = steady_ms() + 2000; steady_ms() < end_ms;) {
+    EXPECT_FALSE(cluster.etcd_serves(1));
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  cluster.start_etcd(2);
+  cluster.await_etcd();
+  // etcd is whole again, but the keepers that answer are one that lags and one that has forgotten.
+  EXPECT_FALSE(cluster.node(1).campaign());
+  cluster.start_node(2);
+  const auto term = cluster.elect(1);
+  EXPECT_EQ(term->take_records(), kAcknowledged);
+  await_sound_keeper(cluster, 0, term->epoch());
+}
+
+TEST(LostDisks, AnEmptyMachineAndALaggingOneFormNoQuorum) {
+  TestCluster cluster;
+  const std::string old_id = cluster.etcd_id(0);
+  lose_one_of_two_copies(cluster, [](const Path& disk) { remove_all(disk); });
+  expect_no_vote_until_the_last_copy_returns(cluster);
+  EXPECT_NE(cluster.etcd_id(0), old_id);
+}
+
+TEST(LostDisks, AMachineRestoredFromABackupAndALaggingOneFormNoQuorum) {
+  TestCluster cluster;
+  lose_one_of_two_copies(cluster, [&](const Path& disk) { cluster.restore_copy(disk); });
+  expect_no_vote_until_the_last_copy_returns(cluster);
+}
+
+TEST(LostDisks, SixKeepersOutvoteADiskThatWasRolledBackUnseen) {
+  TestCluster cluster(6);
+  lose_one_of_two_copies(cluster, [&](const Path& disk) { cluster.roll_back(disk); });
+  cluster.await_etcd();
+  EtcdAccess access(cluster.file, nullptr);
+  const nlohmann::json everything = {{"key", to_base64("1/r")}, {"range_end", to_base64("1/s")}};
+  const auto value_in_etcd = [&] {
+    return bytes_field(EtcdClient(access).call("kv/range", everything, for_ms(5000))["kvs"][0], "value");
+  };
+  ASSERT_EQ(value_in_etcd(), "old");
+  EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
+  EXPECT_EQ(value_in_etcd(), "acknowledged");
+}
+
+TEST(LostDisks, TheCatalogComesBackFromTheKeepersWhenMostOrAllOfEtcdIsLost) {
+  TestCluster cluster;
+  Records records = {{"manifest", std::string(2'500'000, 'm')}, {"table", "1"}};
+  uint64_t epoch = 0;
+  for (const size_t lost : {3, 2}) {
+    auto term = cluster.elect(0);
+    records["table"] += "+";
+    term->write(records, {});
+    epoch = term->epoch();
+    term.reset();
+    for (size_t member = 0; member < lost; ++member) cluster.stop_etcd(member);
+    for (size_t member = 0; member < lost; ++member) remove_all(cluster.file.etcd[member].dir);
+    for (size_t member = 0; member < lost; ++member) cluster.start_etcd(member);
+    cluster.await_etcd();
+    term = cluster.elect(1);
+    EXPECT_GT(term->epoch(), epoch);
+    EXPECT_TRUE(term->take_records() == records);
+  }
+}
+
+TEST(LostDisks, KeepersAreRefilledOneAfterAnotherAndAllAtOnce) {
+  TestCluster cluster;
+  const Records records = {{"manifest", std::string(700'000, 'm')}, {"table", "1"}};
+  auto term = cluster.elect(0);
+  term->write(records, {});
+  const auto empty_keeper = [&](NodeId node) {
+    cluster.stop_node(node);
+    remove_all(cluster.file.nodes[node].dir);
+    cluster.start_node(node);
+  };
+  empty_keeper(1);
+  await_sound_keeper(cluster, 1, term->epoch());
+  term.reset();
+  cluster.stop_node(0);
+  EXPECT_TRUE(cluster.elect(1)->take_records() == records);
+  for (const NodeId node : {0, 1, 2}) empty_keeper(node);
+  EXPECT_TRUE(cluster.elect(2)->take_records() == records);
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,106 @@
+#include "cluster/survey.h"
+
+#include <future>
+
+#include "catalog/etcd_client.h"
+#include "client/status.h"
+#include "cluster/local_files.h"
+#include "cluster/process.h"
+
+namespace prefixsort {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int64_t kLeaderMs = 2000;
+constexpr int64_t kProbeMs = 1500;
+
+// The pid of a local cluster's process, if it runs.
+std::optional<pid_t> running_pid(const Path& pid_file) {
+  const std::optional<Process> process = Process::load(pid_file);
+  return process && process->is_running() ? std::optional(process->pid()) : std::nullopt;
+}
+
+std::optional<pb::StatusReply> ask_leader(ClusterClient& client) {
+  try {
+    return fetch_status(client, {.patience_ms = kLeaderMs});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable) throw;
+    return std::nullopt;
+  }
+}
+
+// With no leader to vouch for them, the nodes are asked one by one.
+std::vector<bool> call_each_node(ClusterClient& client) {
+  const size_t nodes = client.cluster().nodes.size();
+  pb::Request request;
+  request.mutable_find_leader();
+  Calls calls(client.network(), [] {});
+  for (NodeId node = 0; node < nodes; ++node) calls.start(node, node, request, {.timeout_ms = kProbeMs});
+  std::vector<bool> answers(nodes);
+  for (size_t open = nodes; open > 0; --open)
+    if (const auto finished = calls.next_within(2 * kProbeMs))
+      answers[finished->tag] = !finished->reply.error;
+  return answers;
+}
+
+Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen) {
+  const NodeConfig& config = cluster.nodes[node];
+  std::optional<pid_t> pid = seen.up() && seen.pid() != 0 ? std::optional<pid_t>(seen.pid()) : std::nullopt;
+  if (cluster.local) pid = running_pid(node_pid_file(cluster, node));
+  return {{"name", config.name},
+          {"machine", config.machine},
+          {"address", config.address},
+          {"http_address", config.http_address},
+          {"state", seen.up() && (pid || !cluster.local) ? "up" : "down"},
+          {"pid", pid ? Json(*pid) : Json()},
+          {"dir", config.dir.string()},
+          {"drained", config.drained},
+          {"keeper", std::ranges::count(cluster.keepers, node) > 0},
+          {"files", seen.files()},
+          {"stored_bytes", seen.stored_bytes()}};
+}
+
+Json describe_member(const ClusterFile& cluster, EtcdAccess& access, size_t member) {
+  const EtcdConfig& config = cluster.etcd[member];
+  const std::optional<pid_t> pid = cluster.local ? running_pid(etcd_pid_file(cluster, member)) : std::nullopt;
+  const bool serves = (pid || !cluster.local) && EtcdClient(access).member_serves(member, kProbeMs);
+  return {{"machine", config.machine},
+          {"address", config.address},
+          {"state", serves ? "up" : "down"},
+          {"pid", pid ? Json(*pid) : Json()},
+          {"dir", config.dir.string()}};
+}
+
+bool may_have_nodes_running(const ClusterFile& cluster) {
+  for (size_t node = 0; cluster.local && node < cluster.nodes.size(); ++node)
+    if (running_pid(node_pid_file(cluster, node))) return true;
+  return !cluster.local;
+}
+
+}  // namespace
+
+Json survey_cluster(const ClusterFile& cluster) {
+  EtcdAccess access(cluster, nullptr);
+  std::vector<std::future<Json>> members;
+  members.reserve(cluster.etcd.size());
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    members.push_back(
+        std::async(std::launch::async, [&, member] { return describe_member(cluster, access, member); }));
+
+  ClusterClient client(cluster);
+  const auto status = may_have_nodes_running(cluster) ? ask_leader(client) : std::nullopt;
+  const std::vector<bool> answers = status ? std::vector<bool>(cluster.nodes.size()) : call_each_node(client);
+  Json survey = {{"leader", status ? Json(client.node_name(status->leader())) : Json()},
+                 {"epoch", status ? Json(status->epoch()) : Json()}};
+  for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node) {
+    pb::NodeStatus seen;
+    seen.set_up(answers[node]);
+    if (status && node < status->nodes_size()) seen = status->nodes(node);
+    survey["nodes"].push_back(describe_node(cluster, node, seen));
+  }
+  for (std::future<Json>& member : members) survey["etcd"].push_back(member.get());
+  return survey;
+}
+
+}  // namespace prefixsort
