@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -7,7 +8,7 @@
 
 namespace prefixsort {
 
-// A key's place in a text. The fields are in the order that lets it be compared as one 128-bit number.
+// A key's place in a text. The word comes last, where a vector sort expects it.
 struct alignas(16) KeyRef {
   uint32_t offset;
   uint32_t length;
@@ -30,9 +31,11 @@ class SortedKeyCursor {
     if (at_ == end_) return false;
     if (end_ - at_ > kAheadKeys) {
       const char* const ahead = text_ + at_[kAheadKeys].offset;
-      __builtin_prefetch(ahead);
-      __builtin_prefetch(ahead + (at_[kAheadKeys].length / 2));
-      __builtin_prefetch(ahead + at_[kAheadKeys].length);
+      const size_t length = at_[kAheadKeys].length;
+      for (size_t at = 0; at < 256; at += 64) __builtin_prefetch(ahead + std::min(at, length));
+      if (length > 192) {
+        for (size_t at = 256; at < 640; at += 64) __builtin_prefetch(ahead + std::min(at, length));
+      }
     }
     const KeyRef* const first = at_++;
     while (at_ != end_ && at_->word == at_->length) ++at_;
