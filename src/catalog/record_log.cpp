@@ -33,6 +33,18 @@ uint32_t check_of(uint32_t size) { return static_cast<uint32_t>(checksum(bytes_o
 
 std::string head_for(const File& file) { return std::string(kMagic).append(bytes_of(file_identity(file))); }
 
+// Tells a power cut, which leaves whole sectors as zeros, from rot in a frame that was synced.
+bool has_unwritten_sector(std::string_view bytes, uint64_t offset) {
+  constexpr uint64_t kSectorBytes = 512;
+  while (!bytes.empty()) {
+    const std::string_view sector = bytes.substr(0, kSectorBytes - offset % kSectorBytes);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    bytes.remove_prefix(sector.size());
+    offset += sector.size();
+  }
+  return false;
+}
+
 struct ScanEnd {
   uint64_t offset = 0;  // after the last good frame
   bool damaged = false;
@@ -50,7 +62,7 @@ ScanEnd scan(uint64_t total_bytes, const std::function<std::string(uint64_t, siz
     const std::string bytes = read(offset + sizeof head, head.size);
     keeper::Entry entry;
     if (checksum(bytes) != head.entry_check || !entry.ParseFromString(bytes))
-      return {offset, end < total_bytes};
+      return {offset, end < total_bytes || !has_unwritten_sector(bytes, offset + sizeof head)};
     visit(entry);
     offset = end;
   }

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "catalog/etcd_client.h"
+#include "catalog/keeper.pb.h"
 #include "client/status.h"
 #include "cluster/etcd_member.h"
 #include "cluster/etcd_setup.h"
@@ -81,12 +82,27 @@ class Readiness {
       while (!member_is_ready(etcd, member)) keep_waiting_for(members_[member]);
     ClusterClient client(cluster_);
     while (const Started* late = find_late_node(client)) keep_waiting_for(*late);
+    // Until an emptied keeper has caught up, the cluster may not survive the next loss.
+    for (const NodeId keeper : cluster_.keepers)
+      while (!keeper_is_sound(client, keeper)) keep_waiting_for(nodes_[keeper]);
   }
 
  private:
   bool member_is_ready(EtcdClient& etcd, size_t member) const {
     return etcd.member_serves(member, kProbeMs) &&
            inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
+  }
+
+  static bool keeper_is_sound(ClusterClient& client, NodeId keeper) {
+    pb::Request request;
+    request.set_catalog(keeper::Request().SerializeAsString());
+    try {
+      const Reply reply =
+          client.network().call(keeper, request.SerializeAsString(), {.timeout_ms = kProbeMs});
+      return parse<keeper::Answer>(reply.body).standing() == keeper::SOUND;
+    } catch (const Error&) {
+      return false;
+    }
   }
 
   const Started* find_late_node(ClusterClient& client) const {

@@ -1,3 +1,5 @@
+#include <gtest/gtest.h>
+
 #include "catalog/keeper_messages.h"
 #include "cluster/test_cluster.h"
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <gtest/gtest.h>
-
 #include <csignal>
 #include <mutex>
 #include <thread>
