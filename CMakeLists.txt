@@ -34,6 +34,14 @@ foreach(schema ${schemas})
   list(APPEND schema_sources ${stem}.cc)
 endforeach()
 
+# The status page is compiled in: each of its files becomes a string literal.
+file(GLOB web_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/src src/http/web/*)
+foreach(web_file ${web_files})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/${web_file})
+  file(READ src/${web_file} text)
+  file(CONFIGURE OUTPUT ${generated}/${web_file}.inc CONTENT "R\"web(@text@)web\"" @ONLY)
+endforeach()
+
 file(GLOB sources CONFIGURE_DEPENDS src/*/*.cpp)
 file(GLOB unit_tests CONFIGURE_DEPENDS src/*/*_test.cpp)
 file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cpp)

@@ -44,7 +44,7 @@ void list(ClusterClient& client, const JobOptions& options) {
 }
 
 void status(ClusterClient& client, const JobOptions& options) {
-  const Json json = job_json(client, fetch_job(client, options.job, false));
+  const Json json = job_json(client, fetch_job(client, options.job));
   options.json ? write_to_output(to_text(json)) : print_jobs(Json::array({json}));
 }
 
@@ -67,7 +67,7 @@ void cancel(ClusterClient& client, const JobOptions& options) {
 }
 
 void report(ClusterClient& client, const JobOptions& options) {
-  write_to_output(to_text(report_json(client, fetch_job(client, options.job, true))));
+  write_to_output(to_text(report_json(client, fetch_report(client, options.job))));
 }
 
 void define_job(CLI::App& program) {

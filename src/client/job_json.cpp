@@ -26,12 +26,6 @@ uint64_t sum(const Counts& counts) {
   return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
 }
 
-Json by_counter(const ByteCounts& counts) {
-  Json json;
-  for (size_t counter = 0; counter < kCounters; ++counter) json[kCounterNames.at(counter)] = counts[counter];
-  return json;
-}
-
 // All lives of one node, or of all nodes.
 struct Usage {
   void add(const pb::NodeCounts& life) {
@@ -126,11 +120,11 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
                         {"received", usage.received},
                         {"peak_memory_bytes", usage.peak_memory_bytes},
                         {"cpu_seconds", to_seconds(usage.cpu_ms)},
-                        {"bytes", by_counter(usage.sent)},
+                        {"bytes", bytes_by_counter_json(usage.sent)},
                         {"messages", usage.messages},
                         {"sample_bytes", usage.sample_bytes}});
   }
-  return {{"bytes", by_counter(total.sent)},
+  return {{"bytes", bytes_by_counter_json(total.sent)},
           {"total_bytes", sum(total.sent)},
           {"etcd_bytes", job.report().etcd_bytes()},
           {"unknown", std::move(unknown)},
@@ -138,6 +132,12 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
 }
 
 }  // namespace
+
+Json bytes_by_counter_json(const ByteCounts& counts) {
+  Json json;
+  for (size_t counter = 0; counter < kCounters; ++counter) json[kCounterNames.at(counter)] = counts[counter];
+  return json;
+}
 
 std::string job_state_name(pb::JobState state) { return kStateNames.at(state); }
 

@@ -11,6 +11,8 @@ namespace prefixsort {
 constexpr std::array<const char*, kCounters> kCounterNames = {"sort", "replication", "mirror", "upkeep",
                                                               "load"};
 
+// {"sort": 1, "replication": 2, ...}
+Json bytes_by_counter_json(const ByteCounts& counts);
 std::string job_state_name(pb::JobState state);
 // A job's state and progress. docs/commands.md lists the fields of both.
 Json job_json(const ClusterClient& client, const pb::JobView& job);

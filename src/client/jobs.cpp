@@ -45,10 +45,17 @@ void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, co
   }
 }
 
-pb::JobView fetch_job(ClusterClient& client, uint64_t job, bool with_report) {
+pb::JobView fetch_job(ClusterClient& client, uint64_t job, uint32_t wait_ms) {
   pb::Request request;
   request.mutable_watch_job()->set_job(job);
-  request.mutable_watch_job()->set_report(with_report);
+  request.mutable_watch_job()->set_wait_ms(wait_ms);
+  return client.ask<pb::JobView>(request, {.hold_ms = wait_ms});
+}
+
+pb::JobView fetch_report(ClusterClient& client, uint64_t job) {
+  pb::Request request;
+  request.mutable_watch_job()->set_job(job);
+  request.mutable_watch_job()->set_report(true);
   return client.ask<pb::JobView>(request);
 }
 

@@ -12,7 +12,9 @@ uint64_t parse_job_id(const std::string& text);  // throws kUsage
 bool has_ended(const pb::JobView& job);
 
 void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, const pb::Dataset& upload = {});
-pb::JobView fetch_job(ClusterClient& client, uint64_t job, bool with_report);
+// Returns when the job has ended, or after `wait_ms`.
+pb::JobView fetch_job(ClusterClient& client, uint64_t job, uint32_t wait_ms = 0);
+pb::JobView fetch_report(ClusterClient& client, uint64_t job);
 pb::JobView cancel_job(ClusterClient& client, uint64_t job);
 pb::JobList list_jobs(ClusterClient& client);
 

@@ -1,0 +1,77 @@
+#include "http/gateway.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "http/http_error.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kIdleClientMs = 60'000;
+constexpr auto kWaitForTurn = std::chrono::seconds(10);
+constexpr uint64_t kNodeBytesPerTurn = 32 << 20;
+constexpr uint64_t kMostTurns = 32;
+
+}  // namespace
+
+Gateway::Gateway(const ClusterFile& cluster, NodeId self)
+    : cluster_path_(cluster.path),
+      scratch_(cluster.nodes.at(self).dir),
+      token_(cluster.token()),
+      free_turns_(std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns)) {}
+
+bool Gateway::accepts(const std::string& authorization) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  return authorization.size() == kScheme.size() + token_.size() &&
+         ::strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) == 0 &&
+         CRYPTO_memcmp(&authorization[kScheme.size()], token_.data(), token_.size()) == 0;
+}
+
+// The cluster file changes when nodes are added or drained.
+std::shared_ptr<ClusterClient> Gateway::client() {
+  const std::lock_guard lock(mutex_);
+  if (stopped_) throw HttpError(503, "this node is shutting down");
+  last_used_ms_ = steady_ms();
+  const auto written = std::filesystem::last_write_time(cluster_path_);
+  if (client_ && written == cluster_written_) return client_;
+  std::erase_if(replaced_clients_, [](const auto& client) { return client.expired(); });
+  replaced_clients_.emplace_back(client_);
+  client_ = std::make_shared<ClusterClient>(ClusterFile::load(cluster_path_));
+  cluster_written_ = written;
+  return client_;
+}
+
+bool Gateway::drop_idle_client() {
+  const std::lock_guard lock(mutex_);
+  if (client_.use_count() == 1 && steady_ms() - last_used_ms_ > kIdleClientMs) client_.reset();
+  return !client_;
+}
+
+void Gateway::stop() {
+  const std::lock_guard lock(mutex_);
+  stopped_ = true;
+  replaced_clients_.emplace_back(client_);
+  for (const auto& weak : replaced_clients_) {
+    if (const auto client = weak.lock()) client->stop();
+  }
+}
+
+Gateway::Turn Gateway::take_turn() {
+  std::unique_lock lock(mutex_);
+  if (!turn_freed_.wait_for(lock, kWaitForTurn, [this] { return free_turns_ > 0; })) {
+    throw HttpError(503, "this node is busy with other transfers; try again, or ask another node");
+  }
+  --free_turns_;
+  return {this, [](Gateway* gateway) { gateway->end_turn(); }};
+}
+
+void Gateway::end_turn() {
+  const std::lock_guard lock(mutex_);
+  ++free_turns_;
+  turn_freed_.notify_one();
+}
+
+}  // namespace prefixsort

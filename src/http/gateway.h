@@ -1,0 +1,43 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "client/cluster_client.h"
+
+namespace prefixsort {
+
+// What the requests at one node share: a client of the cluster, which exists only while requests come,
+// and a limit on the transfers that need much memory. Thread-safe.
+class Gateway {
+ public:
+  Gateway(const ClusterFile& cluster, NodeId self);
+
+  const Path& scratch() const { return scratch_; }
+  bool accepts(const std::string& authorization) const;
+
+  std::shared_ptr<ClusterClient> client();
+  // True once there is no client left.
+  bool drop_idle_client();
+  void stop();
+
+  // The right to move keys. Waits a while for a turn, then throws HttpError.
+  using Turn = std::unique_ptr<Gateway, void (*)(Gateway*)>;
+  Turn take_turn();
+
+ private:
+  void end_turn();
+
+  Path cluster_path_;
+  Path scratch_;
+  std::string token_;
+  std::mutex mutex_;
+  std::condition_variable turn_freed_;
+  uint64_t free_turns_;
+  std::shared_ptr<ClusterClient> client_;
+  std::vector<std::weak_ptr<ClusterClient>> replaced_clients_;  // that requests may still use
+  std::filesystem::file_time_type cluster_written_;
+  int64_t last_used_ms_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,202 @@
+#include "http/http_connection.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/clock.h"
+#include "base/size.h"
+#include "http/http_error.h"
+
+namespace prefixsort {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Code = boost::system::error_code;
+using Tcp = asio::ip::tcp;
+
+constexpr uint32_t kMaxHeadBytes = 64 << 10;
+constexpr size_t kBodyPieceBytes = 64 << 10;
+constexpr int64_t kHeadLimitMs = 10'000;
+constexpr int64_t kPieceLimitMs = 60'000;
+constexpr int64_t kLingerMs = 2'000;
+
+void check_parsed(const Code& code) {
+  if (code == http::error::header_limit || code == http::error::buffer_overflow) {
+    throw HttpError(431, "the request's line and headers are over " + format_size(kMaxHeadBytes));
+  }
+  const bool ended = code == http::error::end_of_stream || code == http::error::partial_message;
+  if (code.category() == Code(http::error::bad_method).category() && !ended) {
+    throw HttpError(400, "this is not valid HTTP: " + code.message());
+  }
+  if (code) throw ClientGone(code.message());
+}
+
+}  // namespace
+
+TlsContext load_tls_context(const ClusterFile& cluster) {
+  if (!cluster.tls) return nullptr;
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
+  Code code;
+  context->use_certificate_chain_file(cluster.certificate_file(), code);
+  if (!code) context->use_private_key_file(cluster.key_file(), asio::ssl::context::pem, code);
+  if (code) {
+    fail(Fault::kFailed, "cannot serve HTTPS with {} and {}: {}", cluster.certificate_file().string(),
+         cluster.key_file().string(), code.message());
+  }
+  return context;
+}
+
+struct HttpConnection::State {
+  // Runs one operation, which `start` begins with the handler that it is given.
+  template <typename Start>
+  Code wait(int64_t limit_ms, Start start) {
+    Code result;
+    start([&result](Code code, auto... /*bytes*/) { result = code; });
+    io.restart();
+    io.run_for(std::chrono::milliseconds(limit_ms));
+    if (io.stopped()) return result;
+    socket.close(result);
+    io.run();
+    throw ClientGone("timed out");
+  }
+
+  // As `wait`, and `start` also gets the stream, plain or TLS.
+  template <typename Start>
+  Code wait_on_stream(int64_t limit_ms, Start start) {
+    return wait(limit_ms, [&](auto done) { tls ? start(*tls, done) : start(socket, done); });
+  }
+
+  template <typename Buffers>
+  void write(const Buffers& buffers) {
+    const Code code = wait_on_stream(
+        kPieceLimitMs, [&](auto& stream, auto done) { asio::async_write(stream, buffers, done); });
+    if (code) throw ClientGone(code.message());
+  }
+
+  bool may_keep_alive() const { return parser && parser->is_done() && parser->keep_alive(); }
+
+  // Without a size, the body is chunked.
+  std::string format_head(const ResponseHead& head, std::optional<size_t> body_bytes) {
+    responded = true;
+    http::response<http::empty_body> response(http::int_to_status(head.status), 11);
+    response.set(http::field::content_type, head.content_type);
+    response.set(http::field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : head.fields) response.set(name, value);
+    response.keep_alive(may_keep_alive());
+    body_bytes ? response.content_length(*body_bytes) : response.chunked(true);
+    std::ostringstream text;
+    text << response.base();
+    return text.str();
+  }
+
+  asio::io_context io{1};
+  Tcp::socket socket{io};
+  std::optional<asio::ssl::stream<Tcp::socket&>> tls;
+  boost::beast::flat_buffer input{kMaxHeadBytes + kBodyPieceBytes};
+  std::optional<http::request_parser<http::buffer_body>> parser;
+  bool responded = false;
+  bool streaming = false;
+};
+
+HttpConnection::HttpConnection(const File& socket, const TlsContext& tls)
+    : state_(std::make_unique<State>()) {
+  State& state = *state_;
+  // The family only matters for addresses, which are never asked for.
+  state.socket.assign(Tcp::v4(), ::fcntl(socket.descriptor(), F_DUPFD_CLOEXEC, 0));
+  state.socket.set_option(Tcp::no_delay(true));
+  if (!tls) return;
+  state.tls.emplace(state.socket, *tls);
+  const Code code = state.wait(
+      kHeadLimitMs, [&](auto done) { state.tls->async_handshake(asio::ssl::stream_base::server, done); });
+  if (code) throw ClientGone(code.message());
+}
+
+HttpConnection::~HttpConnection() = default;
+
+RequestHead HttpConnection::read_head() {
+  State& state = *state_;
+  state.responded = false;
+  auto& parser = state.parser.emplace();
+  parser.header_limit(kMaxHeadBytes);
+  parser.body_limit(UINT64_MAX);
+  check_parsed(state.wait_on_stream(kHeadLimitMs, [&](auto& stream, auto done) {
+    http::async_read_header(stream, state.input, parser, done);
+  }));
+  const auto& request = parser.get();
+  return {std::string(request.method_string()), std::string(request.target()),
+          std::string(request[http::field::authorization])};
+}
+
+void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take) {
+  State& state = *state_;
+  auto& parser = *state.parser;
+  const auto check_size = [&](uint64_t bytes) {
+    if (bytes > max_bytes) throw HttpError(413, "the request's body is over " + format_size(max_bytes));
+  };
+  check_size(parser.content_length().value_or(0));
+  if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    state.write(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+  }
+  state.input.reserve(kBodyPieceBytes);  // Beast reads no more at a time than there is room for
+  std::string piece(kBodyPieceBytes, '\0');
+  for (uint64_t bytes = 0; !parser.is_done();) {
+    parser.get().body().data = piece.data();
+    parser.get().body().size = piece.size();
+    const Code code = state.wait_on_stream(
+        kPieceLimitMs, [&](auto& stream, auto done) { http::async_read(stream, state.input, parser, done); });
+    if (code != http::error::need_buffer) check_parsed(code);
+    const size_t size = piece.size() - parser.get().body().size;
+    check_size(bytes += size);
+    take({piece.data(), size});
+  }
+}
+
+void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
+  const std::string text = state_->format_head(head, body.size());
+  if (state_->parser->get().method() == http::verb::head) body = {};
+  state_->write(std::array{asio::buffer(text), asio::buffer(body)});
+}
+
+void HttpConnection::start_stream(const ResponseHead& head) {
+  if (state_->parser->get().version() < 11) {
+    throw HttpError(505, "keys are served over HTTP/1.1 only: in 1.0 a broken stream looks like a whole one");
+  }
+  state_->streaming = true;
+  state_->write(asio::buffer(state_->format_head(head, std::nullopt)));
+}
+
+void HttpConnection::write_chunk(std::string_view bytes) {
+  if (!bytes.empty()) state_->write(http::make_chunk(asio::buffer(bytes)));
+}
+
+void HttpConnection::end_stream() {
+  state_->write(http::make_chunk_last());
+  state_->streaming = false;
+}
+
+bool HttpConnection::has_responded() const { return state_->responded; }
+
+bool HttpConnection::is_reusable() const { return state_->may_keep_alive() && !state_->streaming; }
+
+// Closing on unread input would reset the connection, and could take the response with it.
+void HttpConnection::close() {
+  State& state = *state_;
+  Code code;
+  state.socket.shutdown(Tcp::socket::shutdown_send, code);
+  std::string ignored(kBodyPieceBytes, '\0');
+  for (const int64_t end_ms = steady_ms() + kLingerMs; !code && steady_ms() < end_ms;) {
+    code =
+        state.wait(kLingerMs, [&](auto done) { state.socket.async_read_some(asio::buffer(ignored), done); });
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "catalog/cluster_file.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace prefixsort {
+
+using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+// The cluster's certificate, or nothing if the cluster has no TLS.
+TlsContext load_tls_context(const ClusterFile& cluster);
+
+struct RequestHead {
+  std::string method;
+  std::string target;
+  std::string authorization;
+};
+
+struct ResponseHead {
+  unsigned status = 200;
+  std::string content_type = "application/json";
+  std::map<std::string, std::string> fields;  // never a user's text
+};
+
+// HTTP/1.1 on one socket, for one thread. Every wait has a deadline, after which ClientGone is thrown.
+class HttpConnection {
+ public:
+  HttpConnection(const File& socket, const TlsContext& tls);
+  ~HttpConnection();
+
+  // Throws HttpError if the request does not parse.
+  RequestHead read_head();
+  void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
+
+  // Either one whole response,
+  void respond(const ResponseHead& head, std::string_view body);
+  // or a chunked one. Without `end_stream` it lacks its last chunk, which every client takes for an error.
+  void start_stream(const ResponseHead& head);
+  void write_chunk(std::string_view bytes);
+  void end_stream();
+
+  bool has_responded() const;
+  // Whether another request may follow. If not, call `close`.
+  bool is_reusable() const;
+  void close();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "catalog/cluster_file.h"
+
+namespace prefixsort {
+
+// A node's HTTP API, metrics and status page. It is just another client of the cluster. While nobody
+// calls, it is one sleeping thread.
+class HttpServer {
+ public:
+  // Throws if the node's `http_address` is taken.
+  HttpServer(const ClusterFile& cluster, NodeId self);
+  ~HttpServer();  // breaks off open requests
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace prefixsort

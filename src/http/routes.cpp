@@ -1,0 +1,71 @@
+#include "http/routes.h"
+
+#include "base/log.h"
+#include "http/http_error.h"
+#include "http/status_page.h"
+
+namespace prefixsort {
+namespace {
+
+unsigned status_of(const std::exception& error) {
+  if (const auto* refusal = dynamic_cast<const HttpError*>(&error)) return refusal->status();
+  const auto* ours = dynamic_cast<const Error*>(&error);
+  switch (ours == nullptr ? Fault::kFailed : ours->fault()) {
+    case Fault::kUsage:
+    case Fault::kBadInput:
+      return 400;
+    case Fault::kMissing:
+      return 404;
+    case Fault::kUnreachable:
+    case Fault::kStale:
+    case Fault::kCancelled:
+      return 503;
+    default:
+      return 500;
+  }
+}
+
+void refuse(HttpConnection& connection, ResponseHead head, const std::string& message) {
+  if (head.status == 401) head.fields["WWW-Authenticate"] = "Bearer";
+  connection.respond(head, to_text({{"error", message}}, -1));
+}
+
+void route(Gateway& gateway, HttpConnection& connection, const std::string& method, const Target& target) {
+  std::vector<std::string_view> allowed;
+  for (const auto routes : {job_routes, table_routes, cluster_routes}) {
+    for (const Route& route : routes()) {
+      auto names = target.match(route.path);
+      if (!names) continue;
+      allowed.push_back(route.method);
+      if (route.method != method) continue;
+      target.allow_only(route.parameters);
+      const std::shared_ptr<ClusterClient> client = gateway.client();
+      return route.serve({gateway, *client, connection, target, std::move(*names)});
+    }
+  }
+  if (allowed.empty()) fail(Fault::kMissing, "there is no such path; see docs/http.md");
+  const std::string methods = fmt::to_string(fmt::join(allowed, ", "));
+  refuse(connection, {.status = 405, .fields = {{"Allow", methods}}}, "this path takes " + methods);
+}
+
+}  // namespace
+
+void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized) {
+  try {
+    const RequestHead request = connection.read_head();
+    const Target target(request.target);
+    if (request.method == "GET" && serve_status_page(connection, target)) return;
+    if (!gateway.accepts(request.authorization)) {
+      throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
+    }
+    on_authorized();
+    route(gateway, connection, request.method, target);
+  } catch (const ClientGone&) {
+    throw;
+  } catch (const std::exception& error) {
+    if (connection.has_responded()) return log("http_stream_broken", "{}", error.what());
+    refuse(connection, {status_of(error)}, error.what());
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/json.h"
+#include "http/gateway.h"
+#include "http/http_connection.h"
+#include "http/target.h"
+
+namespace prefixsort {
+
+// One request that has been routed and authorized.
+struct ApiCall {
+  Gateway& gateway;
+  ClusterClient& client;
+  HttpConnection& connection;
+  const Target& target;
+  std::vector<std::string> names;  // the variable steps of its path
+
+  void answer(const Json& json, unsigned status = 200) const {
+    connection.respond({status}, to_text(json, -1));
+  }
+};
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // a star stands for one step
+  void (*serve)(const ApiCall&);
+  std::vector<std::string_view> parameters;
+};
+
+// docs/openapi.yaml describes them all.
+std::vector<Route> job_routes();
+std::vector<Route> table_routes();
+std::vector<Route> cluster_routes();
+
+// Reads one request and answers it. `on_authorized` is called once it has shown the token.
+void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized);
+
+}  // namespace prefixsort

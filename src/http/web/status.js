@@ -1,0 +1,126 @@
+// Logs in, and refreshes the page from the API. The token travels in a header, never in a cookie or a URL.
+
+import { count, element, fill, plural, size, someOf, styled, table } from "./elements.js";
+import { hasEnded, showBytes, showJobs } from "./jobs.js";
+import { showNodes } from "./nodes.js";
+
+const REFRESH_MS = 2000;
+const TABLES_SHOWN = 100;
+
+const byId = (id) => document.getElementById(id);
+const main = document.querySelector("main");
+let timer;
+let round = 0;
+let report;
+
+class Refused extends Error {}
+
+async function get(path) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(15000) });
+  if (response.status === 401) throw new Refused("That is not this cluster's token.");
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+function copies(stored) {
+  if (stored.unreadable > 0) return styled("bad", "unreadable");
+  if (stored.at_risk > 0) return styled("warn", "at risk");
+  return stored.mirrored === false ? "spread" : styled("good", "mirrored");
+}
+
+function showTables(stored) {
+  const urgentFirst = [...stored].sort((a, b) => b.unreadable - a.unreadable || b.at_risk - a.at_risk);
+  const columns = [
+    ["Name", "name", (each) => each.name],
+    ["Kind", "", (each) => each.kind],
+    ["Copies", "", copies],
+    ["Keys", "number", (each) => count(each.keys)],
+    ["Bytes", "number", (each) => size(each.bytes)],
+    ["On disk", "number", (each) => size(each.stored_bytes)],
+    ["Parts", "number", (each) => (each.kind === "table" ? count(each.parts) : "–")],
+    ["Committed", "", (each) => new Date(each.committed_unix_ms).toLocaleString()],
+  ];
+  fill("tables", ...table(columns, urgentFirst, TABLES_SHOWN));
+}
+
+function showAlerts(cluster, stragglers, stored) {
+  const names = (list, test) => list.filter(test).map((each) => each.name);
+  const alerts = [
+    ["bad", "Unreadable", names(stored, (each) => each.unreadable > 0)],
+    ["warn", "Would not survive one more lost machine", names(stored, (each) => each.at_risk > 0)],
+    ["bad", "Down", names(cluster.nodes, (node) => !node.up && !node.drained)],
+    ["warn", "Stragglers", stragglers],
+  ].filter(([, , list]) => list.length > 0);
+  fill("alerts", ...alerts.map(([style, title, list]) => element("li", {}, styled(style, `${title}: `), someOf(list))));
+}
+
+function show(cluster, jobs, { tables, datasets }) {
+  const stragglers = [...new Set(jobs.flatMap((job) => job.stragglers))];
+  const stored = [
+    ...tables.map((each) => ({ ...each, kind: "table" })),
+    ...datasets.map((each) => ({ ...each, kind: "dataset" })),
+  ];
+  const rate = showNodes(cluster, stragglers);
+  showAlerts(cluster, stragglers, stored);
+  showJobs(jobs);
+  showBytes(report);
+  showTables(stored);
+  const up = cluster.nodes.filter((node) => node.up).length;
+  fill("headline", `${count(up)} of ${plural(cluster.nodes.length, "node")} up, led by ${cluster.leader}; ` +
+    `${size(rate)}/s between them`);
+}
+
+// A report asks every node while its counters still move, so a settled one is fetched once, and a running
+// job's only if it was chosen.
+async function reportFor(jobs) {
+  const job = jobs.find((each) => `#${each.job}` === location.hash) ?? jobs.findLast((each) => each.state === "committed" && each.table);
+  if (!job) return undefined;
+  const settled = report?.job === job.job && hasEnded(report) && report.mirror_state !== "running";
+  return settled ? report : get(`v1/jobs/${job.job}/report`);
+}
+
+function showFrame(trouble) {
+  const loggedIn = sessionStorage.getItem("token") !== null;
+  byId("log-in").hidden = loggedIn;
+  byId("log-out").hidden = byId("headline").hidden = main.hidden = !loggedIn;
+  byId("trouble").hidden = !trouble;
+  main.className = trouble ? "stale" : "";
+  fill("trouble", trouble ?? "");
+}
+
+async function refresh() {
+  clearTimeout(timer);
+  const thisRound = ++round;
+  if (sessionStorage.getItem("token") === null) return showFrame();
+  try {
+    const [cluster, { jobs }, stored] = await Promise.all(["v1/cluster", "v1/jobs", "v1/tables"].map(get));
+    const fetched = await reportFor(jobs);
+    if (thisRound !== round) return;
+    report = fetched;
+    show(cluster, jobs, stored);
+    showFrame();
+  } catch (error) {
+    if (thisRound !== round) return;
+    if (error instanceof Refused) {
+      sessionStorage.removeItem("token");
+      return showFrame(error.message);
+    }
+    showFrame(`Out of date, and trying again: ${error.message}`);
+  }
+  timer = setTimeout(refresh, REFRESH_MS);
+}
+
+byId("log-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+  byId("token").value = "";
+  refresh();
+});
+byId("log-out").addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  refresh();
+});
+window.addEventListener("hashchange", refresh);
+refresh();
