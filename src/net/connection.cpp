@@ -114,7 +114,7 @@ void Connection::shake_hands(std::string_view& input) {
   if (!finished) return;
   peer_ = handshake_->peer();
   last_charge_ = handshake_->charge();
-  session_ = handshake_->take_session();
+  session_ = handshake_->make_session();
   handshake_.reset();
   outbox_.open(format_from(role_, context_.options), session_.get());
   count_received(kOpeningCall, last_charge_, uncounted_bytes_ - input.size());

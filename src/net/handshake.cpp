@@ -109,7 +109,7 @@ bool Handshake::step(std::string_view& input, std::string& output) {
     case Stage::kAwaitProof:
       return await_proof(input);
     case Stage::kTls:
-      if (session_->shake_hands(input, output)) stage_ = Stage::kFinished;
+      if (tls_ && tls_->advance(input, output)) stage_ = Stage::kFinished;
       return false;
     default:
       return false;
@@ -130,9 +130,9 @@ bool Handshake::send_hello(std::string& output) {
   hello_bytes_ = transcript_.size();
   output += transcript_;
   if (options_.tls) {
-    session_ = std::make_unique<TlsSession>(Role::kDialer, sign(kForTlsKey, transcript_));
+    tls_.emplace(Role::kDialer, sign(kForTlsKey, transcript_));
     std::string_view nothing;
-    session_->shake_hands(nothing, output);
+    tls_->advance(nothing, output);
   }
   stage_ = Stage::kAwaitWelcome;
   return true;
@@ -145,7 +145,7 @@ bool Handshake::await_hello(std::string_view& input, std::string& output) {
   hello_bytes_ = kPreambleBytes + static_cast<uint8_t>(transcript_[kPreambleBytes - 1]);
   if (!fill_to(transcript_, hello_bytes_, input)) return false;
   check_hello(output);
-  if (options_.tls) session_ = std::make_unique<TlsSession>(Role::kListener, sign(kForTlsKey, transcript_));
+  if (options_.tls) tls_.emplace(Role::kListener, sign(kForTlsKey, transcript_));
   transcript_ += static_cast<char>(Refusal::kNone) + encode_word(options_.self.incarnation) + make_nonce();
   transcript_ += prove(kForWelcome, transcript_);
   output += transcript_.substr(hello_bytes_);

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "net/network.h"
-#include "net/tls.h"
+#include "net/tls_handshake.h"
 
 namespace prefixsort {
 
@@ -26,7 +27,7 @@ class Handshake {
   Peer peer() const { return peer_; }
   Charge charge() const { return charge_; }
   // The finished session, or null without TLS.
-  std::unique_ptr<TlsSession> take_session() { return std::move(session_); }
+  std::unique_ptr<TlsSession> make_session() const { return tls_ ? tls_->make_session() : nullptr; }
 
  private:
   enum class Stage : uint8_t { kSendHello, kAwaitHello, kAwaitWelcome, kAwaitProof, kTls, kFinished };
@@ -48,7 +49,7 @@ class Handshake {
   size_t received_bytes_ = 0;
   size_t hello_bytes_ = 0;
   std::string transcript_;  // hello, welcome and proof, so far
-  std::unique_ptr<TlsSession> session_;
+  std::optional<TlsHandshake> tls_;
 };
 
 }  // namespace prefixsort

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "net/frame.h"
-#include "net/tls.h"
+#include "net/tls_session.h"
 
 namespace prefixsort {
 

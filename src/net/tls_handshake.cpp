@@ -1,4 +1,4 @@
-#include "net/tls.h"
+#include "net/tls_handshake.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -10,13 +10,13 @@
 namespace prefixsort {
 
 // What OpenSSL calls back, and the settings that all sessions share.
-struct TlsSession::Hooks {
-  static TlsSession& owner(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+struct TlsHandshake::Hooks {
+  static TlsHandshake& owner(BIO* bio) { return *static_cast<TlsHandshake*>(BIO_get_data(bio)); }
 
   static int read(BIO* bio, char* out, size_t size, size_t* done) {
     std::string_view* input = owner(bio).input_;
     BIO_clear_retry_flags(bio);
-    if (input == nullptr || input->empty()) {
+    if (input->empty()) {
       BIO_set_retry_read(bio);
       return 0;
     }
@@ -26,8 +26,7 @@ struct TlsSession::Hooks {
   }
 
   static int write(BIO* bio, const char* bytes, size_t size, size_t* done) {
-    // Reading writes only alerts, and the connection closes then anyway.
-    if (std::string* output = owner(bio).output_) output->append(bytes, size);
+    owner(bio).output_->append(bytes, size);
     *done = size;
     return 1;
   }
@@ -63,6 +62,19 @@ struct TlsSession::Hooks {
     return 1;
   }
 
+  // The key log is OpenSSL's one way to hand out traffic secrets. A line is: label, random, secret in hex.
+  static void keep_secret(const SSL* ssl, const char* text) {
+    const std::string_view line = text;
+    const bool of_dialer = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!of_dialer && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    TlsHandshake& self = owner(SSL_get_rbio(ssl));
+    TrafficSecret& secret = of_dialer == (self.role_ == Role::kDialer) ? self.sending_ : self.receiving_;
+    size_t size = 0;
+    OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, text + line.rfind(' ') + 1, '\0');
+    invariant(size == secret.size(), "a traffic secret is one SHA-256 digest");
+    ++self.secrets_known_;
+  }
+
   static BIO_METHOD* make_method() {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "prefixsort");
     BIO_meth_set_read_ex(method, read);
@@ -86,14 +98,14 @@ struct TlsSession::Hooks {
                         SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_keylog_callback(context, keep_secret);
     SSL_CTX_set_psk_use_session_callback(context, offer_key);
     SSL_CTX_set_psk_find_session_callback(context, find_key);
     return context;
   }
 };
 
-TlsSession::TlsSession(Role role, std::string key) : key_(std::move(key)) {
+TlsHandshake::TlsHandshake(Role role, std::string key) : role_(role), key_(std::move(key)) {
   static SSL_CTX* const context = Hooks::make_context();
   static const BIO_METHOD* const method = Hooks::make_method();
   ssl_ = SSL_new(context);
@@ -111,39 +123,22 @@ TlsSession::TlsSession(Role role, std::string key) : key_(std::move(key)) {
   }
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+TlsHandshake::~TlsHandshake() { SSL_free(ssl_); }
 
-bool TlsSession::finished_or_throw(int result) const {
+bool TlsHandshake::advance(std::string_view& input, std::string& output) {
+  input_ = &input;
+  output_ = &output;
+  const int result = SSL_do_handshake(ssl_);
   if (result == 1) return true;
   if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return false;
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
-  fail(Fault::kCorrupt, "TLS failed: {}", reason != nullptr ? reason : "the session was closed");
+  fail(Fault::kCorrupt, "TLS failed: {}", reason != nullptr ? reason : "the peer gave up");
 }
 
-bool TlsSession::shake_hands(std::string_view& input, std::string& output) {
-  input_ = &input;
-  output_ = &output;
-  if (!finished_or_throw(SSL_do_handshake(ssl_))) return false;
-  SSL_free_buffers(ssl_);
-  return true;
-}
-
-void TlsSession::seal(std::string_view plain, std::string& output) {
-  input_ = nullptr;
-  output_ = &output;
-  size_t done = 0;
-  if (!finished_or_throw(SSL_write_ex(ssl_, plain.data(), plain.size(), &done)))
-    fail(Fault::kCorrupt, "TLS failed: the peer began a second handshake");
-}
-
-std::string_view TlsSession::open(std::string_view& input) {
-  thread_local std::string plain(kRecordBytes, '\0');
-  input_ = &input;
-  output_ = nullptr;
-  size_t size = 0;
-  finished_or_throw(SSL_read_ex(ssl_, plain.data(), plain.size(), &size));
-  return {plain.data(), size};
+std::unique_ptr<TlsSession> TlsHandshake::make_session(uint64_t records_per_key) const {
+  invariant(secrets_known_ == 2, "a finished handshake has a secret for each direction");
+  return std::make_unique<TlsSession>(sending_, receiving_, records_per_key);
 }
 
 }  // namespace prefixsort

@@ -1,0 +1,85 @@
+#include "net/tls_session.h"
+
+#include <gtest/gtest.h>
+#include <openssl/ssl.h>
+
+#include <random>
+
+#include "base/error.h"
+#include "net/tls_handshake.h"
+
+namespace prefixsort {
+namespace {
+
+void shake_hands(TlsHandshake& dialer, TlsHandshake& listener) {
+  std::string wire;
+  for (TlsHandshake* end : {&dialer, &listener, &dialer, &listener}) {
+    const std::string received = std::exchange(wire, {});
+    std::string_view input = received;
+    end->advance(input, wire);
+  }
+}
+
+std::string open_all(TlsSession& session, std::string_view wire, size_t piece_bytes) {
+  std::string text;
+  for (size_t at = 0; at < wire.size(); at += piece_bytes)
+    for (std::string_view piece = wire.substr(at, piece_bytes); !piece.empty();) text += session.open(piece);
+  return text;
+}
+
+TEST(TlsSession, TalksToOpenSslsOwnRecords) {
+  TlsHandshake dialer(Role::kDialer, std::string(32, 'k'));
+  TlsHandshake listener(Role::kListener, std::string(32, 'k'));
+  shake_hands(dialer, listener);
+  const auto session = dialer.make_session(3);
+  SSL* ssl = listener.native();
+  SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  std::mt19937_64 random(4);
+  size_t overhead_bytes = 0;
+  for (int round = 0; round < 600; ++round) {
+    const std::string text(round == 0 ? kRecordBytes : 1 + (random() % kRecordBytes),
+                           static_cast<char>(round));
+    const auto size = static_cast<int>(text.size());
+    std::string wire;
+    session->seal(text, wire);
+    overhead_bytes += wire.size() - text.size();
+    BIO_write(SSL_get_rbio(ssl), wire.data(), static_cast<int>(wire.size()));
+    std::string read(text.size(), '\0');
+    ASSERT_EQ(SSL_read(ssl, read.data(), size), size);
+    ASSERT_TRUE(read == text);
+
+    if (round % 300 == 299) SSL_key_update(ssl, SSL_KEY_UPDATE_NOT_REQUESTED);
+    ASSERT_EQ(SSL_write(ssl, text.data(), size), size);
+    wire.resize(BIO_ctrl_pending(SSL_get_wbio(ssl)));
+    BIO_read(SSL_get_wbio(ssl), wire.data(), static_cast<int>(wire.size()));
+    ASSERT_TRUE(open_all(*session, wire, size_t{1} << (random() % 16)) == text);
+  }
+  EXPECT_EQ(overhead_bytes, (600 * kRecordOverheadBytes) + (199 * (kRecordOverheadBytes + 5)))
+      << "every third record comes under a new key";
+}
+
+TEST(TlsSession, AnotherKeyFailsTheHandshake) {
+  TlsHandshake dialer(Role::kDialer, std::string(32, 'k'));
+  TlsHandshake listener(Role::kListener, std::string(32, 'l'));
+  EXPECT_THROW(shake_hands(dialer, listener), Error);
+}
+
+TEST(TlsSession, DamagedAndRepeatedRecordsAreRefused) {
+  const TrafficSecret forth{1};
+  const TrafficSecret back{2};
+  std::string record;
+  TlsSession(forth, back).seal("some text", record);
+  for (size_t bit = 0; bit < record.size() * 8; ++bit) {
+    // Enough follows for any damaged size to be reached.
+    std::string wire = record + std::string(kRecordBytes + kRecordOverheadBytes, '\0');
+    wire[bit / 8] = static_cast<char>(wire[bit / 8] ^ (1 << (bit % 8)));
+    std::string_view input = wire;
+    EXPECT_THROW(TlsSession(back, forth).open(input), Error) << bit;
+  }
+  TlsSession receiver(back, forth);
+  EXPECT_EQ(open_all(receiver, record, 1), "some text");
+  EXPECT_THROW(open_all(receiver, record, 1), Error);
+}
+
+}  // namespace
+}  // namespace prefixsort
