@@ -1,0 +1,89 @@
+"""The command line."""
+
+import argparse
+import os
+import tempfile
+from pathlib import Path
+
+from .shell import BUILD
+
+
+def _path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def _cores(text: str) -> list[int]:
+    first, _, last = text.partition("-")
+    cores = list(range(int(first), int(last or first) + 1))
+    if not cores or not os.sched_getaffinity(0).issuperset(cores):
+        raise argparse.ArgumentTypeError(f"{text} is not a range of this machine's cores")
+    return cores
+
+
+def _setting(text: str) -> tuple[str, str]:
+    key, value = text.split("=", 1)
+    return key, value
+
+
+def _add_input(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("input").add_argument
+    add("--input", type=_path, metavar="DIR", help="plain-text shards, dealt to the nodes in turn")
+    add("--kind", default="urls", help="without --input: what `prefixsort gen` writes (%(default)s)")
+    add("--size", default="1G", help="and how much in all (%(default)s)")
+    add("--seed", default="1")
+
+
+def _add_testbed(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("nodes and links").add_argument
+    add("--nodes", type=int, default=16)
+    add("--cores", type=_cores, metavar="A-B", help="dealt to the nodes, one each (default: the last ones)")
+    add("--mbit", type=float, default=100, help="each node's link, each way; 0 is uncapped (%(default)s)")
+    add("--uplink-mbit", type=float, default=0, help="two switches with half the nodes each share this link")
+    add("--round-trip-ms", type=float, default=0, help="needs vde-switch and vde-wirefilter")
+    add("--congestion", default="cubic", help="TCP's congestion control (%(default)s)")
+    add("--loopback", action="store_true", help="use `cluster up`: no root, caps, pinning or TLS")
+    add("--disk", type=_path, default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")
+
+
+def _add_contenders(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("contenders").add_argument
+    add("--binary", type=_path, action="append", metavar="PATH", help="repeat it to compare builds")
+    add("--memory", default="1G", help="a node's (%(default)s)")
+    add("--mirror", default="after-commit", choices=["after-commit", "before-commit", "never"])
+    add("--optimize", default="bytes", choices=["bytes", "cpu"])
+    add(
+        "--spark",
+        type=_path,
+        metavar="BIN",
+        help="run Spark too, from a conda bin folder with pyspark, javac",
+    )
+    add("--spark-only", action="store_true")
+    add("--spark-conf", type=_setting, action="append", default=[], metavar="KEY=VALUE")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python3 -m bench.rig",
+        description="Generates keys, sorts them on a cluster, checks the output, and prints time and bytes.",
+    )
+    _add_input(parser)
+    _add_testbed(parser)
+    _add_contenders(parser)
+    parser.add_argument("--repeats", type=int, default=1, help="runs of each contender, taken in turns")
+    parser.add_argument("--json", type=Path, metavar="FILE", help="write every figure here too")
+    parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the nodes' logs here")
+    options = parser.parse_args()
+    if options.nodes < 3 or options.repeats < 1:
+        parser.error("--nodes must be 3 or more, and --repeats 1 or more")
+    if options.spark_only and not options.spark:
+        parser.error("--spark-only needs --spark")
+    if options.loopback and options.spark:
+        parser.error("Spark opens web ports, so it runs only in namespaces: drop --loopback")
+    if not options.loopback and os.geteuid() != 0:
+        parser.error("network namespaces need root: use sudo, or --loopback")
+    if not all((BUILD / tool).exists() for tool in ("floor_bytes", "key_summary")):
+        parser.error("run `make tools` first")
+    cores = options.cores or sorted(os.sched_getaffinity(0))[-options.nodes :]
+    options.cores = [cores[node % len(cores)] for node in range(options.nodes)]
+    options.binary = options.binary or [BUILD / "prefixsort"]
+    return options

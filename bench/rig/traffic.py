@@ -1,0 +1,96 @@
+"""What the kernel saw: TCP payload between nodes, and how busy links and cores were over time."""
+
+import contextlib
+import itertools
+import json
+import os
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .shell import run
+from .testbed import CLIENT_ADDRESS, Testbed
+
+SAMPLE_S = 1.0
+IP_HEADER_BYTES = 20
+TCP_HEADER_WORDS = range(5, 16)
+
+
+def reset_payload_counts(testbed: Testbed) -> None:
+    """Counts each node's packets by header size, so that headers can be taken off exactly."""
+    rules = "\n".join(
+        f"oif eth0 ip daddr != {CLIENT_ADDRESS} tcp doff {words} counter" for words in TCP_HEADER_WORDS
+    )
+    table = f"flush ruleset\ntable ip bench {{ chain sent {{ type filter hook output priority 0\n{rules}\n}}\n}}\n"
+    for node in testbed.nodes:
+        run(node.wrap(["nft", "-f", "-"]), table)
+
+
+def payload_bytes(testbed: Testbed) -> int:
+    """TCP payload sent from node to node since the reset, on every port, retransmissions included."""
+    total = 0
+    for node in testbed.nodes:
+        listing = json.loads(run(node.wrap(["nft", "-j", "list", "ruleset"])))["nftables"]
+        counters = [entry["rule"]["expr"][-1]["counter"] for entry in listing if "rule" in entry]
+        for words, counter in zip(TCP_HEADER_WORDS, counters, strict=True):
+            total += counter["bytes"] - counter["packets"] * (IP_HEADER_BYTES + 4 * words)
+    return total
+
+
+def retransmitted_segments(testbed: Testbed) -> int:
+    total = 0
+    for node in testbed.nodes:
+        lines = run(node.wrap(["cat", "/proc/net/snmp"])).splitlines()
+        names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+        total += int(values[names.index("RetransSegs")])
+    return total
+
+
+@dataclass
+class Timeline:
+    """One entry a second, each the mean over the nodes."""
+
+    sent_mbit: list[float] = field(default_factory=list)
+    busy_percent: list[float] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class _Sample:
+    time_s: float
+    sent_bytes: int
+    idle_s: float
+
+
+def _sample(testbed: Testbed) -> _Sample:
+    now = time.monotonic()
+    devices = json.loads(run(["ip", "-n", testbed.client.namespace, "-j", "-s", "link"]))
+    sent = sum(device["stats64"]["rx"]["bytes"] for device in devices if device["ifname"].startswith("port"))
+    cores = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
+    idle_ticks = sum(int(ticks) for node in testbed.nodes for ticks in cores[f"cpu{node.core}"][4:6])
+    return _Sample(now, sent, idle_ticks / os.sysconf("SC_CLK_TCK"))
+
+
+@contextlib.contextmanager
+def record_timeline(testbed: Testbed) -> Iterator[Timeline]:
+    """The timeline is filled in on leaving."""
+    timeline = Timeline()
+    samples = [_sample(testbed)]
+    stop = threading.Event()
+
+    def keep_sampling() -> None:
+        while not stop.wait(samples[0].time_s + len(samples) * SAMPLE_S - time.monotonic()):
+            samples.append(_sample(testbed))
+
+    thread = threading.Thread(target=keep_sampling)
+    thread.start()
+    try:
+        yield timeline
+    finally:
+        stop.set()
+        thread.join()
+    for before, after in itertools.pairwise(samples):
+        node_s = (after.time_s - before.time_s) * len(testbed.nodes)
+        timeline.sent_mbit.append(round((after.sent_bytes - before.sent_bytes) * 8e-6 / node_s, 1))
+        timeline.busy_percent.append(round(max(0, 100 - 100 * (after.idle_s - before.idle_s) / node_s)))

@@ -1,0 +1,65 @@
+"""One timed sort, and what every contender must offer for it."""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+from .answers import check_parts
+from .shell import Command
+from .testbed import Testbed
+from .traffic import Timeline, payload_bytes, record_timeline, reset_payload_counts, retransmitted_segments
+from .workload import Workload
+
+
+@dataclass
+class Trial:
+    contender: str
+    seconds: float = 0
+    mirrored_seconds: float | None = None  # from the same start
+    report: dict[str, Any] | None = None  # the product's, at commit
+    final_report: dict[str, Any] | None = None  # and after the mirror
+    kernel_bytes: int | None = None  # to the end of the mirror
+    retransmitted_segments: int | None = None
+    timeline: Timeline = field(default_factory=Timeline)
+
+
+class Contender(Protocol):
+    name: str
+
+    def sort(self, trial: Trial) -> None:
+        """Returns once the output is committed. This is what is timed."""
+
+    def settle(self, trial: Trial) -> bool:
+        """Waits for the mirror, and says whether there was one."""
+
+    def part_readers(self) -> Sequence[Command]:
+        """For each part of the output, in order, a command that prints it."""
+
+    def discard(self) -> None:
+        """Deletes the output."""
+
+
+@contextlib.contextmanager
+def _observed(testbed: Testbed, trial: Trial) -> Iterator[None]:
+    with testbed.capped():
+        retransmitted_before = retransmitted_segments(testbed)
+        reset_payload_counts(testbed)
+        with record_timeline(testbed) as trial.timeline:
+            yield
+        trial.kernel_bytes = payload_bytes(testbed)
+        trial.retransmitted_segments = retransmitted_segments(testbed) - retransmitted_before
+
+
+def run_trial(contender: Contender, testbed: Testbed | None, workload: Workload) -> Trial:
+    trial = Trial(contender.name)
+    with _observed(testbed, trial) if testbed else contextlib.nullcontext():
+        start = time.monotonic()
+        contender.sort(trial)
+        trial.seconds = time.monotonic() - start
+        if contender.settle(trial):
+            trial.mirrored_seconds = time.monotonic() - start
+    check_parts(contender.part_readers(), workload.totals)
+    contender.discard()
+    return trial
