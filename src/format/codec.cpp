@@ -40,7 +40,7 @@ size_t pack_body(Method method, std::string_view raw, Codec codec, const TextMod
     case Method::kZstd:
       return zstd_pack(raw, codec == Codec::kSmall ? 3 : 1, out);
     case Method::kModel:
-      return zstd_pack(raw, 3, out, model->tables().for_packing.get());
+      return text::pack_text(model->tables().model, raw, out);
     default:
       return 0;
   }
@@ -54,8 +54,13 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
                                  static_cast<int>(raw.size())) == static_cast<int>(raw.size());
     case Method::kZstd:
       return zstd_unpack(body, raw);
-    case Method::kModel:
-      return model != nullptr && zstd_unpack(body, raw, model->tables().for_unpacking.get());
+    case Method::kModel: {
+      const size_t size = raw.size();
+      raw.resize(size + text::kUnpackSlackBytes);
+      const bool whole = model != nullptr && text::unpack_text(model->tables().model, body, raw.data(), size);
+      raw.resize(size);
+      return whole;
+    }
     default:
       return false;
   }

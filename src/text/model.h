@@ -1,0 +1,35 @@
+// A codec for LF-ended pieces of keys, driven by a fixed model of such text. See symbols.h for what is
+// coded, and journal/wire-codec.md for why.
+
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "text/symbols.h"
+
+namespace prefixsort::text {
+
+struct Model {
+  // Reads what `train_model` wrote. Throws kCorrupt.
+  explicit Model(ByteReader& stored);
+  size_t memory_bytes() const;
+
+  Lexicon lexicon;
+  std::array<ContextTree, kStreams> trees;
+};
+
+// Returns the stored form of a model with at most `most_words` words.
+std::string train_model(std::string_view sample, size_t most_words);
+
+// Returns the packed length, or 0 if it does not fit.
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> out);
+
+// How far past its end `unpack_text` may write.
+constexpr size_t kUnpackSlackBytes = 96;
+
+// Whether `packed` held exactly `size` bytes. Safe on any input, with any model.
+bool unpack_text(const Model& model, std::string_view packed, char* raw, size_t size);
+
+}  // namespace prefixsort::text
