@@ -3,9 +3,9 @@
 //   wire_codec FILE ORIGINS BLOCK_BYTES [CODEC...]
 //
 // Deals the file's lines to origins at random. Models learn from the first origin and are measured on
-// the others. Every block is unpacked and compared.
+// the others. Every block is unpacked and compared. With WHOLE_WORDS set in the environment, a head runs
+// on to the end of its last word.
 
-#include <lz4.h>
 #include <zdict.h>
 #include <zstd.h>
 
@@ -18,9 +18,7 @@
 
 #include "base/file.h"
 #include "format/codec.h"
-#include "format/codec_zstd.h"
 #include "format/text_model_tables.h"
-#include "text/tune.h"
 
 namespace prefixsort {
 namespace {
@@ -56,8 +54,9 @@ void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
     while (before > 0 && keys[before] == keys[i]) --before;
     const size_t lcp = keys[before] == keys[i] ? 0 : common_prefix(keys[i], keys[before]);
     const size_t next_lcp = i + 1 < keys.size() ? common_prefix(keys[i], keys[i + 1]) : 0;
-    size_t cut = std::min(keys[i].size(), std::max(lcp, next_lcp) + 1 + size_t(TUNE(AHEAD, kAheadBytes)));
-    if (TUNE(ALIGN, 0)) while (cut < keys[i].size() && isalnum(keys[i][cut - 1])) ++cut;
+    size_t cut = std::min(keys[i].size(), std::max(lcp, next_lcp) + 1 + kAheadBytes);
+    if (std::getenv("WHOLE_WORDS") != nullptr)
+      while (cut < keys[i].size() && isalnum(keys[i][cut - 1])) ++cut;
     append_varint(slice.lcps[0], lcp);
     slice.heads[0].append(keys[i].substr(lcp, cut - lcp)) += '\n';
     if (cut < keys[i].size()) slice.tails[0].append(keys[i].substr(cut)) += '\n';
@@ -65,7 +64,7 @@ void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
 }
 
 // Whole slices, evenly spaced, up to about `most_bytes` of one kind of piece.
-Pieces spread(const std::vector<Pieces>& slices, size_t most_bytes, Blocks Pieces::*kind) {
+Pieces spread(const std::vector<Pieces>& slices, size_t most_bytes, Blocks Pieces::* kind) {
   size_t bytes = 0;
   for (const Pieces& slice : slices) bytes += (slice.*kind)[0].size();
   const size_t count = bytes <= most_bytes ? slices.size() : slices.size() * most_bytes / bytes;
@@ -94,7 +93,9 @@ struct Contender {
 
 Contender built_in(Codec codec, const std::shared_ptr<TextModel>& model = nullptr) {
   return {[=](const std::string& raw, std::string& out) { pack(raw, codec, out, model.get()); },
-          [=](const std::string& packed, size_t size, std::string& raw) { unpack(packed, size, raw, model.get()); }};
+          [=](const std::string& packed, size_t size, std::string& raw) {
+            unpack(packed, size, raw, model.get());
+          }};
 }
 
 Contender with_model(const std::string& sample) {
@@ -104,8 +105,9 @@ Contender with_model(const std::string& sample) {
   std::shared_ptr<TextModel> model;
   const double load_s = cpu_seconds([&] { model = std::make_shared<TextModel>(stored); });
   Contender contender = built_in(Codec::kSmall, model);
-  contender.note = fmt::format(" [{} KB sample, train {:.0f} ms, {} KB, load {:.1f} ms, {} KB]", sample.size() >> 10,
-                               train_s * 1e3, stored.size() >> 10, load_s * 1e3, model->tables().model.memory_bytes() >> 10);
+  contender.note = fmt::format(" [{} KB sample, train {:.0f} ms, {} KB, load {:.1f} ms, {} KB]",
+                               sample.size() >> 10, train_s * 1e3, stored.size() >> 10, load_s * 1e3,
+                               model->tables().model.memory_bytes() >> 10);
   return contender;
 }
 
@@ -113,7 +115,8 @@ Contender with_model(const std::string& sample) {
 Contender with_zstd(int level, const std::string& sample) {
   const std::vector<size_t> sizes(sample.size() / 4096, 4096);
   std::string words(std::min(kModelBytes, sample.size() / 4), '\0');
-  const size_t size = ZDICT_trainFromBuffer(words.data(), words.size(), sample.data(), sizes.data(), sizes.size());
+  const size_t size =
+      ZDICT_trainFromBuffer(words.data(), words.size(), sample.data(), sizes.data(), sizes.size());
   words.resize(ZDICT_isError(size) != 0 ? 0 : size);
   const std::shared_ptr<ZSTD_CCtx> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
   const std::shared_ptr<ZSTD_DCtx> unpacker(ZSTD_createDCtx(), ZSTD_freeDCtx);
@@ -154,11 +157,12 @@ double measure(const Contender& contender, const Blocks& blocks, Totals& totals)
   for (int round = 0; round < 3; ++round) {
     for (std::string& block : packed) block.clear();
     pack_s = std::min(pack_s, cpu_seconds([&] {
-      for (size_t i = 0; i < blocks.size(); ++i) contender.pack(blocks[i], packed[i]);
-    }));
+                        for (size_t i = 0; i < blocks.size(); ++i) contender.pack(blocks[i], packed[i]);
+                      }));
     unpack_s = std::min(unpack_s, cpu_seconds([&] {
-      for (size_t i = 0; i < blocks.size(); ++i) contender.unpack(packed[i], blocks[i].size(), unpacked[i]);
-    }));
+                          for (size_t i = 0; i < blocks.size(); ++i)
+                            contender.unpack(packed[i], blocks[i].size(), unpacked[i]);
+                        }));
     if (unpacked != blocks) fail(Fault::kCorrupt, "a block came back changed");
   }
   totals.pack_s += pack_s;
@@ -171,9 +175,9 @@ double measure(const Contender& contender, const Blocks& blocks, Totals& totals)
   return packed_bytes;
 }
 
-std::string sample_of(const std::vector<Pieces>& slices, Blocks Pieces::*kind) {
+std::string sample_of(const std::vector<Pieces>& slices, Blocks Pieces::* kind) {
   std::string sample;
-  const Pieces chosen = spread(slices, TUNE(SAMPLE, kSampleBytes), kind);
+  const Pieces chosen = spread(slices, kSampleBytes, kind);
   for (const std::string& block : chosen.*kind) sample += block;
   return sample;
 }
@@ -182,7 +186,8 @@ void compare(const Path& path, size_t origins, size_t block_bytes, const std::ve
   const std::string text = read_file(path);
   std::vector<Keys> dealt(origins);
   std::mt19937_64 random(1);
-  for (const auto line : std::views::split(text, '\n')) dealt[random() % origins].emplace_back(line.begin(), line.end());
+  for (const auto line : std::views::split(text, '\n'))
+    dealt[random() % origins].emplace_back(line.begin(), line.end());
   std::vector<Pieces> learnt;
   std::vector<Pieces> others;
   add_slices(dealt[0], block_bytes, learnt);
@@ -197,9 +202,12 @@ void compare(const Path& path, size_t origins, size_t block_bytes, const std::ve
     const double heads = measure(for_heads, measured.heads, totals) / input_bytes;
     const double tails = measure(for_tails, measured.tails, totals) / input_bytes;
     const double lcps = measure(make_contender(name, ""), measured.lcps, totals) / input_bytes;
-    fmt::print("{:6} {:.4f} N = heads {:.4f} + tails {:.4f} + lcps {:.4f}; {:.1f} + {:.1f} ns/byte of {:.2f} N{}{}\n", name,
-               heads + tails + lcps, heads, tails, lcps, totals.pack_s * 1e9 / totals.raw_bytes,
-               totals.unpack_s * 1e9 / totals.raw_bytes, totals.raw_bytes / input_bytes, for_heads.note, for_tails.note);
+    fmt::print(
+        "{:6} {:.4f} N = heads {:.4f} + tails {:.4f} + lcps {:.4f}; {:.1f} + {:.1f} ns/byte of {:.2f} "
+        "N{}{}\n",
+        name, heads + tails + lcps, heads, tails, lcps, totals.pack_s * 1e9 / totals.raw_bytes,
+        totals.unpack_s * 1e9 / totals.raw_bytes, totals.raw_bytes / input_bytes, for_heads.note,
+        for_tails.note);
   }
 }
 

@@ -24,12 +24,6 @@ constexpr unsigned kMethodBits = 3;
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
 
-Method choose_method(size_t raw_bytes, Codec codec, const TextModel* model) {
-  if (codec == Codec::kNone || raw_bytes < kLeastPackedBytes) return Method::kPlain;
-  if (codec == Codec::kFast && raw_bytes <= LZ4_MAX_INPUT_SIZE) return Method::kLz4;
-  return codec == Codec::kSmall && model != nullptr ? Method::kModel : Method::kZstd;
-}
-
 // Returns the length of the body, or 0 if it does not fit.
 size_t pack_body(Method method, std::string_view raw, Codec codec, const TextModel* model,
                  std::span<char> out) {
@@ -54,31 +48,50 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
                                  static_cast<int>(raw.size())) == static_cast<int>(raw.size());
     case Method::kZstd:
       return zstd_unpack(body, raw);
-    case Method::kModel: {
-      const size_t size = raw.size();
-      raw.resize(size + text::kUnpackSlackBytes);
-      const bool whole = model != nullptr && text::unpack_text(model->tables().model, body, raw.data(), size);
-      raw.resize(size);
-      return whole;
-    }
+    case Method::kModel:
+      return model != nullptr && text::unpack_text(model->tables().model, body, raw);
     default:
       return false;
   }
 }
 
+// Appends a block no longer than `raw`, or returns false and appends nothing.
+bool try_method(Method method, std::string_view raw, Codec codec, const TextModel* model, std::string& out) {
+  if (raw.size() < kLeastPackedBytes) return false;
+  const size_t start = out.size();
+  append_varint(out, raw.size() << kMethodBits | static_cast<uint8_t>(method));
+  const size_t body_start = out.size();
+  out.resize(start + raw.size());
+  const size_t body_bytes = pack_body(method, raw, codec, model, std::span(out).subspan(body_start));
+  out.resize(body_bytes > 0 ? body_start + body_bytes : start);
+  return body_bytes > 0;
+}
+
+// Trying zstd as well costs a third more time, so it is tried only on text unlike the sample: text that
+// packs much worse, or so much better that it must repeat itself across many lines.
+bool try_model(std::string_view raw, const TextModel& model, std::string& out) {
+  const size_t start = out.size();
+  if (!try_method(Method::kModel, raw, Codec::kSmall, &model, out)) return false;
+  const size_t packed_bytes = out.size() - start;
+  const size_t thousandths = packed_bytes * 1000 / raw.size();
+  const uint64_t usual = model.tables().usual_thousandths;
+  if (thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * 5) return true;
+  if (!try_method(Method::kZstd, raw, Codec::kSmall, nullptr, out)) return true;
+  if (out.size() - start < 2 * packed_bytes) {
+    out.erase(start, packed_bytes);
+  } else {
+    out.resize(start + packed_bytes);
+  }
+  return true;
+}
+
 }  // namespace
 
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model) {
-  const size_t start = out.size();
-  const Method method = choose_method(raw.size(), codec, model);
-  if (method != Method::kPlain) {
-    append_varint(out, raw.size() << kMethodBits | static_cast<uint8_t>(method));
-    const size_t body_start = out.size();
-    out.resize(start + raw.size());
-    const size_t body_bytes = pack_body(method, raw, codec, model, std::span(out).subspan(body_start));
-    out.resize(body_bytes > 0 ? body_start + body_bytes : start);
-    if (body_bytes > 0) return;
-  }
+  if (codec == Codec::kSmall && model != nullptr && try_model(raw, *model, out)) return;
+  const Method method =
+      codec == Codec::kFast && raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd;
+  if (codec != Codec::kNone && try_method(method, raw, codec, nullptr, out)) return;
   out.push_back(static_cast<char>(Method::kPlain));
   out.append(raw);
 }

@@ -2,25 +2,227 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "base/varint.h"
 #include "format/text_model.h"
 
 namespace prefixsort {
 namespace {
 
-TEST(CodecTest, RoundTripsWithAndWithoutAModel) {
+constexpr std::array kCodecs = {Codec::kNone, Codec::kFast, Codec::kBalanced, Codec::kSmall};
+constexpr std::string_view kBase64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+
+using Random = std::mt19937_64;
+
+std::string draw(Random& random, std::string_view alphabet, size_t size) {
   std::string text;
-  for (int i = 0; i < 20000; ++i) text += "https://example.org/page/" + std::to_string(i * 7919) + "\n";
-  const TextModel model(TextModel::train(text, 32768));
-  for (const Codec codec : {Codec::kNone, Codec::kFast, Codec::kBalanced, Codec::kSmall})
-    for (const TextModel* used : {&model, static_cast<const TextModel*>(nullptr)})
-      for (const size_t size : {0, 1, 12, 13, 100, 5000, 400000}) {
-        std::string packed;
+  while (text.size() < size) text += alphabet[random() % alphabet.size()];
+  return text;
+}
+
+std::string noise(Random& random, size_t size) {
+  std::string bytes;
+  while (bytes.size() < size) bytes += static_cast<char>(random());
+  return bytes;
+}
+
+// Lines with every kind of field: common and rare words, numbers, identifiers, escapes and repeats.
+std::string lines(Random& random, size_t size) {
+  constexpr std::array<std::string_view, 8> kAlphabets = {"0123456789",
+                                                          "0123456789abcdef",
+                                                          "0123456789ABCDEF",
+                                                          "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567",
+                                                          "0123456789abcdefghijklmnopqrstuvwxyz",
+                                                          "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ",
+                                                          kBase64,
+                                                          "AaBbCcDd0189+/"};
+  constexpr std::array<std::string_view, 6> kSeparators = {"/", "-", "-", "%20", "\": \"", "\xc3\xa9."};
+  std::string text;
+  while (text.size() < size) {
+    std::string path;
+    for (size_t words = 1 + random() % 8; words > 0; --words) {
+      Random word(random() % (1 + random() % (random() % 8 == 0 ? 100'000 : 200)));
+      path += draw(word, "etaoinshrdlu", 2 + word() % 8);
+      path += kSeparators[random() % kSeparators.size()];
+    }
+    if (random() % 8 == 0) path += draw(random, kAlphabets[random() % kAlphabets.size()], random() % 140);
+    text += path + (random() % 4 == 0 ? " " + path : "") + "\n";
+  }
+  text.resize(size);
+  return text;
+}
+
+const std::string& stored_model() {
+  static const std::string stored = [] {
+    Random random(1);
+    return TextModel::train(lines(random, 300'000), 100'000);
+  }();
+  return stored;
+}
+
+// Returns the packed size.
+size_t expect_round_trip(std::string_view text, Codec codec, const TextModel* model = nullptr) {
+  std::string packed = "kept";
+  pack(text, codec, packed, model);
+  EXPECT_TRUE(packed.starts_with("kept"));
+  packed.erase(0, 4);
+  EXPECT_LE(packed.size(), text.size() + 1);
+  std::string raw = "replaced";
+  unpack(packed, text.size(), raw, model);
+  EXPECT_TRUE(raw == text) << text.size() << " bytes came back changed";
+  return packed.size();
+}
+
+std::string damage(std::string bytes, Random& random) {
+  for (size_t changes = 1 + random() % 3; changes > 0; --changes) {
+    const size_t reach = random() % 4 == 0 ? std::min<size_t>(bytes.size(), 16) : bytes.size();
+    bytes[random() % reach] ^= static_cast<char>(1 << random() % 8);
+  }
+  if (random() % 8 == 0) bytes.resize(random() % bytes.size());
+  return bytes;
+}
+
+// Whether `attempt` threw, as it may only for damage.
+bool is_refused(const auto& attempt) {
+  try {
+    attempt();
+    return false;
+  } catch (const Error& error) {
+    EXPECT_EQ(error.fault(), Fault::kCorrupt);
+    return true;
+  }
+}
+
+TEST(CodecTest, RoundTripsTextAndNoiseOfEverySize) {
+  Random random(2);
+  const TextModel model(stored_model());
+  for (const size_t size : {0, 1, 11, 12, 13, 40, 100, 5000, 131'071, 131'072, 131'073, 700'000}) {
+    for (const std::string& text : {lines(random, size), noise(random, size), std::string(size, '\n')}) {
+      for (const Codec codec : kCodecs) expect_round_trip(text, codec);
+      expect_round_trip(text, Codec::kSmall, &model);
+    }
+  }
+}
+
+TEST(CodecTest, RoundTripsAnyBytesAmongFamiliarText) {
+  Random random(3);
+  const TextModel model(stored_model());
+  const std::string familiar = lines(random, 100'000);
+  using namespace std::string_view_literals;
+  for (int round = 0; round < 2000; ++round) {
+    std::string text = familiar.substr(random() % 90'000, 200 + random() % (round % 20 == 0 ? 10'000 : 600));
+    for (size_t changes = random() % 6; changes > 0; --changes) {
+      const size_t place = random() % 3 == 0 ? text.size() : random() % text.size();
+      const std::string_view alphabet =
+          std::array{"\0\n\r\xff%"sv, "%0aA"sv, "0"sv, "a"sv, "aB"sv, "./"sv}[random() % 6];
+      text.insert(place, random() % 7 == 0 ? noise(random, 5) : draw(random, alphabet, random() % 20));
+    }
+    expect_round_trip(text, Codec::kSmall, &model);
+  }
+}
+
+TEST(CodecTest, AModelBeatsZstdOnTextLikeItsSample) {
+  Random random(4);
+  const TextModel model(stored_model());
+  for (const size_t size : {1000, 200'000}) {
+    const std::string text = lines(random, size);
+    EXPECT_LT(expect_round_trip(text, Codec::kSmall, &model) * 10,
+              expect_round_trip(text, Codec::kSmall) * 8);
+  }
+}
+
+TEST(CodecTest, AModelCostsNothingOnTextUnlikeItsSample) {
+  Random random(5);
+  const TextModel model(stored_model());
+  std::string repeated;
+  for (const std::string part = lines(random, 500); repeated.size() < 50'000;) repeated += part;
+  for (const std::string& text : {draw(random, "ACGT", 50'000), draw(random, "{}[]()<>\t", 50'000), repeated})
+    EXPECT_LE(expect_round_trip(text, Codec::kSmall, &model), expect_round_trip(text, Codec::kSmall));
+}
+
+TEST(CodecTest, RefusesABlockThatIsTooLongOrLacksItsModel) {
+  Random random(6);
+  const TextModel model(stored_model());
+  const std::string text = lines(random, 1000);
+  std::string raw;
+  for (const Codec codec : kCodecs) {
+    std::string packed;
+    pack(text, codec, packed, &model);
+    EXPECT_TRUE(is_refused([&] { unpack(packed, text.size() - 1, raw, &model); }));
+    EXPECT_EQ(is_refused([&] { unpack(packed, text.size(), raw); }), codec == Codec::kSmall);
+  }
+  EXPECT_TRUE(is_refused([&] { unpack("", 100, raw); }));
+}
+
+// Overruns show as crashes here, and all of them under AddressSanitizer.
+TEST(CodecTest, SurvivesDamagedBlocks) {
+  Random random(7);
+  const TextModel model(stored_model());
+  for (const size_t size : {300, 20'000}) {
+    for (const Codec codec : {Codec::kFast, Codec::kBalanced, Codec::kSmall}) {
+      std::string packed;
+      pack(lines(random, size), codec, packed, &model);
+      int refused = 0;
+      for (int round = 0; round < 1500; ++round) {
+        const std::string damaged = damage(packed, random);
+        const std::vector<char> exact(damaged.begin(), damaged.end());
         std::string raw;
-        pack(text.substr(0, size), codec, packed, used);
-        EXPECT_LE(packed.size(), size + 1);
-        unpack(packed, size, raw, used);
-        EXPECT_EQ(raw, text.substr(0, size));
+        refused += is_refused([&] { unpack({exact.data(), exact.size()}, size, raw, &model); }) ? 1 : 0;
+        EXPECT_LE(raw.size(), size + 128);
       }
+      EXPECT_GT(refused, 100);
+    }
+  }
+}
+
+TEST(TextModelTest, SurvivesDamageToItself) {
+  Random random(8);
+  const std::string stored = TextModel::train(lines(random, 30'000), 100'000);
+  const std::string text = lines(random, 3000);
+  const TextModel whole(stored);
+  std::string packed;
+  pack(text, Codec::kSmall, packed, &whole);
+  // The damage goes inside the model's own packing, which would refuse most of it.
+  ByteReader reader(stored);
+  reader.varint();
+  reader.varint();
+  std::string plain;
+  unpack(reader.rest(), 1 << 20, plain);
+  int loaded = 0;
+  for (int round = 0; round < 1500; ++round) {
+    std::string damaged = stored.substr(0, stored.size() - reader.rest().size());
+    pack(damage(plain, random), Codec::kNone, damaged);
+    is_refused([&] {
+      const TextModel model(damaged);
+      ++loaded;
+      std::string raw;
+      pack(text, Codec::kSmall, raw, &model);
+      unpack(packed, text.size(), raw, &model);
+    });
+  }
+  EXPECT_GT(loaded, 100);
+  EXPECT_LT(loaded, 1400);
+  EXPECT_TRUE(is_refused([&] { TextModel("\x7f" + stored.substr(1)); }));
+}
+
+TEST(TextModelTest, StaysWithinItsSizeAndIsRepeatable) {
+  Random random(9);
+  const std::string sample = lines(random, 400'000);
+  for (const size_t max_bytes : {0, 100, 3000, 10'000}) {
+    const std::string stored = TextModel::train(sample, max_bytes);
+    EXPECT_LE(stored.size(), max_bytes);
+    EXPECT_EQ(stored.empty(), max_bytes < 1000);
+    EXPECT_TRUE(stored == TextModel::train(sample, max_bytes));
+  }
+}
+
+TEST(TextModelTest, IsEmptyWhereItWouldNotHelp) {
+  Random random(10);
+  for (const std::string& sample :
+       {std::string(), std::string("a\n"), noise(random, 200'000), std::string(200'000, 'x'),
+        std::string(200'000, '\n'), draw(random, kBase64, 200'000)})
+    EXPECT_TRUE(TextModel::train(sample, 100'000).empty()) << sample.substr(0, 5);
 }
 
 }  // namespace

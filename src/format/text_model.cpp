@@ -1,21 +1,80 @@
+// A stored model:
+//
+//   varint version   varint thousandths that unseen text packed to   packed block (see text/model.cpp)
+
 #include "format/text_model.h"
 
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
 namespace prefixsort {
+namespace {
 
-std::string TextModel::train(std::string_view sample, size_t max_bytes) {
+constexpr uint64_t kVersion = 1;
+constexpr size_t kLeastSampleBytes = 4 << 10;
+constexpr size_t kMostSampleBytes = 8 << 20;
+constexpr size_t kMostModelBytes = 2 << 20;  // before packing; the limits on its tables keep it far smaller
+
+struct Sample {
+  std::string learnt;
+  std::string unseen;  // to judge the model by
+};
+
+// Takes stretches of whole lines, evenly spaced, of about `most_bytes` in all. Sets one in 32 aside.
+Sample divide(std::string_view text, size_t most_bytes) {
+  const size_t stretch_bytes = std::min<size_t>(std::min(text.size(), most_bytes) / 32, 8 << 10);
+  Sample sample;
+  for (size_t at = 0, stretches = 0; at < text.size();) {
+    const size_t line_end = text.substr(at, 2 * stretch_bytes).find('\n', stretch_bytes);
+    const std::string_view stretch =
+        text.substr(at, line_end == std::string_view::npos ? stretch_bytes : line_end + 1);
+    if ((sample.learnt.size() + sample.unseen.size()) * text.size() <= at * most_bytes)
+      (stretches++ % 32 == 8 ? sample.unseen : sample.learnt) += stretch;
+    at += stretch.size();
+  }
+  return sample;
+}
+
+// Returns nothing unless the model beats zstd by a fiftieth on text that it has not seen.
+std::string store_if_useful(std::string_view plain, std::string_view unseen) {
+  std::string packed;
+  pack(unseen, Codec::kSmall, packed);
+  packed.resize(packed.size() - packed.size() / 50);
+  ByteReader reader(plain);
+  const size_t packed_bytes = text::pack_text(text::Model(reader), unseen, packed);
   std::string stored;
-  pack(text::train_model(sample, max_bytes / 8), Codec::kBalanced, stored);
+  if (packed_bytes == 0) return stored;
+  append_varint(stored, kVersion);
+  append_varint(stored, packed_bytes * 1000 / unseen.size());
+  pack(plain, Codec::kBalanced, stored);
   return stored;
 }
 
+}  // namespace
+
+std::string TextModel::train(std::string_view sample, size_t max_bytes) {
+  // A model takes about a twentieth of its sample, or less.
+  size_t sample_bytes =
+      std::min({sample.size(), kMostSampleBytes, std::min(max_bytes, kMostModelBytes) * 32});
+  while (sample_bytes >= kLeastSampleBytes) {
+    const Sample divided = divide(sample, sample_bytes);
+    std::string stored = store_if_useful(text::train_model(divided.learnt, max_bytes / 5), divided.unseen);
+    if (stored.size() <= max_bytes) return stored;
+    sample_bytes = sample_bytes * max_bytes / stored.size() * 2 / 3;
+  }
+  return {};
+}
+
 TextModel::TextModel(std::string_view stored) {
+  ByteReader header(stored);
+  if (const uint64_t version = header.varint(); version != kVersion)
+    fail(Fault::kCorrupt, "a text model has version {}, not {}: run one release on all nodes", version,
+         kVersion);
+  const uint64_t usual_thousandths = header.varint();
   std::string plain;
-  unpack(stored, 4 << 20, plain);
+  unpack(header.rest(), kMostModelBytes, plain);
   ByteReader reader(plain);
-  tables_ = std::make_unique<Tables>(text::Model(reader));
+  tables_ = std::make_unique<Tables>(usual_thousandths, text::Model(reader));
 }
 
 TextModel::~TextModel() = default;

@@ -6,6 +6,8 @@
 namespace prefixsort {
 
 struct TextModel::Tables {
+  // Text like the sample packs to this many thousandths.
+  uint64_t usual_thousandths;
   text::Model model;
 };
 

@@ -9,7 +9,17 @@
 
 namespace prefixsort::text {
 
-enum Alphabet : uint8_t { kDecimal, kLowerHex, kUpperHex, kBase32, kLower36, kUpper36, kBase64Url, kBase64, kAlphabets };
+enum Alphabet : uint8_t {
+  kDecimal,
+  kLowerHex,
+  kUpperHex,
+  kBase32,
+  kLower36,
+  kUpper36,
+  kBase64Url,
+  kBase64,
+  kAlphabets
+};
 
 // The most characters in one field. A longer identifier goes on in the next.
 constexpr unsigned kMostRunBytes = 64;
@@ -21,12 +31,16 @@ struct Radix {
       characters[i] = alphabet[i];
       digits[static_cast<uint8_t>(alphabet[i])] = i;
     }
-    for (uint64_t values = size; values <= 1U << 30; values *= size) bits[++group] = std::bit_width(values - 1);
+    for (uint64_t weight = 1; weight * size <= 1U << 30; weight *= size) {
+      weights[group] = weight;
+      bits[++group] = std::bit_width(weight * size - 1);
+    }
   }
 
   uint32_t size;
   uint32_t group = 0;
   std::array<uint8_t, 10> bits{};  // by the number of characters in a group
+  std::array<uint32_t, 9> weights{};
   std::array<char, 64> characters{};
   std::array<uint8_t, 256> digits{};
 };

@@ -18,43 +18,45 @@ void require(bool holds) {
 }  // namespace
 
 ContextTree::ContextTree(ByteReader& stored) {
-  std::vector<uint64_t> keyed;
-  common_leaf_ = load_leaf(stored, keyed);
-  root_ = load_node(stored, 0, keyed);
-  index_.resize(std::bit_ceil(keyed.size() * 2));
-  // Wide entries are looked up most, so they get the first pick of places.
-  for (const bool wide : {true, false}) {
-    for (const uint64_t entry : keyed) {
-      if (((entry & 0x1fff) >= 16) != wide) continue;
-      size_t at = home_of(entry >> 26);
-      while (index_[at] != 0) at = (at + 1) & (index_.size() - 1);
-      index_[at] = entry;
-    }
-  }
+  common_leaf_ = load_leaf(stored);
+  root_ = load_node(stored, 0);
+  index_ = HintTable(entries_.size());
+  for (const bool wide : {true, false})
+    for (size_t i = 0; i < entries_.size(); ++i)
+      if ((entries_[i].width >= 8) == wide) index_.add(hash_of(entries_[i].key), i);
   children_.shrink_to_fit();
   slots_.shrink_to_fit();
   entries_.shrink_to_fit();
 }
 
-uint32_t ContextTree::load_node(ByteReader& stored, unsigned depth, std::vector<uint64_t>& keyed) {
+// NOLINTNEXTLINE(misc-no-recursion): no deeper than kDepth
+uint32_t ContextTree::load_node(ByteReader& stored, unsigned depth) {
   const uint64_t kind = stored.varint();
-  if (kind == 0) return load_leaf(stored, keyed);
+  if (kind == 0) {
+    uint32_t node = load_leaf(stored);
+    for (; depth < kDepth; ++depth) {
+      children_.push_back(node);
+      node = (children_.size() - 1) << 14;
+    }
+    return node;
+  }
   const size_t row = children_.size();
-  require(kind <= sizeof(Features) && depth < kMostDepth && row < kMostSplits * 256);
+  require(kind <= sizeof(Features) && depth < kDepth && row < kMostSplits * 256 + kMostEntries * kDepth);
   children_.resize(row + 256);
   const uint64_t count = stored.varint();
-  const uint32_t others = load_node(stored, depth + 1, keyed);
+  const uint32_t others = load_node(stored, depth + 1);
   std::fill_n(&children_[row], 256, others);
   for (uint64_t i = 0; i < count; ++i) {
     const uint64_t value = stored.varint();
     require(value < 256);
-    const uint32_t child = load_node(stored, depth + 1, keyed);
+    const uint32_t child = load_node(stored, depth + 1);
     children_[row + value] = child;
   }
-  return row | kSplit | (kind - 1) * 8;
+  return row << 14 | 0xff << 6 | (kind - 1) * 8;
 }
 
-uint32_t ContextTree::load_leaf(ByteReader& stored, std::vector<uint64_t>& keyed) {
+uint32_t ContextTree::load_leaf(ByteReader& stored) {
+  static_assert(kMostSlots >> kLeastScaleBits < 1U << (32 - kSymbolBits), "leaves can be told apart in keys");
   const uint64_t scale_bits = stored.varint();
   const uint64_t count = stored.varint();
   require(scale_bits >= kLeastScaleBits && scale_bits <= kMostScaleBits);
@@ -65,35 +67,25 @@ uint32_t ContextTree::load_leaf(ByteReader& stored, std::vector<uint64_t>& keyed
   for (uint64_t i = 0, symbol = 0; i < count; ++i) {
     symbol += stored.varint();
     require(symbol < kEscape);
-    entries_.push_back({static_cast<uint32_t>(symbol), 0, 0});
+    entries_.push_back({key_of(leaf, symbol), 0, 0});
   }
-  entries_.push_back({kEscape, 0, 0});
+  entries_.push_back({key_of(leaf, kEscape), 0, 0});
   uint64_t start = 0;
   for (size_t i = first; i < entries_.size(); ++i) {
-    Entry& entry = entries_[i];
-    const bool is_escape = entry.symbol == kEscape;
+    const bool is_escape = i + 1 == entries_.size();
     const uint64_t width = is_escape ? scale - start : stored.varint();
-    require(width > 0 && width < (1U << kMostScaleBits) && (is_escape || start + width < scale));
-    entry.start = start;
-    entry.width = width;
+    require(is_escape || (width > 0 && width < scale - start));
+    entries_[i].start = start;
+    entries_[i].width = width;
     slots_.insert(slots_.end(), width, i);
-    keyed.push_back(key_of(leaf, entry.symbol) << 26 | start << 13 | width);
     start += width;
   }
   return leaf;
 }
 
-Step* ContextTree::put_escaped(Step* out, uint32_t leaf, uint32_t symbol) const {
-  find_step(leaf, kEscape, *out++);
-  if (find_step(common_leaf_, symbol, *out)) return out;
-  find_step(common_leaf_, kEscape, *out++);
-  *out = {0, symbol, 1, kSymbolBits, 0};
-  return out;
-}
-
 size_t ContextTree::memory_bytes() const {
   return std::span(children_).size_bytes() + std::span(slots_).size_bytes() +
-         std::span(entries_).size_bytes() + std::span(index_).size_bytes();
+         std::span(entries_).size_bytes() + index_.memory_bytes();
 }
 
 }  // namespace prefixsort::text

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/varint.h"
+#include "text/hint_table.h"
 #include "text/rans.h"
 
 namespace prefixsort::text {
@@ -19,92 +20,109 @@ constexpr unsigned kSymbolBits = 18;
 class ContextTree {
  public:
   static constexpr uint32_t kEscape = (1U << kSymbolBits) - 1;
-  static constexpr unsigned kLeastScaleBits = 4;
+  static constexpr unsigned kLeastScaleBits = 5;
   static constexpr unsigned kMostScaleBits = 13;
-  static constexpr unsigned kMostDepth = 5;
-  static constexpr size_t kMostSplits = 600;
-  static constexpr size_t kMostEntries = 50'000;
-  static constexpr size_t kMostSlots = 700'000;
+  static constexpr unsigned kDepth = 2;
+  static constexpr size_t kMostSplits = 250;
+  static constexpr size_t kMostEntries = 30'000;
+  static constexpr size_t kMostSlots = 400'000;
 
   ContextTree() = default;
   // Reads what `train_context_tree` wrote. Throws kCorrupt.
   explicit ContextTree(ByteReader& stored);
 
-  // Writes up to three steps, and returns their end.
-  Step* put(Step* out, Features features, uint32_t symbol, uint32_t extra = 0, uint8_t extra_bits = 0) const {
-    const uint32_t leaf = find_leaf(features);
-    if (!find_step(leaf, symbol, *out)) [[unlikely]]
-      out = put_escaped(out, leaf, symbol);
-    out->extra = extra;
-    out->extra_bits = extra_bits;
-    return out + 1;
+  // Writing a symbol takes three steps, each a cache miss. Loops that do one step for many symbols
+  // overlap them.
+  struct Place {
+    uint32_t leaf;
+    uint32_t entry;
+  };
+  Place locate(Features features) const { return {find_leaf(features)}; }
+  void narrow(Place& place, uint32_t symbol) const {
+    place.entry = index_.hint(hash_of(key_of(place.leaf, symbol)));
   }
 
-  // The caller follows this with `take_extra`, of 13 bits at most.
-  [[gnu::always_inline]] uint32_t take(StepReader& in, Features features) const {
+  // `out` is a RansWriter, or anything else that takes shares in its order.
+  [[gnu::always_inline]] void put(auto& out, Place place, uint32_t symbol) const {
+    if (put_in(out, place, symbol)) [[likely]]
+      return;
+    Place common{common_leaf_};
+    narrow(common, symbol);
+    if (!put_in(out, common, symbol)) {
+      out.put({symbol, 1, kSymbolBits});
+      put_escape(out, common_leaf_);
+    }
+    put_escape(out, place.leaf);
+  }
+
+  // All three steps.
+  void put(auto& out, Features features, uint32_t symbol) const {
+    Place place = locate(features);
+    narrow(place, symbol);
+    put(out, place, symbol);
+  }
+
+  [[gnu::always_inline]] uint32_t take(RansReader& in, Features features) const {
     uint32_t symbol = take_from(in, find_leaf(features));
     if (symbol != kEscape) [[likely]]
       return symbol;
-    in.take_extra(0);
     symbol = take_from(in, common_leaf_);
     if (symbol != kEscape) return symbol;
-    in.take_extra(0);
-    symbol = in.peek(kSymbolBits);
-    in.take_symbol(kSymbolBits, symbol, 1);
+    symbol = in.slot(kSymbolBits);
+    in.take({symbol, 1, kSymbolBits});
     return symbol;
   }
 
   size_t memory_bytes() const;
 
  private:
-  // A node is one word. Split: kSplit | row of `children_` << 8 | the feature's shift.
-  // Leaf: first of `slots_` << 8 | scale bits.
-  static constexpr uint32_t kSplit = 0x80;
+  // A node is one word, and every path has the full depth, so that a walk needs no branch.
+  //   inner   first of `children_` << 14 | mask for the feature (255, or 0 for an only child) << 6 | its
+  //   shift leaf    first of `slots_` << 8 | scale bits
+  uint32_t find_leaf(Features features) const {
+    uint32_t node = root_;
+    for (unsigned level = 0; level < kDepth; ++level)
+      node = children_[(node >> 14) + (features >> (node & 63) & node >> 6 & 0xff)];
+    return node;
+  }
 
   struct Entry {
-    uint32_t symbol;
+    uint32_t key;  // the leaf's number in the high bits, the symbol in the low
     uint16_t start;
     uint16_t width;
   };
 
-  uint32_t find_leaf(Features features) const {
-    uint32_t node = root_;
-    while ((node & kSplit) != 0) node = children_[(node & ~0xffU) | (features >> (node & 63) & 0xff)];
-    return node;
+  // No two leaves start within the same 32 slots.
+  static uint32_t key_of(uint32_t leaf, uint32_t symbol) { return leaf >> 13 << kSymbolBits | symbol; }
+  static uint32_t hash_of(uint32_t key) { return key * 0x9e3779b97f4a7c15 >> 32; }
+
+  uint32_t take_from(RansReader& in, uint32_t leaf) const {
+    const Entry entry = entries_[slots_[(leaf >> 8) + in.slot(leaf & 63)]];
+    in.take({entry.start, entry.width, leaf & 63});
+    return entry.key & kEscape;
   }
 
-  uint32_t take_from(StepReader& in, uint32_t leaf) const {
-    const unsigned scale_bits = leaf & 63;
-    const Entry entry = entries_[slots_[(leaf >> 8) + in.peek(scale_bits)]];
-    in.take_symbol(scale_bits, entry.start, entry.width);
-    return entry.symbol;
+  bool put_in(auto& out, Place place, uint32_t symbol) const {
+    const Entry entry = entries_[place.entry];
+    if (entry.key != key_of(place.leaf, symbol)) return false;
+    out.put({entry.start, entry.width, place.leaf & 63});
+    return true;
   }
 
-  static uint64_t key_of(uint32_t leaf, uint32_t symbol) { return uint64_t{leaf >> 8} << kSymbolBits | symbol; }
-  size_t home_of(uint64_t key) const { return (key * 0x9e3779b97f4a7c15 >> 40) & (index_.size() - 1); }
-
-  bool find_step(uint32_t leaf, uint32_t symbol, Step& step) const {
-    const uint64_t key = key_of(leaf, symbol);
-    for (size_t at = home_of(key); index_[at] != 0; at = (at + 1) & (index_.size() - 1)) {
-      const uint64_t found = index_[at];
-      if (found >> 26 != key) continue;
-      step = {0, static_cast<uint16_t>(found >> 13 & 0x1fff), static_cast<uint16_t>(found & 0x1fff),
-              static_cast<uint8_t>(leaf), 0};
-      return true;
-    }
-    return false;
+  void put_escape(auto& out, uint32_t leaf) const {
+    const Entry entry = entries_[slots_[(leaf >> 8) + (1U << (leaf & 63)) - 1]];
+    out.put({entry.start, entry.width, leaf & 63});
   }
 
-  Step* put_escaped(Step* out, uint32_t leaf, uint32_t symbol) const;
-  uint32_t load_node(ByteReader& stored, unsigned depth, std::vector<uint64_t>& keyed);
-  uint32_t load_leaf(ByteReader& stored, std::vector<uint64_t>& keyed);
+  uint32_t load_node(ByteReader& stored, unsigned depth);
+  uint32_t load_leaf(ByteReader& stored);
 
   uint32_t root_ = 0;
   uint32_t common_leaf_ = 0;
-  std::vector<uint32_t> children_;  // 256 a split
-  std::vector<uint16_t> slots_;     // for reading: slot -> entry
+  std::vector<uint32_t> children_;
   std::vector<Entry> entries_;
-  std::vector<uint64_t> index_;  // for writing: a hash table of key << 26 | start << 13 | width
+  std::vector<uint16_t> slots_;  // for reading: slot -> entry
+  HintTable index_;              // for writing: key -> entry
 };
 
 struct Observation {

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "text/context_tree.h"
-#include "text/tune.h"
 
 namespace prefixsort::text {
 namespace {
@@ -18,11 +17,11 @@ using Observations = std::span<Observation>;
 constexpr size_t kFeatures = sizeof(Features);
 
 // What an entry and a leaf must save, in bits of the sample, to be worth their memory.
-#define kEntryBits float(TUNE(ENTRY, 2))
-#define kLeafBits float(TUNE(LEAF, 40))
-// Each level costs time for every symbol that passes, so it must save this many bits for each.
-#define kLevelBits float(TUNE(LEVEL, 0.02))
+constexpr float kEntryBits = 1;
+constexpr float kLeafBits = 25;
 constexpr size_t kMostLeafEntries = 2000;
+// Finer tables save nothing, and crowd the cache.
+constexpr unsigned kUsualScaleBits = 11;
 
 float log2_of(uint32_t count) {
   static const auto small = [] {
@@ -33,7 +32,9 @@ float log2_of(uint32_t count) {
   return count < small.size() ? small[count] : std::log2(static_cast<float>(count));
 }
 
-uint8_t value_of(const Observation& observation, size_t feature) { return observation.features >> (8 * feature); }
+uint8_t value_of(const Observation& observation, size_t feature) {
+  return observation.features >> (8 * feature);
+}
 
 // Calls `visit` with each stretch of one symbol. Observations are kept in order of symbol throughout.
 template <typename Visit>
@@ -67,7 +68,8 @@ struct Estimate {
     partial_bits += count == 1 ? escaped_bits : kEntryBits - static_cast<float>(count) * log2_of(count - 1);
   }
   float bits() const {
-    return partial_bits + static_cast<float>(total) * log2_of(total) - static_cast<float>(singles) * log2_of(singles);
+    return partial_bits + static_cast<float>(total) * log2_of(total) -
+           static_cast<float>(singles) * log2_of(singles);
   }
 };
 
@@ -93,8 +95,9 @@ Table make_table(Observations all) {
   if (kept == 0) return table;
   const auto entry_bits = static_cast<unsigned>(std::bit_width(table.symbols.size()));
   const auto count_bits = static_cast<unsigned>(std::bit_width(all.size()));
-  table.scale_bits = std::clamp(std::max(entry_bits + 1, std::min(count_bits - 1, entry_bits + 7)),
-                                ContextTree::kLeastScaleBits, ContextTree::kMostScaleBits);
+  table.scale_bits =
+      std::clamp(std::max(entry_bits + 1, std::min({count_bits - 1, entry_bits + 7, kUsualScaleBits})),
+                 ContextTree::kLeastScaleBits, ContextTree::kMostScaleBits);
   // Rare symbols are rounded up to one slot. The rest share what is left, the escape last of all.
   double slots = 1U << table.scale_bits;
   double weight = static_cast<double>(all.size()) + 0.5;
@@ -187,7 +190,8 @@ class Trainer {
     for_each_symbol(all, [&](Observations same) { singles += same.size() == 1 ? 1 : 0; });
     for_each_symbol(all, [&](Observations same) {
       const float escaped_bits = escaped_bits_[same[0].symbol];
-      const float bits = log2_of(all.size()) - (same.size() == 1 ? log2_of(singles) - escaped_bits : log2_of(same.size() - 1));
+      const float bits = log2_of(all.size()) -
+                         (same.size() == 1 ? log2_of(singles) - escaped_bits : log2_of(same.size() - 1));
       for (const Observation& one : same)
         for (size_t feature = 0; feature < kFeatures; ++feature) ++counts[feature][value_of(one, feature)];
       for (size_t feature = 0; feature < kFeatures; ++feature) {
@@ -204,7 +208,7 @@ class Trainer {
         }
       }
     });
-    Split best{.saved_bits = kLevelBits * static_cast<float>(all.size()) + kLeafBits};
+    Split best{.saved_bits = kLeafBits};
     for (size_t feature = 0; feature < kFeatures; ++feature) {
       Split split{feature};
       for (size_t value = 0; value < 256; ++value) {
@@ -245,7 +249,7 @@ class Trainer {
 
   void consider(size_t number) {
     const Node& node = nodes_[number];
-    if (node.depth < TUNE(DEPTH, 4) && node.observations.size() >= 64 && node.table.symbols.size() > 1)
+    if (node.depth < ContextTree::kDepth && node.observations.size() >= 64 && node.table.symbols.size() > 1)
       waiting_.emplace(node.observations.size(), number);
   }
 

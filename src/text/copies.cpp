@@ -3,14 +3,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "text/tune.h"
-
 namespace prefixsort::text {
 namespace {
 
-bool same_body(const Field& one, const Field& other) { return (one.identity ^ other.identity) < kMostSeparators; }
+constexpr unsigned kCopyBits = 10;  // about what a copy from the same line costs
+constexpr unsigned kCostlyBits = 16;
+constexpr unsigned kLeastFirstBits = 2;  // a field that its context foretells starts no copy
 
-uint32_t mix(uint32_t hash, uint32_t more) { return (std::rotl(hash, 13) ^ more) * 0x9e3779b1; }
+bool same_body(const Field& one, const Field& other) {
+  return (one.identity ^ other.identity) < kMostSeparators;
+}
 
 // Identities are only hashes, so the bytes and the cuts between them have the last word.
 bool truly_same(const Segment& segment, size_t first, size_t source, size_t count) {
@@ -27,52 +29,63 @@ bool truly_same(const Segment& segment, size_t first, size_t source, size_t coun
 
 }  // namespace
 
-void CopyFinder::consider(std::span<const Field> fields, size_t first, size_t source, Candidate& best) const {
-  if (!same_body(fields[first], fields[source])) return;
+// A costly body is looked up alone, and a cheap one together with the next. This loop has no branch,
+// and leaves few fields for the slow look that follows.
+std::span<const CopyFinder::Repeat> CopyFinder::find_repeats(std::span<const Field> fields,
+                                                             const Separators& separators) {
+  const unsigned hash_bits = std::clamp<unsigned>(std::bit_width(fields.size()), 4, 14);
+  latest_.assign(size_t{1} << hash_bits, 0);
+  if (repeats_.size() < fields.size()) {
+    repeats_.resize(fields.size());
+    line_of_.resize(fields.size());
+    line_starts_.resize(fields.size() + 1);
+  }
+  size_t line = 0;
+  size_t count = 0;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    const Field& field = fields[i];
+    line_of_[i] = line;
+    line_starts_[line + 1] = i + 1;
+    line += separators.ends_line(field.separator) ? 1 : 0;
+    const uint32_t next = fields[std::min(i + 1, fields.size() - 1)].identity;
+    const uint64_t pair = uint64_t{next >> kSeparatorBits} << 32 | field.identity;
+    const uint64_t key =
+        __builtin_unpredictable(field.cost_bits >= kCostlyBits) ? field.identity >> kSeparatorBits : pair;
+    const uint64_t hash = key * 0x9e3779b97f4a7c15;
+    const uint32_t check = (hash >> 32 | 1) << 16;
+    const uint32_t found = std::exchange(latest_[hash >> (64 - hash_bits)], check | i) ^ check;
+    repeats_[count] = {static_cast<uint16_t>(i), static_cast<uint16_t>(found)};
+    count +=
+        static_cast<size_t>(found <= UINT16_MAX) & static_cast<size_t>(field.cost_bits >= kLeastFirstBits);
+  }
+  return {repeats_.data(), count};
+}
+
+// How many fields to copy: all that repeat, or none if that would not pay.
+size_t CopyFinder::worthwhile_count(std::span<const Field> fields, size_t first, size_t source) const {
   const size_t most = std::min(line_starts_[line_of_[first] + 1] - first, first - source);
   size_t count = 1;
-  int bits = fields[first].cost_bits;
+  unsigned bits = fields[first].cost_bits;
   for (; count < most && fields[first + count - 1].separator == fields[source + count - 1].separator &&
          same_body(fields[first + count], fields[source + count]);
        ++count)
     bits += fields[first + count].cost_bits;
   const unsigned lines_back = line_of_[first] - line_of_[source];
-  const int saved_bits = bits - int(TUNE(COPY, 10)) - static_cast<int>(std::bit_width(lines_back)*TUNE(FAR,1.25));
-  if (saved_bits > best.saved_bits) best = {saved_bits, source, count};
+  return bits > kCopyBits + std::bit_width(lines_back) * 5 / 4 ? count : 0;
 }
 
 const std::vector<Copy>& CopyFinder::find(const Segment& segment, const Separators& separators) {
-  const auto fields = segment.fields();
   copies_.clear();
-  line_of_.resize(fields.size());
-  line_starts_.assign(fields.size() + 2, 0);
-  size_t line = 0;
-  for (size_t i = 0; i < fields.size(); ++i) {
-    line_of_[i] = line;
-    line_starts_[line + 1] = i + 1;
-    line += separators.ends_line(fields[i].separator) ? 1 : 0;
-  }
-  const unsigned hash_bits = std::clamp<unsigned>(std::bit_width(fields.size()), 4, 14);
-  latest_.assign(size_t{3} << hash_bits, 0);
-  const auto swap_latest = [&](size_t table, uint32_t hash, size_t field) {
-    return std::exchange(latest_[table << hash_bits | hash >> (32 - hash_bits)], field);
-  };
-  const auto identity = [&](size_t i) { return fields[std::min(i, fields.size() - 1)].identity; };
-  for (size_t i = 0, copied_until = 1; i < fields.size(); ++i) {
-    const uint32_t lead = mix(0, identity(i));
-    const size_t one = swap_latest(0, mix(0, identity(i) >> kSeparatorBits), i);
-    const size_t two = swap_latest(1, mix(lead, identity(i + 1) >> kSeparatorBits), i);
-    const size_t four = swap_latest(2, mix(mix(mix(lead, identity(i + 1)), identity(i + 2)), identity(i + 3) >> kSeparatorBits), i);
-    if (i < copied_until || fields[i].cost_bits < TUNE(START, 2)) continue;
-    Candidate best;
-    if (TUNE(ONE,1)) consider(fields, i, one, best);
-    if (two != one) consider(fields, i, two, best);
-    if (TUNE(FOUR,1) && four != two) consider(fields, i, four, best);
-    if (best.count == 0 || !truly_same(segment, i, best.source, best.count)) continue;
-    const size_t source_line = line_of_[best.source];
-    copies_.emplace_back(i, best.count, line_of_[i] - source_line, best.source - line_starts_[source_line],
-                         std::min<size_t>(line_starts_[source_line + 1], i) - line_starts_[source_line]);
-    copied_until = i + best.count;
+  size_t copied_until = 0;
+  for (const auto [first, source] : find_repeats(segment.fields(), separators)) {
+    if (first < copied_until) continue;
+    const size_t count = worthwhile_count(segment.fields(), first, source);
+    if (count == 0 || !truly_same(segment, first, source, count)) continue;
+    const size_t line = line_of_[source];
+    copies_.emplace_back(first, count, line_of_[first] - line, source - line_starts_[line],
+                         std::min(line_starts_[line + 1], first) - line_starts_[line],
+                         first - line_starts_[line_of_[first]]);
+    copied_until = first + count;
   }
   return copies_;
 }

@@ -25,10 +25,8 @@ struct Field {
 // One segment, cut into fields.
 class Segment {
  public:
-  // Takes as much from the front of `text` as fits. Knows no words yet: all are `kSpelledClass`.
-  void cut(std::string_view text, const Separators& separators);
-  // Gives known words and numbers their classes, and every field its cost.
-  void look_up(const Lexicon& lexicon);
+  // Takes as much from the front of `text` as fits.
+  void cut(std::string_view text, const Lexicon& lexicon);
 
   std::span<const Field> fields() const { return {fields_.data(), field_count_}; }
   // Followed by at least 64 bytes that may be read.
@@ -42,11 +40,8 @@ class Segment {
   size_t field_count_ = 0;
 };
 
-// Whether the body is of the kind that a lexicon can hold.
-inline bool may_be_word(const Field& field) {
-  return field.body_class == kSpelledClass ||
-         (field.body_class >= kFirstRunClass && field.body_class <= run_class(kDecimal, kMostWordBytes));
-}
+// Bodies up to this class would be words, if the lexicon had them.
+constexpr uint16_t kLastWordlikeClass = run_class(kDecimal, kMostWordBytes);
 
 // The longest that the separator at `text` could be, given `most` bytes of text. 0 if a body starts there.
 unsigned separator_size(const char* text, size_t most);

@@ -2,9 +2,9 @@
 //
 //   varint count, count x sized separator      (without the empty one)
 //   varint count of word classes, then a byte each: their index bits
-//   a byte for each class: its tag; the same again: its cost
 //   a byte for each word: bytes shared with the last word << 4 | other bytes
 //   those other bytes
+//   a byte for each class: its tag; the same again: its cost
 
 #include "text/lexicon.h"
 
@@ -29,15 +29,15 @@ Separators load_separators(ByteReader& stored) {
   return separators;
 }
 
-WordSet load_words(ByteReader& stored, size_t count) {
-  WordSet words(count);
+std::vector<Word> load_words(ByteReader& stored, size_t count) {
+  std::vector<Word> words;
   std::array<char, sizeof(Word)> text{};
   for (const uint8_t sizes : stored.bytes(count)) {
     const unsigned shared = sizes >> 4;
     const unsigned size = shared + (sizes & 15);
     require(size > 0 && size <= kMostWordBytes);
     std::ranges::copy(stored.bytes(size - shared), text.begin() + shared);
-    words.add(Word::at(text.data(), size));
+    words.push_back(Word::at(text.data(), size));
   }
   return words;
 }
@@ -48,30 +48,41 @@ bool Separators::add(Separator separator) {
   if (size_ == kMostSeparators || numbers_[home_of(separator)] != 0) return false;
   all_[size_] = separator;
   ends_line_[size_] = static_cast<char>(separator >> (8 * size_of(separator) - 8)) == '\n';
+  if (size_of(separator) == 1) of_byte_[separator & 0xff] = size_;
   numbers_[home_of(separator)] = size_++;
   return true;
 }
 
-uint32_t WordSet::add(const Word& word) {
-  invariant(words_.size() * 2 < slots_.size(), "a word set has room");
-  size_t at = home_of(word.hash());
-  while (slots_[at] != 0) at = (at + 1) & (slots_.size() - 1);
-  words_.push_back(word);
-  slots_[at] = words_.size() << kCheckBits | word.hash() % (1U << kCheckBits);
-  return words_.size() - 1;
+void Lexicon::add_class(std::span<const Word> members) {
+  classes[class_count].first_word = words.size();
+  classes[class_count].index_bits = std::countr_zero(members.size());
+  words.insert(words.end(), members.begin(), members.end());
+  class_of_word.resize(words.size(), class_count++);
 }
 
-Lexicon::Lexicon(ByteReader& stored) : separators(load_separators(stored)), classes(kFirstWordClass) {
-  for (const uint8_t index_bits : stored.sized()) {
-    require(index_bits <= kMostIndexBits && classes.size() < kMostClasses);
-    const auto first_word = static_cast<uint16_t>(class_of_word.size());
-    class_of_word.insert(class_of_word.end(), size_t{1} << index_bits, classes.size());
-    require(class_of_word.size() <= kMostWords);
-    classes.push_back({first_word, index_bits});
+void Lexicon::index_words() {
+  index = HintTable(words.size());
+  // Small classes hold the common words.
+  for (const bool common : {true, false})
+    for (size_t i = 0; i < words.size(); ++i)
+      if ((classes[class_of_word[i]].index_bits < 9) == common) index.add(words[i].hash(), i);
+}
+
+Lexicon::Lexicon(ByteReader& stored) : separators(load_separators(stored)) {
+  const std::string_view all_index_bits = stored.sized();
+  size_t word_count = 0;
+  for (const uint8_t index_bits : all_index_bits) {
+    require(index_bits <= kMostIndexBits);
+    word_count += size_t{1} << index_bits;
   }
-  for (Class& one : classes) one.tag = stored.bytes(1)[0];
-  for (Class& one : classes) one.cost_bits = stored.bytes(1)[0];
-  words = load_words(stored, class_of_word.size());
+  require(kFirstWordClass + all_index_bits.size() <= kMostClasses && word_count <= kMostWords);
+  const std::vector<Word> loaded = load_words(stored, word_count);
+  words.reserve(1 + word_count);
+  for (const uint8_t index_bits : all_index_bits)
+    add_class({&loaded[words.size() - 1], size_t{1} << index_bits});
+  for (Class& one : std::span(classes).first(class_count)) one.tag = stored.bytes(1)[0];
+  for (Class& one : std::span(classes).first(class_count)) one.cost_bits = stored.bytes(1)[0];
+  index_words();
 }
 
 void Lexicon::store(std::string& out) const {
@@ -81,13 +92,11 @@ void Lexicon::store(std::string& out) const {
     append_varint(out, size_of(separator));
     out.append(reinterpret_cast<const char*>(&separator), size_of(separator));
   }
-  append_varint(out, classes.size() - kFirstWordClass);
-  for (size_t i = kFirstWordClass; i < classes.size(); ++i) out += static_cast<char>(classes[i].index_bits);
-  for (const Class& one : classes) out += static_cast<char>(one.tag);
-  for (const Class& one : classes) out += static_cast<char>(one.cost_bits);
+  append_varint(out, class_count - kFirstWordClass);
+  for (size_t i = kFirstWordClass; i < class_count; ++i) out += static_cast<char>(classes[i].index_bits);
   std::string other_bytes;
   std::string_view last;
-  for (size_t i = 0; i < words.size(); ++i) {
+  for (size_t i = 1; i < words.size(); ++i) {
     const std::string_view text = words[i].text();
     const size_t shared = std::ranges::mismatch(text, last).in1 - text.begin();
     out += static_cast<char>(shared << 4 | (text.size() - shared));
@@ -95,6 +104,8 @@ void Lexicon::store(std::string& out) const {
     last = text;
   }
   out += other_bytes;
+  for (const Class& one : std::span(classes).first(class_count)) out += static_cast<char>(one.tag);
+  for (const Class& one : std::span(classes).first(class_count)) out += static_cast<char>(one.cost_bits);
 }
 
 }  // namespace prefixsort::text

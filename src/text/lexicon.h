@@ -6,11 +6,13 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/varint.h"
 #include "text/alphabets.h"
+#include "text/hint_table.h"
 
 namespace prefixsort::text {
 
@@ -54,7 +56,9 @@ struct Word {
   }
   unsigned size() const { return high >> 56; }
   std::string_view text() const { return {reinterpret_cast<const char*>(this), size()}; }
-  uint32_t hash() const { return ((low ^ std::rotl(high * 0xff51afd7ed558ccd, 29)) * 0x9e3779b97f4a7c15) >> 32; }
+  uint32_t hash() const {
+    return ((low ^ std::rotl(high * 0xff51afd7ed558ccd, 29)) * 0x9e3779b97f4a7c15) >> 32;
+  }
   bool operator==(const Word& other) const { return ((low ^ other.low) | (high ^ other.high)) == 0; }
 };
 
@@ -78,7 +82,8 @@ class Separators {
   Separator operator[](unsigned number) const { return all_[number]; }
   bool ends_line(unsigned number) const { return ends_line_[number]; }
 
-  // Returns 0 if it has no number.
+  // Both return 0 if it has no number.
+  uint8_t of_byte(char byte) const { return of_byte_[static_cast<uint8_t>(byte)]; }
   uint8_t find(Separator separator) const {
     const uint8_t number = numbers_[home_of(separator)];
     return all_[number] == separator ? number : 0;
@@ -90,53 +95,35 @@ class Separators {
   size_t size_ = 1;
   std::array<Separator, kMostSeparators> all_{};
   std::array<bool, kMostSeparators> ends_line_{};
+  std::array<uint8_t, 256> of_byte_{};
   std::array<uint8_t, 4096> numbers_{};
 };
 
-// Words, numbered as they were added, and a hash table to find them.
-class WordSet {
- public:
-  static constexpr uint32_t kAbsent = UINT32_MAX;
-
-  explicit WordSet(size_t most_words = 0) : slots_(std::bit_ceil(most_words * 2 + 2)) {}
-  size_t size() const { return words_.size(); }
-  const Word& operator[](size_t number) const { return words_[number]; }
-  uint32_t add(const Word& word);
-  size_t memory_bytes() const { return slots_.size() * sizeof(uint32_t) + words_.size() * sizeof(Word); }
-
-  uint32_t find(const Word& word, uint32_t hash) const {
-    for (size_t at = home_of(hash); slots_[at] != 0; at = (at + 1) & (slots_.size() - 1)) {
-      const uint32_t number = (slots_[at] >> kCheckBits) - 1;
-      if ((slots_[at] ^ hash) % (1U << kCheckBits) == 0 && words_[number] == word) return number;
-    }
-    return kAbsent;
-  }
-
- private:
-  static constexpr unsigned kCheckBits = 10;
-  size_t home_of(uint32_t hash) const { return uint64_t{hash} * slots_.size() >> 32; }
-
-  std::vector<Word> words_;
-  std::vector<uint32_t> slots_;  // 1 + number, then the low bits of the hash
-};
-
-struct Class {
+struct alignas(8) Class {
   uint16_t first_word = 0;
   uint8_t index_bits = 0;
   uint8_t tag = 0;        // stands for the class in contexts
   uint8_t cost_bits = 0;  // of a field's symbol and index on average: what a copy would save
 };
 
+// Word 0 is the empty one, of kEmptyClass.
 struct Lexicon {
-  Lexicon() : classes(kFirstWordClass) {}
+  Lexicon() = default;
   // Reads what `store` wrote. Throws kCorrupt.
   explicit Lexicon(ByteReader& stored);
   void store(std::string& out) const;
 
+  // Takes 2^n words.
+  void add_class(std::span<const Word> members);
+  // Makes the words added so far findable.
+  void index_words();
+
   Separators separators;
-  WordSet words;
-  std::vector<uint16_t> class_of_word;
-  std::vector<Class> classes;
+  std::array<Class, kMostClasses + 1> classes{};  // for any symbol, even a damaged one
+  size_t class_count = kFirstWordClass;
+  std::vector<Word> words = {Word()};
+  std::vector<uint16_t> class_of_word = {kEmptyClass};
+  HintTable index;
 };
 
 }  // namespace prefixsort::text

@@ -24,12 +24,9 @@ struct Model {
 std::string train_model(std::string_view sample, size_t most_words);
 
 // Returns the packed length, or 0 if it does not fit.
-size_t pack_text(const Model& model, std::string_view raw, std::span<char> out);
+size_t pack_text(const Model& model, std::string_view raw, std::span<char> room);
 
-// How far past its end `unpack_text` may write.
-constexpr size_t kUnpackSlackBytes = 96;
-
-// Whether `packed` held exactly `size` bytes. Safe on any input, with any model.
-bool unpack_text(const Model& model, std::string_view packed, char* raw, size_t size);
+// Fills `raw`, and returns whether `packed` held just that many bytes. Safe on any input, with any model.
+bool unpack_text(const Model& model, std::string_view packed, std::string& raw);
 
 }  // namespace prefixsort::text

@@ -1,165 +1,218 @@
-// The reverse of pack.cpp and of symbols.h's writer.
+// The reverse of pack.cpp and symbols.cpp.
 
 #include <memory>
 
+#include "text/bits.h"
+#include "text/lanes.h"
 #include "text/model.h"
 
 namespace prefixsort::text {
 namespace {
 
-// What a later copy needs to know of a field.
-struct Seen {
+constexpr size_t kMostSpellingBytes = kMostSegmentBytes + kMostSegmentFields;
+
+// How far past the end of the text the last field may be written.
+constexpr size_t kSlackBytes = kMostRunBytes + 2 * sizeof(Word);
+
+using Readers = std::array<RansReader, kMostLanes>;
+
+// Where a field's body lies in the segment's text.
+struct Body {
   uint32_t start;
-  uint8_t size;
-  uint8_t tag;
-  uint8_t separator;
+  uint32_t end;
 };
 
+// Left uninitialised, so that a thread that unpacks only small blocks touches little of it.
 struct Workspace {
-  std::array<Seen, kMostSegmentFields> seen;
+  std::array<uint32_t, kMostSegmentFields> symbols;
+  std::array<uint8_t, kMostSpellingBytes + 2 * sizeof(Word)> spelling;
+  std::array<Body, kMostSegmentFields> bodies;
   std::array<uint16_t, kMostSegmentFields + 2> line_starts;
 };
 
-// A field is written whole before its end is checked, which is what the slack after the text is for.
-class SegmentReader {
+template <typename History, typename Symbol>
+[[gnu::noinline]] void take_symbols(Readers& shared_readers, size_t lanes, std::span<Symbol> symbols,
+                                    const ContextTree& tree, const Lexicon& lexicon) {
+  Readers readers = shared_readers;  // a copy that stores to `symbols` cannot alias
+  std::array<History, kMostLanes> histories{};
+  const auto take = [&](size_t lane, size_t place) __attribute__((always_inline)) {
+    const auto symbol = static_cast<Symbol>(tree.take(readers[lane], histories[lane].features()));
+    histories[lane].add(symbol, lexicon);
+    symbols[place] = symbol;
+  };
+  if (lanes == 1) {
+    for (size_t i = 0; i < symbols.size(); ++i) take(0, i);
+  } else {
+    const size_t each = symbols.size() / kMostLanes;
+    for (size_t i = 0; i < each; ++i) {
+#pragma unroll
+      for (size_t lane = 0; lane < kMostLanes; ++lane) take(lane, lane * each + i);
+    }
+    for (size_t i = each * kMostLanes; i < symbols.size(); ++i) take(kMostLanes - 1, i);
+  }
+  shared_readers = readers;
+}
+
+// Turns symbols into text. A field is written whole before its end is checked, which is what the slack
+// after the text is for.
+class TextBuilder {
  public:
-  SegmentReader(const Model& model, std::string_view stream, char* text, size_t size, Workspace& space)
-      : model_(model), lexicon_(model.lexicon), in_(stream), text_(text), size_(size), space_(space) {
+  TextBuilder(const Model& model, RansReader numbers, std::string_view plain_bits, size_t spelling_bytes,
+              std::span<char> text, Workspace& space)
+      : model_(model),
+        lexicon_(model.lexicon),
+        numbers_(numbers),
+        bits_(plain_bits),
+        text_(text.first(std::min(text.size(), kMostSegmentBytes))),
+        spelling_(space.spelling.data()),
+        spelling_end_(spelling_ + spelling_bytes),
+        space_(space) {
     space_.line_starts[0] = 0;
   }
 
-  bool read() {
-    while (at_ < size_)
-      if (fields_ == kMostSegmentFields || !take_field()) return false;
-    return at_ == size_ && in_.done();
+  // Returns the size of the text, or 0 for damage.
+  size_t build(std::span<const uint32_t> symbols) {
+    for (const uint32_t& symbol : symbols) {
+      if (at_ >= text_.size() || fields_ == kMostSegmentFields || !add_body(symbol)) return 0;
+      add_separator(symbol % kMostSeparators);
+    }
+    return at_ <= text_.size() && spelling_ == spelling_end_ && numbers_.done() && bits_.done() ? at_ : 0;
   }
 
  private:
-  bool take_field() {
-    const uint32_t symbol = model_.trees[kFieldStream].take(in_, history_.for_field());
+  bool add_body(const uint32_t& symbol) {
     const uint32_t body_class = symbol >> kSeparatorBits;
-    const uint8_t separator = symbol % kMostSeparators;
-    if (body_class >= lexicon_.classes.size()) return false;
-    const Class& known = lexicon_.classes[body_class];
-    const uint32_t index = in_.take_extra(known.index_bits);
-    unsigned size = 0;
-    if (body_class >= kFirstWordClass) {
-      const Word& word = lexicon_.words[known.first_word + index];
-      std::memcpy(text_ + at_, &word, sizeof word);
-      size = word.size();
+    const uint32_t start = at_;
+    // Classes that the lexicon lacks give the empty word.
+    if (body_class - 1 >= kFirstWordClass - 1) {
+      const Class& known = lexicon_.classes[body_class];
+      const Word& word = lexicon_.words[known.first_word + bits_.take(known.index_bits)];
+      at_ += word.size();
+      std::memcpy(&text_[start], &word, sizeof word);
     } else if (body_class >= kFirstRunClass) {
-      size = (body_class - kFirstRunClass) % kMostRunBytes + 1;
+      const unsigned size = (body_class - kFirstRunClass) % kMostRunBytes + 1;
       with_alphabet((body_class - kFirstRunClass) / kMostRunBytes,
-                    [&]<unsigned kAlphabet> { take_run<kAlphabet>(size); });
+                    [&]<unsigned kAlphabet> { add_run<kAlphabet>(size); });
     } else if (body_class == kCopyClass) {
-      return take_copy(separator);
-    } else if (body_class == kSpelledClass) {
-      size = take_spelling(separator);
+      return fields_ > 0 && add_copy((&symbol)[-1], symbol);
+    } else if (!add_spelled()) {
+      return false;
     }
-    finish_field(size, known.tag, separator);
+    space_.bodies[fields_++] = {start, at_};
     return true;
   }
 
-  // Records a field whose body is in place, and writes its separator.
-  void finish_field(uint8_t size, uint8_t tag, uint8_t separator) {
-    const bool ends_line = lexicon_.separators.ends_line(separator);
-    space_.seen[fields_++] = {static_cast<uint32_t>(at_), size, tag, separator};
-    history_.add_field(tag, separator, ends_line);
+  void add_separator(unsigned number) {
     space_.line_starts[line_ + 1] = fields_;
-    line_ += ends_line ? 1 : 0;
-    const Separator bytes = lexicon_.separators[separator];
-    std::memcpy(text_ + at_ + size, &bytes, sizeof bytes);
-    at_ += size + size_of(bytes);
+    line_ += lexicon_.separators.ends_line(number) ? 1 : 0;
+    const Separator separator = lexicon_.separators[number];
+    std::memcpy(text_.data() + at_, &separator, sizeof separator);
+    at_ += size_of(separator);
   }
 
-  unsigned take_spelling(uint8_t separator) {
-    uint32_t letters = 0;
-    unsigned size = 0;
-    for (; size < kMostWordBytes; ++size) {
-      const uint32_t symbol = model_.trees[kSpellingStream].take(in_, history_.for_spelling(letters, size, separator));
-      in_.take_extra(0);
-      if (symbol >= kEndOfWord) break;
-      text_[at_ + size] = static_cast<char>(symbol);
-      letters = letters << 8 | symbol;
-    }
-    return size;
+  bool add_spelled() {
+    const unsigned size = std::countr_zero(Window<uint16_t>(spelling_).equal(kEndOfWord));
+    std::memcpy(&text_[at_], spelling_, sizeof(Word));
+    at_ += size;
+    spelling_ += size + 1;
+    return spelling_ <= spelling_end_;
   }
 
   template <unsigned kAlphabet>
-  void take_run(unsigned size) {
+  void add_run(unsigned size) {
     static constexpr const Radix& kRadix = kRadixes[kAlphabet];
+    char* out = &text_[at_];
     for (unsigned done = 0; done < size; done += kRadix.group) {
-      uint32_t value = in_.take_bits(kRadix.bits[std::min(size - done, kRadix.group)]);
-      for (unsigned i = 0; i < kRadix.group; ++i, value /= kRadix.size)
-        text_[at_ + done + i] = kRadix.characters[value % kRadix.size];
+      const uint32_t value = bits_.take(kRadix.bits[std::min(size - done, kRadix.group)]);
+#pragma unroll
+      for (unsigned i = 0; i < kRadix.group; ++i)
+        *out++ = kRadix.characters[value / kRadix.weights[i] % kRadix.size];
     }
+    at_ += size;
   }
 
-  // Damage gives a number too large for any segment.
   uint32_t take_number(Stream stream, Features features) {
-    const uint32_t symbol = std::min(model_.trees[stream].take(in_, features), Number::kSymbols - 1);
-    return Number::value_of(symbol, in_.take_extra(Number::extra_bits_of(symbol)));
+    const uint32_t symbol = std::min(model_.trees[stream].take(numbers_, features), Number::kSymbols - 1);
+    return Number::value_of(symbol, bits_.take(Number::extra_bits_of(symbol)));
   }
 
-  bool take_copy(uint8_t separator) {
-    const uint32_t lines_back = take_number(kLinesBackStream, history_.for_copy(separator, 0, 0));
+  bool add_copy(uint32_t last_symbol, uint32_t symbol) {
+    const CopyContext context(last_symbol, symbol, last_lines_back_, fields_ - space_.line_starts[line_],
+                              lexicon_);
+    const uint32_t lines_back = last_lines_back_ = take_number(kLinesBackStream, context.for_lines_back());
     if (lines_back > line_) return false;
     const size_t line_start = space_.line_starts[line_ - lines_back];
-    const uint32_t line_size = (lines_back == 0 ? fields_ : space_.line_starts[line_ - lines_back + 1]) - line_start;
-    const uint32_t distance = std::bit_width(lines_back);
-    const uint32_t column = take_number(kColumnStream, history_.for_copy(separator, distance, line_size));
+    const size_t line_size =
+        (lines_back == 0 ? fields_ : space_.line_starts[line_ - lines_back + 1]) - line_start;
+    const size_t column = take_number(kColumnStream, context.within_line(lines_back, line_size));
     if (column >= line_size) return false;
-    const uint32_t remaining = line_size - column;
-    uint32_t count = take_number(kCountStream, history_.for_copy(separator, distance, remaining));
-    if (count == 0) count = remaining;
-    if (count > remaining || count > kMostSegmentFields - fields_) return false;
-    history_.add_copy(lines_back);
-    return copy_fields({&space_.seen[line_start + column], count}, separator);
+    const size_t remaining = line_size - column;
+    const size_t given_count = take_number(kCountStream, context.within_line(lines_back, remaining));
+    const size_t count = given_count == 0 ? remaining : given_count;
+    return count <= std::min(remaining, kMostSegmentFields - fields_) &&
+           copy_fields({&space_.bodies[line_start + column], count});
   }
 
-  bool copy_fields(std::span<const Seen> sources, uint8_t separator) {
-    const Seen last = sources.back();
-    const size_t shift = at_ - sources[0].start;
-    const size_t size = last.start + last.size - sources[0].start;
-    if (size > size_ - at_) return false;
-    std::memcpy(text_ + at_, text_ + sources[0].start, size);
-    for (Seen field : sources.first(sources.size() - 1)) {
-      field.start += shift;
-      space_.seen[fields_++] = field;
-      history_.add_field(field.tag, field.separator, false);
-    }
-    at_ = last.start + shift;
-    finish_field(last.size, last.tag, separator);
+  bool copy_fields(std::span<const Body> sources) {
+    const uint32_t from = sources.front().start;
+    const uint32_t size = sources.back().end - from;
+    if (size > text_.size() - at_) return false;
+    std::memcpy(&text_[at_], &text_[from], size);
+    for (const Body& body : sources)
+      space_.bodies[fields_++] = {body.start - from + at_, body.end - from + at_};
+    at_ += size;
     return true;
   }
 
   const Model& model_;
   const Lexicon& lexicon_;
-  StepReader in_;
-  char* text_;
-  size_t size_;
+  RansReader numbers_;
+  BitReader bits_;
+  std::span<char> text_;
+  const uint8_t* spelling_;
+  const uint8_t* spelling_end_;
   Workspace& space_;
-  History history_;
-  size_t at_ = 0;
+  uint32_t at_ = 0;
+  uint32_t last_lines_back_ = 0;
   size_t fields_ = 0;
   size_t line_ = 0;
 };
 
+// Returns the size of the segment's text, or 0 for damage.
+[[gnu::flatten]] size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text,
+                                     Workspace& space) {
+  const uint64_t header = packed.varint();
+  const uint64_t fields = header / 2;
+  const uint64_t spelling_bytes = packed.varint();
+  const std::string_view plain_bits = packed.sized();
+  if (fields > kMostSegmentFields || spelling_bytes > kMostSpellingBytes) return 0;
+  const size_t lanes = lanes_for(fields + spelling_bytes);
+  Readers readers;
+  for (size_t lane = 0; lane < lanes; ++lane) {
+    const bool has_length = header % 2 == 1 || lane + 1 < lanes;
+    readers[lane] = RansReader(has_length ? packed.sized() : packed.bytes(packed.rest().size()));
+  }
+  const std::span symbols(space.symbols.data(), fields);
+  take_symbols<FieldHistory>(readers, lanes, symbols, model.trees[kFieldStream], model.lexicon);
+  take_symbols<SpellingHistory>(readers, lanes, std::span(space.spelling.data(), spelling_bytes),
+                                model.trees[kSpellingStream], model.lexicon);
+  return TextBuilder(model, readers[0], plain_bits, spelling_bytes, text, space).build(symbols);
+}
+
 }  // namespace
 
-[[gnu::flatten]] bool unpack_text(const Model& model, std::string_view packed, char* raw, size_t size) {
+bool unpack_text(const Model& model, std::string_view packed, std::string& raw) {
   thread_local const auto space = std::make_unique_for_overwrite<Workspace>();
-  ByteReader reader(packed);
-  for (;;) {
-    const uint64_t given_bytes = reader.varint();
-    const bool last = given_bytes == 0;
-    const uint64_t text_bytes = last ? size : given_bytes;
-    if (text_bytes > std::min(size, kMostSegmentBytes)) return false;
-    if (!SegmentReader(model, last ? reader.rest() : reader.sized(), raw, text_bytes, *space).read()) return false;
-    if (last) return true;
-    raw += text_bytes;
-    size -= text_bytes;
+  const size_t size = raw.size();
+  raw.resize(size + kSlackBytes);
+  std::span text(raw.data(), size);
+  for (ByteReader reader(packed); !reader.done();) {
+    const size_t bytes = read_segment(model, reader, text, *space);
+    if (bytes == 0) return false;
+    text = text.subspan(bytes);
   }
+  raw.resize(size);
+  return text.empty();
 }
 
 }  // namespace prefixsort::text
