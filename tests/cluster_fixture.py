@@ -17,7 +17,13 @@ def run(*words, stdin=b"", check=True, timeout=120, env=None, cwd=None):
     command = [str(word) for word in (BINARY, *words)]
     environment = {name: value for name, value in os.environ.items() if name != "PREFIXSORT_CLUSTER"}
     done = subprocess.run(
-        command, input=stdin, capture_output=True, timeout=timeout, env=environment | (env or {}), cwd=cwd
+        command,
+        input=stdin,
+        capture_output=True,
+        check=False,
+        timeout=timeout,
+        env=environment | (env or {}),
+        cwd=cwd,
     )
     assert not check or done.returncode == 0, f"{command} exited {done.returncode}: {done.stderr.decode()}"
     return done

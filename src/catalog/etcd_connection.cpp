@@ -4,8 +4,6 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
-#include <map>
-#include <mutex>
 
 #include "base/error.h"
 #include "catalog/host_port.h"
@@ -24,29 +22,13 @@ constexpr size_t kSlowestBytesPerMs = 200;
 }  // namespace
 
 struct EtcdCredentials::State {
-  // A resumed handshake skips the certificates. That matters when every node asks who leads at once.
-  void offer_ticket(const std::string& address, SSL* session) {
-    const std::scoped_lock lock(mutex);
-    if (const auto& ticket = tickets[address]) SSL_set_session(session, copy_of(ticket.get()).get());
-  }
-
-  void keep_ticket(const std::string& address, SSL* session) {
-    const std::scoped_lock lock(mutex);
-    tickets[address] = copy_of(SSL_get0_session(session));
-  }
-
-  // OpenSSL spoils a ticket whose connection ends without a farewell, so none is shared.
-  static std::shared_ptr<SSL_SESSION> copy_of(const SSL_SESSION* ticket) {
-    return {SSL_SESSION_dup(ticket), SSL_SESSION_free};
-  }
-
   asio::ssl::context context{asio::ssl::context::tls_client};
-  std::mutex mutex;
-  std::map<std::string, std::shared_ptr<SSL_SESSION>> tickets;
 };
 
 EtcdCredentials::EtcdCredentials(const ClusterFile& cluster) : state_(std::make_unique<State>()) {
   try {
+    // Given the choice etcd takes P-384, which costs another round trip and several milliseconds.
+    SSL_CTX_set1_groups_list(state_->context.native_handle(), "P-256");
     // The authority signs only this cluster's certificate, so host names need no check.
     state_->context.set_verify_mode(asio::ssl::verify_peer);
     state_->context.load_verify_file(cluster.authority_file());
@@ -61,8 +43,7 @@ EtcdCredentials::EtcdCredentials(const ClusterFile& cluster) : state_(std::make_
 EtcdCredentials::~EtcdCredentials() = default;
 
 struct EtcdConnection::State {
-  State(EtcdCredentials::State& shared, std::string member)
-      : credentials(shared), address(std::move(member)), stream(io, shared.context) {}
+  State(asio::ssl::context& context, std::string member) : address(std::move(member)), stream(io, context) {}
 
   // Runs one asynchronous step to its end.
   template <typename Start>
@@ -87,12 +68,10 @@ struct EtcdConnection::State {
     check(error);
     await(timeout_ms, [&](auto done) { stream.next_layer().async_connect(found, done); });
     check(stream.next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error));
-    credentials.offer_ticket(address, stream.native_handle());
     await(timeout_ms, [&](auto done) { stream.async_handshake(asio::ssl::stream_base::client, done); });
     connected = true;
   }
 
-  EtcdCredentials::State& credentials;
   std::string address;
   asio::io_context io{1};
   beast::ssl_stream<beast::tcp_stream> stream;
@@ -102,15 +81,14 @@ struct EtcdConnection::State {
 };
 
 EtcdConnection::EtcdConnection(const EtcdCredentials& credentials, const std::string& address)
-    : state_(std::make_unique<State>(*credentials.state_, address)) {}
+    : state_(std::make_unique<State>(credentials.state_->context, address)) {}
 
 EtcdConnection::~EtcdConnection() = default;
 
 EtcdConnection::Response EtcdConnection::post(const std::string& target, std::string body,
                                               int64_t timeout_ms) {
   State& state = *state_;
-  const bool is_first = !state.connected;
-  if (is_first) state.connect(timeout_ms);
+  if (!state.connected) state.connect(timeout_ms);
   timeout_ms += static_cast<int64_t>(body.size() / kSlowestBytesPerMs);
   http::request<http::string_body> request(http::verb::post, target, 11, std::move(body));
   request.set(http::field::host, "etcd");
@@ -124,7 +102,6 @@ EtcdConnection::Response EtcdConnection::post(const std::string& target, std::st
   while (!parser.is_done())
     state.await(timeout_ms,
                 [&](auto done) { http::async_read_some(state.stream, state.buffer, parser, done); });
-  if (is_first) state.credentials.keep_ticket(state.address, state.stream.native_handle());
   return {parser.get().result_int(), std::move(parser.get().body())};
 }
 

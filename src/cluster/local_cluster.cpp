@@ -171,6 +171,7 @@ void stop_local_cluster(const ClusterFile& cluster) {
   const File lock = lock_folder(pid_folder(cluster));
   std::vector<Path> node_files;
   std::vector<Path> etcd_files;
+  node_files.reserve(cluster.nodes.size());
   for (size_t node = 0; node < cluster.nodes.size(); ++node)
     node_files.push_back(node_pid_file(cluster, node));
   for (size_t member = 0; member < cluster.etcd.size(); ++member)

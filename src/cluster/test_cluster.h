@@ -96,7 +96,10 @@ class TestCluster {
 
   // Keeps a folder's files as they are now. `roll_back` puts their bytes back in place, as a disk's
   // snapshot would, and `restore_copy` makes new files, as a backup would.
-  void save(const Path& dir) const { copy(dir, saved(dir), kEverything); }
+  void save(const Path& dir) const {
+    remove_all(saved(dir));
+    copy(dir, saved(dir), kEverything);
+  }
   void roll_back(const Path& dir) const {
     std::vector<Path> newer;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(dir))

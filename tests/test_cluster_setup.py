@@ -1,0 +1,109 @@
+"""The cluster file and its secrets, and what the commands say to wrong ones. No node is started."""
+
+import json
+import stat
+
+import pytest
+from cluster_fixture import run
+
+HOSTS = "127.0.0.1,127.0.0.2,127.0.0.3"
+
+
+def refusal(code, *words, **options):
+    done = run(*words, check=False, **options)
+    assert done.returncode == code, done.stderr
+    return done.stderr.decode()
+
+
+@pytest.fixture
+def file(tmp_path):
+    run("cluster", "init", "--dir", tmp_path / "c", "--hosts", HOSTS, "--data-dir", tmp_path / "data")
+    return tmp_path / "c" / "cluster.json"
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--nodes", 2], "at least three machines"),
+        (["--nodes", 6, "--machines", 2], "at least three machines"),
+        (["--nodes", 3, "--machines", 4], "--machines"),
+        (["--nodes", -1], "--nodes"),
+        (["--nodes", 3, "--memory", "63M"], "--memory"),
+        (["--nodes", 3, "--memory", "lots"], "--memory"),
+        (["--nodes", 3, "--threads", 0], "--threads"),
+        (["--nodes", 3, "--input-root", "no-such-folder"], "no-such-folder"),
+        ([], "--nodes"),
+    ],
+)
+def test_up_refuses_wrong_options_and_leaves_nothing(tmp_path, options, message):
+    assert message in refusal(2, "cluster", "up", "--dir", tmp_path / "c", *options)
+    assert not (tmp_path / "c").exists()
+
+
+def test_up_says_how_to_get_etcd(tmp_path):
+    words = ["cluster", "up", "--dir", tmp_path / "c", "--nodes", 3]
+    assert "etcd-server" in refusal(1, *words, env={"PATH": str(tmp_path)})
+
+
+@pytest.mark.parametrize(
+    ("hosts", "message"),
+    [("a,b", "three machines"), ("a,b,a", "three machines"), ("a,b,c:80", "'c:80'"), ("a,b,$(c)", "'$(c)'")],
+)
+def test_init_refuses_wrong_hosts(tmp_path, hosts, message):
+    assert message in refusal(2, "cluster", "init", "--dir", tmp_path / "c", "--hosts", hosts)
+    assert not (tmp_path / "c").exists()
+
+
+def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
+    (tmp_path / "hosts").write_text("a.example\nb.example\na.example\n2001:db8::1\n")
+    run("cluster", "init", "--dir", tmp_path, "--hosts", tmp_path / "hosts", "--port", 9000)
+    run("cluster", "add", "c.example", "--cluster", tmp_path / "cluster.json")
+    written = json.loads((tmp_path / "cluster.json").read_text())
+    assert [(node["name"], node["machine"], node["address"]) for node in written["nodes"]] == [
+        ("n0", "m0", "a.example:9000"),
+        ("n1", "m1", "b.example:9000"),
+        ("n2", "m0", "a.example:9002"),
+        ("n3", "m2", "[2001:db8::1]:9000"),
+        ("n4", "m3", "c.example:9000"),
+    ]
+    assert written["keepers"] == ["n0", "n1", "n3"]
+    assert written["tls"]
+
+
+def test_secrets_are_private_and_never_replaced(file):
+    secrets = file.parent / "secrets"
+    assert {stat.S_IMODE(path.stat().st_mode) & 0o077 for path in [secrets, *secrets.iterdir()]} == {0}
+    token = (secrets / "token").read_text()
+    assert "exists already" in refusal(1, "cluster", "init", "--dir", file.parent, "--hosts", HOSTS)
+    assert (secrets / "token").read_text() == token
+    (secrets / "token").chmod(0o644)
+    assert "chmod" in refusal(1, "cluster", "status", "--cluster", file)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ('"version": 1', '"version": 2', "version 2"),
+        ('"m2"', '"m1"', "at least three machines"),
+        ('"n2"', '"../n2"', "not a name"),
+        ("127.0.0.2:7400", "127.0.0.1:7400", "used twice"),
+        (":7400", ":74000", "74000"),
+        ('"memory_bytes": ', '"memory_bytes": -', "memory_bytes"),
+        ('"nodes"', '"knots"', "nodes"),
+        ("}", "", "parse error"),
+    ],
+)
+def test_a_wrong_cluster_file_is_named(file, old, new, message):
+    file.write_text(file.read_text().replace(old, new))
+    error = refusal(1, "cluster", "status", "--cluster", file)
+    assert str(file) in error
+    assert message in error
+
+
+def test_commands_ask_for_a_cluster_and_keep_to_their_kind(file):
+    assert "PREFIXSORT_CLUSTER" in refusal(2, "cluster", "status")
+    assert "real hosts" in refusal(2, "cluster", "down", "--cluster", file)
+    assert "real hosts" in refusal(2, "cluster", "up", "--dir", file.parent, "--nodes", 3)
+    assert "'n9'" in refusal(2, "cluster", "drain", "n9", "--cluster", file)
+    assert "three machines" in refusal(1, "cluster", "drain", "n0", "--cluster", file)
+    assert '"drained": true' not in file.read_text()
