@@ -71,3 +71,4 @@ half millisecond for 25 lines, and nothing on a node's first call, so they were 
 `build/catalog_faults SEED 60 NODES` stops, pauses, empties, restores and rolls back machines, and wipes all of
 etcd, while leaders write without pause. Seeds 1, 3 and 5 ran with 4 nodes, and 2, 4 and 6 with 8: 118 faults,
 199 terms and 25,596 writes, none lost. The keepers are called in-process there, and faults come one at a time.
+With the repair from the keepers taken out, two of three 25-second runs (seeds 1 to 3) reported a lost write.
