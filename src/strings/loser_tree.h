@@ -1,7 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -20,80 +21,82 @@ class LoserTree {
       : cursors_(std::move(cursors)), keys_(cursors_.size()), losers_(cursors_.size()) {}
 
   bool next() {
-    if (!started_) {
+    if (!started_) [[unlikely]] {
       started_ = true;
       if (!cursors_.empty()) winner_ = build(1);
-    } else if (winner_.rank != kExhausted) {
-      Player player = advance(winner_.source);
-      for (size_t node = (cursors_.size() + player.source) / 2; node > 0; node /= 2)
-        play(player, losers_[node]);
+    } else if (winner_ != kExhausted) {
+      Player player = advance(source());
+      for (size_t node = parent_of_winner(); node > 0; node /= 2) player = play(player, losers_[node]);
       winner_ = player;
     }
-    if (winner_.rank == kExhausted) return false;
-    entry_ = {keys_[winner_.source], winner_.rank - 1, cursors_[winner_.source]->entry().count};
+    if (winner_ == kExhausted) return false;
+    entry_ = {keys_[source()], lcp_of(winner_), cursors_[source()]->entry().count};
     return true;
   }
 
   const Entry& entry() const { return entry_; }
-  size_t source() const { return winner_.source; }
+  size_t source() const { return source_of(winner_); }
 
   // Whether another cursor already stands on the current key.
   bool repeats() const {
-    const size_t size = entry_.key.size();
-    for (size_t node = (cursors_.size() + winner_.source) / 2; node > 0; node /= 2) {
-      if (losers_[node].rank == size + 1 && keys_[losers_[node].source].size() == size) return true;
-    }
-    return false;
+    Player best = kExhausted;
+    for (size_t node = parent_of_winner(); node > 0; node /= 2) best = std::max(best, losers_[node]);
+    return best >= player_of(UINT32_MAX, entry_.key.size(), -1);
   }
 
  private:
-  static constexpr uint32_t kExhausted = 0;
+  // A key as seen from a smaller one, which is the key that beat it or the last output:
+  //   1 + their LCP:23 | 255 - its next byte, or 256 at its end:9 | inverted source:32
+  // This is an offset-value code (Conner): of two players seen from the same key, the larger number wins.
+  using Player = uint64_t;
+  static constexpr Player kExhausted = 0;
 
-  struct Player {
-    uint32_t source = 0;
-    uint32_t rank = kExhausted;  // 1 + the LCP with the key that beat it, or with the last output
-  };
+  static Player player_of(size_t source, size_t lcp, int next_byte) {
+    return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) | static_cast<uint32_t>(~source);
+  }
+  static size_t source_of(Player player) { return static_cast<uint32_t>(~player); }
+  static uint32_t lcp_of(Player player) { return static_cast<uint32_t>(player >> 41) - 1; }
 
-  Player advance(uint32_t source) {
+  size_t parent_of_winner() const { return (cursors_.size() + source()) / 2; }
+
+  Player advance(size_t source) {
     Cursor& cursor = *cursors_[source];
-    if (!cursor.next()) return {source, kExhausted};
-    keys_[source] = cursor.entry().key;
-    return {source, cursor.entry().lcp + 1};
+    if (!cursor.next()) return kExhausted;
+    const Entry& entry = cursor.entry();
+    keys_[source] = entry.key;
+    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp));
   }
 
-  Player build(size_t node) {  // NOLINT(misc-no-recursion): as deep as the tree
-    if (node >= cursors_.size()) return advance(static_cast<uint32_t>(node - cursors_.size()));
-    Player player = build(2 * node);
+  Player build(size_t node) {
+    if (node >= cursors_.size()) return advance(node - cursors_.size());
+    const Player left = build(2 * node);
     losers_[node] = build((2 * node) + 1);
-    play(player, losers_[node]);
-    return player;
+    return play(left, losers_[node]);
   }
 
-  // Both ranks are against the same smaller key. Leaves the winner in `player`.
-  void play(Player& player, Player& stored) const {
-    if (player.rank != stored.rank || player.rank == kExhausted) {
-      // The longer LCP wins unread, and the loser's LCP with it stays what it was.
-      const bool stored_wins = stored.rank > player.rank;
-      const Player loser = stored_wins ? player : stored;
-      player = stored_wins ? stored : player;
-      stored = loser;
-      return;
+  // Returns the winner and leaves the loser in `stored`.
+  [[gnu::always_inline]] Player play(Player player, Player& stored) const {
+    const Player rival = stored;
+    const Player winner = std::max(player, rival);
+    // The LCPs or the next bytes differ: no key is read, and the loser looks the same from the winner.
+    if ((player ^ rival) >> 32 != 0 || winner == kExhausted) {
+      stored = std::min(player, rival);
+      return winner;
     }
-    const std::string_view mine = keys_[player.source];
-    const std::string_view theirs = keys_[stored.source];
-    const size_t lcp = common_prefix(mine, theirs, player.rank - 1);
-    const int my_byte = byte_or_end(mine, lcp);
-    const int their_byte = byte_or_end(theirs, lcp);
-    const bool stored_wins = their_byte == my_byte ? stored.source < player.source : their_byte < my_byte;
-    const uint32_t loser = stored_wins ? player.source : stored.source;
-    player.source = stored_wins ? stored.source : player.source;
-    stored = {loser, static_cast<uint32_t>(lcp + 1)};
+    // Otherwise the comparison resumes at the LCP, and the loser's grows.
+    const std::string_view mine = keys_[source_of(player)];
+    const std::string_view theirs = keys_[source_of(rival)];
+    const size_t lcp = common_prefix(mine, theirs, lcp_of(player));
+    const Player my_code = player_of(source_of(player), lcp, byte_or_end(mine, lcp));
+    const Player their_code = player_of(source_of(rival), lcp, byte_or_end(theirs, lcp));
+    stored = std::min(my_code, their_code);
+    return (player >> 32 << 32) | static_cast<uint32_t>(std::max(my_code, their_code));
   }
 
   std::vector<Cursor*> cursors_;
   std::vector<std::string_view> keys_;
   std::vector<Player> losers_;  // node 1 is the root; source s is the leaf at size + s
-  Player winner_;
+  Player winner_ = kExhausted;
   Entry entry_;
   bool started_ = false;
 };
