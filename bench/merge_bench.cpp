@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "base/error.h"
-#include "sorter/chunk.h"
 #include "format/key_file.h"
+#include "sorter/chunk.h"
 #include "strings/loser_tree.h"
 
 namespace prefixsort {
@@ -69,5 +69,6 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: merge_bench SCRATCH_FOLDER FILE\n");
     return 2;
   }
-  for (const size_t count : {1, 6, 16, 128}) prefixsort::measure(prefixsort::write_files(argv[1], argv[2], count));
+  for (const size_t count : {1, 6, 16, 128})
+    prefixsort::measure(prefixsort::write_files(argv[1], argv[2], count));
 }

@@ -46,10 +46,20 @@ class BlockEncoder {
   void finish_block(Codec codec, std::string& out);
 
  private:
+  // A varint, with no branch between one byte and two: lengths of keys would mispredict it half the time.
+  static char* put_length(char* out, size_t value) {
+    if (value >= 1 << 14) [[unlikely]]
+      return put_varint(out, value);
+    const size_t is_long = value >= 0x80 ? 1 : 0;
+    out[0] = static_cast<char>(value | (is_long << 7));
+    out[1] = static_cast<char>(value >> 7);
+    return out + 1 + is_long;
+  }
+
   void add_first(const Entry& entry);
   void add_numbers(const Entry& entry, size_t lcp, size_t suffix_bytes) {
-    char* out = put_varint(numbers_.data() + number_bytes_, lcp);
-    out = put_varint(out, (2 * suffix_bytes) + (entry.count == 1 ? 0 : 1));
+    char* out = put_length(numbers_.data() + number_bytes_, lcp);
+    out = put_length(out, (2 * suffix_bytes) + (entry.count == 1 ? 0 : 1));
     if (entry.count != 1) out = put_varint(out, entry.count);
     number_bytes_ = static_cast<size_t>(out - numbers_.data());
     whole_bytes_ += entry.key.size() + 1;
@@ -82,13 +92,16 @@ class BlockDecoder {
   void load(std::string_view stored_block);
 
   // Moves to the next entry of the loaded block, if there is one.
-  bool next() {
+  [[gnu::always_inline]] bool next() {
     if (numbers_.done()) return false;
-    const uint64_t lcp = numbers_.varint();
-    const uint64_t tagged = numbers_.varint();
+    const uint64_t lcp = take_length();
+    const uint64_t tagged = take_length();
     const std::string_view suffix = suffixes_.bytes(tagged / 2);
     if (lcp > entry_.key.size() || lcp + suffix.size() + kStepBytes > key_.size()) [[unlikely]]
       make_room(lcp, suffix.size());
+    // A wide merge follows more streams than the processor prefetches by itself.
+    __builtin_prefetch(suffix.data() + 256);
+    __builtin_prefetch(suffix.data() + 320);
     // Both buffers are padded, so that most suffixes take one copy of a fixed size.
     char* const out = key_.data() + lcp;
     std::memcpy(out, suffix.data(), kStepBytes);
@@ -107,6 +120,16 @@ class BlockDecoder {
 
  private:
   static constexpr size_t kStepBytes = 128;
+
+  // The inverse of `put_length`. It may look at the padding, but never takes it.
+  uint64_t take_length() {
+    const auto* const bytes = reinterpret_cast<const uint8_t*>(numbers_.rest().data());
+    if ((bytes[0] & bytes[1]) >= 0x80) [[unlikely]]
+      return numbers_.varint();
+    const uint64_t is_long = bytes[0] >> 7;
+    numbers_.bytes(1 + is_long);
+    return (bytes[0] & 0x7fU) | ((bytes[1] * is_long) << 7);
+  }
 
   void make_room(uint64_t lcp, size_t suffix_bytes);
 

@@ -63,11 +63,10 @@ Contents read_contents(const Medium& file) {
   return contents;
 }
 
-// The last of `count` numbers that is not past the goal, or 0.
+// The last number in [low, high) that is not past the goal, or else `low`.
 template <typename IsPast>
-uint64_t last_not_past(uint64_t count, IsPast is_past) {
-  uint64_t low = 0;
-  for (uint64_t high = count; high - low > 1;) {
+uint64_t last_not_past(uint64_t low, uint64_t high, IsPast is_past) {
+  while (low + 1 < high) {
     const uint64_t middle = low + ((high - low) / 2);
     (is_past(middle) ? high : low) = middle;
   }
@@ -118,15 +117,16 @@ std::string KeyFile::first_key(uint64_t block) const {
   return state_->content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
 }
 
-uint64_t KeyFile::block_of_key(std::string_view key) const {
+uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {
   if (key.empty()) return 0;
-  return last_not_past(blocks(), [&](uint64_t block) { return first_key(block) > key; });
+  return last_not_past(among.begin, std::min(among.end, blocks()),
+                       [&](uint64_t block) { return first_key(block) > key; });
 }
 
 uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
   if (ordinal >= keys()) return blocks();
   return last_not_past(
-      blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
+      0, blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
 }
 
 void KeyFile::read_block(uint64_t block, std::string& out) const {
@@ -172,14 +172,20 @@ void KeyFile::check() const {
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
 }
 
-KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::optional<std::string> to)
-    : file_(&file), from_(std::string(from)) {
+void KeyFile::discard_before(uint64_t block) const {
+  // An index page lies after its blocks, so what is left can still be found.
+  if (block < blocks()) state_->medium->discard_before(state_->slot(kBlockList, block).offset);
+}
+
+KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::optional<std::string> to,
+                             BlockSpan from_among)
+    : file_(&file), from_(std::string(from)), from_among_(from_among) {
   if (to.has_value()) to_.emplace(std::move(*to));
 }
 
 bool KeyFileCursor::seek() {
   KeyBound from = *std::exchange(from_, std::nullopt);
-  next_block_ = file_->block_of_key(from.key());
+  next_block_ = file_->block_of_key(from.key(), from_among_);
   while (step()) {
     if (!from.is_reached_by(entry())) continue;
     decoder_.make_first();

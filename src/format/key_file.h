@@ -45,6 +45,12 @@ class KeyFileWriter {
   std::unique_ptr<State> state_;
 };
 
+// Narrows a search to the blocks in [begin, end), for a caller that knows the answer to be there.
+struct BlockSpan {
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+};
+
 // An open key file. Thread-safe. It holds only 8 bytes for each 1,024 blocks. Damage throws kCorrupt.
 class KeyFile {
  public:
@@ -57,7 +63,7 @@ class KeyFile {
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
   // The last block whose first key is not above `key`, or 0.
-  uint64_t block_of_key(std::string_view key) const;
+  uint64_t block_of_key(std::string_view key, BlockSpan among = {}) const;
   // The block that holds the ordinal, or `blocks()` if it is past the end.
   uint64_t block_of_ordinal(uint64_t ordinal) const;
   // Appends the block as stored, for a BlockCursor here or on another machine. Checks its checksum.
@@ -66,6 +72,8 @@ class KeyFile {
   std::string record(Section section, uint64_t number) const;
   // Checks every byte of the file against a checksum, without unpacking.
   void check() const;
+  // Promises that no earlier block will be read again, so that scratch space can be given back.
+  void discard_before(uint64_t block) const;
 
  private:
   struct State;
@@ -76,9 +84,9 @@ class KeyFile {
 class KeyFileCursor {
  public:
   explicit KeyFileCursor(const KeyFile& file, std::string_view from = {},
-                         std::optional<std::string> to = std::nullopt);
+                         std::optional<std::string> to = std::nullopt, BlockSpan from_among = {});
 
-  bool next() {
+  [[gnu::always_inline]] bool next() {
     if (from_.has_value()) [[unlikely]]
       return seek();
     if (!step()) return false;
@@ -88,7 +96,7 @@ class KeyFileCursor {
   uint64_t ordinal() const { return decoder_.ordinal(); }  // of the entry's first repeat
 
  private:
-  bool step() { return decoder_.next() || load_block(); }
+  [[gnu::always_inline]] bool step() { return decoder_.next() || load_block(); }
   bool seek();
   bool load_block();
   bool stop();
@@ -96,6 +104,7 @@ class KeyFileCursor {
   const KeyFile* file_;
   std::optional<KeyBound> from_;  // until the first `next()`
   std::optional<KeyBound> to_;
+  BlockSpan from_among_;
   uint64_t next_block_ = 0;
   BlockDecoder decoder_;
 };

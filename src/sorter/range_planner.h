@@ -21,6 +21,7 @@ class RangePlanner {
     uint64_t number;
     std::string from;
     std::optional<std::string> to;
+    std::vector<BlockSpan> starts;  // where each run has `from`
   };
 
   RangePlanner(std::span<const Run> runs, const std::deque<KeyFile>& files, uint64_t range_bytes);
@@ -29,7 +30,7 @@ class RangePlanner {
  private:
   struct Sample {
     std::string key;
-    const KeyFile* file;
+    size_t run;
     uint64_t block;
     uint64_t stride_blocks;
     uint64_t weight_bytes;
@@ -38,10 +39,12 @@ class RangePlanner {
   void push(Sample sample);
   Sample pop();
 
+  const std::deque<KeyFile>& files_;
   uint64_t range_bytes_;
   std::mutex mutex_;
   std::vector<Sample> heap_;
   std::optional<std::string> from_ = "";
+  std::vector<BlockSpan> starts_;
   uint64_t ranges_ = 0;
 };
 

@@ -52,7 +52,8 @@ class LoserTree {
   static constexpr Player kExhausted = 0;
 
   static Player player_of(size_t source, size_t lcp, int next_byte) {
-    return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) | static_cast<uint32_t>(~source);
+    return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) |
+           static_cast<uint32_t>(~source);
   }
   static size_t source_of(Player player) { return static_cast<uint32_t>(~player); }
   static uint32_t lcp_of(Player player) { return static_cast<uint32_t>(player >> 41) - 1; }
