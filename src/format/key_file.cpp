@@ -172,11 +172,6 @@ void KeyFile::check() const {
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
 }
 
-void KeyFile::discard_before(uint64_t block) const {
-  // An index page lies after its blocks, so what is left can still be found.
-  if (block < blocks()) state_->medium->discard_before(state_->slot(kBlockList, block).offset);
-}
-
 KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::optional<std::string> to,
                              BlockSpan from_among)
     : file_(&file), from_(std::string(from)), from_among_(from_among) {

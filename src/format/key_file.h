@@ -72,8 +72,6 @@ class KeyFile {
   std::string record(Section section, uint64_t number) const;
   // Checks every byte of the file against a checksum, without unpacking.
   void check() const;
-  // Promises that no earlier block will be read again, so that scratch space can be given back.
-  void discard_before(uint64_t block) const;
 
  private:
   struct State;

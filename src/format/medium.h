@@ -18,8 +18,6 @@ class Medium {
   virtual void read_at(uint64_t offset, char* out, size_t size) const = 0;
   virtual void append(std::string_view bytes) = 0;
   virtual void start_sync() {}
-  // Thread-safe. The bytes before the offset will not be read again.
-  virtual void discard_before(uint64_t /*offset*/) {}
 };
 
 // Appending starts at the file's first byte.

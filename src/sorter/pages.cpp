@@ -21,12 +21,6 @@ Pages::Pages(size_t bytes) : size_(bytes) {
   if (bytes > kHugePageBytes) ::madvise(data_ + kEndBytes, bytes - (2 * kEndBytes), MADV_HUGEPAGE);
 }
 
-void Pages::discard(size_t begin, size_t end) const {
-  begin = (begin + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-  end = end / kHugePageBytes * kHugePageBytes;
-  if (begin < end) ::madvise(data_ + begin, end - begin, MADV_DONTNEED);
-}
-
 Pages::~Pages() { ::munmap(data_, size_); }
 
 }  // namespace prefixsort

@@ -16,8 +16,6 @@ class Pages {
 
   char* data() const { return data_; }
   size_t size() const { return size_; }
-  // Gives back the huge pages that lie wholly in [begin, end).
-  void discard(size_t begin, size_t end) const;
 
  private:
   char* data_;

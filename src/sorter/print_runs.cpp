@@ -70,9 +70,6 @@ void print_runs(std::vector<Run> runs, RunStore& store, OutputFile& output, cons
       for (size_t i = 0; i < files.size(); ++i)
         cursors.emplace_back(files[i], range->from, range->to, range->starts[i]);
       writer.write_stretch(range->number, MergedCursor(pointers_to(cursors)));
-      // All earlier ranges have had their turn, so the output can reuse their space.
-
-      for (size_t i = 0; i < files.size(); ++i) files[i].discard_before(range->starts[i].begin);
     }
   };
   Crew([&] { turns.abandon(); }).run(plan.threads, work);

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 #include <optional>
 
@@ -16,11 +15,6 @@ namespace {
 
 // Small blocks keep the cursors of a wide merge in the cache. Packing them costs more than it saves.
 constexpr KeyFileOptions kScratchOptions = {.codec = Codec::kNone, .block_bytes = 8 << 10};
-
-// Whole huge pages where there is room for one, so that a lane's file is discarded on their borders too.
-uint64_t whole_pages(uint64_t bytes) {
-  return bytes < kHugePageBytes ? bytes : bytes - (bytes % kHugePageBytes);
-}
 
 }  // namespace
 
@@ -49,9 +43,8 @@ class ScratchRuns::Lane {
       file_.read_at(offset + held_bytes - memory_bytes_, out + held_bytes, size - held_bytes);
   }
 
-  // Gives memory back early, and disk space where the file system can.
+  // Gives disk space back early, where the file system can.
   void discard(uint64_t begin, uint64_t end) const {
-    if (begin < memory_bytes_) pages_->discard(begin, std::min(end, memory_bytes_));
     begin = std::max(begin, memory_bytes_);
     if (begin >= end) return;
     ::fallocate(file_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
@@ -95,22 +88,16 @@ class ScratchRuns::Stretch : public Medium {
     place_.lane->read_at(place_.begin + offset, out, bytes);
   }
   void append(std::string_view bytes) override { place_.lane->append(bytes); }
-  void discard_before(uint64_t offset) override {
-    const uint64_t end = (place_.begin + offset) / kHugePageBytes * kHugePageBytes;
-    uint64_t begin = kept_from_;
-    if (begin < end && kept_from_.compare_exchange_strong(begin, end)) place_.lane->discard(begin, end);
-  }
 
  private:
   Place place_;
-  std::atomic<uint64_t> kept_from_ = place_.begin;
   std::function<void()> at_end_;
 };
 
 ScratchRuns::ScratchRuns(std::vector<Path> folders, uint64_t memory_bytes, size_t threads)
     : RunStore(kScratchOptions),
       folders_(std::move(folders)),
-      lane_memory_bytes_(whole_pages(memory_bytes / threads)),
+      lane_memory_bytes_(memory_bytes / threads),
       most_memory_lanes_(threads) {}
 
 ScratchRuns::~ScratchRuns() {
