@@ -32,7 +32,7 @@ class Product:
     work: Path
 
     def command(self, *words: str | Path) -> Command:
-        command = ["env", f"PREFIXSORT_CLUSTER={self.work / 'cluster.json'}", self.binary, *words]
+        command: Command = ["env", f"PREFIXSORT_CLUSTER={self.work / 'cluster.json'}", self.binary, *words]
         return self.testbed.client.wrap(command) if self.testbed else command
 
     def sort(self, trial: Trial) -> None:
@@ -75,8 +75,16 @@ def start_product(product: Product) -> Iterator[Product]:
             hosts = ",".join(node.address for node in product.testbed.nodes)
             run(product.command("cluster", "init", "--hosts", hosts, "--data-dir", work / "data", *shared))
             for index, node in enumerate(product.testbed.nodes):
-                command = [product.binary, "node", "--cluster", work / "cluster.json", "--name", f"n{index}"]
-                stack.enter_context(background(node.wrap(command), work / f"n{index}.log"))
+                name = f"n{index}"
+                command: Command = [
+                    product.binary,
+                    "node",
+                    "--cluster",
+                    work / "cluster.json",
+                    "--name",
+                    name,
+                ]
+                stack.enter_context(background(node.wrap(command), work / f"{name}.log"))
         else:
             run(product.command("cluster", "up", "--nodes", str(product.options.nodes), *shared))
             stack.callback(run, product.command("cluster", "down"))

@@ -25,14 +25,18 @@ TUNING = {
     "spark.bench.slots": "1",  # tasks at a time on a node's one core
     "spark.bench.output": "none",
     "spark.bench.presort": "false",
-    "spark.bench.java": "-XX:+UseSerialGC",
+    "spark.bench.java": "-XX:+UseSerialGC -Xms2g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages",
     "spark.executor.memory": "2g",
-    "spark.sql.shuffle.partitions": "64",
+    "spark.sql.shuffle.partitions": "128",
     "spark.sql.files.maxPartitionBytes": "128m",
     "spark.sql.adaptive.enabled": "false",
     "spark.sql.optimizer.excludedRules": "org.apache.spark.sql.catalyst.optimizer.EliminateSorts",
     "spark.io.compression.codec": "zstd",
     "spark.io.compression.zstd.level": "1",
+    "spark.io.compression.zstd.bufferSize": "256k",
+    "spark.shuffle.file.buffer": "256k",
+    "spark.shuffle.checksum.enabled": "false",
+    "spark.hadoop.io.file.buffer.size": "262144",
     "spark.hadoop.mapreduce.fileoutputcommitter.algorithm.version": "2",
 }
 

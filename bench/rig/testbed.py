@@ -45,6 +45,9 @@ class Host:
         pin = [] if self.core is None else ["taskset", "-c", str(self.core)]
         return ["ip", "netns", "exec", self.namespace, *pin, *command]
 
+    def pids(self) -> list[int]:
+        return [int(pid) for pid in run(["ip", "netns", "pids", self.namespace]).split()]
+
     def ip(self, *lines: str) -> None:
         run(["ip", "-n", self.namespace, "-batch", "-"], "\n".join(lines) + "\n")
 
@@ -84,9 +87,9 @@ def _namespace(host: Host) -> Iterator[Host]:
         host.ip("link set lo up")
         yield host
     finally:
-        for pid in run(["ip", "netns", "pids", host.namespace]).split():
+        for pid in host.pids():
             with contextlib.suppress(ProcessLookupError):
-                os.kill(int(pid), signal.SIGKILL)
+                os.kill(pid, signal.SIGKILL)
         run(["ip", "netns", "del", host.namespace])
 
 

@@ -53,35 +53,47 @@ class Timeline:
     """One entry a second, each the mean over the nodes."""
 
     sent_mbit: list[float] = field(default_factory=list)
-    busy_percent: list[float] = field(default_factory=list)
+    own_percent: list[float] = field(default_factory=list)  # of its core, used by the node's processes
+    idle_percent: list[float] = field(default_factory=list)  # the rest went to others, which spoils a run
 
 
 @dataclass(frozen=True)
 class _Sample:
     time_s: float
     sent_bytes: int
+    own_s: float
     idle_s: float
 
 
-def _sample(testbed: Testbed) -> _Sample:
+def _process_ticks(pid: int) -> int:
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return 0
+    return int(fields[11]) + int(fields[12])
+
+
+def _sample(testbed: Testbed, pids: list[int]) -> _Sample:
     now = time.monotonic()
     devices = json.loads(run(["ip", "-n", testbed.client.namespace, "-j", "-s", "link"]))
     sent = sum(device["stats64"]["rx"]["bytes"] for device in devices if device["ifname"].startswith("port"))
     cores = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
     idle_ticks = sum(int(ticks) for node in testbed.nodes for ticks in cores[f"cpu{node.core}"][4:6])
-    return _Sample(now, sent, idle_ticks / os.sysconf("SC_CLK_TCK"))
+    ticks_per_s = os.sysconf("SC_CLK_TCK")
+    return _Sample(now, sent, sum(map(_process_ticks, pids)) / ticks_per_s, idle_ticks / ticks_per_s)
 
 
 @contextlib.contextmanager
 def record_timeline(testbed: Testbed) -> Iterator[Timeline]:
     """The timeline is filled in on leaving."""
     timeline = Timeline()
-    samples = [_sample(testbed)]
+    pids = [pid for node in testbed.nodes for pid in node.pids()]
+    samples = [_sample(testbed, pids)]
     stop = threading.Event()
 
     def keep_sampling() -> None:
         while not stop.wait(samples[0].time_s + len(samples) * SAMPLE_S - time.monotonic()):
-            samples.append(_sample(testbed))
+            samples.append(_sample(testbed, pids))
 
     thread = threading.Thread(target=keep_sampling)
     thread.start()
@@ -93,4 +105,5 @@ def record_timeline(testbed: Testbed) -> Iterator[Timeline]:
     for before, after in itertools.pairwise(samples):
         node_s = (after.time_s - before.time_s) * len(testbed.nodes)
         timeline.sent_mbit.append(round((after.sent_bytes - before.sent_bytes) * 8e-6 / node_s, 1))
-        timeline.busy_percent.append(round(max(0, 100 - 100 * (after.idle_s - before.idle_s) / node_s)))
+        timeline.own_percent.append(round(100 * (after.own_s - before.own_s) / node_s))
+        timeline.idle_percent.append(round(100 * (after.idle_s - before.idle_s) / node_s))

@@ -67,8 +67,7 @@ void Connection::shut(const std::string& reason, bool damaged) {
   closed_ = true;
   const auto self = shared_from_this();
   count_received(kOpeningCall, handshake_ ? handshake_->charge() : last_charge_, uncounted_bytes_);
-  boost::system::error_code ignored;
-  socket_.close(ignored);
+  close_socket(socket_);
   outbox_ = {};
   context_.connections.erase(self);
   --context_.connection_count;

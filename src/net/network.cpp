@@ -124,8 +124,7 @@ void Network::State::tick() {
 void Network::State::stop() {
   stopping = true;
   ticker.cancel();
-  boost::system::error_code ignored;
-  listener.close(ignored);
+  close_socket(listener);
   for (const auto& connection : connections()) connection->close("this process is shutting down");
   own_calls.fail_all({Fault::kUnreachable, "this process is shutting down"});
 }

@@ -61,7 +61,7 @@ void listen_on(Socket& listener, const std::string& address) {
   if (bind(listener.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0 ||
       listen(listener.native_handle(), kBacklog) != 0) {
     const int number = errno;
-    listener.close();
+    close_socket(listener);
     fail(Fault::kFailed, "cannot listen on {}: {}; check that the address is this machine's, and free",
          address, describe_errno(number));
   }
@@ -76,6 +76,9 @@ std::optional<Socket> accept_from(Socket& listener) {
   if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return std::nullopt;
   fail(Fault::kFailed, "cannot accept a connection: {}", describe_errno(errno));
 }
+
+// The moved-to socket's destructor closes it, and never throws.
+void close_socket(Socket& socket) { const Socket closing(std::move(socket)); }
 
 void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);

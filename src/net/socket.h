@@ -30,6 +30,8 @@ void listen_on(Socket& listener, const std::string& address);
 // The next connection, if one waits. Throws if the process is out of files.
 std::optional<Socket> accept_from(Socket& listener);
 
+void close_socket(Socket& socket);
+
 void tune_connection(Socket& socket);
 // Probes the path often while a reply is awaited, and seldom otherwise: one machine may hold a million
 // idle connections.

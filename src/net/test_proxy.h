@@ -55,9 +55,9 @@ class TestProxy {
         buffer[direction.flip_at - start] ^= 4;
       if (direction.cut_at > start)
         boost::asio::write(to, boost::asio::buffer(buffer, std::min(size, direction.cut_at - start)), error);
-      if (direction.cut_at < start + size) to.shutdown(Socket::shutdown_send, error);
+      if (direction.cut_at < start + size) shutdown(to.native_handle(), SHUT_WR);
     }
-    to.shutdown(Socket::shutdown_send, error);
+    shutdown(to.native_handle(), SHUT_WR);
   }
 
   boost::asio::io_context io_;
