@@ -32,12 +32,10 @@ def _print_counters(trial: Trial, workload: Workload) -> None:
     assert trial.report and trial.final_report
     counters, final = trial.report["bytes"], trial.final_report["bytes"]
     total = sum(counters.values())
-    prefixes = trial.report["distinguishing_prefix_sum"]
+    sort_over_d = counters["sort"] / max(trial.report["distinguishing_prefix_sum"], 1)
     print(f"  to commit: {_bytes(total, workload)} in all, {total / workload.floor_bytes:.3f} x the floor")
     print("    " + ", ".join(f"{name} {count / 1e6:,.1f} MB" for name, count in counters.items()))
-    print(
-        f"    sort = {counters['sort'] / max(prefixes, 1):.3f} D; the bound is {trial.report['sort_bound']:,} B"
-    )
+    print(f"    sort = {sort_over_d:.3f} D; the bound is {trial.report['sort_bound']:,} B")
     if trial.mirrored_seconds is not None:
         print(f"  mirror: {_bytes(final['mirror'], workload)}, done at {trial.mirrored_seconds:.2f} s")
     print(f"  all counters, at the end: {_bytes(sum(final.values()), workload)}")

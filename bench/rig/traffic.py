@@ -23,7 +23,8 @@ def reset_payload_counts(testbed: Testbed) -> None:
     rules = "\n".join(
         f"oif eth0 ip daddr != {CLIENT_ADDRESS} tcp doff {words} counter" for words in TCP_HEADER_WORDS
     )
-    table = f"flush ruleset\ntable ip bench {{ chain sent {{ type filter hook output priority 0\n{rules}\n}}\n}}\n"
+    chain = f"chain sent {{ type filter hook output priority 0\n{rules}\n}}"
+    table = f"flush ruleset\ntable ip bench {{ {chain}\n}}\n"
     for node in testbed.nodes:
         run(node.wrap(["nft", "-f", "-"]), table)
 
