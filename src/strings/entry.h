@@ -17,6 +17,11 @@ struct Entry {
   uint64_t count = 1;
 };
 
+// `lcp` is the key's longest with any other key. A repeated key counts whole.
+inline size_t distinguishing_prefix(size_t length, uint64_t count, size_t lcp) {
+  return count > 1 || lcp >= length ? length : lcp + 1;
+}
+
 // What a multiset of keys adds up to, in any order and however it is divided.
 struct Totals {
   uint64_t keys = 0;

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/varint.h"
+
+namespace prefixsort {
+
+// The memory that all of a node's tapes share, and where they go when it runs out.
+struct TapeBudget {
+  std::atomic<int64_t> free_bytes;
+  size_t chunk_bytes = 64 << 10;  // held by each tape that is being written, or read back from disk
+  Path folder;
+};
+
+// The spill file of one task's tapes. It is made on first need and gone with the task.
+class Scratch {
+ public:
+  explicit Scratch(TapeBudget& budget) : budget_(budget) {}
+
+ private:
+  friend class Tape;
+  TapeBudget& budget_;
+  File file_;
+  uint64_t end_ = 0;
+};
+
+// Records that are written once and then read in order: in memory while the budget lasts, else on disk.
+// An algorithm on tapes therefore has one code path, and a large input costs it time but not memory.
+class Tape {
+ public:
+  explicit Tape(Scratch& scratch) : scratch_(&scratch) {}
+  Tape(Tape&& other) noexcept : scratch_(other.scratch_) { swap(other); }
+  Tape& operator=(Tape&& other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~Tape() { clear(); }
+
+  // Appends one record: the numbers as varints, then the text with its length.
+  template <typename... Numbers>
+  void add_text(std::string_view text, Numbers... numbers) {
+    char* out = room((kMaxVarintBytes * (sizeof...(numbers) + 1)) + text.size());
+    ((out = put_varint(out, numbers)), ...);
+    out = put_varint(out, text.size());
+    at_ = std::copy(text.begin(), text.end(), out);
+  }
+  void add_number(uint64_t number) { at_ = put_varint(room(kMaxVarintBytes), number); }
+
+  // Ends the writing. Must come before any reading.
+  void seal();
+  void clear();
+  bool empty() const { return chunks_.empty() && at_ == open_.get(); }
+
+  // The tape must stay where it is while this lives.
+  class Reader {
+   public:
+    explicit Reader(const Tape& tape) : tape_(&tape) {}
+    // Whether another record follows. Its fields are then in `fields()` until the next call.
+    bool more() { return !fields_.done() || load(); }
+    ByteReader& fields() { return fields_; }
+
+   private:
+    bool load();
+
+    const Tape* tape_;
+    size_t next_chunk_ = 0;
+    std::vector<char> loaded_;
+    ByteReader fields_;
+  };
+
+ private:
+  using Bytes = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
+  struct Chunk {
+    Bytes bytes;  // null if spilled
+    size_t size = 0;
+    uint64_t offset = 0;
+    uint64_t checksum = 0;
+  };
+
+  char* room(size_t bytes) {
+    if (static_cast<size_t>(end_ - at_) < bytes) [[unlikely]] open_chunk(bytes);
+    return at_;
+  }
+  void open_chunk(size_t bytes);
+  void swap(Tape& other) noexcept;
+
+  Scratch* scratch_;
+  std::vector<Chunk> chunks_;
+  int64_t reserved_bytes_ = 0;
+  Bytes open_;
+  char* at_ = nullptr;
+  char* end_ = nullptr;
+};
+
+}  // namespace prefixsort

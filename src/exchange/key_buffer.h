@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+// The current key of a front-coded sequence.
+class KeyBuffer {
+ public:
+  std::string_view view() const { return {bytes_.data(), size_}; }
+
+  // Keeps `lcp` bytes and puts `suffix` after them.
+  void advance(size_t lcp, std::string_view suffix) {
+    if (lcp > size_) [[unlikely]] fail(Fault::kCorrupt, "a key shares more than the key before it has");
+    size_ = lcp + suffix.size();
+    if (size_ > bytes_.size()) [[unlikely]] grow();
+    std::copy(suffix.begin(), suffix.end(), bytes_.data() + lcp);
+  }
+
+ private:
+  void grow() {
+    if (size_ > kMaxKeyBytes) fail(Fault::kCorrupt, "a key is longer than the limit");
+    bytes_.resize(size_ + 64);
+  }
+
+  std::vector<char> bytes_;
+  size_t size_ = 0;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/tape.h"
+#include "exchange/key_buffer.h"
+
+namespace prefixsort {
+
+// A tape of front-coded keys. Each record is: LCP, count, suffix.
+struct KeyRecord {
+  uint64_t lcp = 0;
+  uint64_t count = 0;
+  std::string_view suffix;
+
+  static KeyRecord read(ByteReader& fields) { return {fields.varint(), fields.varint(), fields.sized()}; }
+  void write(Tape& tape) const { tape.add_text(suffix, lcp, count); }
+};
+
+class KeyTapeCursor {
+ public:
+  explicit KeyTapeCursor(const Tape& tape) : reader_(tape) {}
+
+  bool next() {
+    if (!reader_.more()) return false;
+    const KeyRecord record = KeyRecord::read(reader_.fields());
+    key_.advance(record.lcp, record.suffix);
+    entry_ = {key_.view(), static_cast<uint32_t>(record.lcp), record.count};
+    return true;
+  }
+  const Entry& entry() const { return entry_; }
+
+ private:
+  Tape::Reader reader_;
+  KeyBuffer key_;
+  Entry entry_;
+};
+
+template <typename T>
+std::vector<T*> pointers_to(std::vector<T>& items) {
+  std::vector<T*> pointers;
+  pointers.reserve(items.size());
+  for (T& item : items) pointers.push_back(&item);
+  return pointers;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,148 @@
+#include "exchange/origin_slice.h"
+
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+struct Unsent {
+  uint64_t count = 0;
+  uint64_t sent = 0;
+  uint64_t proven = 0;
+  std::string_view rest;
+
+  static Unsent read(ByteReader& fields) {
+    return {fields.varint(), fields.varint(), fields.varint(), fields.sized()};
+  }
+  void write(Tape& tape) const { tape.add_text(rest, count, sent, proven); }
+};
+
+void end_with_count(PacketWriter& out, uint64_t count) {
+  if (count > 1) out.add_number(count);
+  out.end_record(count > 1);
+}
+
+}  // namespace
+
+size_t wish_bytes(const Packing& packing, unsigned round, size_t sent_bytes) {
+  if (packing.send_far_ahead) return round == 0 ? 24 : 256 + (8 * sent_bytes);
+  if (round == 0) return 3;
+  return round == 1 ? 16 : 256 + (8 * sent_bytes);
+}
+
+OriginSlice::OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes)
+    : packing_(std::move(packing)), packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)), scratch_(budget) {}
+
+PacketWriter OriginSlice::start_reply(const TextModel* model) {
+  reply_.clear();
+  reply_reader_.emplace(reply_);
+  return {reply_, packet_bytes_, packing_.codec, model};
+}
+
+void OriginSlice::spend(uint64_t bytes) {
+  spent_bytes_ += bytes;
+  if (cap_bytes_ != 0 && spent_bytes_ > cap_bytes_) {
+    fail(Fault::kCancelled, "the race would cost more sorting bytes than the job can spare");
+  }
+}
+
+void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes) {
+  cap_bytes_ = cap_bytes;
+  PacketWriter out = start_reply(packing_.heads.get());
+  SliceCursor cursor(runs, bounds);
+  const size_t wish = wish_bytes(packing_, 0, 0);
+  bool first = true;
+  for_each_with_prefix(cursor, [&](const Entry& entry, size_t proven) {
+    const std::string_view key = entry.key;
+    const size_t known = std::exchange(first, false) ? common_prefix(key, bounds.from) : entry.lcp;
+    const size_t head = ledger_.first_head(key.size(), entry.count, proven, known, wish, out.cost_bytes());
+    out.add_number(known);
+    out.add_text(key.substr(known, head - known));
+    out.end_record(head == key.size());
+    Unsent{entry.count, head, proven, key.substr(head)}.write(unsent_);
+    return true;
+  });
+  last_step_ = first;
+  unsent_.seal();
+  out.finish();
+  spend(out.cost_bytes());
+}
+
+void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
+  PacketWriter out = start_reply(nullptr);
+  for (SliceCursor cursor(runs, bounds); cursor.next();) {
+    const Entry& entry = cursor.entry();
+    out.add_number(entry.lcp);
+    out.add_text(entry.key.substr(entry.lcp));
+    end_with_count(out, entry.count);
+  }
+  out.finish();
+  last_step_ = true;
+}
+
+void OriginSlice::extend_heads() {
+  ++round_;
+  asks_.seal();
+  PacketWriter out = start_reply(packing_.tails.get());
+  Tape still_unsent(scratch_);
+  Tape::Reader keys(unsent_);
+  // Each ask is the number of keys to pass over before the one that is tied.
+  for (PacketReader asks(asks_, nullptr); asks.next();) {
+    for (uint64_t gap = asks.number(); gap > 0 && keys.more(); --gap) {
+      Unsent::read(keys.fields()).write(still_unsent);
+    }
+    const Unsent key = keys.more() ? Unsent::read(keys.fields()) : Unsent{};
+    if (key.rest.empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
+    const size_t head = ledger_.next_head(key.sent + key.rest.size(), key.proven, key.sent,
+                                          wish_bytes(packing_, round_, key.sent), spent_bytes_ + out.cost_bytes());
+    const size_t growth = head - key.sent;
+    out.add_text(key.rest.substr(0, growth));
+    out.end_record(growth == key.rest.size());
+    Unsent{key.count, head, key.sent + 1, key.rest.substr(growth)}.write(still_unsent);
+  }
+  while (keys.more()) Unsent::read(keys.fields()).write(still_unsent);
+  still_unsent.seal();
+  unsent_ = std::move(still_unsent);
+  asks_.clear();
+  out.finish();
+  spend(out.cost_bytes());
+}
+
+void OriginSlice::send_tails() {
+  PacketWriter out = start_reply(packing_.tails.get());
+  for (Tape::Reader keys(unsent_); keys.more();) {
+    const Unsent key = Unsent::read(keys.fields());
+    if (!key.rest.empty()) out.add_text(key.rest);
+    end_with_count(out, key.count);
+  }
+  out.finish();
+  unsent_.clear();
+  last_step_ = true;
+}
+
+pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
+  const auto step = request.step();
+  const bool asks = step == pb::SliceRequest::ASKS || step == pb::SliceRequest::MORE;
+  if (last_step_ && (asks || step == pb::SliceRequest::TAILS)) {
+    fail(Fault::kCorrupt, "an owner asked for more after the tails");
+  }
+  if (asks) {
+    asks_.add_text(request.asks());
+    spend(step == pb::SliceRequest::ASKS ? call_cost_bytes(request.asks().size()) : request.asks().size());
+  }
+  if (step == pb::SliceRequest::MORE) extend_heads();
+  if (step == pb::SliceRequest::TAILS) send_tails();
+
+  pb::SliceReply reply;
+  if (step == pb::SliceRequest::ASKS || !reply_reader_) return reply;
+  if (reply_reader_->more()) reply.set_packet(std::string(reply_reader_->fields().sized()));
+  reply.set_more(reply_reader_->more());
+  if (!reply.more()) {
+    reply_reader_.reset();
+    reply_.clear();
+    finished_ = last_step_;
+  }
+  return reply;
+}
+
+}  // namespace prefixsort

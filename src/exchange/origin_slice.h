@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "base/tape.h"
+#include "exchange/ledger.h"
+#include "exchange/packets.h"
+#include "exchange/plan.h"
+#include "exchange/source_runs.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// How far beyond the least a head would like to go, in the first message (round 0) and in tie rounds.
+size_t wish_bytes(const Packing& packing, unsigned round, size_t sent_bytes);
+
+// The origin's end of one attempt's pull of one slice. The records of each step are:
+//
+//   HEADS  flag: the head is the whole key   number: LCP        text: the head after the LCP
+//   MORE   flag: the head is now whole                          text: what the head grows by
+//   TAILS  flag: the key repeats             number: its count, if so   text: the rest, if any
+//   WHOLE  flag: the key repeats             numbers: LCP, then count if so   text: the key after the LCP
+//
+// The first key's LCP is with the range's lower bound, which both ends know. Not thread-safe.
+class OriginSlice {
+ public:
+  OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes);
+
+  // Both prepare the reply to the request that opens the session.
+  void open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes);
+  void open_whole(const SourceRuns& runs, const Bounds& bounds);
+
+  // Takes the step, and answers with the first or next packet of its reply.
+  pb::SliceReply answer(const pb::SliceRequest& request);
+  bool finished() const { return finished_; }
+
+ private:
+  void extend_heads();
+  void send_tails();
+  PacketWriter start_reply(const TextModel* model);
+  void spend(uint64_t bytes);
+
+  Packing packing_;
+  size_t packet_bytes_;
+  Scratch scratch_;
+  Tape unsent_{scratch_};  // for each key: count, head length, proven prefix, the rest of the key
+  Tape asks_{scratch_};
+  Tape reply_{scratch_};
+  std::optional<Tape::Reader> reply_reader_;
+  Ledger ledger_;
+  uint64_t spent_bytes_ = 0;
+  uint64_t cap_bytes_ = 0;
+  unsigned round_ = 0;
+  bool last_step_ = false;
+  bool finished_ = false;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,124 @@
+#include "exchange/owner_slice.h"
+
+#include <utility>
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kAskPacketBytes = 64 << 10;
+
+// What one round added to some of the heads.
+class GrowthReader {
+ public:
+  explicit GrowthReader(const Tape& tape) : reader_(tape) { advance(); }
+
+  void apply(HeadTag& head, std::string& suffix) {
+    if (tag_.index != head.index) return;
+    suffix += reader_.fields().sized();
+    head.whole = tag_.whole;
+    advance();
+  }
+
+ private:
+  void advance() { tag_ = reader_.more() ? HeadTag::of(reader_.fields().varint()) : HeadTag{UINT64_MAX}; }
+
+  Tape::Reader reader_;
+  HeadTag tag_;
+};
+
+uint64_t read_count(PacketReader& record) { return record.flag() ? record.number() : 1; }
+
+}  // namespace
+
+void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
+  for (uint64_t index = 0; heads.next(); ++index) {
+    const KeyRecord record{heads.number(), HeadTag{index, heads.flag()}.to_count(), heads.text()};
+    if (index == 0) {
+      KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(heads_);
+    } else {
+      record.write(heads_);
+    }
+  }
+  heads_.seal();
+}
+
+bool OwnerSlice::end_round() {
+  unsettled_.seal();
+  if (!std::exchange(any_tied_, false)) {
+    reopen(nullptr);
+    return false;
+  }
+  PacketWriter out(asks_, kAskPacketBytes, Codec::kBalanced, nullptr);
+  uint64_t next_index = 0;
+  for (Tape::Reader verdicts(unsettled_); verdicts.more();) {
+    const uint64_t verdict = verdicts.fields().varint();
+    if ((verdict & 1) == 0) continue;
+    out.add_number((verdict >> 1) - next_index);
+    out.end_record(false);
+    next_index = (verdict >> 1) + 1;
+  }
+  out.finish();
+  return true;
+}
+
+void OwnerSlice::take_growth(PacketReader growth) {
+  asks_.clear();
+  growth_.emplace_back(scratch_);
+  reopen(&growth);
+  growth_.back().seal();
+}
+
+void OwnerSlice::reopen(PacketReader* growth) {
+  Tape still_open(scratch_);
+  KeyTapeCursor heads(open_heads());
+  std::string suffix;
+  for (Tape::Reader verdicts(unsettled_); verdicts.more();) {
+    const uint64_t verdict = verdicts.fields().varint();
+    // Growth never changes an LCP within a slice, because each head already differs from its neighbours.
+    uint32_t lcp = UINT32_MAX;
+    HeadTag tag{UINT64_MAX};
+    while (tag.index != verdict >> 1) {
+      invariant(heads.next(), "an unsettled head was open");
+      lcp = std::min(lcp, heads.entry().lcp);
+      tag = HeadTag::of(heads.entry().count);
+    }
+    suffix = heads.entry().key.substr(lcp);
+    if ((verdict & 1) != 0 && growth != nullptr) {
+      growth->expect_next();
+      const std::string_view text = growth->text();
+      if (text.empty()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
+      tag.whole = growth->flag();
+      growth_.back().add_text(text, tag.to_count());
+      suffix += text;
+    }
+    KeyRecord{lcp, tag.to_count(), suffix}.write(still_open);
+  }
+  still_open.seal();
+  open_ = std::move(still_open);
+  unsettled_.clear();
+  ++rounds_;
+}
+
+void OwnerSlice::take_tails(PacketReader tails) {
+  std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
+  std::string suffix;
+  for (Tape::Reader heads(heads_); heads.more();) {
+    const KeyRecord head = KeyRecord::read(heads.fields());
+    HeadTag tag = HeadTag::of(head.count);
+    suffix = head.suffix;
+    for (GrowthReader& round : rounds) round.apply(tag, suffix);
+    tails.expect_next();
+    if (!tag.whole) suffix += tails.text();
+    KeyRecord{head.lcp, read_count(tails), suffix}.write(keys_);
+  }
+  keys_.seal();
+  heads_.clear();
+  growth_.clear();
+}
+
+void OwnerSlice::take_whole(PacketReader keys) {
+  while (keys.next()) KeyRecord{keys.number(), read_count(keys), keys.text()}.write(keys_);
+  keys_.seal();
+}
+
+}  // namespace prefixsort

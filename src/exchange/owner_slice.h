@@ -1,0 +1,59 @@
+#pragma once
+
+#include <vector>
+
+#include "exchange/key_tape.h"
+#include "exchange/packets.h"
+
+namespace prefixsort {
+
+// A head on a key tape has, in place of a count, its position in its slice and whether it is a whole key.
+struct HeadTag {
+  uint64_t index = 0;
+  bool whole = false;
+
+  static HeadTag of(uint64_t count) { return {count >> 1, (count & 1) != 0}; }
+  uint64_t to_count() const { return (index << 1) | static_cast<uint64_t>(whole); }
+};
+
+// The owner's end of one slice: the heads as they grow, and at last the whole keys.
+class OwnerSlice {
+ public:
+  explicit OwnerSlice(Scratch& scratch)
+      : scratch_(scratch), heads_(scratch), open_(scratch), unsettled_(scratch), asks_(scratch), keys_(scratch) {}
+
+  void take_heads(PacketReader heads, std::string_view lower_bound);
+  bool empty() const { return heads_.empty(); }
+
+  // The heads whose place was not final after the last round, as a key tape.
+  const Tape& open_heads() const { return rounds_ == 0 ? heads_ : open_; }
+  // This round's verdict on an open head, in order: it is tied, or stands among heads that are.
+  void unsettle(uint64_t index, bool tied) {
+    unsettled_.add_number((index << 1) | static_cast<uint64_t>(tied));
+    any_tied_ = any_tied_ || tied;
+  }
+  // Ends the verdicts. If any head is tied, `asks` names them and `take_growth` must get the answer.
+  // Otherwise this slice is ready for the next round.
+  bool end_round();
+  const Tape& asks() const { return asks_; }
+  void take_growth(PacketReader growth);
+
+  void take_tails(PacketReader tails);
+  void take_whole(PacketReader keys);
+  const Tape& keys() const { return keys_; }
+
+ private:
+  void reopen(PacketReader* growth);
+
+  Scratch& scratch_;
+  Tape heads_;
+  Tape open_;
+  Tape unsettled_;
+  Tape asks_;
+  std::vector<Tape> growth_;  // of each round: tag, text
+  Tape keys_;
+  unsigned rounds_ = 0;
+  bool any_tied_ = false;
+};
+
+}  // namespace prefixsort

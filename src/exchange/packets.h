@@ -1,0 +1,89 @@
+#pragma once
+
+#include <string>
+
+#include "base/tape.h"
+#include "format/codec.h"
+
+namespace prefixsort {
+
+// Pieces of keys on the wire. Each record is a flag, with any numbers and texts that its step implies.
+// The three kinds are packed apart, because they look nothing alike:
+//
+//   packet = records | sized packed flag bits | sized packed varints | packed LF-ended texts
+//
+// A packet is one record of a tape, and one reply.
+class PacketWriter {
+ public:
+  PacketWriter(Tape& packets, size_t packet_bytes, Codec codec, const TextModel* model)
+      : packets_(packets), packet_bytes_(packet_bytes), codec_(codec), model_(model) {}
+
+  void add_number(uint64_t number) { append_varint(numbers_, number); }
+  void add_text(std::string_view text) {
+    texts_ += text;
+    texts_ += '\n';
+  }
+  void end_record(bool flag) {
+    if (records_ % 8 == 0) flags_ += '\0';
+    flags_.back() = static_cast<char>(flags_.back() | (static_cast<int>(flag) << (records_++ % 8)));
+    if (open_bytes() >= packet_bytes_) [[unlikely]] flush();
+  }
+  void finish();
+
+  // No less than what the records so far will cost on the socket.
+  uint64_t cost_bytes() const { return flushed_cost_bytes_ + open_bytes(); }
+
+ private:
+  size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
+  void flush();
+
+  Tape& packets_;
+  size_t packet_bytes_;
+  Codec codec_;
+  const TextModel* model_;
+  std::string flags_;
+  std::string numbers_;
+  std::string texts_;
+  size_t records_ = 0;
+  uint64_t flushed_cost_bytes_ = 0;
+};
+
+class PacketReader {
+ public:
+  PacketReader(const Tape& packets, const TextModel* model) : packets_(packets), model_(model) {}
+
+  bool next() { return ++record_ < records_ || load(); }
+  // Throws kCorrupt if there is no next record.
+  void expect_next();
+  bool flag() const { return ((static_cast<uint8_t>(flags_[record_ / 8]) >> (record_ % 8)) & 1U) != 0; }
+  uint64_t number() { return number_fields_.varint(); }
+  std::string_view text() {
+    const std::string_view line = text_fields_.bytes(text_fields_.rest().find('\n'));
+    text_fields_.bytes(1);
+    return line;
+  }
+
+ private:
+  bool load();
+
+  Tape::Reader packets_;
+  const TextModel* model_;
+  std::string flags_;
+  std::string numbers_;
+  std::string texts_;
+  ByteReader number_fields_;
+  ByteReader text_fields_;
+  size_t record_ = 0;
+  size_t records_ = 0;
+};
+
+constexpr size_t kMaxPacketBytes = 512 << 10;  // before packing, and before a last long key
+
+// No less than what a request and its reply cost on the socket, if they carry this many bytes.
+constexpr uint64_t call_cost_bytes(uint64_t payload_bytes) {
+  constexpr uint64_t kFramingBytes = 100;  // two frames, two TLS records and the messages' own fields
+  constexpr uint64_t kBytesPerTlsByte = 512;
+  return payload_bytes + kFramingBytes + (payload_bytes / kBytesPerTlsByte);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,36 @@
+#include "exchange/plan.h"
+
+namespace prefixsort {
+namespace {
+
+std::shared_ptr<const TextModel> load_model(const std::string& stored) {
+  return stored.empty() ? nullptr : std::make_shared<const TextModel>(stored);
+}
+
+}  // namespace
+
+Bounds Bounds::of_range(const KeyList& splitters, size_t range) {
+  if (range > splitters.size()) fail(Fault::kCorrupt, "the plan has no range {}", range);
+  Bounds bounds;
+  if (range > 0) bounds.from = splitters.key(range - 1);
+  if (range < splitters.size()) bounds.to = splitters.key(range);
+  return bounds;
+}
+
+Bounds Bounds::of_message(const pb::Bounds& message) {
+  return {message.from(), message.has_to() ? std::optional(message.to()) : std::nullopt};
+}
+
+pb::Bounds Bounds::to_message() const {
+  pb::Bounds message;
+  message.set_from(from);
+  if (to) message.set_to(*to);
+  return message;
+}
+
+Plan::Plan(const pb::SharedPlan& message)
+    : splitters(message.splitters()),
+      packing{message.optimize_cpu() ? Codec::kNone : Codec::kSmall, load_model(message.models().heads()),
+              load_model(message.models().tails()), message.optimize_cpu()} {}
+
+}  // namespace prefixsort

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "exchange/key_list.h"
+#include "format/codec.h"
+#include "format/text_model.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// The keys of a range: from `from` up to, but without, `to`.
+struct Bounds {
+  std::string from;
+  std::optional<std::string> to;
+
+  static Bounds of_range(const KeyList& splitters, size_t range);
+  static Bounds of_message(const pb::Bounds& message);
+  pb::Bounds to_message() const;
+};
+
+// How the pieces of keys are packed for the wire.
+struct Packing {
+  Codec codec = Codec::kSmall;
+  std::shared_ptr<const TextModel> heads;  // may be null
+  std::shared_ptr<const TextModel> tails;
+  bool send_far_ahead = false;  // saves rounds, and so CPU, at the price of more bytes counted as sorting
+};
+
+// What origins and owners must agree on.
+struct Plan {
+  explicit Plan(const pb::SharedPlan& message);
+
+  KeyList splitters;
+  Packing packing;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,87 @@
+#include "exchange/range_pull.h"
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "strings/loser_tree.h"
+
+namespace prefixsort {
+
+RangePull::RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources,
+                     uint64_t shuffle_seed)
+    : channel_(channel), scratch_(budget), packing_(std::move(packing)), positions_(sources) {
+  for (size_t position = 0; position < sources; ++position) slices_.emplace_back(scratch_);
+  std::iota(positions_.begin(), positions_.end(), 0);
+  std::shuffle(positions_.begin(), positions_.end(), std::mt19937_64(shuffle_seed));
+}
+
+void RangePull::settle_order(const Bounds& bounds) {
+  run_step(channel_, scratch_,
+           {.step = pb::SliceRequest::HEADS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
+              slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
+            }});
+  std::erase_if(positions_, [&](size_t at) { return slices_[at].empty(); });
+  for (;;) {
+    merge_open_heads();
+    SliceStep more{.step = pb::SliceRequest::MORE};
+    for (const size_t at : positions_) {
+      if (slices_[at].end_round()) more.positions.push_back(at);
+    }
+    if (more.positions.empty()) return;
+    more.asks = [&](size_t at) -> const Tape& { return slices_[at].asks(); };
+    more.take = [&](size_t at, const Tape& reply) { slices_[at].take_growth({reply, packing_.tails.get()}); };
+    run_step(channel_, scratch_, more);
+  }
+}
+
+// A head that is not a whole key is tied if it equals the head before it or is a prefix of the one after.
+// The heads that start with a tied head form a group. Growth can reorder a group but never moves a head
+// out of it, so all other heads are final, and the next round fills the same places.
+void RangePull::merge_open_heads() {
+  std::vector<KeyTapeCursor> cursors;
+  cursors.reserve(slices_.size());
+  for (const OwnerSlice& slice : slices_) cursors.emplace_back(slice.open_heads());
+  LoserTree<KeyTapeCursor> tree(pointers_to(cursors));
+  Tape& order = orders_.emplace_back(scratch_);
+
+  constexpr size_t kNoGroup = SIZE_MAX;
+  size_t group_bytes = kNoGroup;
+  bool first = true;
+  for (bool more = tree.next(); more; first = false) {
+    const size_t position = tree.source();
+    const size_t length = tree.entry().key.size();
+    const size_t lcp = tree.entry().lcp;
+    const HeadTag tag = HeadTag::of(tree.entry().count);
+    more = tree.next();
+    const bool tied = !tag.whole && ((!first && lcp == length) || (more && tree.entry().lcp == length));
+    if (lcp < group_bytes) group_bytes = tied ? length : kNoGroup;
+    const bool unsettled = group_bytes != kNoGroup;
+    if (unsettled) slices_[position].unsettle(tag.index, tied);
+    order.add_number((position << 1) | static_cast<size_t>(unsettled));
+  }
+  order.seal();
+}
+
+void RangePull::weave(SegmentWriter& out) {
+  run_step(channel_, scratch_,
+           {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
+              slices_[at].take_tails({reply, packing_.tails.get()});
+            }});
+  std::vector<KeyTapeCursor> keys;
+  keys.reserve(slices_.size());
+  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
+  std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
+  while (rounds.front().more()) {
+    uint64_t place = rounds.front().fields().varint();
+    for (size_t round = 1; (place & 1) != 0; ++round) {
+      invariant(round < rounds.size() && rounds[round].more(), "a later round fills each unsettled place");
+      place = rounds[round].fields().varint();
+    }
+    KeyTapeCursor& next = keys[place >> 1];
+    invariant(next.next(), "each head has a key");
+    out.add(static_cast<uint32_t>(place >> 1), next.entry().key, next.entry().count);
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "exchange/owner_slice.h"
+#include "exchange/plan.h"
+#include "exchange/segment_writer.h"
+#include "exchange/slice_channel.h"
+
+namespace prefixsort {
+
+// An owner's work on one range: it orders the keys by their heads alone, and only then fetches the tails.
+// All of it runs on tapes, so a range may be of any size.
+class RangePull {
+ public:
+  // Owners that start at different positions do not all call on the same origin at once.
+  RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources, uint64_t shuffle_seed);
+
+  // Fetches heads, and more of the tied ones, until the order is final.
+  void settle_order(const Bounds& bounds);
+  unsigned tie_rounds() const { return static_cast<unsigned>(orders_.size()) - 1; }
+  // Fetches the tails, and hands over the keys in the settled order.
+  void weave(SegmentWriter& out);
+
+ private:
+  void merge_open_heads();
+
+  SliceChannel& channel_;
+  Scratch scratch_;
+  Packing packing_;
+  std::deque<OwnerSlice> slices_;
+  std::vector<size_t> positions_;  // of the slices that have keys
+  // For each round, for each head that was open, in order: its slice, and whether the next round decides.
+  std::deque<Tape> orders_;
+};
+
+}  // namespace prefixsort

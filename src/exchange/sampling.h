@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "exchange/key_list.h"
+#include "exchange/source_runs.h"
+
+namespace prefixsort {
+
+// A sample is a list of key prefixes, each counting the front-coded bytes that it stands for. Those are
+// what crosses the network, so a key that repeats a million times weighs no more than any other.
+struct SampleLimits {
+  uint64_t keys = 0;
+  uint64_t bytes = 0;
+  uint64_t seed = 0;
+};
+
+// Draws from the first keys of the runs' blocks, which lie evenly over `weight`.
+KeyList sample_runs(const SourceRuns& runs, uint64_t weight, SampleLimits limits);
+
+KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits);
+
+// Cuts the key space into at most `ranges` ranges, whose splitters take at most `max_bytes`. Some ranges
+// are made smaller than the rest, to even out the end of the job.
+pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes);
+
+// Trains the wire's models on heads and tails from all over the runs. Each takes at most `max_bytes`.
+pb::Models train_models(const SourceRuns& runs, uint64_t max_bytes);
+
+}  // namespace prefixsort

@@ -1,0 +1,88 @@
+#include "exchange/segment_writer.h"
+
+#include "strings/lcp.h"
+
+namespace prefixsort {
+namespace {
+
+pb::EdgeKey edge_key(std::string_view key, size_t prefix, std::string_view splitter) {
+  pb::EdgeKey edge;
+  edge.set_length(key.size());
+  edge.set_prefix(prefix);
+  edge.set_splitter_lcp(common_prefix(key, splitter));
+  return edge;
+}
+
+[[noreturn]] void fail_on_order() { fail(Fault::kCorrupt, "a key came out of order or outside its range"); }
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(File file, Options options)
+    : options_(std::move(options)),
+      file_(std::move(file), {.codec = options_.codec, .start_sync = true}),
+      order_([this](std::string_view record) {
+        file_.add_record(Section::kOrder, record);
+        if (options_.spare != nullptr) options_.spare->add_order_record(record);
+      }),
+      parts_(file_, options_.layout.part_bytes()) {}
+
+void SegmentWriter::add(uint32_t position, std::string_view key, uint64_t count) {
+  const std::string_view held = key_.view();
+  const size_t lcp = common_prefix(key, held);
+  if (positions_.empty() || lcp < key.size() || lcp < held.size()) {
+    if (!positions_.empty()) {
+      const bool ascends =
+          lcp < key.size() && (lcp == held.size() || static_cast<uint8_t>(key[lcp]) > static_cast<uint8_t>(held[lcp]));
+      if (!ascends) fail_on_order();
+      write_key(lcp);
+    }
+    key_.advance(lcp, key.substr(lcp));
+    lcp_ = static_cast<uint32_t>(lcp);
+  }
+  count_ += count;
+  positions_.push_back(position);
+}
+
+void SegmentWriter::write_key(size_t next_lcp) {
+  const Entry entry{key_.view(), lcp_, options_.layout.unique() ? 1 : count_};
+  file_.add(entry);
+  order_.add(positions_);
+  parts_.add(entry.key.size() + 1, entry.count);
+  if (options_.spare != nullptr) options_.spare->add(entry, positions_);
+  read_.add(entry.key, count_);
+  if (options_.layout.unique()) kept_.add(entry.key, 1);
+
+  last_prefix_ = distinguishing_prefix(entry.key.size(), count_, std::max<size_t>(lcp_, next_lcp));
+  prefix_sum_ += last_prefix_ * count_;
+  if (distinct_keys_ == 0) {
+    if (entry.key < options_.bounds.from) fail_on_order();
+    first_ = edge_key(entry.key, last_prefix_, options_.bounds.from);
+  }
+  if (++distinct_keys_ % 4096 == 0 && options_.check) options_.check();
+  count_ = 0;
+  positions_.clear();
+}
+
+void SegmentWriter::finish(pb::SegmentNote& note) {
+  if (!positions_.empty()) {
+    write_key(0);
+    const std::optional<std::string>& to = options_.bounds.to;
+    if (to && key_.view() >= *to) fail_on_order();
+    *note.mutable_first() = first_;
+    *note.mutable_last() = edge_key(key_.view(), last_prefix_, to.value_or(""));
+  }
+  order_.finish();
+  note.set_parts(parts_.finish());
+  *note.mutable_read() = to_message(read_);
+  *note.mutable_kept() = to_message(options_.layout.unique() ? kept_ : read_);
+  note.set_distinct_keys(distinct_keys_);
+  note.set_prefix_sum(prefix_sum_);
+
+  pb::Holding holding;
+  *holding.mutable_segment() = note;
+  file_.add_record(Section::kNote, holding.SerializeAsString());
+  file_.finish();
+  if (options_.spare != nullptr) options_.spare->finish(note);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "exchange/key_buffer.h"
+#include "exchange/order.h"
+#include "exchange/parts.h"
+#include "exchange/plan.h"
+#include "exchange/spare.h"
+
+namespace prefixsort {
+
+// Writes a *segment*: a finished range's keys, its order and its parts, with a note of what it adds up to.
+// It takes the keys in a given order and never changes it: a key out of place is an error.
+class SegmentWriter {
+ public:
+  struct Options {
+    Bounds bounds;
+    pb::Layout layout;
+    Codec codec = Codec::kBalanced;
+    SpareWriter* spare = nullptr;  // written in the same pass
+    std::function<void()> check;   // called often; may throw to stop
+  };
+  SegmentWriter(File file, Options options);
+
+  void add(uint32_t position, std::string_view key, uint64_t count);
+  // Completes `note` with the totals, edges and parts, and stores it. Does not sync.
+  void finish(pb::SegmentNote& note);
+
+ private:
+  void write_key(size_t next_lcp);
+
+  Options options_;
+  KeyFileWriter file_;
+  OrderWriter order_;
+  PartCutter parts_;
+  // The key that is held back until the next one shows whether it repeats, and how much of it is shared.
+  KeyBuffer key_;
+  uint32_t lcp_ = 0;
+  uint64_t count_ = 0;
+  std::vector<uint32_t> positions_;
+
+  Totals read_;
+  Totals kept_;
+  uint64_t distinct_keys_ = 0;
+  uint64_t prefix_sum_ = 0;
+  size_t last_prefix_ = 0;
+  pb::EdgeKey first_;
+};
+
+}  // namespace prefixsort

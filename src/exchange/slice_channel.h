@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/tape.h"
+#include "net/meter.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// An owner's line to the origins of a lineup, which it names by position.
+class SliceChannel {
+ public:
+  struct Answer {
+    size_t position = 0;
+    pb::SliceReply reply;
+  };
+
+  virtual ~SliceChannel() = default;
+  // Fills in the source, range and session, and sends.
+  virtual void start(size_t position, pb::SliceRequest request, Counter counter) = 0;
+  // Waits for any answer. Throws if an origin fails, or the attempt is cancelled.
+  virtual Answer next() = 0;
+};
+
+// One step of the protocol with many origins at once.
+struct SliceStep {
+  pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
+  std::vector<size_t> positions;
+  std::function<const Tape&(size_t)> asks;        // packets, for MORE
+  std::function<void(size_t, const Tape&)> take;  // gets each origin's whole reply
+};
+
+// The step alone decides the counter: tails, and the whole keys of a range whose order is stored, are
+// replication. All else is sorting.
+void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step);
+
+}  // namespace prefixsort
