@@ -85,7 +85,8 @@ class Tape {
   };
 
   char* room(size_t bytes) {
-    if (static_cast<size_t>(end_ - at_) < bytes) [[unlikely]] open_chunk(bytes);
+    if (static_cast<size_t>(end_ - at_) < bytes) [[unlikely]]
+      open_chunk(bytes);
     return at_;
   }
   void open_chunk(size_t bytes);

@@ -12,7 +12,6 @@ namespace prefixsort {
 namespace {
 
 constexpr std::array<std::string_view, 3> kMirrorModeNames = {"after-commit", "before-commit", "never"};
-constexpr size_t kMaxNameBytes = 200;
 
 template <typename Parse>
 auto parse_positive(std::string_view option, const std::string& text, Parse parse) {
@@ -58,19 +57,6 @@ pb::JobSpec JobRequest::to_spec() const {
 }
 
 std::string mirror_mode_name(pb::MirrorMode mode) { return std::string(kMirrorModeNames.at(mode)); }
-
-void check_name(std::string_view what, const std::string& name) {
-  const auto is_allowed = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '.' || letter == '_' || letter == '-';
-  };
-  if (name.empty() || name.size() > kMaxNameBytes || name[0] == '.' || name[0] == '-' ||
-      !std::ranges::all_of(name, is_allowed)) {
-    fail(Fault::kUsage,
-         "'{}' cannot name a {}: use 1 to {} letters, digits, dots, underscores and dashes, and start with "
-         "neither a dot nor a dash",
-         name, what, kMaxNameBytes);
-  }
-}
 
 std::string absolute_pattern(const std::string& pattern) {
   if (pattern.empty()) fail(Fault::kUsage, "the pattern is empty; name some files, such as 'data/*.gz'");

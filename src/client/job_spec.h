@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/names.h"
 #include "protocol/records.pb.h"
 
 namespace prefixsort {
@@ -22,8 +23,6 @@ struct JobRequest {
 };
 
 std::string mirror_mode_name(pb::MirrorMode mode);
-// Throws kUsage unless this may name a table or a dataset.
-void check_name(std::string_view what, const std::string& name);
 std::string absolute_pattern(const std::string& pattern);
 
 }  // namespace prefixsort

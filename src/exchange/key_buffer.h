@@ -16,9 +16,11 @@ class KeyBuffer {
 
   // Keeps `lcp` bytes and puts `suffix` after them.
   void advance(size_t lcp, std::string_view suffix) {
-    if (lcp > size_) [[unlikely]] fail(Fault::kCorrupt, "a key shares more than the key before it has");
+    if (lcp > size_) [[unlikely]]
+      fail(Fault::kCorrupt, "a key shares more than the key before it has");
     size_ = lcp + suffix.size();
-    if (size_ > bytes_.size()) [[unlikely]] grow();
+    if (size_ > bytes_.size()) [[unlikely]]
+      grow();
     std::copy(suffix.begin(), suffix.end(), bytes_.data() + lcp);
   }
 

@@ -34,12 +34,4 @@ class KeyTapeCursor {
   Entry entry_;
 };
 
-template <typename T>
-std::vector<T*> pointers_to(std::vector<T>& items) {
-  std::vector<T*> pointers;
-  pointers.reserve(items.size());
-  for (T& item : items) pointers.push_back(&item);
-  return pointers;
-}
-
 }  // namespace prefixsort

@@ -17,7 +17,8 @@ namespace prefixsort {
 //   record = sized packed low bytes of the entries | packed varints of their higher bits
 class OrderWriter {
  public:
-  explicit OrderWriter(std::function<void(std::string_view)> store_record) : store_(std::move(store_record)) {}
+  explicit OrderWriter(std::function<void(std::string_view)> store_record)
+      : store_(std::move(store_record)) {}
 
   void add(std::span<const uint32_t> positions);
   void finish();

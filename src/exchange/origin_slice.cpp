@@ -25,13 +25,15 @@ void end_with_count(PacketWriter& out, uint64_t count) {
 }  // namespace
 
 size_t wish_bytes(const Packing& packing, unsigned round, size_t sent_bytes) {
-  if (packing.send_far_ahead) return round == 0 ? 24 : 256 + (8 * sent_bytes);
+  if (packing.fast_network) return round == 0 ? 24 : 256 + (8 * sent_bytes);
   if (round == 0) return 3;
   return round == 1 ? 16 : 256 + (8 * sent_bytes);
 }
 
 OriginSlice::OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes)
-    : packing_(std::move(packing)), packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)), scratch_(budget) {}
+    : packing_(std::move(packing)),
+      packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
+      scratch_(budget) {}
 
 PacketWriter OriginSlice::start_reply(const TextModel* model) {
   reply_.clear();
@@ -93,8 +95,9 @@ void OriginSlice::extend_heads() {
     }
     const Unsent key = keys.more() ? Unsent::read(keys.fields()) : Unsent{};
     if (key.rest.empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
-    const size_t head = ledger_.next_head(key.sent + key.rest.size(), key.proven, key.sent,
-                                          wish_bytes(packing_, round_, key.sent), spent_bytes_ + out.cost_bytes());
+    const size_t head =
+        ledger_.next_head(key.sent + key.rest.size(), key.proven, key.sent,
+                          wish_bytes(packing_, round_, key.sent), spent_bytes_ + out.cost_bytes());
     const size_t growth = head - key.sent;
     out.add_text(key.rest.substr(0, growth));
     out.end_record(growth == key.rest.size());

@@ -34,7 +34,8 @@ void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
   for (uint64_t index = 0; heads.next(); ++index) {
     const KeyRecord record{heads.number(), HeadTag{index, heads.flag()}.to_count(), heads.text()};
     if (index == 0) {
-      KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(heads_);
+      KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(
+          heads_);
     } else {
       record.write(heads_);
     }

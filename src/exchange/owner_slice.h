@@ -20,7 +20,12 @@ struct HeadTag {
 class OwnerSlice {
  public:
   explicit OwnerSlice(Scratch& scratch)
-      : scratch_(scratch), heads_(scratch), open_(scratch), unsettled_(scratch), asks_(scratch), keys_(scratch) {}
+      : scratch_(scratch),
+        heads_(scratch),
+        open_(scratch),
+        unsettled_(scratch),
+        asks_(scratch),
+        keys_(scratch) {}
 
   void take_heads(PacketReader heads, std::string_view lower_bound);
   bool empty() const { return heads_.empty(); }

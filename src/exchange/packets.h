@@ -26,7 +26,8 @@ class PacketWriter {
   void end_record(bool flag) {
     if (records_ % 8 == 0) flags_ += '\0';
     flags_.back() = static_cast<char>(flags_.back() | (static_cast<int>(flag) << (records_++ % 8)));
-    if (open_bytes() >= packet_bytes_) [[unlikely]] flush();
+    if (open_bytes() >= packet_bytes_) [[unlikely]]
+      flush();
   }
   void finish();
 

@@ -26,7 +26,7 @@ struct Packing {
   Codec codec = Codec::kSmall;
   std::shared_ptr<const TextModel> heads;  // may be null
   std::shared_ptr<const TextModel> tails;
-  bool send_far_ahead = false;  // saves rounds, and so CPU, at the price of more bytes counted as sorting
+  bool fast_network = false;  // CPU is dearer than bytes
 };
 
 // What origins and owners must agree on.

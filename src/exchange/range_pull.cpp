@@ -17,10 +17,11 @@ RangePull::RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing,
 }
 
 void RangePull::settle_order(const Bounds& bounds) {
-  run_step(channel_, scratch_,
-           {.step = pb::SliceRequest::HEADS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
-              slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
-            }});
+  run_step(
+      channel_, scratch_,
+      {.step = pb::SliceRequest::HEADS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
+         slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
+       }});
   std::erase_if(positions_, [&](size_t at) { return slices_[at].empty(); });
   for (;;) {
     merge_open_heads();
@@ -64,10 +65,11 @@ void RangePull::merge_open_heads() {
 }
 
 void RangePull::weave(SegmentWriter& out) {
-  run_step(channel_, scratch_,
-           {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
-              slices_[at].take_tails({reply, packing_.tails.get()});
-            }});
+  run_step(
+      channel_, scratch_,
+      {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
+         slices_[at].take_tails({reply, packing_.tails.get()});
+       }});
   std::vector<KeyTapeCursor> keys;
   keys.reserve(slices_.size());
   for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());

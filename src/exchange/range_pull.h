@@ -16,7 +16,8 @@ namespace prefixsort {
 class RangePull {
  public:
   // Owners that start at different positions do not all call on the same origin at once.
-  RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources, uint64_t shuffle_seed);
+  RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources,
+            uint64_t shuffle_seed);
 
   // Fetches heads, and more of the tied ones, until the order is final.
   void settle_order(const Bounds& bounds);

@@ -143,7 +143,8 @@ KeyList sample_runs(const SourceRuns& runs, uint64_t weight, SampleLimits limits
     const double stride = std::max(1.0, blocks / static_cast<double>(keys));
     const auto each = static_cast<uint64_t>(static_cast<double>(weight) * stride / blocks) + 1;
     std::vector<BlockSampler> cursors;
-    for (const auto& run : runs) cursors.emplace_back(*run, stride, random_phase(limits.seed + cursors.size()), each);
+    for (const auto& run : runs)
+      cursors.emplace_back(*run, stride, random_phase(limits.seed + cursors.size()), each);
     return cursors;
   };
   return thin_to_fit(make_cursors, weight, limits);
@@ -152,7 +153,9 @@ KeyList sample_runs(const SourceRuns& runs, uint64_t weight, SampleLimits limits
 KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits) {
   uint64_t weight = 0;
   for (const KeyList& sample : samples) weight += sample.total_count();
-  const auto make_cursors = [&](uint64_t) { return std::vector<KeyList::Cursor>(samples.begin(), samples.end()); };
+  const auto make_cursors = [&](uint64_t) {
+    return std::vector<KeyList::Cursor>(samples.begin(), samples.end());
+  };
   return thin_to_fit(make_cursors, weight, limits);
 }
 

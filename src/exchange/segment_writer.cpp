@@ -31,8 +31,8 @@ void SegmentWriter::add(uint32_t position, std::string_view key, uint64_t count)
   const size_t lcp = common_prefix(key, held);
   if (positions_.empty() || lcp < key.size() || lcp < held.size()) {
     if (!positions_.empty()) {
-      const bool ascends =
-          lcp < key.size() && (lcp == held.size() || static_cast<uint8_t>(key[lcp]) > static_cast<uint8_t>(held[lcp]));
+      const bool ascends = lcp < key.size() && (lcp == held.size() || static_cast<uint8_t>(key[lcp]) >
+                                                                          static_cast<uint8_t>(held[lcp]));
       if (!ascends) fail_on_order();
       write_key(lcp);
     }
@@ -63,7 +63,7 @@ void SegmentWriter::write_key(size_t next_lcp) {
   positions_.clear();
 }
 
-void SegmentWriter::finish(pb::SegmentNote& note) {
+pb::SegmentNote SegmentWriter::finish(pb::SegmentNote note) {
   if (!positions_.empty()) {
     write_key(0);
     const std::optional<std::string>& to = options_.bounds.to;
@@ -77,12 +77,19 @@ void SegmentWriter::finish(pb::SegmentNote& note) {
   *note.mutable_kept() = to_message(options_.layout.unique() ? kept_ : read_);
   note.set_distinct_keys(distinct_keys_);
   note.set_prefix_sum(prefix_sum_);
+  if (options_.original != nullptr) {
+    if (to_totals(note.kept()) != to_totals(options_.original->kept())) {
+      fail(Fault::kCorrupt, "a rebuilt range differs from the original");
+    }
+    note = *options_.original;  // under -u, spares do not have the counts that D was taken from
+  }
 
   pb::Holding holding;
   *holding.mutable_segment() = note;
   file_.add_record(Section::kNote, holding.SerializeAsString());
   file_.finish();
   if (options_.spare != nullptr) options_.spare->finish(note);
+  return note;
 }
 
 }  // namespace prefixsort

@@ -19,14 +19,15 @@ class SegmentWriter {
     Bounds bounds;
     pb::Layout layout;
     Codec codec = Codec::kBalanced;
-    SpareWriter* spare = nullptr;  // written in the same pass
-    std::function<void()> check;   // called often; may throw to stop
+    SpareWriter* spare = nullptr;               // written in the same pass
+    const pb::SegmentNote* original = nullptr;  // if it is rebuilt: it must come out with the same keys
+    std::function<void()> check;                // called often; may throw to stop
   };
   SegmentWriter(File file, Options options);
 
   void add(uint32_t position, std::string_view key, uint64_t count);
   // Completes `note` with the totals, edges and parts, and stores it. Does not sync.
-  void finish(pb::SegmentNote& note);
+  pb::SegmentNote finish(pb::SegmentNote note);
 
  private:
   void write_key(size_t next_lcp);

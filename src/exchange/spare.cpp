@@ -13,8 +13,8 @@ std::vector<bool> positions_of(const Ids& lineup, const Ids& sources) {
   return found;
 }
 
-SpareWriter::SpareWriter(File file, const Ids& lineup, const Ids& covers)
-    : file_(std::move(file), {.codec = Codec::kSmall, .block_bytes = 256 << 10}),
+SpareWriter::SpareWriter(File file, const Ids& lineup, const Ids& covers, Codec codec)
+    : file_(std::move(file), {.codec = codec, .block_bytes = 256 << 10}),
       covers_(to_id_set(covers)),
       covered_(positions_of(lineup, covers)) {}
 

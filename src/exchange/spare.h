@@ -16,7 +16,7 @@ std::vector<bool> positions_of(const Ids& lineup, const Ids& sources);
 // range. Sources are covered if they are lost, or on the owner's machine, and so are no second copy.
 class SpareWriter {
  public:
-  SpareWriter(File file, const Ids& lineup, const Ids& covers);
+  SpareWriter(File file, const Ids& lineup, const Ids& covers, Codec codec = Codec::kSmall);
 
   // Takes every key of the range, with its sources.
   void add(const Entry& entry, std::span<const uint32_t> positions);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/node_id.h"
@@ -32,6 +33,13 @@ uint64_t random_id();
 std::string job_name(uint64_t job);
 
 pb::FileName file_name(uint64_t job, pb::Kind kind, uint64_t id, uint64_t serial = 0);
+
+// A file's name, in a form that sorts.
+using FileKey = std::tuple<uint64_t, pb::Kind, uint64_t, uint64_t>;
+inline FileKey to_key(const pb::FileName& name) {
+  return {name.job(), name.kind(), name.id(), name.serial()};
+}
+inline pb::FileName to_name(const FileKey& key) { return std::apply(file_name, key); }
 
 inline Totals to_totals(const pb::Totals& totals) { return {totals.keys(), totals.bytes(), totals.digest()}; }
 pb::Totals to_message(const Totals& totals);

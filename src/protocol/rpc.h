@@ -22,4 +22,23 @@ Message call(Network& network, NodeId peer, const pb::Request& request, CallOpti
   return parse<Message>(network.call(peer, request.SerializeAsString(), options).body);
 }
 
+// Answers with what `work` returns (nothing, bytes or a message), or refuses with what it throws.
+template <typename Work>
+void answer_or_refuse(Incoming& call, const Work& work, const std::string& error_prefix = "") {
+  try {
+    using Result = decltype(work());
+    if constexpr (std::is_void_v<Result>) {
+      work();
+      call.answer({});
+    } else if constexpr (std::is_same_v<Result, std::string>) {
+      call.answer(work());
+    } else {
+      call.answer(work().SerializeAsString());
+    }
+  } catch (const std::exception& error) {
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    call.refuse({ours != nullptr ? ours->fault() : Fault::kFailed, error_prefix + error.what()});
+  }
+}
+
 }  // namespace prefixsort

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace prefixsort {
+
+// Runs work in order of arrival on a bounded number of threads. They start only when needed, since a
+// thousand nodes may share a machine. Work must not throw.
+class Workers {
+ public:
+  explicit Workers(unsigned max_threads) : max_threads_(max_threads) {}
+  ~Workers();  // drops what has not started, and waits for the rest
+
+  void post(std::function<void()> work);
+
+ private:
+  void run();
+
+  unsigned max_threads_;
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::function<void()>> queue_;
+  size_t idle_ = 0;
+  bool stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace prefixsort

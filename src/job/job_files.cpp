@@ -1,0 +1,78 @@
+#include "job/job_files.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+namespace {
+
+template <typename T>
+void add_once(std::vector<T>& items, T item) {
+  if (std::ranges::find(items, item) == items.end()) items.push_back(item);
+}
+
+}  // namespace
+
+void JobFiles::add(NodeId node, const pb::Holding& holding) {
+  const pb::FileName& name = holding.name();
+  ++version;
+  if (name.kind() == pb::KIND_SOURCE) {
+    if (!sources.contains(name.id())) ++inputs_version;
+    sources[name.id()] = holding.source();
+  } else if (name.kind() == pb::KIND_CHUNK) {
+    ++inputs_version;
+    add_once(chunks[name.id()], node);
+  } else {
+    Attempt& attempt = attempts[name.id()];
+    attempt.note = holding.segment();
+    add_once(attempts_of_range[attempt.note.range()], name.id());
+    changed_ranges.push_back(attempt.note.range());
+    if (name.kind() == pb::KIND_SEGMENT) {
+      add_once(attempt.copies, node);
+    } else if (std::ranges::count(attempt.spares, name.serial(), &Spare::serial) == 0) {
+      attempt.spares.push_back({node, name.serial(), to_ids(holding.covers())});
+    }
+  }
+}
+
+void JobFiles::remove(NodeId node, const pb::FileName& name) {
+  ++version;
+  if (name.kind() == pb::KIND_SOURCE) {
+    inputs_version += sources.erase(name.id());
+  } else if (name.kind() == pb::KIND_CHUNK) {
+    ++inputs_version;
+    std::erase(chunks[name.id()], node);
+    if (chunks[name.id()].empty()) chunks.erase(name.id());
+  } else if (const auto found = attempts.find(name.id()); found != attempts.end()) {
+    Attempt& attempt = found->second;
+    changed_ranges.push_back(attempt.note.range());
+    if (name.kind() == pb::KIND_SEGMENT) {
+      std::erase(attempt.copies, node);
+    } else {
+      std::erase_if(attempt.spares,
+                    [&](const Spare& spare) { return spare.node == node && spare.serial == name.serial(); });
+    }
+    if (attempt.copies.empty() && attempt.spares.empty()) {
+      std::erase(attempts_of_range[attempt.note.range()], name.id());
+      attempts.erase(found);
+    }
+  }
+}
+
+std::vector<PlacedFile> list_files(uint64_t job, const JobFiles& files) {
+  std::vector<PlacedFile> all;
+  all.reserve(files.sources.size() + files.chunks.size() + files.attempts.size());
+  for (const auto& [id, note] : files.sources)
+    all.push_back({origin_of(id), file_name(job, pb::KIND_SOURCE, id)});
+  for (const auto& [id, holders] : files.chunks) {
+    for (const NodeId node : holders) all.push_back({node, file_name(job, pb::KIND_CHUNK, id)});
+  }
+  for (const auto& [id, attempt] : files.attempts) {
+    for (const NodeId node : attempt.copies) all.push_back({node, file_name(job, pb::KIND_SEGMENT, id)});
+    for (const auto& spare : attempt.spares) {
+      all.push_back({spare.node, file_name(job, pb::KIND_SPARE, id, spare.serial)});
+    }
+  }
+  return all;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace prefixsort {
+
+// Where one job's files are, as the nodes last listed them. Files on nodes that are down stay listed.
+struct JobFiles {
+  struct Spare {
+    NodeId node = kNoNode;
+    uint64_t serial = 0;
+    Ids covers;
+  };
+  struct Attempt {
+    pb::SegmentNote note;
+    std::vector<NodeId> copies;
+    std::vector<Spare> spares;
+  };
+
+  void add(NodeId node, const pb::Holding& holding);
+  void remove(NodeId node, const pb::FileName& name);
+  bool empty() const { return sources.empty() && attempts.empty() && chunks.empty(); }
+
+  std::map<uint64_t, pb::SourceNote> sources;
+  std::map<uint64_t, Attempt> attempts;
+  std::map<uint64_t, std::vector<NodeId>> chunks;
+  std::map<uint32_t, Ids> attempts_of_range;
+
+  uint64_t stored_bytes = 0;
+  uint64_t version = 1;
+  uint64_t inputs_version = 1;           // rises when sources or chunks come or go
+  std::vector<uint32_t> changed_ranges;  // taken by whoever follows the job
+};
+
+struct PlacedFile {
+  NodeId node = kNoNode;
+  pb::FileName name;
+};
+
+std::vector<PlacedFile> list_files(uint64_t job, const JobFiles& files);
+
+}  // namespace prefixsort

@@ -1,0 +1,112 @@
+#include "job/job_machine.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+void JobMachine::task_returned(uint64_t task) {
+  if (scheduler_) scheduler_->free_slot(task);
+}
+
+void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
+  job_.now_ms = now_ms;
+  job_.placement.update(now_ms);
+  if (!sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
+}
+
+std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
+  job_.now_ms = now_ms;
+  job_.placement.update(now_ms);
+  if (now_ms >= next_poll_ms_) {
+    next_poll_ms_ = now_ms + 200;
+    find_straggler();
+    watch_patience();
+  }
+  sourcing_.advance(!scheduler_ || scheduler_->needs_lineup());
+  if (scheduler_ && job_.failure.empty())
+    scheduler_->advance(plan_shared_ && lineup() ? &*lineup() : nullptr);
+  return std::exchange(job_.commands, {});
+}
+
+// One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
+void JobMachine::find_straggler() {
+  const size_t nodes = job_.world.nodes.size();
+  const auto& current = lineup();
+  if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
+  std::map<NodeId, size_t> votes;
+  size_t voters = 0;
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (!scheduler_->busy(node)) continue;
+    ++voters;
+    if (job_.world.up(job_.world.nodes[node].waiting_on)) ++votes[job_.world.nodes[node].waiting_on];
+  }
+  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
+  const NodeId named =
+      most != votes.end() && most->second >= std::max<size_t>(2, voters / 2) ? most->first : kNoNode;
+  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = job_.now_ms;
+  if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
+
+  // An origin with far more than its share is busy, not slow.
+  uint64_t its_bytes = 0;
+  for (const uint64_t source : current->sources) {
+    const auto note = job_.files.sources.find(source);
+    if (origin_of(source) == named && note != job_.files.sources.end())
+      its_bytes += note->second.front_coded_bytes();
+  }
+  if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.placement.slow(named) ||
+      !sourcing_.can_do_without(named)) {
+    return;
+  }
+  job_.placement.note_slow(named);
+  job_.crashed = true;
+  stragglers_.push_back(named);
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (!scheduler_->busy(node)) continue;
+    job_.commands.push_back({.node = node});
+    job_.commands.back().request.mutable_cancel()->add_needing(named);
+  }
+}
+
+void JobMachine::watch_patience() {
+  std::vector<NodeId> everyone(job_.world.nodes.size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  std::string reason = job_.blocked;
+  if (reason.empty() && machines_keeping(job_.world, everyone) < 2) {
+    reason = "fewer than two machines are up, so there is nowhere to put a second copy";
+  }
+  if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms;
+  waiting_for_ = reason;
+  const auto waited_ms = static_cast<uint64_t>(job_.now_ms - waiting_since_ms_);
+  if (!reason.empty() && waited_ms > job_.record.spec().patience_ms() && job_.failure.empty()) {
+    job_.failure = fmt::format("gave up after {} s: {}", waited_ms / 1000, reason);
+  }
+}
+
+bool JobMachine::can_commit() const {
+  if (!scheduler_ || !scheduler_->all_safe() || !job_.failure.empty()) return false;
+  // A source on a node that is down is no copy in any case: spares stand in for it.
+  return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
+    return source.second.durable() || !job_.world.up(origin_of(source.first));
+  });
+}
+
+void JobMachine::describe_progress(pb::JobView& view) const {
+  const auto& current = lineup();
+  view.mutable_stragglers()->Assign(stragglers_.begin(), stragglers_.end());
+  if (current) view.set_input_bytes(current->input.totals().bytes());
+  if (scheduler_ && current) {
+    view.set_phase(scheduler_->all_safe() ? "committing" : "exchanging");
+    view.set_total(view.input_bytes());
+    view.set_done(static_cast<uint64_t>(scheduler_->share_done() * static_cast<double>(view.total())));
+  } else {
+    view.set_phase(current ? "planning" : "sorting");
+    view.set_total(sourcing_.splits());
+    view.set_done(sourcing_.splits_sorted());
+  }
+  if (!waiting_for_.empty()) view.set_phase("waiting: " + waiting_for_);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "job/scheduler.h"
+#include "job/sourcing.h"
+
+namespace prefixsort {
+
+// The coordinator of one job, as a pure state machine: events in, commands out.
+class JobMachine {
+ public:
+  explicit JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {}
+
+  // Events. Changes to the world and to the files need none: `advance` sees them.
+  void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
+  void plan_is_shared() { plan_shared_ = true; }
+  void note_crash() { job_.crashed = true; }
+  void task_returned(uint64_t task);
+  void task_settled(const Outcome& outcome, int64_t now_ms);
+
+  std::vector<NodeCommand> advance(int64_t now_ms);
+
+  // What the machine wants of its driver, as of the last `advance`.
+  const std::string& failure() const { return job_.failure; }
+  bool wants_plan() const { return !plan_shared_ && lineup() && (!scheduler_ || scheduler_->needs_lineup()); }
+  // Every range survives the loss of any one machine, and all that this rests on is synced.
+  bool can_commit() const;
+
+  const std::optional<Lineup>& lineup() const { return sourcing_.lineup(); }
+  const std::optional<Scheduler>& scheduler() const { return scheduler_; }
+  bool crashed() const { return job_.crashed; }
+  bool waiting() const { return !waiting_for_.empty(); }
+  void describe_progress(pb::JobView& view) const;
+
+ private:
+  void find_straggler();
+  void watch_patience();
+
+  JobSetting job_;
+  Sourcing sourcing_;
+  std::optional<Scheduler> scheduler_;
+  bool plan_shared_ = false;
+  std::string waiting_for_;
+  int64_t waiting_since_ms_ = 0;
+  std::vector<NodeId> stragglers_;
+  NodeId suspect_ = kNoNode;
+  int64_t suspect_since_ms_ = 0;
+  int64_t next_poll_ms_ = 0;
+};
+
+}  // namespace prefixsort

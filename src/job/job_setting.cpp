@@ -1,0 +1,22 @@
+#include "job/job_setting.h"
+
+namespace prefixsort {
+
+void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& failures) {
+  if (!outcome.error || outcome.error->fault() == Fault::kCancelled) return;
+  const Fault fault = outcome.error->fault();
+  crashed = true;
+  // A node that is down gets no work anyway, and its failures say nothing about the work.
+  const bool culprit_down = outcome.culprit != kNoNode && !world.up(outcome.culprit);
+  if (fault != Fault::kBadInput && (!world.up(node) || culprit_down)) return;
+  placement.note_failure(node);
+  placement.note_failure(outcome.culprit);
+
+  // A broken link may heal, so it gets more tries than a broken disk.
+  constexpr unsigned kFailureLimit = 30;
+  failures += fault == Fault::kUnreachable || fault == Fault::kStale ? 1 : 5;
+  if (failure.empty() && (fault == Fault::kBadInput || failures >= kFailureLimit))
+    failure = outcome.error->what();
+}
+
+}  // namespace prefixsort

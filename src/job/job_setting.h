@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "job/job_files.h"
+#include "job/placement.h"
+
+namespace prefixsort {
+
+// What the parts of a job's coordinator share.
+struct JobSetting {
+  pb::JobRecord record;
+  pb::Dataset dataset;  // if the input is chunks
+  uint64_t epoch = 0;
+  unsigned range_slots = 0;
+  const World& world;
+  JobFiles& files;
+  const JobFiles& chunk_files;
+
+  Placement placement{world};
+  int64_t now_ms = 0;
+  std::vector<NodeCommand> commands;  // to be sent
+  uint64_t last_task = 0;
+  bool crashed = false;  // some work was lost, so the bound on sorting bytes no longer holds
+  std::string failure;   // once set, the job has failed
+  std::string blocked;   // why it cannot go on just now
+
+  uint64_t issue(NodeCommand command) {
+    command.task = ++last_task;
+    commands.push_back(std::move(command));
+    return last_task;
+  }
+  void call_off(NodeId node, uint64_t source_or_attempt) {
+    commands.push_back({.node = node});
+    commands.back().request.mutable_cancel()->add_tasks(source_or_attempt);
+  }
+  // Rests the nodes that are to blame, and fails the job if the same piece of work keeps failing.
+  void note_failure(const Outcome& outcome, NodeId node, unsigned& failures);
+};
+
+}  // namespace prefixsort

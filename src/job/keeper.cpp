@@ -1,0 +1,174 @@
+#include "job/keeper.h"
+
+#include <algorithm>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+constexpr unsigned kTasksPerNode = 2;
+
+}  // namespace
+
+Keeper::Keeper(Subject subject, const World& world, JobFiles& files)
+    : subject_(std::move(subject)),
+      world_(world),
+      files_(files),
+      judge_(world, files),
+      placement_(world),
+      in_work_(items()) {}
+
+size_t Keeper::items() const {
+  return static_cast<size_t>(subject_.manifest.ranges_size()) +
+         static_cast<size_t>(subject_.dataset.chunks_size());
+}
+
+pb::FileName Keeper::name_of(size_t item) const {
+  const int at = static_cast<int>(item);
+  return subject_.record.has_spec()
+             ? file_name(subject_.record.id(), pb::KIND_SEGMENT, subject_.manifest.ranges(at).attempt())
+             : file_name(subject_.record.id(), pb::KIND_CHUNK, subject_.dataset.chunks(at).id());
+}
+
+Assessment Keeper::assess(size_t item) {
+  const pb::FileName name = name_of(item);
+  if (name.kind() == pb::KIND_SEGMENT) {
+    // An empty range needs no file.
+    return subject_.manifest.ranges(static_cast<int>(item)).parts() == 0 ? Assessment{Safety::kMirrored}
+                                                                         : judge_.assess(name.id());
+  }
+  const auto found = files_.chunks.find(name.id());
+  return found == files_.chunks.end() ? Assessment() : assess_copies(world_, found->second);
+}
+
+const Keeper::Health& Keeper::health() {
+  const Versions now(world_.version, files_.version);
+  if (std::exchange(judged_, now) == now) return health_;
+  health_ = {};
+  for (size_t item = 0; item < items(); ++item) {
+    const Safety safety = assess(item).safety;
+    health_.mirrored += safety == Safety::kMirrored ? 1 : 0;
+    health_.at_risk += safety >= Safety::kExposed ? 1 : 0;
+    health_.unreadable += safety == Safety::kLost ? 1 : 0;
+  }
+  return health_;
+}
+
+bool Keeper::needs_work(const Assessment& state) const {
+  if (state.safety == Safety::kSpread) {
+    return effort_ == Effort::kFull && subject_.record.spec().mirror() != pb::MIRROR_NEVER;
+  }
+  return state.safety == Safety::kRebuildable ||
+         (state.safety == Safety::kExposed && effort_ >= Effort::kSafe);
+}
+
+void Keeper::enqueue(size_t item) {
+  const Assessment state = assess(item);
+  if (in_work_[item] || !needs_work(state)) return;
+  std::deque<size_t>& queue = queues_[state.node];
+  // Readers wait for rebuilds, so those go first, in key order.
+  const auto place =
+      state.safety != Safety::kRebuildable ? queue.end() : std::ranges::find_if(queue, [&](size_t other) {
+        return assess(other).safety != Safety::kRebuildable;
+      });
+  queue.insert(place, item);
+}
+
+std::vector<NodeCommand> Keeper::advance(int64_t now_ms, Effort effort) {
+  placement_.update(now_ms);
+  const Versions now(world_.version, files_.version);
+  const bool new_effort = std::exchange(effort_, effort) != effort;
+  if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
+    scanned_ = now;
+    queues_.clear();
+    for (size_t item = 0; item < items(); ++item) enqueue(item);
+    files_.changed_ranges.clear();
+  }
+  for (const uint32_t range : std::exchange(files_.changed_ranges, {})) {
+    if (range < items()) enqueue(range);
+  }
+
+  std::vector<NodeCommand> commands;
+  for (auto& [node, queue] : queues_) {
+    for (; !queue.empty() && load_[node] < kTasksPerNode && placement_.rested(node); queue.pop_front()) {
+      const size_t item = queue.front();
+      const Assessment state = assess(item);
+      if (in_work_[item] || !needs_work(state)) continue;
+      const pb::FileName name = name_of(item);
+      if (state.safety == Safety::kRebuildable) {
+        commands.push_back(rebuild_command(name.id(), state.node, subject_.splitters,
+                                           static_cast<uint32_t>(item), subject_.record.spec().layout(),
+                                           Counter::kMirror));
+      } else if (const NodeId target = placement_.mirror_target(state.node); target != kNoNode) {
+        const Counter counter = name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror;
+        commands.push_back(copy_command(name, state.node, target, counter));
+      } else {
+        break;
+      }
+      commands.back().task = ++last_task_;
+      work_[last_task_] = {item, state.node};
+      in_work_[item] = true;
+      ++load_[state.node];
+    }
+  }
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  return commands;
+}
+
+void Keeper::settle(const Outcome& outcome, int64_t now_ms) {
+  const auto entry = work_.extract(outcome.task);
+  if (!entry) return;
+  const Work& work = entry.mapped();
+  placement_.update(now_ms);
+  --load_[work.node];
+  in_work_[work.item] = false;
+  if (outcome.error) {
+    placement_.note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
+  } else {
+    placement_.note_success(work.node);
+  }
+  enqueue(work.item);
+}
+
+// Of a mirrored item, all but one copy on each of two machines.
+void Keeper::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
+  const pb::FileName name = name_of(item);
+  std::set<uint32_t> kept;
+  for (const NodeId node :
+       name.kind() == pb::KIND_CHUNK ? files_.chunks.at(name.id()) : files_.attempts.at(name.id()).copies) {
+    if (!world_.keeps(node) || kept.size() == 2 || !kept.insert(world_.machine(node)).second)
+      garbage.push_back({node, name});
+  }
+}
+
+std::vector<PlacedFile> Keeper::take_garbage() {
+  const Versions now(world_.version, files_.version);
+  if (!work_.empty() || std::exchange(swept_, now) == now) return {};
+  std::vector<PlacedFile> garbage;
+  std::set<FileKey> wanted;
+  std::set<uint64_t> unmirrored;
+  for (size_t item = 0; item < items(); ++item) {
+    const Assessment state = assess(item);
+    if (state.safety != Safety::kMirrored) {
+      unmirrored.insert(name_of(item).id());
+    } else if (state.node == kNoNode) {
+      continue;
+    } else {
+      collect_surplus(item, garbage);
+    }
+    wanted.insert(to_key(name_of(item)));
+  }
+  for (PlacedFile& file : list_files(subject_.record.id(), files_)) {
+    const pb::Kind kind = file.name.kind();
+    // While any range rests on the runs they all stay, unless a drained node waits to be empty.
+    const bool needed = (kind == pb::KIND_SOURCE && !unmirrored.empty() &&
+                         (world_.keeps(file.node) || health().at_risk > 0)) ||
+                        (kind == pb::KIND_SPARE && unmirrored.contains(file.name.id())) ||
+                        wanted.contains(to_key(file.name));
+    if (!needed) garbage.push_back(std::move(file));
+  }
+  std::erase_if(garbage, [&](const PlacedFile& file) { return !world_.up(file.node); });
+  return garbage;
+}
+
+}  // namespace prefixsort

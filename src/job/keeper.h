@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "job/safety.h"
+
+namespace prefixsort {
+
+// Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
+class Keeper {
+ public:
+  struct Subject {
+    pb::JobRecord record;
+    pb::Manifest manifest;  // of a table
+    KeyList splitters;
+    pb::Dataset dataset;  // or of a dataset
+  };
+  enum class Effort : uint8_t {
+    kReadable,  // only rebuild what readers lack
+    kSafe,      // also make second copies where one more failure would lose keys
+    kFull,      // also mirror, if the table asks for it
+  };
+  struct Health {
+    uint64_t mirrored = 0;
+    uint64_t at_risk = 0;
+    uint64_t unreadable = 0;
+  };
+
+  Keeper(Subject subject, const World& world, JobFiles& files);
+
+  std::vector<NodeCommand> advance(int64_t now_ms, Effort effort);
+  void settle(const Outcome& outcome, int64_t now_ms);
+  // Files that can go at once, all together. Empty unless something has changed since the last call.
+  std::vector<PlacedFile> take_garbage();
+
+  const Subject& subject() const { return subject_; }
+  bool idle() const { return work_.empty(); }
+  Assessment assess(size_t item);
+  const Health& health();
+  bool mirrored() { return health().mirrored == items(); }
+
+ private:
+  struct Work {
+    size_t item = 0;
+    NodeId node = kNoNode;
+  };
+  size_t items() const;
+  pb::FileName name_of(size_t item) const;
+  bool needs_work(const Assessment& state) const;
+  void enqueue(size_t item);
+  void collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const;
+
+  Subject subject_;
+  const World& world_;
+  JobFiles& files_;
+  SafetyJudge judge_;
+  Placement placement_;
+  Effort effort_ = Effort::kReadable;
+  std::map<NodeId, std::deque<size_t>> queues_;
+  std::map<NodeId, unsigned> load_;
+  std::map<uint64_t, Work> work_;
+  std::vector<bool> in_work_;
+  uint64_t last_task_ = 0;
+  using Versions = std::pair<uint64_t, uint64_t>;
+  Versions scanned_;
+  Versions swept_;
+  Versions judged_;
+  Health health_;
+};
+
+}  // namespace prefixsort

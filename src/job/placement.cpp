@@ -1,0 +1,58 @@
+#include "job/placement.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace prefixsort {
+namespace {
+
+constexpr uint32_t kGroupMachines = 4;
+
+}  // namespace
+
+void Placement::update(int64_t now_ms) {
+  now_ms_ = now_ms;
+  if (standing_.size() == world_.nodes.size()) return;
+  standing_.resize(world_.nodes.size());
+  const uint32_t machines = std::ranges::max(world_.nodes, {}, &NodeView::machine).machine + 1;
+  groups_.assign(std::max(1U, machines / kGroupMachines) + 1, {});
+  for (NodeId node = 0; node < world_.nodes.size(); ++node) {
+    groups_[std::min<size_t>(world_.machine(node) / kGroupMachines, groups_.size() - 2)].push_back(node);
+    groups_.back().push_back(node);  // the last group is everyone
+    standing_[node].turn = node;
+  }
+}
+
+void Placement::note_failure(NodeId node) {
+  if (node >= standing_.size()) return;
+  Standing& standing = standing_[node];
+  standing.failures = std::min(standing.failures + 1, 7U);
+  standing.rest_until_ms = now_ms_ + (int64_t{50} << standing.failures);
+}
+
+template <typename Nodes>
+NodeId Placement::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
+  for (size_t tries = 0; tries < nodes.size(); ++tries) {
+    const NodeId node = nodes[++turn % nodes.size()];
+    if (usable(node) && world_.machine(node) != world_.machine(from)) return node;
+  }
+  return kNoNode;
+}
+
+NodeId Placement::spare_target(NodeId from) {
+  const NodeId target = next_of(groups_.back(), from, standing_[from].turn);
+  if (target != kNoNode) return target;
+  // A slow node is better than none.
+  const auto found = std::ranges::find_if(groups_.back(), [&](NodeId node) {
+    return world_.keeps(node) && rested(node) && world_.machine(node) != world_.machine(from);
+  });
+  return found == groups_.back().end() ? kNoNode : *found;
+}
+
+NodeId Placement::mirror_target(NodeId from) {
+  const auto& group = groups_[std::min<size_t>(world_.machine(from) / kGroupMachines, groups_.size() - 2)];
+  const NodeId target = next_of(group, from, standing_[from].turn);
+  return target != kNoNode ? target : spare_target(from);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "job/world.h"
+
+namespace prefixsort {
+
+// Chooses the nodes that get work and copies, and steers clear of those that have just failed or are slow.
+class Placement {
+ public:
+  explicit Placement(const World& world) : world_(world) {}
+
+  // Call before the rest, whenever time has passed or the world has changed.
+  void update(int64_t now_ms);
+
+  bool usable(NodeId node) const { return world_.keeps(node) && !standing_[node].slow && rested(node); }
+  bool rested(NodeId node) const {
+    return node >= standing_.size() || standing_[node].rest_until_ms <= now_ms_;
+  }
+  bool slow(NodeId node) const { return node < standing_.size() && standing_[node].slow; }
+  void note_failure(NodeId node);
+  void note_success(NodeId node) { standing_[node].failures = 0; }
+  void note_slow(NodeId node) { standing_[node].slow = true; }
+
+  // Both return a node on another machine than `from`, or kNoNode.
+  // Spares go all over the cluster, so that a lost machine's ranges are rebuilt in parallel.
+  NodeId spare_target(NodeId from);
+  // Mirrors stay within groups of about four machines: few pairs then share data, yet three machines
+  // share the repair of the fourth.
+  NodeId mirror_target(NodeId from);
+
+ private:
+  struct Standing {
+    unsigned failures = 0;
+    int64_t rest_until_ms = 0;
+    bool slow = false;
+    size_t turn = 0;
+  };
+  template <typename Nodes>
+  NodeId next_of(const Nodes& nodes, NodeId from, size_t& turn) const;
+
+  const World& world_;
+  int64_t now_ms_ = 0;
+  std::vector<Standing> standing_;
+  std::vector<std::vector<NodeId>> groups_;
+};
+
+}  // namespace prefixsort

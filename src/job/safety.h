@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "exchange/key_list.h"
+#include "job/job_files.h"
+#include "job/placement.h"
+
+namespace prefixsort {
+
+// How well a finished range is held, from best to worst.
+enum class Safety : uint8_t {
+  kMirrored,     // its segment is on two machines
+  kSpread,       // on one, and could be rebuilt without that machine
+  kExposed,      // on one, and could not
+  kRebuildable,  // on none
+  kLost,         // until some node returns
+};
+
+struct Assessment {
+  Safety safety = Safety::kLost;
+  NodeId node = kNoNode;  // holds the segment, or the spares to rebuild it from
+  // If exposed:
+  Ids needed;                     // the sources that one node's spares must cover
+  NodeId spare_holder = kNoNode;  // the node that comes closest
+  Ids uncovered;                  // what that node lacks
+};
+
+// The one judge of whether a range survives the loss of any one machine, before commit and after.
+class SafetyJudge {
+ public:
+  SafetyJudge(const World& world, const JobFiles& files) : world_(world), files_(files) {}
+
+  Assessment assess(uint64_t attempt_id);
+
+ private:
+  // Many attempts share a lineup, which may have ten thousand sources.
+  struct Lineup {
+    Ids away;     // cannot be read
+    Ids no_copy;  // those, and the ones on drained nodes
+    std::map<uint32_t, Ids> by_machine;
+  };
+  const Lineup& survey(const pb::IdSet& lineup);
+
+  const World& world_;
+  const JobFiles& files_;
+  std::pair<uint64_t, uint64_t> surveyed_versions_;
+  std::map<Ids, Lineup> lineups_;
+};
+
+// How many machines, up to two, have a copy that counts.
+size_t machines_keeping(const World& world, const std::vector<NodeId>& holders);
+
+// What whole copies alone say: mirrored, exposed or lost.
+Assessment assess_copies(const World& world, const std::vector<NodeId>& holders);
+
+// The commands that make a range safer. Their task is left to the caller.
+NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, Counter counter);
+NodeCommand rebuild_command(uint64_t attempt, NodeId node, const KeyList& splitters, uint32_t range,
+                            const pb::Layout& layout, Counter counter);
+
+}  // namespace prefixsort

@@ -1,0 +1,213 @@
+#include "job/scheduler.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "exchange/ledger.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
+    : job_(job),
+      judge_(job.world, job.files),
+      splitters_(plan.splitters()),
+      mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT),
+      ranges_(splitters_.size() + 1),
+      queue_(ranges_.size()) {
+  for (size_t number = 0; number < ranges_.size(); ++number) {
+    total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));
+  }
+  // Equals in random order, or sorted input would send all owners to the same origin.
+  std::iota(queue_.begin(), queue_.end(), 0);
+  std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
+    return std::pair(ranges_[number].weight / 8, checksum({}, job.record.id() + number));
+  });
+  for (uint32_t turn = 0; turn < queue_.size(); ++turn) ranges_[queue_[turn]].turn = turn;
+}
+
+Ids Scheduler::winners() const {
+  Ids attempts;
+  for (const Range& range : ranges_) attempts.push_back(range.winner);
+  return attempts;
+}
+
+void Scheduler::advance(const Lineup* lineup) {
+  load_.resize(job_.world.nodes.size());
+  const std::pair versions(job_.world.version, job_.files.inputs_version);
+  std::set<uint32_t> numbers = std::exchange(to_review_, {});
+  for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
+  if (std::exchange(reviewed_versions_, versions) != versions) {
+    for (uint32_t number = 0; number < ranges_.size(); ++number) review(number);
+  } else {
+    for (const uint32_t number : numbers) review(number);
+  }
+  if (lineup == nullptr) return;
+  hand_out(*lineup);
+  if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
+}
+
+void Scheduler::review(uint32_t number) {
+  Range& range = ranges_.at(number);
+  uint64_t best = 0;
+  Assessment state;
+  for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
+    Assessment assessed = judge_.assess(attempt);
+    if (assessed.safety >= state.safety) continue;
+    state = std::move(assessed);
+    best = attempt;
+  }
+  const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
+  set_winner(range, safe ? best : 0);
+  pending_.erase(range.turn);
+  for (const uint64_t task : safe ? range.tasks : Ids()) {
+    Work& work = work_.at(task);
+    if (work.attempt != best && !std::exchange(work.called_off, true)) job_.call_off(work.node, work.attempt);
+  }
+  if (safe || !range.tasks.empty()) return;
+  // A range that will not rebuild can still be done afresh.
+  if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
+    pending_.insert(range.turn);
+  } else if (!job_.placement.rested(state.node) || !secure(number, best, state)) {
+    to_review_.insert(number);
+  }
+}
+
+void Scheduler::set_winner(Range& range, uint64_t attempt) {
+  if (range.winner != 0) {
+    --safe_ranges_;
+    safe_weight_ -= range.weight;
+  }
+  range.winner = attempt;
+  if (range.winner != 0) {
+    ++safe_ranges_;
+    safe_weight_ += range.weight;
+  }
+}
+
+bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {
+  if (state.safety == Safety::kRebuildable) {
+    start(rebuild_command(attempt, state.node, splitters_, number, job_.record.spec().layout(),
+                          Counter::kReplication),
+          number, attempt);
+    return true;
+  }
+  if (mirror_first_ || !job_.world.keeps(state.node)) {
+    const NodeId target = job_.placement.mirror_target(state.node);
+    if (target == kNoNode) return false;
+    start(copy_command(file_name(job_.record.id(), pb::KIND_SEGMENT, attempt), state.node, target,
+                       Counter::kMirror),
+          number, attempt);
+    return true;
+  }
+  const bool same_holder = state.spare_holder != kNoNode && job_.placement.usable(state.spare_holder);
+  const NodeId target = same_holder ? state.spare_holder : job_.placement.spare_target(state.node);
+  if (target == kNoNode) return false;
+  NodeCommand command{.node = state.node, .counter = Counter::kReplication, .target = target};
+  pb::Protect& protect = *command.request.mutable_protect();
+  protect.set_attempt(attempt);
+  *protect.mutable_sources() = to_id_set(target == state.spare_holder ? state.uncovered : state.needed);
+  protect.set_target(target);
+  start(std::move(command), number, attempt);
+  return true;
+}
+
+void Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
+  const Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
+  if (work.holds_slot) ++load_[work.node];
+  const uint64_t task = job_.issue(std::move(command));
+  work_[task] = work;
+  ranges_[number].tasks.push_back(task);
+}
+
+void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes) {
+  NodeCommand command{.node = owner, .target = mirror_first_ ? kNoNode : job_.placement.spare_target(owner)};
+  const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
+  pb::RunRange& run = *command.request.mutable_run_range();
+  run.set_attempt(attempt);
+  run.set_range(number);
+  *run.mutable_lineup() = lineup.set;
+  *run.mutable_input() = lineup.input;
+  *run.mutable_layout() = job_.record.spec().layout();
+  if (command.target != kNoNode) run.set_spare_target(command.target);
+  run.set_cap_bytes(cap_bytes);
+  start(std::move(command), number, attempt);
+}
+
+void Scheduler::hand_out(const Lineup& lineup) {
+  const size_t nodes = load_.size();
+  for (unsigned level = 0; level < job_.range_slots; ++level) {
+    for (size_t step = 0; step < nodes && !pending_.empty(); ++step) {
+      const auto node = static_cast<NodeId>((job_.record.id() + step) % nodes);
+      if (load_[node] > level || !job_.placement.usable(node)) continue;
+      start_attempt(queue_[pending_.extract(pending_.begin()).value()], node, lineup, 0);
+    }
+  }
+}
+
+void Scheduler::race(const Lineup& lineup) {
+  next_race_ms_ = job_.now_ms + 100;
+  if (measured_weight_ == 0) return;
+  constexpr unsigned kMostRaces = 2;
+  const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
+  NodeId idle = 0;
+  for (uint32_t number = 0; number < ranges_.size(); ++number) {
+    Range& range = ranges_[number];
+    if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
+    const Work& latest = work_.at(range.tasks.back());
+    const uint64_t usual_ms =
+        std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
+    const uint64_t limit_ms = job_.placement.slow(latest.node) ? 0 : patience_ms + (2 * usual_ms);
+    if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
+
+    // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
+    const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
+    const uint64_t cap_bytes =
+        (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
+    const uint64_t cost_bytes = ((cap_bytes + kSliceCostBytes) * sources) + kRangeCostBytes;
+    if (!job_.crashed && cost_bytes > unspent_bytes_) continue;
+    while (idle < load_.size() && (load_[idle] > 0 || !job_.placement.usable(idle) || idle == latest.node))
+      ++idle;
+    if (idle == load_.size()) return;
+    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
+    ++range.races;
+    ++races_;
+    start_attempt(number, idle, lineup, job_.crashed ? 0 : cap_bytes);
+  }
+}
+
+void Scheduler::free_slot(uint64_t task) {
+  const auto found = work_.find(task);
+  if (found != work_.end() && std::exchange(found->second.holds_slot, false)) --load_[found->second.node];
+}
+
+void Scheduler::measure(const Work& work) {
+  Range& range = ranges_[work.range];
+  const auto attempt = job_.files.attempts.find(work.attempt);
+  if (range.races > 0 || attempt == job_.files.attempts.end() || std::exchange(range.measured, true)) return;
+  const pb::SegmentNote& note = attempt->second.note;
+  ++measured_ranges_;
+  measured_weight_ += range.weight;
+  measured_ms_ += static_cast<uint64_t>(job_.now_ms - work.started_ms);
+  measured_sort_bytes_ += note.sort_bytes();
+  const uint64_t earned = note.prefix_sum() / 8 * 15;  // the last eighth is the planner's
+  unspent_bytes_ += earned - std::min(earned, note.sort_bytes());
+}
+
+void Scheduler::settle(const Outcome& outcome) {
+  free_slot(outcome.task);
+  const auto entry = work_.extract(outcome.task);
+  if (!entry) return;
+  const Work& work = entry.mapped();
+  Range& range = ranges_[work.range];
+  std::erase(range.tasks, outcome.task);
+  to_review_.insert(work.range);
+  if (!outcome.error) {
+    job_.placement.note_success(work.node);
+    measure(work);
+  } else if (!work.called_off) {
+    job_.note_failure(outcome, work.node, range.failures);
+  }
+}
+
+}  // namespace prefixsort

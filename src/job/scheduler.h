@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "job/safety.h"
+#include "job/sourcing.h"
+
+namespace prefixsort {
+
+// Hands ranges to owners on demand, races the slow ones, and has each finished range made safe.
+class Scheduler {
+ public:
+  Scheduler(JobSetting& job, const pb::Plan& plan);
+
+  // Without a lineup, only what is finished already is seen to.
+  void advance(const Lineup* lineup);
+  void free_slot(uint64_t task);
+  void settle(const Outcome& outcome);
+
+  bool needs_lineup() const { return !pending_.empty(); }
+  bool all_safe() const { return safe_ranges_ == ranges_.size(); }
+  Ids winners() const;
+  const KeyList& splitters() const { return splitters_; }
+  bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
+  size_t safe_ranges() const { return safe_ranges_; }
+  double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
+  uint32_t races() const { return races_; }
+
+ private:
+  struct Range {
+    uint64_t weight = 1;
+    uint32_t turn = 0;    // its place in the queue
+    uint64_t winner = 0;  // an attempt that is safe now
+    Ids tasks;
+    unsigned failures = 0;
+    unsigned races = 0;
+    bool measured = false;
+  };
+  struct Work {
+    uint32_t range = 0;
+    uint64_t attempt = 0;
+    NodeId node = kNoNode;
+    int64_t started_ms = 0;
+    bool holds_slot = false;
+    bool called_off = false;
+  };
+
+  void review(uint32_t number);
+  void set_winner(Range& range, uint64_t attempt);
+  bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
+  void start(NodeCommand command, uint32_t number, uint64_t attempt);
+  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
+  void hand_out(const Lineup& lineup);
+  void race(const Lineup& lineup);
+  void measure(const Work& work);
+
+  JobSetting& job_;
+  SafetyJudge judge_;
+  KeyList splitters_;
+  bool mirror_first_;
+  std::vector<Range> ranges_;
+  std::vector<uint32_t> queue_;  // ranges, largest first
+  std::set<uint32_t> pending_;   // places in the queue
+  std::set<uint32_t> to_review_;
+  std::map<uint64_t, Work> work_;  // by task
+  std::vector<unsigned> load_;     // by node
+  std::pair<uint64_t, uint64_t> reviewed_versions_;
+  uint64_t last_attempt_ = 0;
+  size_t safe_ranges_ = 0;
+  uint64_t safe_weight_ = 0;
+  uint64_t total_weight_ = 0;
+
+  // Of the ranges that finished without a race.
+  uint64_t measured_ranges_ = 0;
+  uint64_t measured_weight_ = 0;
+  uint64_t measured_ms_ = 0;
+  uint64_t measured_sort_bytes_ = 0;
+  uint64_t unspent_bytes_ = 0;  // of what they earned: all that races may cost
+  uint32_t races_ = 0;
+  int64_t next_race_ms_ = 0;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,198 @@
+#include "job/sourcing.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+bool Sourcing::readable(uint64_t source) const {
+  const auto found = job_.files.sources.find(source);
+  if (found == job_.files.sources.end()) return false;
+  if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
+  const NodeId origin = origin_of(source);
+  return job_.world.up(origin) && (!job_.placement.slow(origin) || !can_do_without(origin));
+}
+
+std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const {
+  for (const NodeId holder : splits_.holders(split)) {
+    if (holder != node && job_.world.up(holder) && !job_.placement.slow(holder)) return holder;
+  }
+  return std::nullopt;
+}
+
+bool Sourcing::can_do_without(NodeId node) const {
+  if (splits_.shared()) return true;
+  return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
+    return origin_of(source.first) != node ||
+           std::ranges::all_of(to_ids(source.second.splits()),
+                               [&](uint64_t split) { return other_holder(split, node).has_value(); });
+  });
+}
+
+Sourcing::Cover Sourcing::cover(bool newest_first) const {
+  Ids candidates;
+  for (const auto& [id, note] : job_.files.sources) candidates.push_back(id);
+  if (newest_first) std::ranges::reverse(candidates);
+  Cover result{.covered = std::vector<bool>(splits_.count())};
+  for (const uint64_t source : candidates) {
+    if (!readable(source)) continue;
+    const Ids splits = to_ids(job_.files.sources.at(source).splits());
+    if (std::ranges::any_of(splits, [&](uint64_t split) { return result.covered.at(split); })) continue;
+    for (const uint64_t split : splits) result.covered[split] = true;
+    result.splits += splits.size();
+    result.sources.push_back(source);
+  }
+  return result;
+}
+
+void Sourcing::adopt(Ids sources) {
+  std::ranges::sort(sources);
+  Lineup lineup;
+  Totals totals;
+  Totals headers = splits_.dropped_headers();
+  uint64_t files = 0;
+  std::set<uint64_t> fingerprints;
+  for (const uint64_t source : sources) {
+    const pb::SourceNote& note = job_.files.sources.at(source);
+    totals += to_totals(note.input().totals());
+    headers += {note.input().header_lines(), note.input().header_bytes()};
+    files += note.listed_files();
+    fingerprints.insert(note.listing_fingerprint());
+    lineup.front_coded_bytes += note.front_coded_bytes();
+    lineup.prefix_credit += note.prefix_credit();
+    if (note.input().totals().keys() > 0) lineup.sources.push_back(source);
+  }
+  const std::string& pattern = job_.record.spec().input();
+  if (splits_.shared() && fingerprints.size() > 1) {
+    job_.failure = fmt::format(
+        "the files that match {} changed during the job, or differ between nodes; submit again once they are "
+        "still, or use --local for each node's own files",
+        pattern);
+  } else if ((splits_.shared() || splits_.local()) && files == 0) {
+    job_.failure = fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
+  }
+  *lineup.input.mutable_totals() = to_message(totals);
+  lineup.input.set_header_lines(headers.keys);
+  lineup.input.set_header_bytes(headers.bytes);
+  lineup.set = to_id_set(lineup.sources);
+  lineup_ = std::move(lineup);
+  members_ = std::move(sources);
+  for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
+  sorts_.clear();
+}
+
+void Sourcing::assign(std::vector<bool> covered) {
+  std::vector<bool> overdue(job_.world.nodes.size());
+  for (const auto& [task, sort] : sorts_) {
+    overdue[sort.node] = overdue[sort.node] || sort.overdue;
+    for (const uint64_t split : sort.overdue ? Ids() : sort.splits) covered[split] = true;
+  }
+  Ids open;
+  for (uint64_t split = 0; split < covered.size(); ++split) {
+    if (!covered[split]) open.push_back(split);
+  }
+  if (open.empty()) return;
+
+  std::vector<NodeId> anyone;
+  for (NodeId node = 0; node < job_.world.nodes.size() && splits_.shared(); ++node) {
+    if (job_.placement.usable(node) && !overdue[node]) anyone.push_back(node);
+  }
+  std::map<NodeId, Ids> shares;
+  std::vector<uint64_t> load(job_.world.nodes.size());
+  Ids unreadable;
+  for (size_t at = 0; at < open.size(); ++at) {
+    std::vector<NodeId> readers = splits_.holders(open[at]);
+    if (!anyone.empty()) readers = {anyone[at * anyone.size() / open.size()]};
+    std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node); });
+    if (readers.empty()) unreadable.push_back(open[at]);
+    std::erase_if(readers, [&](NodeId node) { return overdue[node] || !job_.placement.rested(node); });
+    if (readers.empty()) continue;
+    const NodeId reader = std::ranges::min(
+        readers, {}, [&](NodeId node) { return std::pair(job_.placement.slow(node), load[node]); });
+    load[reader] += splits_.weight(open[at]);
+    shares[reader].push_back(open[at]);
+  }
+  if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
+
+  if (!shares.empty()) ++generation_;
+  for (auto& [node, splits] : shares) {
+    const uint64_t source = source_id(job_.epoch, generation_, node);
+    NodeCommand command{.node = node};
+    *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);
+    sorts_[job_.issue(std::move(command))] = {node, source, std::move(splits), job_.now_ms};
+  }
+}
+
+// When few sorts are left and they take far longer than the rest did, others race them.
+void Sourcing::mark_overdue() {
+  if (splits_.local() || ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return;
+  const auto middle = ms_per_weight_.begin() + (std::ssize(ms_per_weight_) / 2);
+  std::ranges::nth_element(ms_per_weight_, middle);
+  // One race at a time: if the racers are as slow, the input is to blame.
+  if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
+  for (auto& [task, sort] : sorts_) {
+    double weight = 0;
+    for (const uint64_t split : sort.splits) weight += static_cast<double>(splits_.weight(split));
+    const int64_t limit_ms =
+        static_cast<int64_t>(2 * *middle * weight) + (silence_limit_ms(job_.world.nodes.size()) / 2);
+    sort.overdue = job_.now_ms - sort.started_ms > limit_ms &&
+                   (splits_.shared() || std::ranges::all_of(sort.splits, [&](uint64_t split) {
+                      return other_holder(split, sort.node).has_value();
+                    }));
+  }
+}
+
+void Sourcing::sync_sources() {
+  for (const auto& [source, note] : job_.files.sources) {
+    if (note.durable() || !job_.world.up(origin_of(source)) || !sync_asked_.insert(source).second) continue;
+    NodeCommand command{.node = origin_of(source)};
+    *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
+    syncs_[job_.issue(std::move(command))] = source;
+  }
+}
+
+void Sourcing::advance(bool wanted) {
+  // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
+  const std::tuple versions(job_.world.version, job_.files.inputs_version, job_.chunk_files.inputs_version);
+  const bool changed = versions != seen_versions_ && (lineup_ || sorts_.size() < 16);
+  if (!changed && job_.now_ms < next_look_ms_) return;
+  seen_versions_ = versions;
+  next_look_ms_ = job_.now_ms + 100;
+  job_.blocked.clear();
+  sync_sources();
+  if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  lineup_.reset();
+
+  Cover newest = cover(true);
+  Cover best = newest.splits == splits_.count() ? newest : cover(false);
+  splits_sorted_ = std::max(newest.splits, best.splits);
+  if (best.splits == splits_.count()) {
+    adopt(std::move(best.sources));
+  } else if (wanted) {
+    mark_overdue();
+    assign(std::move(newest.covered));
+  }
+}
+
+bool Sourcing::settle(const Outcome& outcome) {
+  if (const auto sync = syncs_.extract(outcome.task)) {
+    sync_asked_.erase(sync.mapped());
+    job_.note_failure(outcome, origin_of(sync.mapped()),
+                      failures_[splits_.count() + origin_of(sync.mapped())]);
+    return true;
+  }
+  const auto entry = sorts_.extract(outcome.task);
+  if (!entry) return false;
+  const Sort& sort = entry.mapped();
+  job_.note_failure(outcome, sort.node, failures_[sort.splits.front()]);
+  if (!outcome.error) {
+    uint64_t weight = 1;
+    for (const uint64_t split : sort.splits) weight += splits_.weight(split);
+    ms_per_weight_.push_back(static_cast<double>(job_.now_ms - sort.started_ms) /
+                             static_cast<double>(weight));
+  }
+  return true;
+}
+
+}  // namespace prefixsort

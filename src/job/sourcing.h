@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "job/splits.h"
+
+namespace prefixsort {
+
+// Sources that hold every split of the input exactly once.
+struct Lineup {
+  Ids sources;  // without the empty ones
+  pb::IdSet set;
+  pb::InputSummary input;
+  uint64_t front_coded_bytes = 0;
+  uint64_t prefix_credit = 0;
+};
+
+// Has the input sorted, and sorted again wherever a source is lost or slow, so that there is a lineup.
+class Sourcing {
+ public:
+  explicit Sourcing(JobSetting& job) : job_(job), splits_(job) {}
+
+  // `wanted` is whether any range still needs a lineup.
+  void advance(bool wanted);
+  // Returns false if the task is not one of its own.
+  bool settle(const Outcome& outcome);
+
+  const std::optional<Lineup>& lineup() const { return lineup_; }
+  // Whether the node's part of the lineup could be sorted elsewhere.
+  bool can_do_without(NodeId node) const;
+  size_t splits() const { return splits_.count(); }
+  size_t splits_sorted() const { return splits_sorted_; }
+
+ private:
+  struct Sort {
+    NodeId node = kNoNode;
+    uint64_t source = 0;
+    Ids splits;
+    int64_t started_ms = 0;
+    bool overdue = false;  // others have been given its splits too
+  };
+  struct Cover {
+    Ids sources;
+    std::vector<bool> covered;
+    size_t splits = 0;
+  };
+
+  bool readable(uint64_t source) const;
+  std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
+  Cover cover(bool newest_first) const;
+  void adopt(Ids sources);
+  void assign(std::vector<bool> covered);
+  void mark_overdue();
+  void sync_sources();
+
+  JobSetting& job_;
+  Splits splits_;
+  Ids members_;  // of the lineup, with the empty sources
+  std::optional<Lineup> lineup_;
+  size_t splits_sorted_ = 0;
+  std::map<uint64_t, Sort> sorts_;      // by task
+  std::map<uint64_t, uint64_t> syncs_;  // task to source
+  std::set<uint64_t> sync_asked_;
+  std::map<uint64_t, unsigned> failures_;  // by split
+  std::vector<double> ms_per_weight_;      // of finished sorts
+  uint64_t generation_ = 0;
+  std::tuple<uint64_t, uint64_t, uint64_t> seen_versions_;
+  int64_t next_look_ms_ = 0;
+};
+
+}  // namespace prefixsort

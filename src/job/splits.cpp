@@ -1,0 +1,79 @@
+#include "job/splits.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+namespace {
+
+// So that a lost node's share of the files can be sorted again by this many others at once.
+constexpr size_t kSharesPerNode = 64;
+
+}  // namespace
+
+Splits::Splits(const JobSetting& job)
+    : job_(job), kind_(job.record.spec().input_kind()), local_nodes_(to_ids(job.record.local_nodes())) {
+  for (const pb::Chunk& chunk : job.dataset.chunks()) {
+    if (chunk.header() && job.record.spec().skip_cdx_header()) {
+      dropped_headers_ += to_totals(chunk.totals());
+    } else {
+      chunks_.push_back(&chunk);
+    }
+  }
+  std::ranges::sort(chunks_, {}, &pb::Chunk::id);
+  count_ = chunks_.size();
+  if (shared()) count_ = kSharesPerNode * job.record.nodes();
+  if (local()) count_ = local_nodes_.size();
+}
+
+std::vector<NodeId> Splits::holders(uint64_t split) const {
+  if (shared()) return {};
+  if (local()) return {static_cast<NodeId>(local_nodes_[split])};
+  const auto found = job_.chunk_files.chunks.find(chunks_[split]->id());
+  return found == job_.chunk_files.chunks.end() ? std::vector<NodeId>() : found->second;
+}
+
+pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
+  pb::SortSplits command;
+  command.set_source(source);
+  *command.mutable_splits() = to_id_set(splits);
+  command.set_input_kind(kind_);
+  if (shared() || local()) {
+    command.set_split_count(static_cast<uint32_t>(count_));
+    command.set_pattern(job_.record.spec().input());
+    command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
+    return command;
+  }
+  Ids chunks;
+  Totals expected;
+  for (const uint64_t split : splits) {
+    chunks.push_back(chunks_[split]->id());
+    expected += to_totals(chunks_[split]->totals());
+  }
+  command.set_chunks_job(job_.record.chunks_job());
+  *command.mutable_chunks() = to_id_set(chunks);
+  command.set_expected_bytes(expected.bytes);
+  command.set_expected_digest(expected.digest);
+  return command;
+}
+
+std::string Splits::describe(const Ids& splits) const {
+  const std::string& input = job_.record.spec().input();
+  if (shared()) return fmt::format("no node is up to read {}", input);
+  constexpr size_t kNamesShown = 5;
+  std::vector<std::string> names;
+  for (const uint64_t split : splits) {
+    for (const NodeId node : holders(split)) {
+      std::string name = job_.world.nodes.at(node).name;
+      for (const auto& [id, note] : job_.files.sources) {
+        if (origin_of(id) == node && !note.listed_names().empty()) name += " (" + note.listed_names() + ")";
+      }
+      if (std::ranges::count(names, name) == 0) names.push_back(name);
+    }
+    if (names.size() >= kNamesShown) break;
+  }
+  if (names.empty()) return "both copies of some loaded input are gone; load it again";
+  return fmt::format("the only copy of {} is on {}, which cannot be reached; bring it back, or drain it",
+                     local() ? "the files that match " + input : "some loaded input", fmt::join(names, ", "));
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "job/job_setting.h"
+
+namespace prefixsort {
+
+// A job's input, as numbered splits: a node's own files, a share of the shared files, or a chunk.
+class Splits {
+ public:
+  explicit Splits(const JobSetting& job);
+
+  size_t count() const { return count_; }
+  // The nodes that hold a split, up or not. Empty if any node can read it.
+  std::vector<NodeId> holders(uint64_t split) const;
+  bool shared() const { return kind_ == pb::INPUT_SHARED; }
+  bool local() const { return kind_ == pb::INPUT_LOCAL; }
+  uint64_t weight(uint64_t split) const { return chunks_.empty() ? 1 : chunks_[split]->totals().bytes(); }
+  pb::SortSplits sort_command(uint64_t source, const Ids& splits) const;
+  // Names splits that no live node can read.
+  std::string describe(const Ids& splits) const;
+  // The header lines that were set apart when the input was loaded, if the job drops them.
+  const Totals& dropped_headers() const { return dropped_headers_; }
+
+ private:
+  const JobSetting& job_;
+  pb::InputKind kind_;
+  size_t count_ = 0;
+  Ids local_nodes_;
+  std::vector<const pb::Chunk*> chunks_;  // by ascending id
+  Totals dropped_headers_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,84 @@
+#include "job/tally.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace prefixsort {
+namespace {
+
+// Sums D over the ranges. For a < s <= b, lcp(a, b) = min(lcp(a, s), lcp(s, b)), so the LCP of two keys
+// across any number of splitters follows from numbers alone.
+class PrefixSum {
+ public:
+  void cross_splitters(uint64_t their_lcp) { reach_ = std::min(reach_, their_lcp); }
+
+  void add(const pb::SegmentNote& note) {
+    pb::EdgeKey first = note.first();
+    sum_ += note.prefix_sum();
+    if (last_) {
+      const uint64_t lcp = std::min(reach_, first.splitter_lcp());
+      lengthen(*last_, lcp);
+      lengthen(first, lcp);
+    }
+    last_ = note.last();
+    if (note.distinct_keys() == 1) last_->set_prefix(first.prefix());
+    reach_ = last_->splitter_lcp();
+  }
+  uint64_t sum() const { return sum_; }
+
+ private:
+  // A key that repeats already counts whole, so only single keys ever grow here.
+  void lengthen(pb::EdgeKey& key, uint64_t lcp) {
+    const uint64_t prefix = std::max<uint64_t>(key.prefix(), distinguishing_prefix(key.length(), 1, lcp));
+    sum_ += prefix - key.prefix();
+    key.set_prefix(prefix);
+  }
+
+  uint64_t sum_ = 0;
+  std::optional<pb::EdgeKey> last_;
+  uint64_t reach_ = 0;  // the LCP of that key with the latest splitter
+};
+
+}  // namespace
+
+Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters) {
+  invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
+  Tally result;
+  pb::Report& report = result.report;
+  *report.mutable_input() = files.attempts.at(winners.front()).note.input();
+  const Totals input = to_totals(report.input().totals());
+  Totals read;
+  Totals kept;
+  PrefixSum prefixes;
+  for (size_t range = 0; range < winners.size(); ++range) {
+    const pb::SegmentNote& note = files.attempts.at(winners[range]).note;
+    invariant(note.range() == range, "each range has its own attempt");
+    if (to_totals(note.input().totals()) != input) {
+      fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
+    }
+    read += to_totals(note.read());
+    kept += to_totals(note.kept());
+    if (note.distinct_keys() > 0) {
+      prefixes.add(note);
+    } else if (range > 0 && range < splitters.size()) {
+      prefixes.cross_splitters(splitters.lcp(range));
+    }
+    pb::Manifest::Range& entry = *result.manifest.add_ranges();
+    entry.set_attempt(winners[range]);
+    *entry.mutable_kept() = note.kept();
+    entry.set_parts(note.parts());
+    report.set_parts(report.parts() + note.parts());
+    report.set_tie_rounds(std::max(report.tie_rounds(), note.tie_rounds()));
+  }
+  if (read != input) {
+    fail(Fault::kCorrupt,
+         "the parts' {} keys do not add up to the input's {}, so nothing was committed; submit again",
+         read.keys, input.keys);
+  }
+  *report.mutable_kept() = to_message(kept);
+  report.set_ranges(winners.size());
+  report.set_prefix_sum(prefixes.sum());
+  return result;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "net/meter.h"
+#include "protocol/messages.pb.h"
+
+// This folder holds the leader's decisions. None of it touches a socket, a disk or a clock: it is told
+// what nodes hold and how tasks ended, and answers with commands. So a simulation can drive it, and a new
+// leader takes a job over just by learning what the nodes hold.
+namespace prefixsort {
+
+struct NodeView {
+  std::string name;
+  uint32_t machine = 0;  // numbered from 0
+  bool up = false;
+  bool drained = false;
+  NodeId waiting_on = kNoNode;  // changes without a new version
+
+  // Whether a file here counts as a copy, and new work may go here.
+  bool keeps() const { return up && !drained; }
+};
+
+struct World {
+  std::vector<NodeView> nodes;
+  uint64_t version = 1;
+
+  bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
+  bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }
+  uint32_t machine(NodeId node) const { return node < nodes.size() ? nodes[node].machine : UINT32_MAX; }
+};
+
+struct NodeCommand {
+  uint64_t task = 0;  // 0 if nobody waits for its outcome
+  NodeId node = kNoNode;
+  pb::Request request;
+  Counter counter = Counter::kSort;
+  NodeId target = kNoNode;  // another node that gets a file from it
+};
+
+// Given only once the files of the nodes involved have been listed anew.
+struct Outcome {
+  uint64_t task = 0;
+  std::optional<Error> error;
+  NodeId culprit = kNoNode;  // if not the node that ran the task
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,218 @@
+#include "leader/job_desk.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "leader/counting.h"
+#include "protocol/names.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+std::vector<const pb::JobRecord*> oldest_first(const Records& records) {
+  std::vector<const pb::JobRecord*> all;
+  for (const auto& [id, record] : records.jobs()) all.push_back(&record);
+  std::ranges::sort(all, {}, &pb::JobRecord::submitted_unix_ms);
+  return all;
+}
+
+pb::JobRecord new_record(uint64_t job) {
+  if (job == 0) fail(Fault::kUsage, "a job needs an id");
+  pb::JobRecord record;
+  record.set_id(job);
+  record.set_submitted_unix_ms(unix_ms());
+  return record;
+}
+
+}  // namespace
+
+JobDesk::JobDesk(Office& office, Shelf& shelf) : office_(office), shelf_(shelf) {
+  for (const pb::JobRecord* record : oldest_first(office.records)) {
+    if (record->state() == pb::JOB_LOADING) loading_.insert(record->id());
+    if (record->state() == pb::JOB_QUEUED) open_.push_back({record->id(), true});
+  }
+}
+
+void JobDesk::advance(int64_t now_ms) {
+  open_.remove_if([](const Open& open) { return open.run && open.run->over(); });
+  // A job that waits for an absent node does not hold up the queue.
+  const auto working = [](const Open& open) { return open.run && !open.run->waiting(); };
+  for (Open& open : open_) {
+    if (!open.run && !open.listing && std::ranges::count_if(open_, working) < kJobsAtOnce) {
+      open.run = std::make_shared<JobRun>(office_, office_.records.job(open.job), open.inherited);
+    }
+    if (open.run) open.run->advance(now_ms);
+  }
+  for (const uint64_t job : std::set(loading_)) {
+    if (!shelf_.pinned(job, now_ms))
+      end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
+  }
+}
+
+std::set<uint64_t> JobDesk::jobs_in_use() const {
+  std::set<uint64_t> jobs = loading_;
+  for (const Open& open : open_) jobs.insert({open.job, office_.records.job(open.job).chunks_job()});
+  return jobs;
+}
+
+bool JobDesk::busy() const {
+  return std::ranges::any_of(open_, [](const Open& open) { return !open.run || !open.run->waiting(); });
+}
+
+JobDesk::Open* JobDesk::find_open(uint64_t job) {
+  const auto found = std::ranges::find(open_, job, &Open::job);
+  return found == open_.end() ? nullptr : &*found;
+}
+
+void JobDesk::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
+  pb::JobRecord record = office_.records.job(job);
+  record.set_state(state);
+  record.set_error(error);
+  record.set_ended_unix_ms(unix_ms());
+  office_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
+  loading_.erase(job);
+  shelf_.unpin(job);
+  open_.remove_if([&](const Open& open) { return open.job == job; });
+}
+
+void JobDesk::begin_load(uint64_t job) {
+  if (office_.records.jobs().contains(job)) return;
+  office_.records.write(Records::Change().put_job(new_record(job)), {job, Counter::kLoad});
+  loading_.insert(job);
+  shelf_.pin(job, steady_ms());
+}
+
+pb::JobRecord JobDesk::loading_record(uint64_t job) const {
+  const pb::JobRecord& record = office_.records.job(job);
+  if (record.state() != pb::JOB_LOADING) fail(Fault::kFailed, "the load has ended: {}", record.error());
+  return record;
+}
+
+void JobDesk::commit_load(const pb::CommitLoad& request, const Call& call) {
+  check_name("dataset", request.name());
+  const Charge charge{request.job(), Counter::kLoad};
+  office_.roster.refresh(office_.roster.nodes_up(), charge, [=, this] {
+    answer_or_refuse(*call, [&] {
+      if (office_.records.job(request.job()).state() == pb::JOB_COMMITTED) return;
+      pb::JobRecord record = loading_record(request.job());
+      const auto& chunks = office_.roster.holdings().of_job(record.id()).chunks;
+      for (const pb::Chunk& chunk : request.dataset().chunks()) {
+        const auto found = chunks.find(chunk.id());
+        if (found == chunks.end() || machines_keeping(office_.roster.world(), found->second) < 2) {
+          end_unstarted(record.id(), pb::JOB_FAILED, "a node was lost during the load");
+          fail(Fault::kFailed, "a node was lost during the load, so nothing was stored; load again");
+        }
+      }
+      record.set_state(pb::JOB_COMMITTED);
+      record.set_ended_unix_ms(unix_ms());
+      Records::Change change;
+      change.put_job(record)
+          .put("chunks", record.id(), request.dataset())
+          .point(true, request.name(), record.id());
+      office_.records.write(change, charge);
+      loading_.erase(record.id());
+      shelf_.unpin(record.id());
+    });
+  });
+}
+
+void JobDesk::submit(const pb::Submit& request) {
+  const uint64_t job = request.job();
+  const pb::JobSpec& spec = request.spec();
+  if (office_.records.jobs().contains(job) && office_.records.job(job).has_spec()) return;
+  check_name("table", spec.table());
+  if (spec.layout().part_bytes() == 0) fail(Fault::kUsage, "--part-size must be above 0");
+  const bool upload = spec.input_kind() == pb::INPUT_UPLOAD;
+  if (!upload && office_.records.jobs().contains(job)) fail(Fault::kUsage, "that job id is taken");
+
+  pb::JobRecord record = upload ? loading_record(job) : new_record(job);
+  *record.mutable_spec() = spec;
+  record.set_state(pb::JOB_QUEUED);
+  const World& world = office_.roster.world();
+  record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
+  if (upload) {
+    record.set_chunks_job(job);
+    office_.records.write(Records::Change().put("chunks", job, request.upload()), {job, Counter::kLoad});
+    // The job can start on the chunks only once they are listed.
+    office_.roster.refresh(office_.roster.nodes_up(), {job, Counter::kLoad}, [this, job] {
+      if (Open* open = find_open(job)) open->listing = false;
+    });
+  } else if (spec.input_kind() == pb::INPUT_DATASET) {
+    record.set_chunks_job(office_.records.resolve(true, spec.input()));
+  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
+    // A node that is down may have files, so the job must wait for it, unless it has been retired.
+    Ids nodes;
+    for (NodeId node = 0; node < world.nodes.size(); ++node) {
+      if (world.up(node) || !world.nodes[node].drained) nodes.push_back(node);
+    }
+    *record.mutable_local_nodes() = to_id_set(nodes);
+  } else if (spec.input_kind() != pb::INPUT_SHARED) {
+    fail(Fault::kUsage, "there is no such kind of input");
+  }
+  office_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
+  loading_.erase(job);
+  shelf_.unpin(job);
+  open_.push_back({.job = job, .listing = upload});
+}
+
+pb::JobView JobDesk::cancel(uint64_t job) {
+  const Open* open = find_open(job);
+  if (open != nullptr && open->run) {
+    open->run->cancel();
+  } else if (office_.records.job(job).state() <= pb::JOB_QUEUED) {
+    end_unstarted(job, pb::JOB_CANCELLED, "the job was cancelled");
+  }
+  pb::JobView result = view(job, false);
+  *result.mutable_record() = office_.records.job(job);
+  return result;
+}
+
+pb::JobView JobDesk::view(uint64_t job, bool with_report) {
+  pb::JobView view;
+  *view.mutable_record() = office_.records.job(job);
+  if (const Open* open = find_open(job); open != nullptr && open->run && !open->run->over()) {
+    // The verdict is shown only with its full report.
+    view.mutable_record()->set_state(pb::JOB_RUNNING);
+    open->run->describe_progress(view);
+    if (with_report) *view.mutable_report() = open->run->report();
+    return view;
+  }
+  view.set_mirror_state(shelf_.mirror_state(view.record()));
+  if (with_report)
+    *view.mutable_report() = office_.records.get<pb::Report>("report", job).value_or(pb::Report());
+  return view;
+}
+
+pb::JobList JobDesk::list() {
+  pb::JobList list;
+  for (const pb::JobRecord* record : oldest_first(office_.records)) {
+    if (record->has_spec() || record->state() == pb::JOB_LOADING)
+      *list.add_jobs() = view(record->id(), false);
+  }
+  return list;
+}
+
+void JobDesk::watch(const pb::WatchJob& request, const Call& call) {
+  const pb::JobView now = view(request.job(), false);
+  const auto wait = [=, this] { watchers_.push_back({request, call, steady_ms() + request.wait_ms()}); };
+  if (request.report() && !request.mirrored() && request.wait_ms() == 0 &&
+      now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
+    shelf_.recount(request.job(), false, wait);
+  } else {
+    wait();
+  }
+}
+
+void JobDesk::answer_watchers(int64_t now_ms) {
+  watchers_.remove_if([&](const Watcher& watcher) {
+    const pb::JobView now = view(watcher.request.job(), false);
+    const bool waits = now.record().state() <= pb::JOB_RUNNING ||
+                       (watcher.request.mirrored() && now.mirror_state() == pb::MIRROR_STATE_RUNNING);
+    if (waits && now_ms < watcher.deadline_ms) return false;
+    watcher.call->answer(view(watcher.request.job(), watcher.request.report()).SerializeAsString());
+    return true;
+  });
+}
+
+}  // namespace prefixsort

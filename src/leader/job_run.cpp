@@ -1,0 +1,185 @@
+#include "leader/job_run.h"
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "base/usage.h"
+#include "exchange/sampling.h"
+#include "job/tally.h"
+#include "leader/counting.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+JobSetting setting_for(Office& office, const pb::JobRecord& record) {
+  const auto cluster = office.host.cluster.get();
+  Holdings& holdings = office.roster.holdings();
+  return {.record = record,
+          .dataset = office.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
+          .epoch = office.records.term().epoch(),
+          .range_slots = range_slots(cluster->memory_bytes, cluster->threads),
+          .world = office.roster.world(),
+          .files = holdings.of_job(record.id()),
+          .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job())};
+}
+
+}  // namespace
+
+JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
+    : office_(office),
+      record_(record),
+      machine_(setting_for(office, record)),
+      plan_(office.records.get<pb::Plan>("plan", record.id())),
+      losses_at_start_(office.roster.losses()),
+      cpu_at_start_ms_(thread_cpu_ms()),
+      count_kept_ranges_(inherited) {
+  if (plan_) machine_.set_plan(*plan_);
+  if (inherited) machine_.note_crash();
+}
+
+int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms(); }
+
+void JobRun::advance(int64_t now_ms) {
+  if (phase_ >= Phase::kReporting) return;
+  if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
+  for (NodeCommand& command : machine_.advance(now_ms)) {
+    const auto returned = [self = shared_from_this(), task = command.task] {
+      if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
+    };
+    office_.roster.run(record_.id(), std::move(command), returned,
+                       [self = shared_from_this()](const Outcome& outcome) {
+                         if (outcome.error && outcome.error->fault() != Fault::kCancelled)
+                           log("task_failed", "{}", outcome.error->what());
+                         if (self->phase_ < Phase::kReporting)
+                           self->machine_.task_settled(outcome, steady_ms());
+                       });
+  }
+  const auto& scheduler = machine_.scheduler();
+  if (std::exchange(count_kept_ranges_, false) && scheduler) {
+    report_.set_ranges_kept(static_cast<uint32_t>(scheduler->safe_ranges()));
+  }
+  if (!machine_.failure().empty()) {
+    end(pb::JOB_FAILED, machine_.failure(), {});
+  } else if (const auto& lineup = machine_.lineup(); lineup && machine_.wants_plan() && !planning_) {
+    start_planning(*lineup);
+  } else if (phase_ == Phase::kConfirmed) {
+    phase_ = Phase::kRunning;
+    if (scheduler && machine_.can_commit()) commit(*scheduler);
+  } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
+    confirm();
+  }
+}
+
+void JobRun::start_planning(const Lineup& lineup) {
+  report_.set_sorted_ms(age_ms());
+  *report_.mutable_input() = lineup.input;
+  Planning& planning =
+      planning_.emplace(size_job(lineup, record_.nodes(), office_.host.cluster.get()->memory_bytes));
+  // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
+  const auto ask = [&](NodeId node, const pb::Request& request, int64_t timeout_ms, auto take) {
+    ++planning.calls_left;
+    office_.roster.call(node, request, charge(), timeout_ms,
+                        [self = shared_from_this(), take](const Reply& reply) {
+                          if (reply.error) log("planning_degraded", "{}", reply.error->what());
+                          if (!reply.error && self->planning_) take(*self->planning_, reply.body);
+                          self->finish_planning();
+                        });
+  };
+  pb::Request request;
+  if (!plan_ && planning.sizing.ranges > 1) {
+    *request.mutable_take_sample() = planning.sizing.sampling;
+    ask(office_.host.self, request, 0, [](Planning& state, const std::string& body) {
+      state.sample = KeyList(parse<pb::Sample>(body).keys());
+    });
+  }
+  if (planning.sizing.model_bytes > 0 && !record_.spec().optimize_cpu()) {
+    const JobFiles& files = office_.roster.holdings().of_job(record_.id());
+    const uint64_t source = std::ranges::max(lineup.sources, {}, [&](uint64_t id) {
+      return files.sources.contains(id) ? files.sources.at(id).front_coded_bytes() : 0;
+    });
+    request.mutable_train_models()->set_source(source);
+    request.mutable_train_models()->set_max_bytes(planning.sizing.model_bytes);
+    ask(origin_of(source), request, silence_limit_ms(record_.nodes()),
+        [](Planning& state, const std::string& body) { state.models = parse<pb::Models>(body); });
+  }
+  finish_planning();
+}
+
+void JobRun::finish_planning() {
+  if (!planning_ || --planning_->calls_left > 0 || phase_ >= Phase::kReporting) return;
+  if (!plan_) {
+    // Stored before any range starts, so every segment on any disk belongs to this plan.
+    plan_ = choose_splitters(planning_->sample, planning_->sizing.ranges, planning_->sizing.splitter_bytes);
+    report_.set_etcd_bytes(
+        office_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
+    machine_.set_plan(*plan_);
+  }
+  pb::SharedPlan shared;
+  shared.set_splitters(plan_->splitters());
+  *shared.mutable_models() = std::move(planning_->models);
+  shared.set_optimize_cpu(record_.spec().optimize_cpu());
+  planning_.reset();
+  office_.host.share_plan(record_.id(), office_.records.term().epoch(), shared.SerializeAsString());
+  machine_.plan_is_shared();
+  report_.set_planned_ms(age_ms());
+  advance(steady_ms());
+}
+
+// Heartbeats would miss a node that died in the last seconds, so each one vouches for its files anew.
+void JobRun::confirm() {
+  phase_ = Phase::kConfirming;
+  collect_counts(office_, record_, Counter::kSort, false, [self = shared_from_this()](const auto& round) {
+    merge_counts(self->report_, round);
+    self->office_.roster.refresh(self->office_.roster.nodes_up(), self->charge(), [self] {
+      if (self->phase_ != Phase::kConfirming) return;
+      self->phase_ = Phase::kConfirmed;
+      self->advance(steady_ms());
+    });
+  });
+}
+
+void JobRun::commit(const Scheduler& scheduler) {
+  Tally result;
+  try {
+    result =
+        tally(office_.roster.holdings().of_job(record_.id()), scheduler.winners(), scheduler.splitters());
+  } catch (const Error& error) {
+    end(pb::JOB_FAILED, error.what(), {});
+    return;
+  }
+  report_.clear_input();
+  report_.MergeFrom(result.report);
+  report_.set_races(scheduler.races());
+  Records::Change change;
+  change.put("manifest", record_.id(), result.manifest).point(false, record_.spec().table(), record_.id());
+  end(pb::JOB_COMMITTED, "", std::move(change));
+}
+
+void JobRun::cancel() {
+  if (phase_ < Phase::kReporting) end(pb::JOB_CANCELLED, "the job was cancelled", {});
+}
+
+void JobRun::end(pb::JobState state, const std::string& error, Records::Change change) {
+  phase_ = Phase::kReporting;
+  record_.set_state(state);
+  record_.set_error(error);
+  record_.set_ended_unix_ms(unix_ms());
+  report_.set_crashed(machine_.crashed());
+  report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
+  change.put_job(record_).put("report", record_.id(), report_);
+  report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));
+  log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
+
+  // The verdict's own bytes can only be counted after it.
+  collect_counts(office_, record_, Counter::kUpkeep, true, [self = shared_from_this()](const auto& round) {
+    merge_counts(self->report_, round);
+    self->office_.records.write(Records::Change().put("report", self->record_.id(), self->report_), {});
+    self->phase_ = Phase::kOver;
+  });
+}
+
+bool JobRun::waiting() const { return machine_.waiting(); }
+
+void JobRun::describe_progress(pb::JobView& view) const { machine_.describe_progress(view); }
+
+}  // namespace prefixsort

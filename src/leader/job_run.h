@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "job/job_machine.h"
+#include "job/sizing.h"
+#include "leader/office.h"
+
+namespace prefixsort {
+
+// Drives one job's machine against the real nodes and the catalogue, from its start to its verdict.
+class JobRun : public std::enable_shared_from_this<JobRun> {
+ public:
+  // `inherited` says that an earlier leader may have started the job.
+  JobRun(Office& office, const pb::JobRecord& record, bool inherited);
+
+  void advance(int64_t now_ms);
+  void cancel();
+  // The verdict is durable and the report complete.
+  bool over() const { return phase_ == Phase::kOver; }
+  bool waiting() const;
+  void describe_progress(pb::JobView& view) const;
+  const pb::Report& report() const { return report_; }
+
+ private:
+  enum class Phase : uint8_t { kRunning, kConfirming, kConfirmed, kReporting, kOver };
+  struct Planning {
+    Sizing sizing;
+    KeyList sample;
+    pb::Models models;
+    int calls_left = 1;
+  };
+
+  void start_planning(const Lineup& lineup);
+  void finish_planning();
+  void confirm();
+  void commit(const Scheduler& scheduler);
+  void end(pb::JobState state, const std::string& error, Records::Change change);
+  int64_t age_ms() const;
+  Charge charge() const { return {record_.id(), Counter::kSort}; }
+
+  Office& office_;
+  pb::JobRecord record_;
+  JobMachine machine_;
+  std::optional<pb::Plan> plan_;
+  std::optional<Planning> planning_;
+  Phase phase_ = Phase::kRunning;
+  pb::Report report_;
+  uint64_t losses_at_start_;
+  uint64_t cpu_at_start_ms_;
+  bool count_kept_ranges_;
+};
+
+}  // namespace prefixsort

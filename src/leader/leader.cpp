@@ -1,0 +1,148 @@
+#include "leader/leader.h"
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "leader/table_views.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kTickMs = 50;
+
+Office open_office(LeaderHost host, std::unique_ptr<Catalog::Term> term, std::shared_ptr<Mailbox> mailbox) {
+  const uint64_t epoch = term->epoch();
+  Network& network = host.network;
+  return {std::move(host), Records(std::move(term)), Roster(network, std::move(mailbox), epoch, steady_ms())};
+}
+
+}  // namespace
+
+Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
+    : office_(open_office(std::move(host), std::move(term), mailbox_)),
+      shelf_(office_, steady_ms()),
+      thread_([this] { run(); }) {}
+
+Leader::~Leader() { running_ = false; }
+
+void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
+  if (request.has_heartbeat()) {
+    call->answer({});
+    mailbox_->post_quietly([this, from = call->from, beat = request.heartbeat(), at_ms = steady_ms()] {
+      office_.roster.hear(from, beat, at_ms);
+    });
+    return;
+  }
+  // If the term ends first, the client must look for the next leader.
+  const std::shared_ptr<Incoming> guarded(
+      call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
+  mailbox_->post([this, request = std::move(request), guarded] { serve(request, guarded); });
+}
+
+void Leader::run() {
+  try {
+    while (running_) {
+      const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kTickMs));
+      if (const auto cluster = office_.host.cluster.get(); cluster != cluster_)
+        office_.roster.follow(*(cluster_ = cluster));
+      for (const Mailbox::Event& event : events) {
+        check_term();
+        event();
+      }
+      check_term();
+      turn(steady_ms());
+    }
+  } catch (const std::exception& error) {
+    log("stepped_down", "{}", error.what());
+  }
+  running_ = false;
+  mailbox_->close();
+}
+
+void Leader::check_term() {
+  if (!office_.records.sound())
+    fail(Fault::kStale, "the lease has run out, or a write to the catalogue failed");
+}
+
+void Leader::turn(int64_t now_ms) {
+  if (now_ms >= next_expiry_ms_) {
+    next_expiry_ms_ = now_ms + kTickMs;
+    office_.roster.expire(now_ms);
+  }
+  if (!office_.roster.assembled()) return;
+  for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));
+  desk_.advance(now_ms);
+  check_term();
+  desk_.answer_watchers(now_ms);
+  shelf_.advance(now_ms, desk_.jobs_in_use(), desk_.busy());
+}
+
+void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
+  if (!office_.roster.assembled() && !request.has_get_status()) {
+    deferred_.emplace_back([this, request, call] { serve(request, call); });
+    return;
+  }
+  const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
+  const auto hand_over = [&](const auto& work) {
+    try {
+      work();
+    } catch (const Error& error) {
+      call->refuse(error);
+    }
+  };
+  switch (request.body_case()) {
+    case pb::Request::kGetStatus:
+      return answer([&] {
+        pb::StatusReply status = office_.roster.status();
+        status.set_leader(office_.host.self);
+        return status;
+      });
+    case pb::Request::kBeginLoad:
+      return answer([&] { desk_.begin_load(request.begin_load()); });
+    case pb::Request::kCommitLoad:
+      return hand_over([&] { desk_.commit_load(request.commit_load(), call); });
+    case pb::Request::kSubmit:
+      return answer([&] { desk_.submit(request.submit()); });
+    case pb::Request::kWatchJob:
+      return hand_over([&] { desk_.watch(request.watch_job(), call); });
+    case pb::Request::kCancelJob:
+      return answer([&] { return desk_.cancel(request.cancel_job()); });
+    case pb::Request::kListJobs:
+      return answer([&] { return desk_.list(); });
+    case pb::Request::kListTables:
+      return answer([&] { return list_tables(office_, shelf_); });
+    case pb::Request::kOpenTable:
+      return answer([&] {
+        pb::TableView view = view_table(office_, shelf_, request.open_table());
+        shelf_.pin(view.summary().job(), steady_ms());
+        return view;
+      });
+    case pb::Request::kPin:
+      return answer([&] { pin(request.pin()); });
+    case pb::Request::kLocate:
+      return answer([&] { return locate_range(office_, shelf_, request.locate()); });
+    case pb::Request::kRemove:
+      return answer([&] { remove(request.remove()); });
+    default:
+      call->refuse({Fault::kUsage, "this node does not know that request; upgrade it"});
+  }
+}
+
+void Leader::pin(uint64_t job) {
+  const pb::JobState state = office_.records.job(job).state();
+  if (state == pb::JOB_QUEUED) return;
+  if (state != pb::JOB_LOADING) shelf_.keeper(job);
+  shelf_.pin(job, steady_ms());
+}
+
+void Leader::remove(const pb::Remove& request) {
+  constexpr int kRemovalsKept = 64;
+  pb::Removals removals = office_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
+  if (std::ranges::count(removals.requests(), request.request()) > 0) return;
+  office_.records.resolve(request.dataset(), request.name());
+  if (removals.requests_size() == kRemovalsKept) removals.mutable_requests()->ExtractSubrange(0, 1, nullptr);
+  removals.add_requests(request.request());
+  office_.records.write(
+      Records::Change().point(request.dataset(), request.name(), 0).put("removals", 0, removals), {});
+}
+
+}  // namespace prefixsort

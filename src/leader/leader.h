@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "leader/job_desk.h"
+
+namespace prefixsort {
+
+// One term of one node as leader. It coordinates every job and looks after every table, on one thread.
+// All that it knows comes from the catalogue and the nodes' disks, so a successor needs nothing from it.
+class Leader {
+ public:
+  Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term);
+  ~Leader();
+
+  bool running() const { return running_; }
+  // Thread-safe, and does not block.
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
+
+ private:
+  void run();
+  void check_term();
+  void turn(int64_t now_ms);
+  void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  void remove(const pb::Remove& request);
+  void pin(uint64_t job);
+
+  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  Office office_;
+  Shelf shelf_;
+  JobDesk desk_{office_, shelf_};
+  std::shared_ptr<const ClusterFile> cluster_;
+  std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
+  int64_t next_expiry_ms_ = 0;
+  std::atomic<bool> running_ = true;
+  std::jthread thread_;
+};
+
+}  // namespace prefixsort

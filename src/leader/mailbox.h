@@ -1,0 +1,48 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+namespace prefixsort {
+
+// The way into the leader's one thread. Network callbacks hold it by shared pointer, so they may outlive
+// the leader: what they post then is dropped.
+class Mailbox {
+ public:
+  using Event = std::function<void()>;
+
+  void post(Event event) {
+    post_quietly(std::move(event));
+    posted_.notify_one();
+  }
+
+  // For what can wait until the next tick.
+  void post_quietly(Event event) {
+    const std::lock_guard lock(mutex_);
+    if (!closed_) events_.push_back(std::move(event));
+  }
+
+  std::vector<Event> take(std::chrono::milliseconds wait) {
+    std::unique_lock lock(mutex_);
+    posted_.wait_for(lock, wait, [&] { return !events_.empty(); });
+    return std::exchange(events_, {});
+  }
+
+  void close() {
+    std::vector<Event> dropped;
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    dropped.swap(events_);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::vector<Event> events_;
+  bool closed_ = false;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,87 @@
+#include "leader/records.h"
+
+#include "base/varint.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr char kVersion = 1;
+
+}  // namespace
+
+std::string Records::key_of(std::string_view kind, uint64_t job) { return fmt::format("{}/{:x}", kind, job); }
+
+Records::Change& Records::Change::put(std::string_view kind, uint64_t job,
+                                      const google::protobuf::MessageLite& message) {
+  values_[key_of(kind, job)] = kVersion + message.SerializeAsString();
+  return *this;
+}
+
+Records::Change& Records::Change::drop(std::string_view kind, uint64_t job) {
+  values_[key_of(kind, job)].clear();
+  return *this;
+}
+
+Records::Change& Records::Change::point(bool dataset, const std::string& name, uint64_t job) {
+  std::string& value = values_[(dataset ? "dataset/" : "table/") + name];
+  if (job != 0) append_varint(value = kVersion, job);
+  return *this;
+}
+
+Records::Records(std::unique_ptr<Catalog::Term> term) : term_(std::move(term)) {
+  for (const auto& [key, value] : term_->take_records()) apply(key, value);
+}
+
+void Records::apply(const std::string& key, std::string_view value) {
+  const bool present = !value.empty();
+  if (present && value[0] != kVersion)
+    fail(Fault::kCorrupt, "the record {} is of a later version; upgrade this node", key);
+  if (present) value.remove_prefix(1);
+  if (key.starts_with("job/")) {
+    auto record = parse<pb::JobRecord>(value);
+    jobs_[record.id()] = record;
+  } else if (key.starts_with("table/") || key.starts_with("dataset/")) {
+    auto& names = key.starts_with("table/") ? tables_ : datasets_;
+    const std::string name = key.substr(key.find('/') + 1);
+    names.erase(name);
+    if (present) names[name] = ByteReader(value).varint();
+  } else {
+    values_.erase(key);
+    if (present) values_[key] = value;
+  }
+}
+
+uint64_t Records::write(const Change& change, Charge charge) {
+  in_doubt_ = true;
+  const uint64_t etcd_bytes = term_->write(change.values_, charge);
+  in_doubt_ = false;
+  for (const auto& [key, value] : change.values_) apply(key, value);
+  return etcd_bytes;
+}
+
+const pb::JobRecord& Records::job(uint64_t id) const {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end())
+    fail(Fault::kMissing, "there is no job {}; `prefixsort job list` shows them", job_name(id));
+  return found->second;
+}
+
+uint64_t Records::resolve(bool dataset, const std::string& name) const {
+  const auto found = names(dataset).find(name);
+  if (found == names(dataset).end()) {
+    fail(Fault::kMissing, "there is no {} named {}; `prefixsort ls` shows them",
+         dataset ? "dataset" : "table", name);
+  }
+  return found->second;
+}
+
+Ids Records::jobs_with(std::string_view kind) const {
+  const std::string prefix = std::string(kind) + "/";
+  Ids jobs;
+  for (auto at = values_.lower_bound(prefix); at != values_.end() && at->first.starts_with(prefix); ++at) {
+    jobs.push_back(std::stoull(at->first.substr(prefix.size()), nullptr, 16));
+  }
+  return jobs;
+}
+
+}  // namespace prefixsort

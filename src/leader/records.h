@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "protocol/ids.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// The catalogue's records, typed. Each value is the byte 1 (the version), then:
+//
+//   job/ID        JobRecord; kept for good, because only a record that says so lets a job's files go
+//   plan/ID       Plan         manifest/ID   Manifest
+//   chunks/ID     Dataset      report/ID     Report
+//   table/NAME    the id of the job that is the current version, as a varint; dataset/NAME likewise
+//   removals/0    Removals
+class Records {
+ public:
+  // Changes that are made all together or not at all.
+  class Change {
+   public:
+    Change& put_job(const pb::JobRecord& record) { return put("job", record.id(), record); }
+    Change& put(std::string_view kind, uint64_t job, const google::protobuf::MessageLite& message);
+    Change& drop(std::string_view kind, uint64_t job);
+    Change& point(bool dataset, const std::string& name, uint64_t job);  // job 0 removes the name
+
+    bool empty() const { return values_.empty(); }
+
+   private:
+    friend class Records;
+    Catalog::Records values_;
+  };
+
+  explicit Records(std::unique_ptr<Catalog::Term> term);
+
+  Catalog::Term& term() { return *term_; }
+  // False once the lease may have run out, or a write has left the catalogue in an unknown state.
+  bool sound() const { return !in_doubt_ && term_->holds(); }
+  // Returns the bytes exchanged with etcd. If it throws, this leader's term is over.
+  uint64_t write(const Change& change, Charge charge);
+
+  const std::map<uint64_t, pb::JobRecord>& jobs() const { return jobs_; }
+  const pb::JobRecord& job(uint64_t id) const;  // throws kMissing
+  const std::map<std::string, uint64_t>& names(bool dataset) const { return dataset ? datasets_ : tables_; }
+  uint64_t resolve(bool dataset, const std::string& name) const;  // throws kMissing
+  // The jobs that have a record of this kind.
+  Ids jobs_with(std::string_view kind) const;
+
+  template <typename Message>
+  std::optional<Message> get(std::string_view kind, uint64_t job) const {
+    const auto found = values_.find(key_of(kind, job));
+    return found == values_.end() ? std::nullopt : std::optional(parse<Message>(found->second));
+  }
+
+ private:
+  static std::string key_of(std::string_view kind, uint64_t job);
+  void apply(const std::string& key, std::string_view value);
+
+  std::unique_ptr<Catalog::Term> term_;
+  bool in_doubt_ = false;
+  std::map<uint64_t, pb::JobRecord> jobs_;
+  std::map<std::string, uint64_t> tables_;
+  std::map<std::string, uint64_t> datasets_;
+  std::map<std::string, std::string> values_;  // the rest, unparsed
+};
+
+}  // namespace prefixsort

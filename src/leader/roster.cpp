@@ -1,0 +1,221 @@
+#include "leader/roster.h"
+
+#include <set>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+Roster::Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, int64_t now_ms)
+    : network_(network),
+      mailbox_(std::move(mailbox)),
+      epoch_(epoch),
+      elected_ms_(now_ms),
+      expired_ms_(now_ms),
+      last_loss_ms_(now_ms) {}
+
+void Roster::follow(const ClusterFile& cluster) {
+  world_.nodes.resize(cluster.nodes.size());
+  members_.resize(cluster.nodes.size());
+  std::map<std::string, uint32_t> machines;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const NodeConfig& config = cluster.nodes[node];
+    NodeView& view = world_.nodes[node];
+    view.name = config.name;
+    view.machine = machines.try_emplace(config.machine, machines.size()).first->second;
+    view.drained = config.drained;
+  }
+  ++world_.version;
+}
+
+void Roster::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
+  if (peer.node >= members_.size()) return;
+  Member& member = members_[peer.node];
+  if (std::exchange(member.incarnation, peer.incarnation) != peer.incarnation)
+    lose(peer.node, "it has restarted");
+  member.heard_ms = at_ms;
+  member.heartbeat = heartbeat;
+  world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
+  // A running task's changes are fetched when it ends, and charged to its job.
+  const bool behind = heartbeat.inventory_version() > member.version && member.tasks.empty();
+  if (!member.asking && (!world_.up(peer.node) || behind)) {
+    member.next_charge = {};
+    ask_inventory(peer.node);
+  }
+}
+
+void Roster::expire(int64_t now_ms) {
+  // While this thread was stalled it could not have heard anyone.
+  const int64_t stalled_ms = std::max<int64_t>(0, now_ms - std::exchange(expired_ms_, now_ms) - 500);
+  const int64_t limit_ms = silence_limit_ms(members_.size());
+  std::set<uint32_t> absent_machines;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    Member& member = members_[node];
+    member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
+    if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
+    if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
+  }
+  // One absent machine is to be expected: it is why there is a new leader.
+  const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;
+  complete_ = absent_machines.empty();
+  assembled_ = assembled_ || complete_ || now_ms - elected_ms_ > wait_ms;
+}
+
+void Roster::lose(NodeId node, std::string_view why) {
+  Member& member = members_[node];
+  if (!world_.up(node) && !member.asking) return;
+  ++member.spell;
+  member.asking = false;
+  member.version = 0;
+  for (Done& done : std::exchange(member.asked, {})) mailbox_->post(std::move(done));
+  for (Done& done : std::exchange(member.waiting, {})) mailbox_->post(std::move(done));
+  network_.disconnect(node);
+  if (!std::exchange(world_.nodes[node].up, false)) return;
+  log("node_lost", "{} is declared lost: {}", world_.nodes[node].name, why);
+  ++world_.version;
+  ++losses_;
+  complete_ = false;
+  last_loss_ms_ = steady_ms();
+
+  // Tasks that wait for a paused node would otherwise wait for ever.
+  pb::Request request;
+  request.mutable_cancel()->add_needing(node);
+  for (const NodeId other : nodes_up()) {
+    for (const auto& [job, count] : members_[other].tasks)
+      call(other, request, {job, Counter::kSort}, 0, [](const Reply&) {});
+  }
+}
+
+std::vector<NodeId> Roster::nodes_up() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    if (world_.up(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Ids Roster::lost_within(int64_t age_ms) const {
+  Ids nodes;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    if (!world_.up(node) || steady_ms() - members_[node].started_ms < age_ms) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Roster::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
+                  Network::Callback done) {
+  request.set_epoch(epoch_);
+  network_.call(node, request.SerializeAsString(), {charge, timeout_ms},
+                [mailbox = mailbox_, done = std::move(done)](Reply reply) {
+                  mailbox->post([done, reply = std::move(reply)]() mutable { done(std::move(reply)); });
+                });
+}
+
+void Roster::ask_inventory(NodeId node) {
+  Member& member = members_[node];
+  member.asking = true;
+  member.asked = std::exchange(member.waiting, {});
+  pb::Request request;
+  request.mutable_get_inventory()->set_since(member.version);
+  call(node, request, member.next_charge, 0, [this, node, spell = member.spell](const Reply& reply) {
+    Member& answering = members_[node];
+    if (answering.spell != spell) return;
+    if (reply.error || reply.from.incarnation != answering.incarnation) {
+      lose(node, reply.error ? reply.error->what() : "it has restarted");
+      return;
+    }
+    take_inventory(node, parse<pb::Inventory>(reply.body));
+    answering.asking = false;
+    const std::vector<Done> answered = std::exchange(answering.asked, {});
+    if (!answering.waiting.empty()) ask_inventory(node);
+    for (const Done& done : answered) done();
+  });
+}
+
+void Roster::take_inventory(NodeId node, const pb::Inventory& inventory) {
+  Member& member = members_[node];
+  if (member.version == 0) {
+    holdings_.clear(node);
+    member.fence = inventory.fence();
+    member.started_ms = steady_ms() - static_cast<int64_t>(inventory.uptime_ms());
+    world_.nodes[node].up = true;
+    ++world_.version;
+  }
+  member.version = inventory.version();
+  for (const pb::FileName& name : inventory.removed()) holdings_.remove(node, name);
+  for (const pb::Holding& holding : inventory.added()) holdings_.add(node, holding);
+}
+
+void Roster::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
+  const Done count_down = [left = std::make_shared<size_t>(nodes.size() + 1),
+                           done = std::make_shared<Done>(std::move(done))] {
+    if (--*left == 0) (*done)();
+  };
+  mailbox_->post(count_down);
+  for (const NodeId node : nodes) {
+    if (!world_.up(node)) {
+      mailbox_->post(count_down);
+      continue;
+    }
+    Member& member = members_[node];
+    member.waiting.push_back(count_down);
+    member.next_charge = charge;
+    if (!member.asking) ask_inventory(node);
+  }
+}
+
+void Roster::run(uint64_t job, NodeCommand command, Done returned,
+                 std::function<void(const Outcome&)> settled) {
+  const Charge charge{job, command.counter};
+  const NodeId node = command.node;
+  const bool is_range = command.request.has_run_range();
+  ++members_[node].tasks[job];
+  call(node, std::move(command.request), charge, 0,
+       [=, this, task = command.task, target = command.target, returned = std::move(returned),
+        settled = std::move(settled)](const Reply& reply) {
+         if (--members_[node].tasks[job] == 0) members_[node].tasks.erase(job);
+         if (task == 0) return;
+         returned();
+         Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
+         if (const auto range = parse<pb::RangeOutcome>(is_range ? reply.body : ""); !range.error().empty()) {
+           outcome = {task, Error(static_cast<Fault>(range.fault()), range.error()), range.culprit()};
+         }
+         std::vector<NodeId> involved = {node};
+         if (target != kNoNode) involved.push_back(target);
+         if (outcome.culprit != kNoNode && outcome.culprit != target) involved.push_back(outcome.culprit);
+         refresh(involved, charge, [settled, outcome] { settled(outcome); });
+       });
+}
+
+void Roster::remove(const std::vector<PlacedFile>& files) {
+  std::map<NodeId, pb::Request> orders;
+  for (const auto& [node, name] : files) {
+    if (!world_.up(node)) continue;
+    holdings_.remove(node, name);
+    *orders[node].mutable_delete_files()->add_names() = name;
+  }
+  for (auto& [node, order] : orders) {
+    order.mutable_delete_files()->set_fence(members_[node].fence);
+    call(node, std::move(order), {}, 0, [this, node, spell = members_[node].spell](const Reply& reply) {
+      if (reply.error && members_[node].spell == spell) lose(node, reply.error->what());
+    });
+  }
+}
+
+pb::StatusReply Roster::status() {
+  pb::StatusReply status;
+  status.set_epoch(epoch_);
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    pb::NodeStatus& entry = *status.add_nodes();
+    entry.set_up(world_.up(node));
+    entry.set_pid(members_[node].heartbeat.pid());
+    entry.set_files(holdings_.files_on(node));
+    entry.set_stored_bytes(holdings_.bytes_on(node));
+    *entry.mutable_last() = members_[node].heartbeat;
+  }
+  return status;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "catalog/cluster_file.h"
+#include "job/world.h"
+#include "leader/holdings.h"
+#include "leader/mailbox.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// The leader's view of the nodes: which are up, and what they hold. A node is up only from the moment
+// that it has listed its files, so one that returns with an old or empty disk is never taken at its old
+// word. All calls to nodes go through here. Callbacks run on the leader's thread, never inside a call.
+class Roster {
+ public:
+  using Done = std::function<void()>;
+
+  Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, int64_t now_ms);
+
+  void follow(const ClusterFile& cluster);
+  void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
+  void expire(int64_t now_ms);
+  // False until the nodes have had time to report to this leader.
+  bool assembled() const { return assembled_; }
+
+  bool complete() const { return complete_; }  // every node is up
+
+  const World& world() const { return world_; }
+  Holdings& holdings() { return holdings_; }
+  // How often a node that was up has been lost, and when last.
+  uint64_t losses() const { return losses_; }
+  int64_t last_loss_ms() const { return last_loss_ms_; }
+  // The nodes that are down, or have started in the last `age_ms`.
+  Ids lost_within(int64_t age_ms) const;
+  pb::StatusReply status();
+
+  // A call without a time limit ends at the latest when its node is declared lost.
+  void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done);
+  // Learns what has changed on these nodes. One that does not answer is declared lost.
+  void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done);
+  std::vector<NodeId> nodes_up() const;
+  // `returned` is called as the node answers, and `settled` once its effects are in the holdings.
+  void run(uint64_t job, NodeCommand command, Done returned, std::function<void(const Outcome&)> settled);
+  // Forgets the files at once, so that nothing counts on them, and has them deleted.
+  void remove(const std::vector<PlacedFile>& files);
+
+ private:
+  struct Member {
+    uint64_t incarnation = 0;
+    uint64_t spell = 0;  // rises at each loss, to void the answers of before
+    int64_t heard_ms = 0;
+    int64_t started_ms = 0;
+    pb::Heartbeat heartbeat;
+    uint64_t version = 0;
+    uint64_t fence = 0;
+    bool asking = false;
+    Charge next_charge;
+    std::vector<Done> asked;             // wait for the inventory that is on its way
+    std::vector<Done> waiting;           // need a later one
+    std::map<uint64_t, unsigned> tasks;  // by job
+  };
+
+  void ask_inventory(NodeId node);
+  void take_inventory(NodeId node, const pb::Inventory& inventory);
+  void lose(NodeId node, std::string_view why);
+
+  Network& network_;
+  std::shared_ptr<Mailbox> mailbox_;
+  uint64_t epoch_;
+  World world_;
+  std::vector<Member> members_;
+  Holdings holdings_;
+  int64_t elected_ms_;
+  int64_t expired_ms_;
+  bool assembled_ = false;
+  bool complete_ = false;
+  uint64_t losses_ = 0;
+  int64_t last_loss_ms_;
+};
+
+}  // namespace prefixsort

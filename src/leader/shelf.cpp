@@ -1,0 +1,159 @@
+#include "leader/shelf.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "leader/counting.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kPinMs = 30'000;
+// A node that is only restarting is not worth a round of copies.
+constexpr int64_t kRepairDelayMs = 1500;
+// Mirrors yield to jobs, but not for ever.
+constexpr int64_t kMirrorYieldMs = 600'000;
+constexpr size_t kReportsKept = 256;
+
+}  // namespace
+
+// Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
+Shelf::Shelf(Office& office, int64_t now_ms) : office_(office) {
+  for (const std::string_view kind : {"manifest", "chunks"}) {
+    for (const uint64_t job : office.records.jobs_with(kind)) pin(job, now_ms);
+  }
+  for (const auto& [job, record] : office.records.jobs()) {
+    if (record.state() == pb::JOB_LOADING) pin(job, now_ms);
+  }
+}
+
+bool Shelf::pinned(uint64_t job, int64_t now_ms) const {
+  const auto found = pinned_ms_.find(job);
+  return found != pinned_ms_.end() && now_ms - found->second < kPinMs;
+}
+
+Shelf::Kept& Shelf::kept(uint64_t job) {
+  if (const auto found = kept_.find(job); found != kept_.end()) return found->second;
+  Keeper::Subject subject{office_.records.job(job)};
+  const auto manifest = office_.records.get<pb::Manifest>("manifest", job);
+  const auto plan = office_.records.get<pb::Plan>("plan", job);
+  const auto chunks = office_.records.get<pb::Dataset>("chunks", job);
+  if (manifest && plan) {
+    subject.manifest = *manifest;
+    subject.splitters = KeyList(plan->splitters());
+  } else if (chunks && !subject.record.has_spec()) {
+    subject.dataset = *chunks;
+  } else {
+    fail(Fault::kMissing, "that version has been replaced or removed, and cleared away; read the table anew");
+  }
+  const auto report = office_.records.get<pb::Report>("report", job);
+  const bool recorded = !report || report->mirrored_ms() != 0;
+  auto keeper = std::make_shared<Keeper>(std::move(subject), office_.roster.world(),
+                                         office_.roster.holdings().of_job(job));
+  return kept_[job] = {std::move(keeper), recorded};
+}
+
+void Shelf::advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_running) {
+  std::erase_if(pinned_ms_, [&](const auto& pin) { return now_ms - pin.second >= kPinMs; });
+  const bool settled = now_ms - office_.roster.last_loss_ms() >= kRepairDelayMs || office_.roster.complete();
+  std::set<uint64_t> needed = in_use;
+  for (const bool dataset : {false, true}) {
+    for (const auto& [name, job] : office_.records.names(dataset)) {
+      if (!needed.insert(job).second && !dataset) continue;
+      const bool yields =
+          jobs_running && unix_ms() - office_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
+      const auto busy_effort = yields ? Keeper::Effort::kSafe : Keeper::Effort::kFull;
+      tend(job, settled ? busy_effort : Keeper::Effort::kReadable, now_ms);
+    }
+  }
+  for (const auto& [job, at_ms] : pinned_ms_) {
+    if (needed.insert(job).second && has(job)) tend(job, Keeper::Effort::kReadable, now_ms);
+  }
+  if (now_ms < next_clearing_ms_) return;
+  next_clearing_ms_ = now_ms + 250;
+  clear_away(needed);
+}
+
+void Shelf::tend(uint64_t job, Keeper::Effort effort, int64_t now_ms) {
+  Kept& entry = kept(job);
+  for (NodeCommand& command : entry.keeper->advance(now_ms, effort)) {
+    entry.recount_due = true;
+    office_.roster.run(
+        job, std::move(command), [] {},
+        [keeper = std::weak_ptr(entry.keeper)](const Outcome& outcome) {
+          if (outcome.error) log("copy_failed", "{}", outcome.error->what());
+          if (const auto alive = keeper.lock()) alive->settle(outcome, steady_ms());
+        });
+  }
+  if (!entry.keeper->idle()) return;
+  office_.roster.remove(entry.keeper->take_garbage());
+  const bool newly_mirrored = !entry.mirror_recorded && entry.keeper->mirrored();
+  if (entry.recording || !(newly_mirrored || entry.recount_due)) return;
+  entry.recording = true;
+  entry.recount_due = false;
+  recount(job, newly_mirrored, [this, job, newly_mirrored] {
+    if (!has(job)) return;
+    kept(job).recording = false;
+    kept(job).mirror_recorded |= newly_mirrored;
+  });
+}
+
+void Shelf::recount(uint64_t job, bool mirrored, Roster::Done done) {
+  const pb::JobRecord& record = office_.records.job(job);
+  const int64_t age_ms = std::max<int64_t>(1, unix_ms() - record.submitted_unix_ms());
+  collect_counts(office_, record, Counter::kUpkeep, true,
+                 [=, this, done = std::move(done)](const auto& round) {
+                   if (auto report = office_.records.get<pb::Report>("report", job)) {
+                     merge_mirror_counts(*report, round);
+                     if (mirrored) report->set_mirrored_ms(age_ms);
+                     office_.records.write(Records::Change().put("report", job, *report), {});
+                   }
+                   done();
+                 });
+}
+
+pb::MirrorState Shelf::mirror_state(const pb::JobRecord& job) {
+  if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
+  if (job.spec().mirror() == pb::MIRROR_NEVER) return pb::MIRROR_STATE_OFF;
+  if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
+  const auto& tables = office_.records.names(false);
+  if (const auto found = tables.find(job.spec().table());
+      found != tables.end() && found->second == job.id()) {
+    return kept(job.id()).mirror_recorded ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_RUNNING;
+  }
+  const auto report = office_.records.get<pb::Report>("report", job.id());
+  return report && report->mirrored_ms() != 0 ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_NONE;
+}
+
+// Files of a job that the catalogue has never heard of stay: a lost catalogue must not take the data along.
+void Shelf::clear_away(const std::set<uint64_t>& needed) {
+  const auto dead = [&](uint64_t job) {
+    return !needed.contains(job) && office_.records.jobs().contains(job);
+  };
+  std::erase_if(kept_, [&](const auto& entry) { return dead(entry.first); });
+
+  Records::Change change;
+  for (const std::string_view kind : {"manifest", "plan", "chunks"}) {
+    for (const uint64_t job : office_.records.jobs_with(kind)) {
+      if (dead(job)) change.drop(kind, job);
+    }
+  }
+  Ids reported = office_.records.jobs_with("report");
+  std::erase_if(reported, [&](uint64_t job) { return !dead(job); });
+  std::ranges::sort(reported, std::greater(),
+                    [&](uint64_t job) { return office_.records.job(job).ended_unix_ms(); });
+  for (size_t at = kReportsKept; at < reported.size(); ++at) change.drop("report", reported[at]);
+  if (!change.empty()) office_.records.write(change, {});
+
+  Holdings& holdings = office_.roster.holdings();
+  Ids jobs;
+  for (const auto& [job, files] : holdings.jobs()) jobs.push_back(job);
+  for (const uint64_t job : jobs) {
+    if (!dead(job)) continue;
+    office_.roster.remove(list_files(job, holdings.of_job(job)));
+    holdings.forget_if_empty(job);
+  }
+}
+
+}  // namespace prefixsort

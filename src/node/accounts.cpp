@@ -1,0 +1,73 @@
+#include "node/accounts.h"
+
+#include <algorithm>
+
+#include "base/usage.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kEndedJobsKept = 32;
+constexpr auto kUpkeep = static_cast<size_t>(Counter::kUpkeep);
+
+pb::NodeCounts counts_of(Peer peer, const ByteCounts& sent) {
+  pb::NodeCounts counts;
+  counts.set_node(peer.node);
+  counts.set_incarnation(peer.incarnation);
+  counts.mutable_sent()->Assign(sent.begin(), sent.end());
+  return counts;
+}
+
+}  // namespace
+
+Accounts::Gauges Accounts::read_gauges() {
+  const Traffic total = network_.meter().total();
+  return {total.sent[kUpkeep], total.received[kUpkeep], process_cpu_ms(),
+          network_.statistics().messages_sent};
+}
+
+void Accounts::open(uint64_t job) {
+  const std::lock_guard lock(mutex_);
+  if (job != 0 && !accounts_.contains(job)) accounts_[job].start = read_gauges();
+}
+
+void Accounts::count_samples(uint64_t job, uint64_t bytes) {
+  open(job);
+  const std::lock_guard lock(mutex_);
+  accounts_[job].sample_bytes += bytes;
+}
+
+pb::Counts Accounts::counts(const pb::GetCounts& request) {
+  open(request.job());
+  const std::lock_guard lock(mutex_);
+  Account& account = accounts_[request.job()];
+  const Gauges end = account.end.value_or(read_gauges());
+  Traffic traffic = network_.meter().of_job(request.job());
+  traffic.sent[kUpkeep] = end.upkeep_sent - account.start.upkeep_sent;
+  traffic.received[kUpkeep] = end.upkeep_received - account.start.upkeep_received;
+
+  pb::Counts counts;
+  pb::NodeCounts& own = *counts.mutable_own() = counts_of(self_, traffic.sent);
+  own.mutable_received()->Assign(traffic.received.begin(), traffic.received.end());
+  own.set_peak_memory_bytes(peak_resident_bytes());
+  own.set_cpu_ms(end.cpu_ms - account.start.cpu_ms);
+  own.set_messages(end.messages - account.start.messages);
+  own.set_sample_bytes(account.sample_bytes);
+  const Ids lost = to_ids(request.lost_nodes());
+  network_.meter().for_each_sender(request.job(), [&](Peer peer, const ByteCounts& bytes) {
+    if (std::ranges::binary_search(lost, peer.node)) *counts.add_senders() = counts_of(peer, bytes);
+  });
+
+  if (request.job_over() && !account.end) {
+    account.end = end;
+    ended_.push_back(request.job());
+  }
+  for (; ended_.size() > kEndedJobsKept; ended_.pop_front()) {
+    accounts_.erase(ended_.front());
+    network_.meter().forget(ended_.front());
+  }
+  return counts;
+}
+
+}  // namespace prefixsort

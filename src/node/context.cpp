@@ -1,0 +1,25 @@
+#include "node/context.h"
+
+namespace prefixsort {
+
+NodeContext::NodeContext(const ClusterFile& file, NodeId id)
+    : cluster(file),
+      self{id, random_id()},
+      name(file.nodes[id].name),
+      limits(file),
+      store(file.nodes[id].dir, name),
+      tapes{static_cast<int64_t>(limits.tape_bytes), limits.chunk_bytes, store.scratch()},
+      network({.self = self,
+               .listen = file.nodes[id].address,
+               .secret = file.token(),
+               .tls = file.tls,
+               .address_of = [this](NodeId node) {
+                 const auto now = cluster.get();
+                 if (node >= now->nodes.size()) {
+                   fail(Fault::kUnreachable, "{} lacks a newer node; copy the cluster file here",
+                        now->path.string());
+                 }
+                 return now->nodes[node].address;
+               }}) {}
+
+}  // namespace prefixsort

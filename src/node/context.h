@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "base/tape.h"
+#include "catalog/cluster_watch.h"
+#include "node/accounts.h"
+#include "node/limits.h"
+#include "node/plans.h"
+#include "node/store.h"
+#include "node/tasks.h"
+
+namespace prefixsort {
+
+// What all of a node's services share.
+struct NodeContext {
+  NodeContext(const ClusterFile& file, NodeId id);
+
+  std::shared_ptr<const Plans::Loaded> plan(uint64_t job, uint64_t plan_epoch) {
+    return plans.get(job, plan_epoch, {self.node, commander, cluster.get()->nodes.size()});
+  }
+
+  ClusterWatch cluster;
+  const Peer self;
+  const std::string name;
+  const Limits limits;
+  const int64_t started_ms = steady_ms();
+  Store store;
+  TapeBudget tapes;
+  Network network;
+  Tasks tasks;
+  Plans plans{network};
+  Accounts accounts{network, self};
+
+  std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
+  // For heartbeats.
+  std::atomic<uint64_t> input_bytes = 0;
+  std::atomic<NodeId> waiting_on = kNoNode;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,97 @@
+#include "node/file_service.h"
+
+#include "exchange/parts.h"
+#include "protocol/send_file.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr std::string_view kUploadSuffix = ".upload";
+
+Path upload_path(const NodeContext& node, uint64_t upload) {
+  return node.store.draft_path(upload) += kUploadSuffix;
+}
+
+}  // namespace
+
+void write_upload(NodeContext& node, const pb::WriteFile& request) {
+  const Path path = upload_path(node, request.upload());
+  try {
+    const File file = File::open_for_writing(path);
+    file.write_at(request.offset(), request.data());
+  } catch (const Error&) {
+    const Draft discarded(path);
+    throw;
+  }
+}
+
+void seal_upload(NodeContext& node, const pb::SealFile& request) {
+  const Draft draft(upload_path(node, request.upload()));
+  File file = File::open(draft.path());
+  if (file.size() != request.bytes()) fail(Fault::kCorrupt, "{} arrived cut short", draft.path().string());
+  if (request.name().kind() == pb::KIND_SOURCE) fail(Fault::kUsage, "a source cannot be uploaded");
+  file.start_sync();
+  check_file(std::move(file), request.name().kind());
+  node.store.publish(draft.path(), request.name());
+}
+
+void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
+  const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
+  try {
+    send_file(node.network, file, command.target(), command.name(), charge,
+              [&] { task.check(command.target()); });
+  } catch (const Error& error) {
+    // The target checks what it gets, so the damage may be here.
+    if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
+    throw;
+  }
+}
+
+pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
+  if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
+  return node.store.guard(request.name(), [&] {
+    const KeyFile file(node.store.open(request.name()));
+    const size_t max_bytes = std::min<size_t>(request.max_bytes(), 2 * node.limits.packet_bytes);
+    pb::Blocks reply;
+    std::string& blocks = *reply.mutable_blocks();
+    uint64_t block =
+        request.has_key() ? file.block_of_key(request.key()) : file.block_of_ordinal(request.ordinal());
+    for (; block < file.blocks() && (blocks.empty() || blocks.size() < max_bytes); ++block) {
+      file.read_block(block, blocks);
+    }
+    return reply;
+  });
+}
+
+pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
+  if (request.first() >= node.store.holding(request.name()).segment().parts()) {
+    fail(Fault::kUsage, "the segment has no part {}", request.first());
+  }
+  return node.store.guard(request.name(), [&] {
+    return read_part_sizes(KeyFile(node.store.open(request.name())), request.first());
+  });
+}
+
+void check_stored_file(NodeContext& node, const pb::FileName& name) {
+  node.store.guard(name, [&] {
+    if (name.kind() == pb::KIND_SOURCE) {
+      for (const auto& run : node.store.open_runs(name)) run->check();
+      if (!node.store.holding(name).source().durable()) return;
+    }
+    check_file(node.store.open(name), name.kind());
+  });
+}
+
+void drop_stale_uploads(NodeContext& node) {
+  namespace fs = std::filesystem;
+  const auto limit =
+      fs::file_time_type::clock::now() - std::chrono::seconds(node.tasks.count() == 0 ? 60 : 600);
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(node.store.scratch(), ignored)) {
+    if (entry.path().extension() == kUploadSuffix && entry.last_write_time(ignored) < limit) {
+      fs::remove(entry.path(), ignored);
+    }
+  }
+}
+
+}  // namespace prefixsort

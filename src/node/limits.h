@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "catalog/cluster_file.h"
+#include "exchange/packets.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+// How a node's one memory budget is shared out. All jobs share each part: one sort runs at a time, and
+// all tapes draw on one pool. The rest is for code, codecs, models, connections and packets in flight.
+struct Limits {
+  explicit Limits(const ClusterFile& cluster)
+      : threads(cluster.threads), ranges_at_once(range_slots(cluster.memory_bytes, cluster.threads)) {
+    constexpr uint64_t kFixedBytes = 38 << 20;
+    const uint64_t shared_bytes = cluster.memory_bytes - kFixedBytes;
+    const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();
+    sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
+    tape_bytes = shared_bytes / 4;
+    chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
+    packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 16, 16 << 10, kMaxPacketBytes);
+    serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
+  }
+
+  unsigned threads;
+  unsigned ranges_at_once;
+  unsigned serving_threads;
+  uint64_t sort_bytes;
+  uint64_t tape_bytes;
+  size_t chunk_bytes;
+  size_t packet_bytes;
+};
+
+}  // namespace prefixsort

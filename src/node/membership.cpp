@@ -1,0 +1,76 @@
+#include "node/membership.h"
+
+#include <unistd.h>
+
+#include <numeric>
+
+#include "base/log.h"
+#include "base/usage.h"
+
+namespace prefixsort {
+
+void Membership::send_heartbeat() {
+  const NodeId leader = leader_;
+  const size_t nodes = node_.cluster.get()->nodes.size();
+  if (leader == kNoNode || steady_ms() < next_heartbeat_ms_) return;
+  next_heartbeat_ms_ = steady_ms() + heartbeat_ms(nodes);
+
+  pb::Request request;
+  pb::Heartbeat& beat = *request.mutable_heartbeat();
+  const Traffic traffic = node_.network.meter().total();
+  beat.set_inventory_version(node_.store.version());
+  beat.set_pid(static_cast<uint32_t>(::getpid()));
+  beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
+  beat.set_tasks(static_cast<uint32_t>(node_.tasks.count()));
+  beat.set_connections(static_cast<uint32_t>(node_.network.statistics().connections));
+  beat.set_memory_bytes(resident_bytes());
+  beat.set_cpu_ms(process_cpu_ms());
+  beat.set_input_bytes(node_.input_bytes);
+  beat.mutable_sent()->Assign(traffic.sent.begin(), traffic.sent.end());
+  beat.set_received(std::reduce(traffic.received.begin(), traffic.received.end()));
+  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kHeartbeat},
+                     [this, leader](const Reply& reply) {
+                       if (leader == leader_) answered_ms_ = reply.error ? 0 : steady_ms();
+                     });
+}
+
+void Membership::follow_election() {
+  const auto cluster = node_.cluster.get();
+  const int64_t period_ms = heartbeat_ms(cluster->nodes.size());
+  if (own_leader_ && own_leader_->running()) return;
+  replace_own_leader(nullptr);
+  if (steady_ms() - answered_ms_ < 1000 + (2 * period_ms) || steady_ms() < next_election_ms_) return;
+  next_election_ms_ =
+      steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
+  try {
+    const std::optional<Catalog::Leader> found = catalog_.leader();
+    NodeId leader = found ? found->node : kNoNode;
+    if (!found && !cluster->nodes[node_.self.node].drained) {
+      if (auto term = catalog_.campaign()) {
+        log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
+        const auto share_plan = [this](uint64_t job, uint64_t epoch, const std::string& plan) {
+          node_.plans.put(job, epoch, plan);
+        };
+        replace_own_leader(std::make_unique<Leader>(
+            LeaderHost{node_.self.node, node_.network, node_.cluster, share_plan}, std::move(term)));
+        leader = node_.self.node;
+      }
+    }
+    if (leader_.exchange(leader) != leader) next_heartbeat_ms_ = 0;
+  } catch (const Error& error) {
+    log("no_leader", "{}", error.what());
+  }
+}
+
+void Membership::replace_own_leader(std::unique_ptr<Leader> leader) {
+  const std::lock_guard lock(mutex_);
+  own_leader_.swap(leader);  // the old one is destroyed after the lock is released
+}
+
+void Membership::deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming) {
+  const std::lock_guard lock(mutex_);
+  if (!own_leader_ || !own_leader_->running()) fail(Fault::kStale, "{} is not the leader", node_.name);
+  own_leader_->deliver(std::move(request), incoming);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "catalog/catalog.h"
+#include "leader/leader.h"
+#include "node/context.h"
+
+namespace prefixsort {
+
+// Ties a node to the leader: sends it heartbeats, looks for another when they fail, and stands for
+// election when there is none. Only then does a node talk to etcd.
+class Membership {
+ public:
+  Membership(NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
+
+  // Call each from a thread of its own, so that a slow etcd cannot hold up heartbeats.
+  void send_heartbeat();
+  void follow_election();
+
+  NodeId leader() const { return leader_; }
+  // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
+
+ private:
+  void replace_own_leader(std::unique_ptr<Leader> leader);
+
+  NodeContext& node_;
+  Catalog& catalog_;
+  std::atomic<NodeId> leader_ = kNoNode;
+  std::atomic<int64_t> answered_ms_ = 0;
+  std::atomic<int64_t> next_heartbeat_ms_ = 0;
+  int64_t next_election_ms_ = 0;
+  std::mutex mutex_;
+  std::unique_ptr<Leader> own_leader_;
+};
+
+}  // namespace prefixsort

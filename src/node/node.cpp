@@ -1,0 +1,225 @@
+#include "node/node.h"
+
+#include <malloc.h>
+
+#include "base/log.h"
+#include "exchange/sampling.h"
+#include "load/load_local.h"
+#include "node/file_service.h"
+#include "node/owning.h"
+#include "node/sample_tree.h"
+#include "node/scrubber.h"
+#include "node/sorting.h"
+
+namespace prefixsort {
+namespace {
+
+[[noreturn]] void repeat(std::chrono::milliseconds pause, const std::function<void()>& step) {
+  for (;; std::this_thread::sleep_for(pause)) {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      log("upkeep_failed", "{}", error.what());
+    }
+  }
+}
+
+}  // namespace
+
+Node::Node(const ClusterFile& cluster, NodeId id)
+    : context_(cluster, id),
+      catalog_({.cluster = cluster,
+                .self = id,
+                .folder = cluster.nodes[id].dir / "catalog",
+                .meter = &context_.network.meter(),
+                .call_peer = [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
+                  constexpr int64_t kTimeoutMs = 10'000;
+                  pb::Request request;
+                  request.set_catalog(std::move(body));
+                  context_.network.call(peer, request.SerializeAsString(), {charge, kTimeoutMs},
+                                        std::move(done));
+                }}) {
+  context_.network.serve([this](const Call& call) { receive(call); });
+}
+
+void Node::run() {
+  using namespace std::chrono_literals;
+  log("started", "{} is serving", context_.name);
+  const auto tick = std::chrono::milliseconds(heartbeat_ms(context_.cluster.get()->nodes.size()) / 8);
+  const std::jthread heartbeats([&] { repeat(tick, [&] { membership_.send_heartbeat(); }); });
+  const std::jthread elections([&] {
+    repeat(tick, [&] {
+      context_.cluster.poll();
+      membership_.follow_election();
+    });
+  });
+  Scrubber scrubber(context_);
+  repeat(1s, [&] {
+    slices_.close_idle();
+    drop_stale_uploads(context_);
+    scrubber.step();
+  });
+}
+
+template <typename Work>
+void Node::answer(const Call& call, const Work& work) {
+  answer_or_refuse(*call, work, error_prefix_);
+}
+
+template <typename Work>
+void Node::answer_on(Workers& workers, const Call& call, Work work) {
+  workers.post([this, call, work = std::move(work)] { answer(call, work); });
+}
+
+void Node::receive(const Call& call) {
+  try {
+    const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
+    if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
+    context_.accounts.open(call->charge.job);
+    if (!route_peer_request(call, request) && !route_command(call, request) &&
+        !route_client_request(call, request)) {
+      membership_.deliver(std::move(*request), call);
+    }
+  } catch (const Error& error) {
+    call->refuse(error);
+  }
+}
+
+void Node::check_epoch(uint64_t epoch, NodeId sender) {
+  if (epoch < epoch_) fail(Fault::kStale, "{} has seen a later leader", context_.name);
+  epoch_ = epoch;
+  context_.commander = sender;
+}
+
+bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const uint64_t job = call->charge.job;
+  switch (request->body_case()) {
+    case pb::Request::kSlice:
+      answer_on(serving_, call, [=, this] { return slices_.answer(request->slice(), job, call->from); });
+      return true;
+    case pb::Request::kWriteFile:
+      answer_on(files_, call, [=, this] { write_upload(context_, request->write_file()); });
+      return true;
+    case pb::Request::kSealFile:
+      answer_on(syncing_, call, [=, this] { seal_upload(context_, request->seal_file()); });
+      return true;
+    case pb::Request::kGetPlan:
+      answer_on(planning_, call,
+                [=, this] { return context_.plan(job, request->get_plan().epoch())->stored; });
+      return true;
+    case pb::Request::kTakeSample:
+      answer_on(sampling_, call, [=, this] { return take_sample(context_, job, request->take_sample()); });
+      return true;
+    case pb::Request::kCatalog:
+      answer_on(records_, call, [=, this] { return catalog_.serve_peer(request->catalog()); });
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const Charge charge = call->charge;
+  const uint64_t job = charge.job;
+  switch (request->body_case()) {
+    case pb::Request::kGetInventory:
+      answer(call, [&] {
+        pb::Inventory inventory = context_.store.inventory(request->get_inventory().since());
+        if (request->get_inventory().since() == 0) {
+          context_.tasks.cancel_all();
+          // The leader's own plans exist nowhere else.
+          if (call->from.node != context_.self.node) context_.plans.forget_all();
+          inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
+        }
+        return inventory;
+      });
+      return true;
+    case pb::Request::kSortSplits:
+      answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
+        sort_splits(context_, job, request->sort_splits(), *task);
+      });
+      return true;
+    case pb::Request::kSyncSource:
+      answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });
+      return true;
+    case pb::Request::kRunRange:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->run_range().attempt())] {
+        return run_range(context_, job, request->epoch(), request->run_range(), *task);
+      });
+      return true;
+    case pb::Request::kProtect:
+      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
+        protect_range(context_, charge, request->protect(), *task);
+      });
+      return true;
+    case pb::Request::kCopyFile:
+      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
+        copy_stored_file(context_, charge, request->copy_file(), *task);
+      });
+      return true;
+    case pb::Request::kRebuild:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
+        rebuild_segment(context_, job, request->rebuild(), *task);
+      });
+      return true;
+    case pb::Request::kCancel:
+      answer(call, [&] { context_.tasks.cancel(job, request->cancel()); });
+      return true;
+    case pb::Request::kGetCounts:
+      answer(call, [&] {
+        const pb::GetCounts& get = request->get_counts();
+        if (get.job_over()) {
+          context_.tasks.cancel_job(get.job());
+          context_.plans.forget(get.job());
+          slices_.close_job(get.job());
+          files_.post([] { ::malloc_trim(0); });
+        }
+        return context_.accounts.counts(get);
+      });
+      return true;
+    case pb::Request::kDeleteFiles:
+      answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });
+      return true;
+    case pb::Request::kTrainModels:
+      answer_on(sampling_, call, [=, this] {
+        const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
+        return train_models(context_.store.open_runs(source), request->train_models().max_bytes());
+      });
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  switch (request->body_case()) {
+    case pb::Request::kFindLeader:
+      answer(call, [&] {
+        pb::LeaderHint hint;
+        if (const NodeId leader = membership_.leader(); leader != kNoNode) hint.set_node(leader);
+        return hint;
+      });
+      return true;
+    case pb::Request::kReadBlocks:
+      answer_on(files_, call, [=, this] { return read_blocks(context_, request->read_blocks()); });
+      return true;
+    case pb::Request::kReadParts:
+      answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });
+      return true;
+    case pb::Request::kCheckFile:
+      answer_on(copies_, call, [=, this] { check_stored_file(context_, request->check_file()); });
+      return true;
+    case pb::Request::kLoadLocal:
+      // It takes a sort's turn, and so its memory. The leader knows nothing of it, and so cannot call it off.
+      answer_on(sorting_, call, [=, this] {
+        const pb::LoadLocal& load = request->load_local();
+        return load_local(context_.network, context_.self.node, list_own_files(context_, load.pattern()),
+                          load, context_.store.scratch(), [] {});
+      });
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/workers.h"
+#include "node/membership.h"
+#include "node/slice_server.h"
+
+namespace prefixsort {
+
+// The server process: routes each request to its service, on the threads meant for it.
+// It has no orderly shutdown, because it must be safe to kill at any moment anyway.
+class Node {
+ public:
+  Node(const ClusterFile& cluster, NodeId id);
+  [[noreturn]] void run();
+
+ private:
+  using Call = std::shared_ptr<Incoming>;
+  void receive(const Call& call);
+  void check_epoch(uint64_t epoch, NodeId sender);
+  bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  bool route_client_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  template <typename Work>
+  void answer(const Call& call, const Work& work);
+  template <typename Work>
+  void answer_on(Workers& workers, const Call& call, Work work);
+
+  NodeContext context_;
+  const std::string error_prefix_ = context_.name + ": ";
+  Catalog catalog_;
+  Membership membership_{context_, catalog_};
+  SliceServer slices_{context_};
+  uint64_t epoch_ = 0;  // only the network's thread uses it
+
+  // Work waits only for pools further down this list, on any node, so the pools cannot deadlock.
+  Workers sorting_{1};
+  Workers ranges_{context_.limits.ranges_at_once};
+  Workers copies_{context_.limits.ranges_at_once};
+  Workers sampling_{kJobsAtOnce + 1};
+  Workers serving_{context_.limits.serving_threads};
+  Workers planning_{kJobsAtOnce};
+  Workers syncing_{3};
+  Workers files_{context_.limits.serving_threads};
+  Workers records_{1};
+};
+
+}  // namespace prefixsort

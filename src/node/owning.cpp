@@ -1,0 +1,126 @@
+#include "node/owning.h"
+
+#include "base/log.h"
+#include "exchange/range_pull.h"
+#include "exchange/rebuild.h"
+#include "node/remote_slices.h"
+#include "protocol/send_file.h"
+
+namespace prefixsort {
+namespace {
+
+Ids sources_on_this_machine(const NodeContext& node, const Ids& lineup) {
+  const auto cluster = node.cluster.get();
+  Ids found;
+  for (const uint64_t source : lineup) {
+    if (cluster->nodes.at(origin_of(source)).machine == cluster->nodes[node.self.node].machine)
+      found.push_back(source);
+  }
+  return found;
+}
+
+void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
+                const Task& task) {
+  const auto name = file_name(charge.job, pb::KIND_SPARE, attempt, random_id() >> 36);
+  send_file(node.network, File::open(spare.path()), target, name, charge, [&] { task.check(target); });
+}
+
+}  // namespace
+
+pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
+                           const Task& task) {
+  task.check();
+  const auto loaded = node.plan(job, epoch);
+  const Packing& packing = loaded->plan.packing;
+  const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
+  const Ids lineup = to_ids(command.lineup());
+  pb::SliceRequest opening;
+  opening.set_range(command.range());
+  opening.set_plan_epoch(epoch);
+  opening.set_cap_bytes(command.cap_bytes());
+
+  const Draft segment(node.store.draft_path());
+  const Draft spare(node.store.draft_path());
+  RemoteSlices channel(node, task, job, lineup, opening);
+  try {
+    RangePull pull(channel, node.tapes, packing, lineup.size(), command.attempt());
+    pull.settle_order(bounds);
+    std::optional<SpareWriter> spare_writer;
+    if (command.has_spare_target()) {
+      spare_writer.emplace(File::create(spare.path()), lineup, sources_on_this_machine(node, lineup),
+                           packing.fast_network ? Codec::kFast : Codec::kSmall);
+    }
+    SegmentWriter writer(File::create(segment.path()),
+                         {.bounds = bounds,
+                          .layout = command.layout(),
+                          .codec = packing.fast_network ? Codec::kFast : Codec::kBalanced,
+                          .spare = spare_writer ? &*spare_writer : nullptr,
+                          .check = [&] { task.check(); }});
+    pull.weave(writer);
+    pb::SegmentNote note;
+    note.set_range(command.range());
+    *note.mutable_lineup() = command.lineup();
+    *note.mutable_input() = command.input();
+    note.set_sort_bytes(channel.sort_bytes());
+    note.set_tie_rounds(pull.tie_rounds());
+    writer.finish(note);
+  } catch (const Error& error) {
+    if (channel.culprit() == kNoNode || error.fault() == Fault::kCancelled) throw;
+    pb::RangeOutcome outcome;
+    outcome.set_error(error.what());
+    outcome.set_fault(static_cast<uint32_t>(error.fault()));
+    outcome.set_culprit(channel.culprit());
+    return outcome;
+  }
+
+  try {
+    if (command.has_spare_target()) {
+      send_spare(node, spare, command.attempt(), command.spare_target(), {job, Counter::kReplication}, task);
+    }
+  } catch (const Error& error) {
+    // The segment is worth keeping: the leader will see that it lacks a spare, and name another holder.
+    log("spare_not_sent", "{}", error.what());
+  }
+  task.check();
+  node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
+  return {};
+}
+
+void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
+  task.check(command.target());
+  const auto name = file_name(charge.job, pb::KIND_SEGMENT, command.attempt());
+  const Draft spare(node.store.draft_path());
+  File out = File::create(spare.path());
+  node.store.guard(name, [&] {
+    extract_spare(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
+                  [&] { task.check(); });
+  });
+  send_spare(node, spare, command.attempt(), command.target(), charge, task);
+}
+
+void rebuild_segment(NodeContext& node, uint64_t job, const pb::Rebuild& command, const Task& task) {
+  task.check();
+  std::vector<std::unique_ptr<KeyFile>> files;
+  std::vector<const KeyFile*> spares;
+  for (const pb::FileName& name : node.store.names(job, pb::KIND_SPARE, command.attempt())) {
+    node.store.guard(name,
+                     [&] { files.emplace_back(std::make_unique<KeyFile>(node.store.open(name)))->check(); });
+    spares.push_back(files.back().get());
+  }
+  if (spares.empty()) fail(Fault::kMissing, "there is no spare to rebuild from");
+  const pb::SegmentNote original = read_note(*spares.front()).segment();
+  pb::SliceRequest opening;
+  *opening.mutable_bounds() = command.bounds();
+  RemoteSlices channel(node, task, job, to_ids(original.lineup()), opening);
+
+  const Draft segment(node.store.draft_path());
+  SegmentWriter writer(File::create(segment.path()), {.bounds = Bounds::of_message(command.bounds()),
+                                                      .layout = command.layout(),
+                                                      .original = &original,
+                                                      .check = [&] { task.check(); }});
+  rebuild_range(spares, channel, node.tapes, writer);
+  writer.finish(original);
+  node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
+}
+
+}  // namespace prefixsort

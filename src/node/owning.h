@@ -1,0 +1,16 @@
+#pragma once
+
+#include "node/context.h"
+
+namespace prefixsort {
+
+// Pulls a range from its origins, stores it as a segment, and sends the spare to its holder.
+pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
+                           const Task& task);
+
+// Sends another spare of a segment, for sources that no longer count as a second copy.
+void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
+
+void rebuild_segment(NodeContext& node, uint64_t job, const pb::Rebuild& command, const Task& task);
+
+}  // namespace prefixsort

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "exchange/plan.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// The running jobs' plans. A node fetches one on first need from its parent in a tree that is rooted at
+// the leader, so no node sends more than a few copies and a restarted one needs no special care.
+class Plans {
+ public:
+  struct Loaded {
+    std::string stored;
+    Plan plan;
+  };
+  struct Tree {
+    NodeId self = 0;
+    NodeId leader = 0;
+    size_t nodes = 0;
+  };
+
+  explicit Plans(Network& network) : network_(network) {}
+
+  void put(uint64_t job, uint64_t epoch, const std::string& stored);
+  // Waits for the network if need be.
+  std::shared_ptr<const Loaded> get(uint64_t job, uint64_t epoch, Tree tree);
+  void forget(uint64_t job);
+  void forget_all();
+
+ private:
+  struct Slot {
+    std::mutex mutex;
+    std::shared_ptr<const Loaded> loaded;
+  };
+  std::shared_ptr<Slot> slot(uint64_t job, uint64_t epoch);
+  std::string fetch(uint64_t job, uint64_t epoch, Tree tree);
+
+  Network& network_;
+  std::mutex mutex_;
+  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Slot>> slots_;
+};
+
+}  // namespace prefixsort

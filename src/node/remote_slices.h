@@ -1,0 +1,45 @@
+#pragma once
+
+#include "exchange/slice_channel.h"
+#include "node/context.h"
+#include "protocol/calls.h"
+
+namespace prefixsort {
+
+// The channel to a lineup's origins over the network.
+class RemoteSlices : public SliceChannel {
+ public:
+  // `opening` has the fields of the first request that are the same for all origins.
+  RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup, pb::SliceRequest opening);
+  ~RemoteSlices() override;  // closes the sessions that are still open
+
+  void start(size_t position, pb::SliceRequest request, Counter counter) override;
+  Answer next() override;
+
+  uint64_t sort_bytes() const { return sort_bytes_; }
+  // The origin whose failure ended the pull, if one did.
+  NodeId culprit() const { return culprit_; }
+
+ private:
+  struct Origin {
+    uint32_t session = 0;
+    Counter counter = Counter::kSort;
+    bool calling = false;
+    bool finished = false;
+  };
+  void check();
+
+  NodeContext& node_;
+  const Task& task_;
+  uint64_t job_;
+  Ids lineup_;
+  pb::SliceRequest opening_;
+  std::vector<Origin> origins_;
+  Calls calls_;
+  uint64_t sort_bytes_ = 0;
+  NodeId culprit_ = kNoNode;
+  size_t last_position_ = 0;
+  int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one
+};
+
+}  // namespace prefixsort

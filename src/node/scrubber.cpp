@@ -1,0 +1,28 @@
+#include "node/scrubber.h"
+
+#include "base/log.h"
+#include "node/file_service.h"
+
+namespace prefixsort {
+
+void Scrubber::step() {
+  constexpr int64_t kBytesPerMs = 4 << 10;  // 4 MB/s: a terabyte in three days
+  constexpr int64_t kLeastRoundMs = 30'000;
+  constexpr int64_t kCatchUpMs = 1000;
+  const int64_t now_ms = steady_ms();
+  if (unchecked_.empty() && now_ms - round_started_ms_ >= kLeastRoundMs) {
+    unchecked_ = node_.store.names();
+    round_started_ms_ = now_ms;
+  }
+  due_ms_ = std::max(due_ms_, now_ms - kCatchUpMs);
+  for (; !unchecked_.empty() && due_ms_ <= now_ms && node_.tasks.count() == 0; unchecked_.pop_back()) {
+    try {
+      due_ms_ += 1 + (static_cast<int64_t>(node_.store.holding(unchecked_.back()).bytes()) / kBytesPerMs);
+      check_stored_file(node_, unchecked_.back());
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kDisk) log("scrub_failed", "{}", error.what());
+    }
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,103 @@
+#include "node/sorting.h"
+
+#include <deque>
+
+#include "sorter/runs.h"
+
+namespace prefixsort {
+namespace {
+
+void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
+                 InputPieces pieces, uint64_t expected_bytes, pb::SourceNote note,
+                 const std::function<void(const Totals&)>& vouch) {
+  pb::InputSummary& summary = *note.mutable_input();
+  LineReaderOptions reading;
+  if (command.skip_cdx_header()) {
+    reading.take_header = [&](std::string_view line) {
+      summary.set_header_lines(summary.header_lines() + 1);
+      summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
+    };
+  }
+  LineReader input(std::move(pieces), reading);
+  const Runs runs =
+      write_runs(input, {.memory_bytes = node.limits.sort_bytes,
+                         .threads = node.limits.threads,
+                         .expected_bytes = expected_bytes,
+                         .file = {.codec = Codec::kFast, .block_bytes = 32 << 10, .start_sync = true},
+                         .new_path = [&] { return node.store.draft_path(); },
+                         .progress =
+                             [&](uint64_t bytes) {
+                               node.input_bytes += bytes;
+                               task.check();
+                             }});
+  const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
+  vouch(runs.totals);
+  *note.mutable_splits() = command.splits();
+  *summary.mutable_totals() = to_message(runs.totals);
+  note.set_prefix_credit(runs.prefix_credit);
+  note.set_front_coded_bytes(runs.front_coded_bytes);
+  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), note, runs.paths);
+}
+
+void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  const bool local = command.input_kind() == pb::INPUT_LOCAL;
+  const Listing files =
+      local ? list_own_files(node, command.pattern())
+            : Listing(command.pattern(), node.cluster.get()->input_roots, node.store.scratch());
+  // A node's own files are a single split.
+  const Ids splits = local ? Ids{0} : to_ids(command.splits());
+  const std::vector<uint32_t> shares(splits.begin(), splits.end());
+  const uint32_t count = local ? 1 : std::max(1U, command.split_count());
+  pb::SourceNote note;
+  note.set_listed_files(files.files());
+  note.set_listing_fingerprint(files.fingerprint());
+  if (local && files.files() > 0) note.set_listed_names(files.describe());
+  sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
+              note, [&](const Totals&) { files.check_unchanged(shares, count); });
+}
+
+void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  std::vector<pb::FileName> chunks;
+  for (const uint64_t id : to_ids(command.chunks()))
+    chunks.push_back(file_name(command.chunks_job(), pb::KIND_CHUNK, id));
+  size_t next = 0;
+  const InputPieces pieces = [&]() -> std::optional<InputPiece> {
+    if (next == chunks.size()) return std::nullopt;
+    const pb::FileName& name = chunks[next++];
+    return InputPiece{node.store.guard(name, [&] { return node.store.open(name); })};
+  };
+  try {
+    sort_pieces(node, job, command, task, pieces, command.expected_bytes(), {}, [&](const Totals& totals) {
+      if (totals.digest != command.expected_digest()) fail(Fault::kBadInput, "loaded input has changed");
+    });
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kBadInput) throw;
+    // Chunks are our own files, so this is damage, and the other copy will do.
+    for (const pb::FileName& name : chunks) {
+      node.store.guard(name, [&] { check_file(node.store.open(name), name.kind()); });
+    }
+    throw Error(Fault::kCorrupt, error.what());
+  }
+}
+
+}  // namespace
+
+Listing list_own_files(NodeContext& node, std::string pattern) {
+  constexpr std::string_view kMark = "{node}";
+  for (size_t at = pattern.find(kMark); at != std::string::npos;
+       at = pattern.find(kMark, at + node.name.size())) {
+    pattern.replace(at, kMark.size(), node.name);
+  }
+  return {pattern, node.cluster.get()->input_roots, node.store.scratch()};
+}
+
+void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
+  task.check();
+  if (command.has_chunks()) {
+    sort_chunks(node, job, command, task);
+  } else {
+    sort_files(node, job, command, task);
+  }
+}
+
+}  // namespace prefixsort

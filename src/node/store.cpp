@@ -1,0 +1,281 @@
+#include "node/store.h"
+
+#include <sys/file.h>
+
+#include <array>
+#include <charconv>
+#include <set>
+
+#include "base/log.h"
+#include "exchange/spare.h"
+#include "input/line_reader.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<std::string_view, 5> kKindNames = {"unknown", "source", "segment", "spare", "chunk"};
+constexpr std::string_view kDamagedSuffix = ".damaged";
+
+uint64_t parse_hex(std::string_view text) {
+  uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, 16);
+  return value;
+}
+
+// Keeps a second process out, and one node from taking another's disk.
+File claim_folder(const Path& folder, const std::string& node_name) {
+  make_folder(folder);
+  File lock = File::open_for_writing(folder / "lock");
+  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    fail(Fault::kFailed, "another node is running in {}; stop it first", folder.string());
+  }
+  const Path path = folder / "identity";
+  const std::string identity = fmt::format("prefixsort data folder, version 1, of node {}\n", node_name);
+  if (!fs::exists(path)) write_file(path, identity);
+  if (read_file(path) != identity) {
+    fail(Fault::kFailed, "{} belongs to another node or a later version; give {} a folder of its own",
+         path.string(), node_name);
+  }
+  return lock;
+}
+
+void move_file(const Path& from, const Path& to) {
+  std::error_code error;
+  fs::rename(from, to, error);
+  if (error) fail(Fault::kDisk, "cannot create {}: {}", to.string(), error.message());
+}
+
+}  // namespace
+
+Store::Store(const Path& folder, const std::string& node_name)
+    : lock_(claim_folder(folder, node_name)), data_(folder / "data"), scratch_(folder / "scratch") {
+  fs::remove_all(scratch_);
+  make_folder(scratch_);
+  make_folder(data_);
+  for (const auto& job : fs::directory_iterator(data_)) {
+    if (job.is_directory()) load_job(job.path());
+  }
+}
+
+void Store::load_job(const Path& folder) {
+  const uint64_t job = parse_hex(folder.filename().string());
+  std::set<Path> stray_runs;
+  std::vector<Path> used;
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(folder), {})) {
+    const std::string text = path.filename();
+    if (text.ends_with(kDamagedSuffix)) continue;
+    if (text.starts_with("run-")) stray_runs.insert(path);
+    const auto* kind = std::ranges::find(kKindNames, text.substr(0, text.find('-')));
+    if (kind == kKindNames.end()) continue;
+    const pb::FileName name =
+        file_name(job, static_cast<pb::Kind>(kind - kKindNames.begin()),
+                  parse_hex(text.substr(text.find('-') + 1)), parse_hex(text.substr(text.rfind('-') + 1)));
+    try {
+      const pb::Holding holding = read_holding(path, name);
+      for (const Path& part : paths_of(holding)) used.push_back(File::open(part).path());
+      list(holding);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kDisk) throw;
+      log("file_damaged", "{}", error.what());
+      fs::rename(path, Path(path) += kDamagedSuffix);
+    }
+  }
+  // Runs that no source vouches for may never have been synced.
+  for (const Path& path : used) stray_runs.erase(path);
+  for (const Path& path : stray_runs) fs::remove(path);
+  if (fs::is_empty(folder)) fs::remove(folder);
+}
+
+pb::Holding Store::read_holding(const Path& path, const pb::FileName& name) const {
+  File file = File::open(path);
+  const uint64_t bytes = file.size();
+  pb::Holding holding = name.kind() == pb::KIND_CHUNK ? pb::Holding() : read_note(KeyFile(std::move(file)));
+  *holding.mutable_name() = name;
+  holding.set_bytes(holding.bytes() + bytes);  // a source's note has the size of its runs
+  return holding;
+}
+
+Path Store::draft_path(uint64_t id) const { return scratch_ / fmt::format("{:x}", id); }
+
+Path Store::folder_of(uint64_t job) const { return data_ / job_name(job); }
+
+Path Store::path_of(const pb::FileName& name) const {
+  if (!pb::Kind_IsValid(name.kind())) fail(Fault::kUsage, "there is no such kind of file");
+  return folder_of(name.job()) /
+         fmt::format("{}-{:x}-{:x}", kKindNames.at(name.kind()), name.id(), name.serial());
+}
+
+Path Store::run_path(const pb::FileName& source, uint32_t run) const {
+  return folder_of(source.job()) / fmt::format("run-{:x}-{:x}", source.id(), run);
+}
+
+std::vector<Path> Store::paths_of(const pb::Holding& holding) const {
+  std::vector<Path> paths = {path_of(holding.name())};
+  for (uint32_t run = 0; run < holding.source().runs(); ++run) paths.push_back(run_path(holding.name(), run));
+  return paths;
+}
+
+void Store::publish(const Path& draft, const pb::FileName& name) {
+  const pb::Holding holding = read_holding(draft, name);
+  File::open(draft).sync();
+  const std::lock_guard lock(folders_mutex_);
+  make_folder(folder_of(name.job()));
+  move_file(draft, path_of(name));
+  sync_folder(folder_of(name.job()));
+  list(holding);
+}
+
+void Store::add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs) {
+  pb::Holding holding;
+  *holding.mutable_name() = name;
+  *holding.mutable_source() = note;
+  holding.mutable_source()->set_runs(static_cast<uint32_t>(runs.size()));
+  const std::lock_guard lock(folders_mutex_);
+  make_folder(folder_of(name.job()));
+  for (uint32_t run = 0; run < runs.size(); ++run) {
+    holding.set_bytes(holding.bytes() + File::open(runs[run]).size());
+    move_file(runs[run], run_path(name, run));
+  }
+  list(holding);
+}
+
+void Store::sync_source(const pb::FileName& name) {
+  pb::Holding note = holding(name);
+  if (note.source().durable()) return;
+  try {
+    for (uint32_t run = 0; run < note.source().runs(); ++run) File::open(run_path(name, run)).sync();
+    sync_folder(folder_of(name.job()));
+    note.mutable_source()->set_durable(true);
+    const Draft draft(draft_path());
+    KeyFileWriter writer(File::create(draft.path()), {});
+    writer.add_record(Section::kNote, note.SerializeAsString());
+    writer.finish();
+    publish(draft.path(), name);
+  } catch (const Error& error) {
+    // After a failed sync the kernel may have dropped the pages, so a second one would prove nothing.
+    set_aside(name, error.what());
+    throw;
+  }
+}
+
+pb::Holding Store::holding(const pb::FileName& name) const {
+  const Path path = path_of(name);
+  const std::lock_guard lock(mutex_);
+  const auto found = files_.find(to_key(name));
+  if (found == files_.end()) fail(Fault::kMissing, "there is no {}", path.string());
+  return found->second.holding;
+}
+
+File Store::open(const pb::FileName& name) const { return File::open(path_of(holding(name).name())); }
+
+SourceRuns Store::open_runs(const pb::FileName& source) const {
+  SourceRuns runs;
+  const uint32_t count = holding(source).source().runs();
+  for (uint32_t run = 0; run < count; ++run) {
+    runs.push_back(std::make_unique<KeyFile>(File::open(run_path(source, run))));
+  }
+  return runs;
+}
+
+std::vector<pb::FileName> Store::names() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::FileName> names;
+  names.reserve(files_.size());
+  for (const auto& [key, listed] : files_) names.push_back(listed.holding.name());
+  return names;
+}
+
+std::vector<pb::FileName> Store::names(uint64_t job, pb::Kind kind, uint64_t id) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::FileName> names;
+  const auto end = files_.upper_bound({job, kind, id, UINT64_MAX});
+  for (auto at = files_.lower_bound({job, kind, id, 0}); at != end; ++at) names.push_back(to_name(at->first));
+  return names;
+}
+
+void Store::set_aside(const pb::FileName& name, std::string_view reason) {
+  const std::lock_guard lock(folders_mutex_);
+  const auto holding = unlist(name);
+  if (!holding) return;
+  log("file_damaged", "{}", reason);
+  // Kept until the job's other files go, in case this was the last copy and someone wants to salvage it.
+  std::error_code ignored;
+  for (const Path& path : paths_of(*holding)) fs::rename(path, Path(path) += kDamagedSuffix, ignored);
+}
+
+void Store::remove(const pb::DeleteFiles& order) {
+  for (const pb::FileName& name : order.names()) {
+    const std::lock_guard lock(folders_mutex_);
+    const auto holding = unlist(name, order.fence());
+    if (!holding) continue;
+    std::error_code ignored;
+    for (const Path& path : paths_of(*holding)) fs::remove(path, ignored);
+    std::unique_lock list_lock(mutex_);
+    const auto next = files_.lower_bound({name.job(), pb::KIND_UNKNOWN, 0, 0});
+    const bool last = next == files_.end() || next->second.holding.name().job() != name.job();
+    list_lock.unlock();
+    if (last) fs::remove_all(folder_of(name.job()), ignored);
+  }
+}
+
+void Store::list(pb::Holding holding) {
+  const FileKey key = to_key(holding.name());
+  const std::lock_guard lock(mutex_);
+  Listed& listed = files_[key];
+  added_.erase(listed.version);
+  listed = {std::move(holding), ++version_};
+  added_[version_] = key;
+}
+
+std::optional<pb::Holding> Store::unlist(const pb::FileName& name, std::optional<uint64_t> fence) {
+  const std::lock_guard lock(mutex_);
+  if (fence && *fence != fence_) fail(Fault::kStale, "the order to delete rests on an old inventory");
+  auto entry = files_.extract(to_key(name));
+  if (!entry) return std::nullopt;
+  added_.erase(entry.mapped().version);
+  removed_[++version_] = entry.key();
+  return std::move(entry.mapped().holding);
+}
+
+uint64_t Store::version() const {
+  const std::lock_guard lock(mutex_);
+  return version_;
+}
+
+pb::Inventory Store::inventory(uint64_t since) {
+  const std::lock_guard lock(mutex_);
+  pb::Inventory inventory;
+  inventory.set_version(version_);
+  if (since == 0) inventory.set_fence(fence_ = random_id());
+  removed_.erase(removed_.begin(), removed_.upper_bound(since == 0 ? version_ : since));
+  for (const auto& [version, key] : removed_) *inventory.add_removed() = to_name(key);
+  for (auto at = added_.upper_bound(since); at != added_.end(); ++at) {
+    *inventory.add_added() = files_.at(at->second).holding;
+  }
+  return inventory;
+}
+
+void check_file(File file, pb::Kind kind) {
+  if (kind != pb::KIND_CHUNK) {
+    KeyFile(std::move(file)).check();
+    return;
+  }
+  // Damage to the magic bytes would make the reader take the chunk for plain text.
+  constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+  if (file.read_at(0, kZstdMagic.size()) != kZstdMagic)
+    fail(Fault::kCorrupt, "{} is damaged", file.path().string());
+  LineReader lines([&]() -> std::optional<InputPiece> {
+    if (!file.is_open()) return std::nullopt;
+    return InputPiece{std::exchange(file, {})};
+  });
+  try {
+    std::string buffer(kMaxKeyBytes + 1, '\0');
+    while (lines.read(buffer.data(), buffer.size()) > 0) continue;
+  } catch (const Error& error) {
+    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
+  }
+}
+
+}  // namespace prefixsort

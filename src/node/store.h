@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/file.h"
+#include "exchange/source_runs.h"
+#include "protocol/ids.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// A file that is being written, and is removed unless the store takes it.
+class Draft {
+ public:
+  explicit Draft(Path path) : path_(std::move(path)) {}
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() {
+    std::error_code ignored;
+    std::filesystem::remove(path_, ignored);
+  }
+  const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+// A node's data folder, and the list of what it holds. Files are immutable and their names are never
+// reused, so an old or empty disk can lack a file but never have a wrong one. Thread-safe.
+//
+//   data/JOB/source-ID-0     a key file with only a note; written last, so it vouches for the runs
+//   data/JOB/run-ID-N
+//   data/JOB/segment-ID-0, spare-ID-SERIAL, chunk-ID-0
+//   scratch/                 emptied at each start
+class Store {
+ public:
+  Store(const Path& folder, const std::string& node_name);
+
+  const Path& scratch() const { return scratch_; }
+  Path draft_path(uint64_t id = random_id()) const;
+  Path path_of(const pb::FileName& name) const;
+
+  // Makes a draft durable under its name.
+  void publish(const Path& draft, const pb::FileName& name);
+  // Takes runs that can be read at once. They count as a copy only after `sync_source`.
+  void add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs);
+  void sync_source(const pb::FileName& name);
+
+  // These throw kMissing.
+  pb::Holding holding(const pb::FileName& name) const;
+  File open(const pb::FileName& name) const;
+  SourceRuns open_runs(const pb::FileName& source) const;
+  std::vector<pb::FileName> names() const;
+  std::vector<pb::FileName> names(uint64_t job, pb::Kind kind, uint64_t id) const;
+
+  // Runs `read`. If the file proves damaged or gone, it is set aside, which has the leader replace it.
+  template <typename Read>
+  auto guard(const pb::FileName& name, Read read) {
+    try {
+      return read();
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing) set_aside(name, error.what());
+      throw;
+    }
+  }
+  void set_aside(const pb::FileName& name, std::string_view reason);
+  void remove(const pb::DeleteFiles& order);
+
+  uint64_t version() const;
+  pb::Inventory inventory(uint64_t since);
+
+ private:
+  struct Listed {
+    pb::Holding holding;
+    uint64_t version = 0;
+  };
+
+  Path folder_of(uint64_t job) const;
+  Path run_path(const pb::FileName& source, uint32_t run) const;
+  std::vector<Path> paths_of(const pb::Holding& holding) const;
+  pb::Holding read_holding(const Path& path, const pb::FileName& name) const;
+  void load_job(const Path& folder);
+  void list(pb::Holding holding);
+  std::optional<pb::Holding> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
+
+  File lock_;
+  Path data_;
+  Path scratch_;
+  std::mutex folders_mutex_;  // held while names change on disk
+  mutable std::mutex mutex_;  // never held across the disk
+  std::map<FileKey, Listed> files_;
+  std::map<uint64_t, FileKey> added_;    // by version
+  std::map<uint64_t, FileKey> removed_;  // by version, until the leader has seen it
+  uint64_t version_ = 1;
+  uint64_t fence_ = random_id();
+};
+
+// Reads every byte of a file of the given kind against its checksums. Throws kCorrupt.
+void check_file(File file, pb::Kind kind);
+
+}  // namespace prefixsort

@@ -1,0 +1,64 @@
+#include "node/tasks.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace prefixsort {
+
+void Task::check() const {
+  if (cancelled_) fail(Fault::kCancelled, "the leader called the task off");
+}
+
+void Task::check(NodeId peer) const {
+  check();
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::count(abandoned_, peer) > 0)
+    fail(Fault::kCancelled, "the leader gave up on a node of the task");
+}
+
+std::vector<NodeId> Task::abandoned_peers() const {
+  const std::lock_guard lock(mutex_);
+  return abandoned_;
+}
+
+std::shared_ptr<Task> Tasks::add(uint64_t job, uint64_t id) {
+  auto task = std::make_shared<Task>(job, id);
+  const std::lock_guard lock(mutex_);
+  tasks_.push_back(task);
+  return task;
+}
+
+std::vector<std::shared_ptr<Task>> Tasks::living() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Task>> living;
+  tasks_.remove_if([&](const std::weak_ptr<Task>& weak) {
+    auto task = weak.lock();
+    if (task) living.push_back(task);
+    return !task;
+  });
+  return living;
+}
+
+void Tasks::cancel(uint64_t job, const pb::Cancel& order) {
+  for (const auto& task : living()) {
+    if (task->job_ != job) continue;
+    if (std::ranges::count(order.tasks(), task->id_) > 0) task->cancelled_ = true;
+    const std::lock_guard lock(task->mutex_);
+    task->abandoned_.insert(task->abandoned_.end(), order.needing().begin(), order.needing().end());
+  }
+}
+
+void Tasks::cancel_job(uint64_t job) {
+  for (const auto& task : living()) {
+    if (task->job_ == job) task->cancelled_ = true;
+  }
+}
+
+void Tasks::cancel_all() {
+  for (const auto& task : living()) task->cancelled_ = true;
+}
+
+size_t Tasks::count() { return living().size(); }
+
+}  // namespace prefixsort

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/node_id.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// A long piece of work that the leader may call off.
+class Task {
+ public:
+  Task(uint64_t job, uint64_t id) : job_(job), id_(id) {}
+
+  // Throws kCancelled if it has been called off.
+  void check() const;
+  // Also throws if the leader has given up on `peer`.
+  void check(NodeId peer) const;
+  std::vector<NodeId> abandoned_peers() const;
+
+ private:
+  friend class Tasks;
+  uint64_t job_;
+  uint64_t id_;
+  std::atomic<bool> cancelled_ = false;
+  mutable std::mutex mutex_;
+  std::vector<NodeId> abandoned_;
+};
+
+// The node's tasks, from their arrival until the last reference goes. Thread-safe.
+class Tasks {
+ public:
+  std::shared_ptr<Task> add(uint64_t job, uint64_t id = 0);
+  void cancel(uint64_t job, const pb::Cancel& order);
+  void cancel_job(uint64_t job);
+  void cancel_all();
+  size_t count();
+
+ private:
+  std::vector<std::shared_ptr<Task>> living();
+
+  std::mutex mutex_;
+  std::list<std::weak_ptr<Task>> tasks_;
+};
+
+}  // namespace prefixsort

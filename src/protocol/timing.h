@@ -1,0 +1,23 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace prefixsort {
+
+// Heartbeats slow down in a large cluster, so that the leader takes at most 500 a second.
+constexpr int64_t heartbeat_ms(size_t nodes) {
+  return std::max<int64_t>(400, 2 * static_cast<int64_t>(nodes));
+}
+
+// A node that has been silent for this long is declared lost.
+constexpr int64_t silence_limit_ms(size_t nodes) { return 2400 + (4 * heartbeat_ms(nodes)); }
+
+// How many ranges a node works on at once: enough that its link is busy while one is being merged.
+constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads) {
+  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + 2));
+}
+
+constexpr unsigned kJobsAtOnce = 3;
+
+}  // namespace prefixsort
