@@ -67,7 +67,7 @@ def test_links_are_capped_counted_and_removed(links, tools, tmp_path):
         with background(
             receiver.wrap([sys.executable, "-c", RECEIVER]), tmp_path / "log", pipes=True
         ) as peer:
-            peer.stdout.readline()
+            assert peer.stdout and peer.stdout.readline()
             start = time.monotonic()
             connect_s = float(run(sender.wrap([sys.executable, "-c", SENDER, receiver.address, str(size)])))
             assert time.monotonic() - start > size * 8 / 10e6
