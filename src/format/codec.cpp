@@ -14,31 +14,16 @@
 #include "base/varint.h"
 #include "format/codec_zstd.h"
 #include "format/text_model_tables.h"
+#include "text/byte_counts.h"
 
 namespace prefixsort {
 namespace {
 
-enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel };
+enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts };
 constexpr unsigned kMethodBits = 3;
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
-
-// Returns the length of the body, or 0 if it does not fit.
-size_t pack_body(Method method, std::string_view raw, Codec codec, const TextModel* model,
-                 std::span<char> out) {
-  switch (method) {
-    case Method::kLz4:
-      return LZ4_compress_default(raw.data(), out.data(), static_cast<int>(raw.size()),
-                                  static_cast<int>(out.size()));
-    case Method::kZstd:
-      return zstd_pack(raw, codec == Codec::kSmall ? 3 : 1, out);
-    case Method::kModel:
-      return text::pack_text(model->tables().model, raw, out);
-    default:
-      return 0;
-  }
-}
 
 bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
   switch (method) {
@@ -50,48 +35,89 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
       return zstd_unpack(body, raw);
     case Method::kModel:
       return model != nullptr && text::unpack_text(model->tables().model, body, raw);
+    case Method::kCounts:
+      return text::unpack_by_counts(body, raw);
     default:
       return false;
   }
 }
 
-// Appends a block no longer than `raw`, or returns false and appends nothing.
-bool try_method(Method method, std::string_view raw, Codec codec, const TextModel* model, std::string& out) {
-  if (raw.size() < kLeastPackedBytes) return false;
-  const size_t start = out.size();
-  append_varint(out, raw.size() << kMethodBits | static_cast<uint8_t>(method));
-  const size_t body_start = out.size();
-  out.resize(start + raw.size());
-  const size_t body_bytes = pack_body(method, raw, codec, model, std::span(out).subspan(body_start));
-  out.resize(body_bytes > 0 ? body_start + body_bytes : start);
-  return body_bytes > 0;
-}
+// Appends one block, and lets further methods try to make it shorter.
+class Packer {
+ public:
+  Packer(std::string_view raw, const TextModel* model, std::string& out)
+      : raw_(raw), model_(model), out_(out), start_(out.size()) {}
 
-// Trying zstd as well costs a third more time, so it is tried only on text unlike the sample: text that
-// packs much worse, or so much better that it must repeat itself across many lines.
-bool try_model(std::string_view raw, const TextModel& model, std::string& out) {
-  const size_t start = out.size();
-  if (!try_method(Method::kModel, raw, Codec::kSmall, &model, out)) return false;
-  const size_t packed_bytes = out.size() - start;
-  const size_t thousandths = packed_bytes * 1000 / raw.size();
-  const uint64_t usual = model.tables().usual_thousandths;
-  if (thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * 5) return true;
-  if (!try_method(Method::kZstd, raw, Codec::kSmall, nullptr, out)) return true;
-  if (out.size() - start < 2 * packed_bytes) {
-    out.erase(start, packed_bytes);
-  } else {
-    out.resize(start + packed_bytes);
+  // 0 until a method has succeeded.
+  size_t packed_bytes() const { return out_.size() - start_; }
+
+  // Keeps the result if it is shorter than the best so far by `least_saved_bytes`.
+  void attempt(Method method, size_t least_saved_bytes = 0) {
+    const size_t best_bytes = packed_bytes() > 0 ? packed_bytes() : raw_.size();
+    if (best_bytes < kLeastPackedBytes + least_saved_bytes) return;
+    const size_t attempt_start = out_.size();
+    append_varint(out_, raw_.size() << kMethodBits | static_cast<uint8_t>(method));
+    const size_t body_start = out_.size();
+    // zstd needs more room than it fills.
+    out_.resize(attempt_start + (method == Method::kZstd ? raw_.size() : best_bytes - least_saved_bytes));
+    const size_t body_bytes = pack_body(method, std::span(out_).subspan(body_start));
+    const bool better =
+        body_bytes > 0 && body_start + body_bytes - attempt_start + least_saved_bytes <= best_bytes;
+    out_.resize(better ? body_start + body_bytes : attempt_start);
+    if (better) out_.erase(start_, attempt_start - start_);
   }
-  return true;
-}
+
+  void pack_smallest() {
+    zstd_level_ = 3;
+    if (model_ != nullptr) attempt(Method::kModel);
+    if (packed_bytes() > 0 && is_like_sample()) return;
+    attempt(Method::kZstd);
+    attempt(Method::kCounts, packed_bytes() / 32);  // it is the slowest to unpack
+  }
+
+ private:
+  // Other methods can win only on text that the model packs much worse than its sample, or so much
+  // better that the text must repeat itself across many lines.
+  bool is_like_sample() const {
+    const size_t thousandths = packed_bytes() * 1000 / raw_.size();
+    const uint64_t usual = model_->tables().usual_thousandths;
+    return thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * 5;
+  }
+
+  // Returns the length of the body, or 0 if it does not fit.
+  size_t pack_body(Method method, std::span<char> room) const {
+    switch (method) {
+      case Method::kLz4:
+        return LZ4_compress_default(raw_.data(), room.data(), static_cast<int>(raw_.size()),
+                                    static_cast<int>(room.size()));
+      case Method::kZstd:
+        return zstd_pack(raw_, zstd_level_, room);
+      case Method::kModel:
+        return text::pack_text(model_->tables().model, raw_, room);
+      case Method::kCounts:
+        return text::pack_by_counts(raw_, room);
+      default:
+        return 0;
+    }
+  }
+
+  std::string_view raw_;
+  const TextModel* model_;
+  std::string& out_;
+  size_t start_;
+  int zstd_level_ = 1;
+};
 
 }  // namespace
 
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model) {
-  if (codec == Codec::kSmall && model != nullptr && try_model(raw, *model, out)) return;
-  const Method method =
-      codec == Codec::kFast && raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd;
-  if (codec != Codec::kNone && try_method(method, raw, codec, nullptr, out)) return;
+  Packer packer(raw, model, out);
+  if (codec == Codec::kSmall) {
+    packer.pack_smallest();
+  } else if (codec != Codec::kNone) {
+    packer.attempt(codec == Codec::kFast && raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
+  }
+  if (packer.packed_bytes() > 0) return;
   out.push_back(static_cast<char>(Method::kPlain));
   out.append(raw);
 }

@@ -13,7 +13,7 @@ enum class Codec : uint8_t {
   kNone,
   kFast,      // LZ4
   kBalanced,  // zstd level 1
-  kSmall,     // the fewest bytes that one core can keep a thin link busy with
+  kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.

@@ -47,7 +47,8 @@ std::string lines(Random& random, size_t size) {
       path += kSeparators[random() % kSeparators.size()];
     }
     if (random() % 8 == 0) path += draw(random, kAlphabets[random() % kAlphabets.size()], random() % 140);
-    text += path + (random() % 4 == 0 ? " " + path : "") + "\n";
+    if (random() % 4 == 0) text.append(path) += ' ';
+    text.append(path) += '\n';
   }
   text.resize(size);
   return text;
@@ -141,6 +142,17 @@ TEST(CodecTest, AModelCostsNothingOnTextUnlikeItsSample) {
     EXPECT_LE(expect_round_trip(text, Codec::kSmall, &model), expect_round_trip(text, Codec::kSmall));
 }
 
+TEST(CodecTest, SmallNumbersCostLittleMoreThanTheirEntropy) {
+  Random random(11);
+  using namespace std::string_view_literals;
+  EXPECT_LT(expect_round_trip(draw(random, "\0\2\4\6"sv, 40'000), Codec::kSmall), 10'050);  // 2 bits each
+  EXPECT_LT(expect_round_trip(draw(random, "\1\1\1\1\1\1\1\xff", 40'000), Codec::kSmall), 3000);  // 0.54 bits
+  for (int round = 0; round < 500; ++round)
+    expect_round_trip(
+        draw(random, noise(random, 1 + random() % 300) + std::string(random() % 900, 'x'), random() % 4000),
+        Codec::kSmall);
+}
+
 TEST(CodecTest, RefusesABlockThatIsTooLongOrLacksItsModel) {
   Random random(6);
   const TextModel model(stored_model());
@@ -160,9 +172,13 @@ TEST(CodecTest, SurvivesDamagedBlocks) {
   Random random(7);
   const TextModel model(stored_model());
   for (const size_t size : {300, 20'000}) {
-    for (const Codec codec : {Codec::kFast, Codec::kBalanced, Codec::kSmall}) {
+    const std::string text = lines(random, size);
+    for (const auto& [codec, content] : {std::pair(Codec::kFast, text),
+                                         {Codec::kBalanced, text},
+                                         {Codec::kSmall, text},
+                                         {Codec::kSmall, draw(random, "\1\2\3", size)}}) {
       std::string packed;
-      pack(lines(random, size), codec, packed, &model);
+      pack(content, codec, packed, &model);
       int refused = 0;
       for (int round = 0; round < 1500; ++round) {
         const std::string damaged = damage(packed, random);

@@ -25,24 +25,22 @@ ZSTD_DCtx* thread_unpacker() {
 
 }  // namespace
 
-size_t zstd_pack(std::string_view raw, int level, std::span<char> out, const ZSTD_CDict* dictionary) {
+size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
   ZSTD_CCtx* context = thread_packer();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
   ZSTD_CCtx_setParameter(context, ZSTD_c_format, ZSTD_f_zstd1_magicless);
   ZSTD_CCtx_setParameter(context, ZSTD_c_contentSizeFlag, 0);
   ZSTD_CCtx_setParameter(context, ZSTD_c_dictIDFlag, 0);
-  ZSTD_CCtx_refCDict(context, dictionary);
   const size_t size = ZSTD_compress2(context, out.data(), out.size(), raw.data(), raw.size());
   return ZSTD_isError(size) ? 0 : size;
 }
 
-bool zstd_unpack(std::string_view packed, std::span<char> raw, const ZSTD_DDict* dictionary) {
+bool zstd_unpack(std::string_view packed, std::span<char> raw) {
   ZSTD_DCtx* context = thread_unpacker();
   ZSTD_DCtx_reset(context, ZSTD_reset_session_only);
   ZSTD_DCtx_setParameter(context, ZSTD_d_format, ZSTD_f_zstd1_magicless);
-  return ZSTD_decompress_usingDDict(context, raw.data(), raw.size(), packed.data(), packed.size(),
-                                    dictionary) == raw.size();
+  return ZSTD_decompressDCtx(context, raw.data(), raw.size(), packed.data(), packed.size()) == raw.size();
 }
 
 }  // namespace prefixsort

@@ -3,16 +3,12 @@
 #include <span>
 #include <string_view>
 
-struct ZSTD_CDict_s;
-struct ZSTD_DDict_s;
-
 namespace prefixsort {
 
 // One zstd frame without magic number, size or checksum. Returns its length, or 0 if it does not fit.
-size_t zstd_pack(std::string_view raw, int level, std::span<char> out,
-                 const ZSTD_CDict_s* dictionary = nullptr);
+size_t zstd_pack(std::string_view raw, int level, std::span<char> out);
 
 // Whether `packed` was a frame of exactly `raw.size()` bytes.
-bool zstd_unpack(std::string_view packed, std::span<char> raw, const ZSTD_DDict_s* dictionary = nullptr);
+bool zstd_unpack(std::string_view packed, std::span<char> raw);
 
 }  // namespace prefixsort

@@ -98,19 +98,7 @@ Table make_table(Observations all) {
   table.scale_bits =
       std::clamp(std::max(entry_bits + 1, std::min({count_bits - 1, entry_bits + 7, kUsualScaleBits})),
                  ContextTree::kLeastScaleBits, ContextTree::kMostScaleBits);
-  // Rare symbols are rounded up to one slot. The rest share what is left, the escape last of all.
-  double slots = 1U << table.scale_bits;
-  double weight = static_cast<double>(all.size()) + 0.5;
-  std::vector<uint32_t> order(table.widths.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](uint32_t i) { return table.widths[i]; });
-  for (size_t rank = 0; rank < order.size(); ++rank) {
-    uint32_t& width = table.widths[order[rank]];
-    const double share = std::round(width * slots / weight);
-    weight -= width;
-    width = static_cast<uint32_t>(std::clamp(share, 1.0, slots - static_cast<double>(order.size() - rank)));
-    slots -= width;
-  }
+  scale_to_widths(table.widths, all.size(), table.scale_bits);
   return table;
 }
 

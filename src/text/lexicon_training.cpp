@@ -85,9 +85,9 @@ void drop_rare_words(std::vector<Tally>& tallies) {
   double values = 1;
   for (double& count : expected) count /= std::exchange(values, values * 10);
   std::erase_if(tallies, [&](const Tally& tally) {
-    if (tally.is_number() && tally.word.size() > 2)
-      return tally.bursts + tally.count / 16 < 3 + 3 * expected[tally.word.size()];
-    return tally.bursts + tally.count / 16 < 2;
+    const uint32_t sightings = tally.bursts + tally.count / 16;
+    if (tally.is_number() && tally.word.size() > 2) return sightings < 3 + 3 * expected[tally.word.size()];
+    return sightings < 2;
   });
 }
 

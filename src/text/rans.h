@@ -24,6 +24,9 @@ struct Share {
   uint32_t scale_bits;
 };
 
+// Turns counts, out of `total`, into widths. A count of 0 stays 0, and at least one slot is left over.
+void scale_to_widths(std::span<uint32_t> counts, size_t total, unsigned scale_bits);
+
 // Takes symbols last first, and fills its room from the end.
 class RansWriter {
  public:
