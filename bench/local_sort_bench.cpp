@@ -107,6 +107,7 @@ int main(int argc, char** argv) {
   }
   fmt::print("MB/s of input: median (range) of {}. Runs: speed, and size over input.\n\n",
              prefixsort::kRounds);
-  fmt::print("| File | With LCPs | ips4o | Ratio | LZ4 runs | Plain runs |\n|---|---|---|---|---|---|\n");
+  fmt::print(
+      "| File | With LCPs | ips4o | Ratio | Fast-codec runs | Plain runs |\n|---|---|---|---|---|---|\n");
   for (int i = 2; i < argc; ++i) prefixsort::measure(argv[i], argv[1]);
 }

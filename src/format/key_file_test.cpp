@@ -88,6 +88,20 @@ TEST(KeyFile, KeepsRecordsAndTheLongestKeys) {
   expect_corrupt([&] { file.record(Section::kParts, 0); });
 }
 
+TEST(KeyFile, TheFastCodecPacksOnlyWhatShrinksByAThird) {
+  const auto size_over_plain = [](size_t repeated_bytes) {
+    std::mt19937_64 random(1);
+    KeyCounts counts;
+    while (counts.size() < 50'000)
+      counts[fmt::format("{:x}{:x}{:x}", random(), random(), random()) + std::string(repeated_bytes, '-')] =
+          1;
+    const auto bytes = [&](Codec codec) { return write_keys(counts, {codec, 16 << 10}).size(); };
+    return static_cast<double>(bytes(Codec::kFast)) / static_cast<double>(bytes(Codec::kNone));
+  };
+  EXPECT_GT(size_over_plain(16), 0.95);
+  EXPECT_LT(size_over_plain(100), 0.5);
+}
+
 TEST(KeyFile, ACursorSurvivesAMove) {
   const KeyFile file(write_keys({{"a", 1}, {"ab", 1}, {"c", 1}}, {}));
   std::optional<KeyFileCursor> first(std::in_place, file, "a", "c");

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint64_t kStartSyncBytes = 4 << 20;
+constexpr size_t kPlainBlocksPerTrial = 15;
 
 struct List {
   uint64_t slots = 0;
@@ -30,6 +31,7 @@ struct KeyFileWriter::State {
   uint64_t written_bytes = 0;
   uint64_t syncing_bytes = 0;
   uint64_t front_coded_bytes = 0;
+  size_t plain_blocks_left = 0;
 
   uint64_t offset() const { return written_bytes + pending.size(); }
 
@@ -62,9 +64,16 @@ struct KeyFileWriter::State {
               .first_ordinal = block.first_ordinal(),
               .first_key_bytes = static_cast<uint32_t>(block.first_key().size()),
               .content_checksum = checksum(block.first_key())};
-    front_coded_bytes += block.front_coded_bytes();
-    block.finish_block(options.codec, pending);
+    const size_t raw_bytes = block.front_coded_bytes();
+    front_coded_bytes += raw_bytes;
+    block.finish_block(plain_blocks_left > 0 ? Codec::kNone : options.codec, pending);
     slot.bytes = static_cast<uint32_t>(offset() - slot.offset);
+    // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third.
+    if (plain_blocks_left > 0) {
+      --plain_blocks_left;
+    } else if (options.codec == Codec::kFast && slot.bytes > raw_bytes * 2 / 3) {
+      plain_blocks_left = kPlainBlocksPerTrial;
+    }
     add_slot(kBlockList, slot);
   }
 };

@@ -118,20 +118,18 @@ OutputFile::Claim OutputFile::claim(std::string_view bytes) {
   return {claimed_bytes_ - bytes.size(), bytes};
 }
 
-// A failure here only sends `fill` down the plain path, which names the cause if there is one.
 void OutputFile::grow() {
   constexpr uint64_t kMostAheadBytes = 256 << 20;
-  const uint64_t wanted_bytes = claimed_bytes_ + std::min(claimed_bytes_, kMostAheadBytes);
+  const uint64_t wanted_bytes =
+      (((claimed_bytes_ + std::min(claimed_bytes_, kMostAheadBytes)) / kWindowBytes) + 1) * kWindowBytes;
   rlimit limit{};
   ::getrlimit(RLIMIT_FSIZE, &limit);
-  const uint64_t bytes =
-      std::min<uint64_t>(((wanted_bytes / kWindowBytes) + 1) * kWindowBytes, limit.rlim_cur);
-  if (allocates_ahead_) {
+  const uint64_t bytes = std::max(claimed_bytes_, std::min<uint64_t>(wanted_bytes, limit.rlim_cur));
+  if (::ftruncate(file_.descriptor(), static_cast<off_t>(bytes)) != 0) fail_to_write(file_.path());
+  // Only for speed: if the disk is full, `fill` finds out.
+  if (allocates_ahead_)
     ::fallocate(file_.descriptor(), 0, static_cast<off_t>(file_bytes_),
                 static_cast<off_t>(bytes - file_bytes_));
-  } else {
-    std::ignore = ::ftruncate(file_.descriptor(), static_cast<off_t>(bytes));
-  }
   file_bytes_ = bytes;
 }
 
