@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/progress_bar.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 
@@ -26,7 +27,7 @@ void ClientFiles::store(Upload& upload) {
   on_stored(0);
   upload.store(std::move(pieces_), {.scratch = std::filesystem::temp_directory_path(),
                                     .expected_bytes = bytes_on_disk_,
-                                    .threads = std::clamp(std::thread::hardware_concurrency(), 4U, 16U),
+                                    .threads = std::clamp<size_t>(usable_cores(), 4, 16),
                                     .stored = on_stored});
 }
 

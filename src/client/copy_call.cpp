@@ -88,7 +88,7 @@ void CopyCall::note_failure(NodeId holder, const Error& error) {
   asked_ms_.erase(holder);
   failed_.insert(holder);
   table_.record_delay(holder, kWorstDelay);
-  trouble_ = fmt::format("{}: {}", table_.client().node_name(holder), error.what());
+  trouble_ = error.what();
   if (error.fault() != Fault::kCorrupt) return;
   // If the node finds its file damaged, it drops it, and the leader has it rebuilt.
   pb::Request check;

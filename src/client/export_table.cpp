@@ -7,6 +7,7 @@
 #include "export/export_folder.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 namespace {
@@ -85,7 +86,7 @@ uint64_t export_table(OpenTable& table, const ExportOptions& options) {
     if (crew.has_failed()) fail(Fault::kCancelled, "the export has failed");
     options.progress(done_bytes += bytes);
   };
-  crew.run(std::clamp(std::thread::hardware_concurrency(), 4U, 32U), [&] {
+  crew.run(std::clamp<size_t>(usable_cores(), 4, 32), [&] {
     for (size_t number = next++; number < parts.size(); number = next++) {
       TableCursor cursor(table, {.slices = join(parts[number])});
       written[number] = write_part(cursor, *folder.open_part(number), advance);

@@ -1,7 +1,6 @@
 #include "client/upload.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "client/jobs.h"
 #include "client/status.h"
@@ -108,8 +107,7 @@ void Upload::store_local(const std::string& pattern) {
   std::vector<pb::Loaded> loads(targets_.size());
   while (calls.in_flight() > 0) {
     const auto [at, reply] = calls.next();
-    if (reply.error)
-      fail(reply.error->fault(), "{}: {}", client_.node_name(targets_[at]), reply.error->what());
+    if (reply.error) throw Error(*reply.error);
     loads[at] = parse<pb::Loaded>(reply.body);
     liveness.release(targets_[at]);
   }

@@ -39,9 +39,13 @@ void check_parsed(const Code& code) {
 
 }  // namespace
 
+struct TlsCertificate : asio::ssl::context {
+  using context::context;
+};
+
 TlsContext load_tls_context(const ClusterFile& cluster) {
   if (!cluster.tls) return nullptr;
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  auto context = std::make_shared<TlsCertificate>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
   Code code;

@@ -8,13 +8,10 @@
 
 #include "catalog/cluster_file.h"
 
-namespace boost::asio::ssl {
-class context;
-}
-
 namespace prefixsort {
 
-using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+struct TlsCertificate;
+using TlsContext = std::shared_ptr<TlsCertificate>;
 // The cluster's certificate, or nothing if the cluster has no TLS.
 TlsContext load_tls_context(const ClusterFile& cluster);
 

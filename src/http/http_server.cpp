@@ -112,8 +112,9 @@ class HttpServer::Listener {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const ClusterFile& cluster, NodeId self)
-    : listener_(std::make_unique<Listener>(cluster, self)) {}
+HttpServer::HttpServer(const ClusterFile& cluster, NodeId self) {
+  if (!cluster.nodes.at(self).http_address.empty()) listener_ = std::make_unique<Listener>(cluster, self);
+}
 
 HttpServer::~HttpServer() = default;
 

@@ -10,7 +10,7 @@ namespace prefixsort {
 // calls, it is one sleeping thread.
 class HttpServer {
  public:
-  // Throws if the node's `http_address` is taken.
+  // Does nothing if the node has no `http_address`, and throws if that is taken.
   HttpServer(const ClusterFile& cluster, NodeId self);
   ~HttpServer();  // breaks off open requests
 
