@@ -8,6 +8,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cluster/etcd_member.h"
+#include "http/http_server.h"
 
 namespace prefixsort {
 namespace {
@@ -39,6 +40,7 @@ const Command command([](CLI::App& program) {
     const NodeId id = cluster.find_node(*name);
     prepare_process(cluster);
     Node server(cluster, id);
+    const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;
     if (const auto member = cluster.runs_etcd(id)) etcd.emplace(cluster, *member);
     server.run();

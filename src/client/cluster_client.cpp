@@ -34,10 +34,7 @@ NetworkOptions client_options(const ClusterFile& cluster) {
 class ClusterClient::LeaderCall {
  public:
   LeaderCall(ClusterClient& client, const pb::Request& request, const AskOptions& options)
-      : client_(client), request_(request), options_(options), calls_(client.network_, [this] {
-          client_.check_running();
-          options_.check();
-        }) {}
+      : client_(client), request_(request), options_(options), calls_(client.network_, options.check) {}
 
   std::string run() {
     if (const NodeId leader = client_.leader_; leader != kNoNode) send_to(leader);
@@ -120,10 +117,6 @@ std::string ClusterClient::node_name(NodeId node) const {
 std::string ClusterClient::machine_name(NodeId node) const {
   return node < cluster_.nodes.size() ? cluster_.nodes[node].machine
                                       : fmt::format("machine of node {}", node);
-}
-
-void ClusterClient::check_running() const {
-  if (stopped_) fail(Fault::kCancelled, "this process is shutting down");
 }
 
 std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {

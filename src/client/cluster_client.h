@@ -32,10 +32,6 @@ class ClusterClient {
     return parse<Message>(ask_leader(request, options));
   }
 
-  // Makes every wait, now and later, throw kCancelled.
-  void stop() { stopped_ = true; }
-  void check_running() const;
-
  private:
   class LeaderCall;
   std::string ask_leader(const pb::Request& request, const AskOptions& options);
@@ -44,7 +40,6 @@ class ClusterClient {
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<uint64_t> next_informant_;
   std::atomic<bool> ever_answered_ = false;
-  std::atomic<bool> stopped_ = false;
   Network network_;
 };
 

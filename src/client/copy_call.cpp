@@ -21,7 +21,7 @@ CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId o
       range_(range),
       request_(std::move(request)),
       only_holder_(only_holder),
-      calls_(table.client().network(), [&client = table.client()] { client.check_running(); }) {
+      calls_(table.client().network(), [] {}) {
   if (only_holder == kNoNode) {
     ask_another();
   } else {

@@ -65,7 +65,6 @@ Totals Upload::totals() const {
 }
 
 void Upload::check() const {
-  client_.check_running();
   if (pin_.is_lost()) {
     fail(Fault::kCancelled, "load {} was cancelled, or out of touch for too long; run it again",
          job_name(job_));

@@ -33,12 +33,9 @@ bool Gateway::accepts(const std::string& authorization) const {
 // The cluster file changes when nodes are added or drained.
 std::shared_ptr<ClusterClient> Gateway::client() {
   const std::lock_guard lock(mutex_);
-  if (stopped_) throw HttpError(503, "this node is shutting down");
   last_used_ms_ = steady_ms();
   const auto written = std::filesystem::last_write_time(cluster_path_);
   if (client_ && written == cluster_written_) return client_;
-  std::erase_if(replaced_clients_, [](const auto& client) { return client.expired(); });
-  replaced_clients_.emplace_back(client_);
   client_ = std::make_shared<ClusterClient>(ClusterFile::load(cluster_path_));
   cluster_written_ = written;
   return client_;
@@ -48,15 +45,6 @@ bool Gateway::drop_idle_client() {
   const std::lock_guard lock(mutex_);
   if (client_.use_count() == 1 && steady_ms() - last_used_ms_ > kIdleClientMs) client_.reset();
   return !client_;
-}
-
-void Gateway::stop() {
-  const std::lock_guard lock(mutex_);
-  stopped_ = true;
-  replaced_clients_.emplace_back(client_);
-  for (const auto& weak : replaced_clients_) {
-    if (const auto client = weak.lock()) client->stop();
-  }
 }
 
 Gateway::Turn Gateway::take_turn() {

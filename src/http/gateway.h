@@ -18,7 +18,6 @@ class Gateway {
   std::shared_ptr<ClusterClient> client();
   // True once there is no client left.
   bool drop_idle_client();
-  void stop();
 
   // The right to move keys. Waits a while for a turn, then throws HttpError.
   using Turn = std::unique_ptr<Gateway, void (*)(Gateway*)>;
@@ -34,10 +33,8 @@ class Gateway {
   std::condition_variable turn_freed_;
   uint64_t free_turns_;
   std::shared_ptr<ClusterClient> client_;
-  std::vector<std::weak_ptr<ClusterClient>> replaced_clients_;  // that requests may still use
   std::filesystem::file_time_type cluster_written_;
   int64_t last_used_ms_ = 0;
-  bool stopped_ = false;
 };
 
 }  // namespace prefixsort

@@ -68,9 +68,6 @@ class HttpServer::Listener {
   ~Listener() {
     thread_.request_stop();
     ::shutdown(socket_.native_handle(), SHUT_RDWR);
-    thread_.join();
-    gateway_.stop();
-    for (const Session& session : sessions_) session.hang_up();
   }
 
  private:
