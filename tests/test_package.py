@@ -1,5 +1,6 @@
 """Builds the Debian package, unpacks it elsewhere and uses what it holds."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -53,3 +54,31 @@ def test_the_manual_and_completion_cover_every_command_and_option(usr):
         assert options <= set(re.findall(r"--[\w-]+", sections[" ".join(words)]))
         assert words[-1] in complete(usr, *words[:-1], words[-1][0])
         assert options <= set(complete(usr, *words, "--"))
+
+
+def test_the_unpacked_program_sorts_on_a_cluster_outside_the_checkout(usr, tmp_path):
+    def prefixsort(*words):
+        environment = {"PATH": f"{usr / 'bin'}:{os.environ['PATH']}", "PREFIXSORT_CLUSTER": "c/cluster.json"}
+        return run("prefixsort", *words, cwd=tmp_path, env=environment)
+
+    prefixsort("gen", "--bytes", "2M", "--shards", "3", "-o", "keys")
+    files = sorted((tmp_path / "keys").iterdir())
+    expected = sorted(key for path in files for key in path.read_bytes().splitlines())
+    assert prefixsort("sort", *files).splitlines() == expected
+    try:
+        prefixsort("cluster", "up", "--dir", "c", "--nodes", "3", "--memory", "128M", "--threads", "1")
+        prefixsort("submit", "urls", "--shared", "keys/*")
+        assert prefixsort("cat", "urls").splitlines() == expected
+    finally:
+        prefixsort("cluster", "down")
+
+
+@pytest.mark.parametrize("command", ["node", "etcd"])
+def test_each_unit_gives_its_command_what_it_needs(usr, tmp_path, command):
+    unit = (usr / f"lib/systemd/system/prefixsort-{command}@.service").read_text()
+    (line,) = re.findall(r"^ExecStart=(.*)", unit, re.MULTILINE)
+    program, *words = line.replace("/etc/prefixsort", str(tmp_path)).split()
+    # With no cluster file the command gets past its options, and no further.
+    done = subprocess.run([usr / "bin" / program, *words], capture_output=True, text=True, timeout=60)
+    assert words[0] == command
+    assert f"{tmp_path}/cluster.json" in done.stderr
