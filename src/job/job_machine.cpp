@@ -13,13 +13,13 @@ void JobMachine::task_returned(uint64_t task) {
 
 void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
   job_.now_ms = now_ms;
-  job_.placement.update(now_ms);
+  job_.picker.update(now_ms);
   if (!sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
 }
 
 std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   job_.now_ms = now_ms;
-  job_.placement.update(now_ms);
+  job_.picker.update(now_ms);
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
     find_straggler();
@@ -56,11 +56,11 @@ void JobMachine::find_straggler() {
     if (origin_of(source) == named && note != job_.files.sources.end())
       its_bytes += note->second.front_coded_bytes();
   }
-  if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.placement.slow(named) ||
+  if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
       !sourcing_.can_do_without(named)) {
     return;
   }
-  job_.placement.note_slow(named);
+  job_.picker.note_slow(named);
   job_.crashed = true;
   stragglers_.push_back(named);
   for (NodeId node = 0; node < nodes; ++node) {

@@ -9,8 +9,8 @@ void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& fai
   // A node that is down gets no work anyway, and its failures say nothing about the work.
   const bool culprit_down = outcome.culprit != kNoNode && !world.up(outcome.culprit);
   if (fault != Fault::kBadInput && (!world.up(node) || culprit_down)) return;
-  placement.note_failure(node);
-  placement.note_failure(outcome.culprit);
+  picker.note_failure(node);
+  picker.note_failure(outcome.culprit);
 
   // A broken link may heal, so it gets more tries than a broken disk.
   constexpr unsigned kFailureLimit = 30;

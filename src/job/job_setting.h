@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "job/job_files.h"
-#include "job/placement.h"
+#include "job/node_picker.h"
 
 namespace prefixsort {
 
@@ -18,7 +18,7 @@ struct JobSetting {
   JobFiles& files;
   const JobFiles& chunk_files;
 
-  Placement placement{world};
+  NodePicker picker{world};
   int64_t now_ms = 0;
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;

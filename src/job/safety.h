@@ -4,7 +4,7 @@
 
 #include "exchange/key_list.h"
 #include "job/job_files.h"
-#include "job/placement.h"
+#include "job/node_picker.h"
 
 namespace prefixsort {
 

@@ -68,7 +68,7 @@ void Scheduler::review(uint32_t number) {
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
     pending_.insert(range.turn);
-  } else if (!job_.placement.rested(state.node) || !secure(number, best, state)) {
+  } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
   }
 }
@@ -93,15 +93,15 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
     return true;
   }
   if (mirror_first_ || !job_.world.keeps(state.node)) {
-    const NodeId target = job_.placement.mirror_target(state.node);
+    const NodeId target = job_.picker.mirror_target(state.node);
     if (target == kNoNode) return false;
     start(copy_command(file_name(job_.record.id(), pb::KIND_SEGMENT, attempt), state.node, target,
                        Counter::kMirror),
           number, attempt);
     return true;
   }
-  const bool same_holder = state.spare_holder != kNoNode && job_.placement.usable(state.spare_holder);
-  const NodeId target = same_holder ? state.spare_holder : job_.placement.spare_target(state.node);
+  const bool same_holder = state.spare_holder != kNoNode && job_.picker.usable(state.spare_holder);
+  const NodeId target = same_holder ? state.spare_holder : job_.picker.spare_target(state.node);
   if (target == kNoNode) return false;
   NodeCommand command{.node = state.node, .counter = Counter::kReplication, .target = target};
   pb::Protect& protect = *command.request.mutable_protect();
@@ -121,7 +121,7 @@ void Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
 }
 
 void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes) {
-  NodeCommand command{.node = owner, .target = mirror_first_ ? kNoNode : job_.placement.spare_target(owner)};
+  NodeCommand command{.node = owner, .target = mirror_first_ ? kNoNode : job_.picker.spare_target(owner)};
   const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
@@ -139,7 +139,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
   for (unsigned level = 0; level < job_.range_slots; ++level) {
     for (size_t step = 0; step < nodes && !pending_.empty(); ++step) {
       const auto node = static_cast<NodeId>((job_.record.id() + step) % nodes);
-      if (load_[node] > level || !job_.placement.usable(node)) continue;
+      if (load_[node] > level || !job_.picker.usable(node)) continue;
       start_attempt(queue_[pending_.extract(pending_.begin()).value()], node, lineup, 0);
     }
   }
@@ -157,7 +157,7 @@ void Scheduler::race(const Lineup& lineup) {
     const Work& latest = work_.at(range.tasks.back());
     const uint64_t usual_ms =
         std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const uint64_t limit_ms = job_.placement.slow(latest.node) ? 0 : patience_ms + (2 * usual_ms);
+    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (2 * usual_ms);
     if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
 
     // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
@@ -166,7 +166,7 @@ void Scheduler::race(const Lineup& lineup) {
         (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
     const uint64_t cost_bytes = ((cap_bytes + kSliceCostBytes) * sources) + kRangeCostBytes;
     if (!job_.crashed && cost_bytes > unspent_bytes_) continue;
-    while (idle < load_.size() && (load_[idle] > 0 || !job_.placement.usable(idle) || idle == latest.node))
+    while (idle < load_.size() && (load_[idle] > 0 || !job_.picker.usable(idle) || idle == latest.node))
       ++idle;
     if (idle == load_.size()) return;
     unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
@@ -203,7 +203,7 @@ void Scheduler::settle(const Outcome& outcome) {
   std::erase(range.tasks, outcome.task);
   to_review_.insert(work.range);
   if (!outcome.error) {
-    job_.placement.note_success(work.node);
+    job_.picker.note_success(work.node);
     measure(work);
   } else if (!work.called_off) {
     job_.note_failure(outcome, work.node, range.failures);

@@ -11,12 +11,12 @@ bool Sourcing::readable(uint64_t source) const {
   if (found == job_.files.sources.end()) return false;
   if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
   const NodeId origin = origin_of(source);
-  return job_.world.up(origin) && (!job_.placement.slow(origin) || !can_do_without(origin));
+  return job_.world.up(origin) && (!job_.picker.slow(origin) || !can_do_without(origin));
 }
 
 std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const {
   for (const NodeId holder : splits_.holders(split)) {
-    if (holder != node && job_.world.up(holder) && !job_.placement.slow(holder)) return holder;
+    if (holder != node && job_.world.up(holder) && !job_.picker.slow(holder)) return holder;
   }
   return std::nullopt;
 }
@@ -96,7 +96,7 @@ void Sourcing::assign(std::vector<bool> covered) {
 
   std::vector<NodeId> anyone;
   for (NodeId node = 0; node < job_.world.nodes.size() && splits_.shared(); ++node) {
-    if (job_.placement.usable(node) && !overdue[node]) anyone.push_back(node);
+    if (job_.picker.usable(node) && !overdue[node]) anyone.push_back(node);
   }
   std::map<NodeId, Ids> shares;
   std::vector<uint64_t> load(job_.world.nodes.size());
@@ -106,10 +106,10 @@ void Sourcing::assign(std::vector<bool> covered) {
     if (!anyone.empty()) readers = {anyone[at * anyone.size() / open.size()]};
     std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node); });
     if (readers.empty()) unreadable.push_back(open[at]);
-    std::erase_if(readers, [&](NodeId node) { return overdue[node] || !job_.placement.rested(node); });
+    std::erase_if(readers, [&](NodeId node) { return overdue[node] || !job_.picker.rested(node); });
     if (readers.empty()) continue;
     const NodeId reader = std::ranges::min(
-        readers, {}, [&](NodeId node) { return std::pair(job_.placement.slow(node), load[node]); });
+        readers, {}, [&](NodeId node) { return std::pair(job_.picker.slow(node), load[node]); });
     load[reader] += splits_.weight(open[at]);
     shares[reader].push_back(open[at]);
   }

@@ -130,7 +130,7 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
 void Leader::pin(uint64_t job) {
   const pb::JobState state = office_.records.job(job).state();
   if (state == pb::JOB_QUEUED) return;
-  if (state != pb::JOB_LOADING) shelf_.keeper(job);
+  if (state != pb::JOB_LOADING) shelf_.custodian(job);
   shelf_.pin(job, steady_ms());
 }
 

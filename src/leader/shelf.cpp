@@ -35,7 +35,7 @@ bool Shelf::pinned(uint64_t job, int64_t now_ms) const {
 
 Shelf::Kept& Shelf::kept(uint64_t job) {
   if (const auto found = kept_.find(job); found != kept_.end()) return found->second;
-  Keeper::Subject subject{office_.records.job(job)};
+  Custodian::Subject subject{office_.records.job(job)};
   const auto manifest = office_.records.get<pb::Manifest>("manifest", job);
   const auto plan = office_.records.get<pb::Plan>("plan", job);
   const auto chunks = office_.records.get<pb::Dataset>("chunks", job);
@@ -49,9 +49,9 @@ Shelf::Kept& Shelf::kept(uint64_t job) {
   }
   const auto report = office_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
-  auto keeper = std::make_shared<Keeper>(std::move(subject), office_.roster.world(),
-                                         office_.roster.holdings().of_job(job));
-  return kept_[job] = {std::move(keeper), recorded};
+  auto custodian = std::make_shared<Custodian>(std::move(subject), office_.roster.world(),
+                                               office_.roster.holdings().of_job(job));
+  return kept_[job] = {std::move(custodian), recorded};
 }
 
 void Shelf::advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_running) {
@@ -63,32 +63,32 @@ void Shelf::advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_
       if (!needed.insert(job).second && !dataset) continue;
       const bool yields =
           jobs_running && unix_ms() - office_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
-      const auto busy_effort = yields ? Keeper::Effort::kSafe : Keeper::Effort::kFull;
-      tend(job, settled ? busy_effort : Keeper::Effort::kReadable, now_ms);
+      const auto busy_effort = yields ? Custodian::Effort::kSafe : Custodian::Effort::kFull;
+      tend(job, settled ? busy_effort : Custodian::Effort::kReadable, now_ms);
     }
   }
   for (const auto& [job, at_ms] : pinned_ms_) {
-    if (needed.insert(job).second && has(job)) tend(job, Keeper::Effort::kReadable, now_ms);
+    if (needed.insert(job).second && has(job)) tend(job, Custodian::Effort::kReadable, now_ms);
   }
   if (now_ms < next_clearing_ms_) return;
   next_clearing_ms_ = now_ms + 250;
   clear_away(needed);
 }
 
-void Shelf::tend(uint64_t job, Keeper::Effort effort, int64_t now_ms) {
+void Shelf::tend(uint64_t job, Custodian::Effort effort, int64_t now_ms) {
   Kept& entry = kept(job);
-  for (NodeCommand& command : entry.keeper->advance(now_ms, effort)) {
+  for (NodeCommand& command : entry.custodian->advance(now_ms, effort)) {
     entry.recount_due = true;
     office_.roster.run(
         job, std::move(command), [] {},
-        [keeper = std::weak_ptr(entry.keeper)](const Outcome& outcome) {
+        [custodian = std::weak_ptr(entry.custodian)](const Outcome& outcome) {
           if (outcome.error) log("copy_failed", "{}", outcome.error->what());
-          if (const auto alive = keeper.lock()) alive->settle(outcome, steady_ms());
+          if (const auto alive = custodian.lock()) alive->settle(outcome, steady_ms());
         });
   }
-  if (!entry.keeper->idle()) return;
-  office_.roster.remove(entry.keeper->take_garbage());
-  const bool newly_mirrored = !entry.mirror_recorded && entry.keeper->mirrored();
+  if (!entry.custodian->idle()) return;
+  office_.roster.remove(entry.custodian->take_garbage());
+  const bool newly_mirrored = !entry.mirror_recorded && entry.custodian->mirrored();
   if (entry.recording || !(newly_mirrored || entry.recount_due)) return;
   entry.recording = true;
   entry.recount_due = false;

@@ -4,7 +4,7 @@
 #include <memory>
 #include <set>
 
-#include "job/keeper.h"
+#include "job/custodian.h"
 #include "leader/office.h"
 
 namespace prefixsort {
@@ -22,7 +22,7 @@ class Shelf {
   void unpin(uint64_t job) { pinned_ms_.erase(job); }
   bool pinned(uint64_t job, int64_t now_ms) const;
   // Throws kMissing if the version is gone.
-  Keeper& keeper(uint64_t job) { return *kept(job).keeper; }
+  Custodian& custodian(uint64_t job) { return *kept(job).custodian; }
   bool has(uint64_t job) const { return kept_.contains(job); }
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // Brings the report's mirror bytes up to date, then calls `done`.
@@ -30,13 +30,13 @@ class Shelf {
 
  private:
   struct Kept {
-    std::shared_ptr<Keeper> keeper;
+    std::shared_ptr<Custodian> custodian;
     bool mirror_recorded = false;
     bool recording = false;
     bool recount_due = false;
   };
   Kept& kept(uint64_t job);
-  void tend(uint64_t job, Keeper::Effort effort, int64_t now_ms);
+  void tend(uint64_t job, Custodian::Effort effort, int64_t now_ms);
   void clear_away(const std::set<uint64_t>& needed);
 
   Office& office_;

@@ -3,8 +3,8 @@
 namespace prefixsort {
 namespace {
 
-pb::TableSummary summarize(Office& office, Keeper& keeper, const std::string& name) {
-  const Keeper::Subject& subject = keeper.subject();
+pb::TableSummary summarize(Office& office, Custodian& custodian, const std::string& name) {
+  const Custodian::Subject& subject = custodian.subject();
   pb::TableSummary summary;
   Totals totals;
   for (const pb::Manifest::Range& range : subject.manifest.ranges()) {
@@ -15,24 +15,24 @@ pb::TableSummary summarize(Office& office, Keeper& keeper, const std::string& na
   summary.set_name(name);
   summary.set_job(subject.record.id());
   *summary.mutable_totals() = to_message(totals);
-  summary.set_mirrored(keeper.mirrored());
-  summary.set_ranges_at_risk(keeper.health().at_risk);
-  summary.set_ranges_unreadable(keeper.health().unreadable);
+  summary.set_mirrored(custodian.mirrored());
+  summary.set_ranges_at_risk(custodian.health().at_risk);
+  summary.set_ranges_unreadable(custodian.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
   summary.set_stored_bytes(office.roster.holdings().of_job(subject.record.id()).stored_bytes);
   return summary;
 }
 
-pb::RangeView view_range(Office& office, Keeper& keeper, uint32_t number, uint64_t first_part) {
-  const uint64_t job = keeper.subject().record.id();
-  const pb::Manifest::Range& range = keeper.subject().manifest.ranges(static_cast<int>(number));
+pb::RangeView view_range(Office& office, Custodian& custodian, uint32_t number, uint64_t first_part) {
+  const uint64_t job = custodian.subject().record.id();
+  const pb::Manifest::Range& range = custodian.subject().manifest.ranges(static_cast<int>(number));
   pb::RangeView view;
   view.set_range(number);
   *view.mutable_segment() = file_name(job, pb::KIND_SEGMENT, range.attempt());
   *view.mutable_totals() = range.kept();
   view.set_first_part(first_part);
   view.set_parts(range.parts());
-  const Safety safety = keeper.assess(number).safety;
+  const Safety safety = custodian.assess(number).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
   const auto& attempts = office.roster.holdings().of_job(job).attempts;
@@ -69,7 +69,7 @@ pb::TableList list_tables(Office& office, Shelf& shelf) {
   pb::TableList list;
   for (const bool dataset : {false, true}) {
     for (const auto& [name, job] : office.records.names(dataset)) {
-      *(dataset ? list.add_datasets() : list.add_tables()) = summarize(office, shelf.keeper(job), name);
+      *(dataset ? list.add_datasets() : list.add_tables()) = summarize(office, shelf.custodian(job), name);
     }
   }
   return list;
@@ -77,8 +77,8 @@ pb::TableList list_tables(Office& office, Shelf& shelf) {
 
 pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& request) {
   const uint64_t job = office.records.resolve(false, request.name());
-  Keeper& keeper = shelf.keeper(job);
-  const Keeper::Subject& table = keeper.subject();
+  Custodian& custodian = shelf.custodian(job);
+  const Custodian::Subject& table = custodian.subject();
   const pb::Bounds& bounds = request.bounds();
   const size_t first =
       count_splitters(table.splitters, [&](const std::string& key) { return key <= bounds.from(); });
@@ -86,14 +86,14 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
       table.splitters, [&](const std::string& key) { return !bounds.has_to() || key < bounds.to(); });
 
   pb::TableView view;
-  *view.mutable_summary() = summarize(office, keeper, request.name());
+  *view.mutable_summary() = summarize(office, custodian, request.name());
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
-    if (number >= first && parts > 0) *view.add_ranges() = view_range(office, keeper, number, first_part);
+    if (number >= first && parts > 0) *view.add_ranges() = view_range(office, custodian, number, first_part);
     first_part += parts;
   }
-  if (request.has_bounds() || keeper.mirrored()) return view;
+  if (request.has_bounds() || custodian.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, office.roster.holdings().of_job(job))) {
     if (!office.roster.world().up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_SPARE))
       continue;
@@ -105,14 +105,14 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
 }
 
 pb::RangeView locate_range(Office& office, Shelf& shelf, const pb::Locate& request) {
-  Keeper& keeper = shelf.keeper(request.job());
-  const auto& ranges = keeper.subject().manifest.ranges();
+  Custodian& custodian = shelf.custodian(request.job());
+  const auto& ranges = custodian.subject().manifest.ranges();
   if (request.range() >= static_cast<uint32_t>(ranges.size()))
     fail(Fault::kUsage, "the table has no such range");
   uint64_t first_part = 0;
   for (uint32_t number = 0; number < request.range(); ++number)
     first_part += ranges[static_cast<int>(number)].parts();
-  return view_range(office, keeper, request.range(), first_part);
+  return view_range(office, custodian, request.range(), first_part);
 }
 
 }  // namespace prefixsort

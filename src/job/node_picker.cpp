@@ -1,4 +1,4 @@
-#include "job/placement.h"
+#include "job/node_picker.h"
 
 #include <algorithm>
 #include <numeric>
@@ -10,7 +10,7 @@ constexpr uint32_t kGroupMachines = 4;
 
 }  // namespace
 
-void Placement::update(int64_t now_ms) {
+void NodePicker::update(int64_t now_ms) {
   now_ms_ = now_ms;
   if (standing_.size() == world_.nodes.size()) return;
   standing_.resize(world_.nodes.size());
@@ -23,7 +23,7 @@ void Placement::update(int64_t now_ms) {
   }
 }
 
-void Placement::note_failure(NodeId node) {
+void NodePicker::note_failure(NodeId node) {
   if (node >= standing_.size()) return;
   Standing& standing = standing_[node];
   standing.failures = std::min(standing.failures + 1, 7U);
@@ -31,7 +31,7 @@ void Placement::note_failure(NodeId node) {
 }
 
 template <typename Nodes>
-NodeId Placement::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
+NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
   for (size_t tries = 0; tries < nodes.size(); ++tries) {
     const NodeId node = nodes[++turn % nodes.size()];
     if (usable(node) && world_.machine(node) != world_.machine(from)) return node;
@@ -39,7 +39,7 @@ NodeId Placement::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
   return kNoNode;
 }
 
-NodeId Placement::spare_target(NodeId from) {
+NodeId NodePicker::spare_target(NodeId from) {
   const NodeId target = next_of(groups_.back(), from, standing_[from].turn);
   if (target != kNoNode) return target;
   // A slow node is better than none.
@@ -49,7 +49,7 @@ NodeId Placement::spare_target(NodeId from) {
   return found == groups_.back().end() ? kNoNode : *found;
 }
 
-NodeId Placement::mirror_target(NodeId from) {
+NodeId NodePicker::mirror_target(NodeId from) {
   const auto& group = groups_[std::min<size_t>(world_.machine(from) / kGroupMachines, groups_.size() - 2)];
   const NodeId target = next_of(group, from, standing_[from].turn);
   return target != kNoNode ? target : spare_target(from);

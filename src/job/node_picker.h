@@ -7,9 +7,9 @@
 namespace prefixsort {
 
 // Chooses the nodes that get work and copies, and steers clear of those that have just failed or are slow.
-class Placement {
+class NodePicker {
  public:
-  explicit Placement(const World& world) : world_(world) {}
+  explicit NodePicker(const World& world) : world_(world) {}
 
   // Call before the rest, whenever time has passed or the world has changed.
   void update(int64_t now_ms);

@@ -1,4 +1,4 @@
-#include "job/keeper.h"
+#include "job/custodian.h"
 
 #include <algorithm>
 #include <set>
@@ -10,27 +10,27 @@ constexpr unsigned kTasksPerNode = 2;
 
 }  // namespace
 
-Keeper::Keeper(Subject subject, const World& world, JobFiles& files)
+Custodian::Custodian(Subject subject, const World& world, JobFiles& files)
     : subject_(std::move(subject)),
       world_(world),
       files_(files),
       judge_(world, files),
-      placement_(world),
+      picker_(world),
       in_work_(items()) {}
 
-size_t Keeper::items() const {
+size_t Custodian::items() const {
   return static_cast<size_t>(subject_.manifest.ranges_size()) +
          static_cast<size_t>(subject_.dataset.chunks_size());
 }
 
-pb::FileName Keeper::name_of(size_t item) const {
+pb::FileName Custodian::name_of(size_t item) const {
   const int at = static_cast<int>(item);
   return subject_.record.has_spec()
              ? file_name(subject_.record.id(), pb::KIND_SEGMENT, subject_.manifest.ranges(at).attempt())
              : file_name(subject_.record.id(), pb::KIND_CHUNK, subject_.dataset.chunks(at).id());
 }
 
-Assessment Keeper::assess(size_t item) {
+Assessment Custodian::assess(size_t item) {
   const pb::FileName name = name_of(item);
   if (name.kind() == pb::KIND_SEGMENT) {
     // An empty range needs no file.
@@ -41,7 +41,7 @@ Assessment Keeper::assess(size_t item) {
   return found == files_.chunks.end() ? Assessment() : assess_copies(world_, found->second);
 }
 
-const Keeper::Health& Keeper::health() {
+const Custodian::Health& Custodian::health() {
   const Versions now(world_.version, files_.version);
   if (std::exchange(judged_, now) == now) return health_;
   health_ = {};
@@ -54,7 +54,7 @@ const Keeper::Health& Keeper::health() {
   return health_;
 }
 
-bool Keeper::needs_work(const Assessment& state) const {
+bool Custodian::needs_work(const Assessment& state) const {
   if (state.safety == Safety::kSpread) {
     return effort_ == Effort::kFull && subject_.record.spec().mirror() != pb::MIRROR_NEVER;
   }
@@ -62,7 +62,7 @@ bool Keeper::needs_work(const Assessment& state) const {
          (state.safety == Safety::kExposed && effort_ >= Effort::kSafe);
 }
 
-void Keeper::enqueue(size_t item) {
+void Custodian::enqueue(size_t item) {
   const Assessment state = assess(item);
   if (in_work_[item] || !needs_work(state)) return;
   std::deque<size_t>& queue = queues_[state.node];
@@ -74,8 +74,8 @@ void Keeper::enqueue(size_t item) {
   queue.insert(place, item);
 }
 
-std::vector<NodeCommand> Keeper::advance(int64_t now_ms, Effort effort) {
-  placement_.update(now_ms);
+std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
+  picker_.update(now_ms);
   const Versions now(world_.version, files_.version);
   const bool new_effort = std::exchange(effort_, effort) != effort;
   if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
@@ -90,7 +90,7 @@ std::vector<NodeCommand> Keeper::advance(int64_t now_ms, Effort effort) {
 
   std::vector<NodeCommand> commands;
   for (auto& [node, queue] : queues_) {
-    for (; !queue.empty() && load_[node] < kTasksPerNode && placement_.rested(node); queue.pop_front()) {
+    for (; !queue.empty() && load_[node] < kTasksPerNode && picker_.rested(node); queue.pop_front()) {
       const size_t item = queue.front();
       const Assessment state = assess(item);
       if (in_work_[item] || !needs_work(state)) continue;
@@ -99,7 +99,7 @@ std::vector<NodeCommand> Keeper::advance(int64_t now_ms, Effort effort) {
         commands.push_back(rebuild_command(name.id(), state.node, subject_.splitters,
                                            static_cast<uint32_t>(item), subject_.record.spec().layout(),
                                            Counter::kMirror));
-      } else if (const NodeId target = placement_.mirror_target(state.node); target != kNoNode) {
+      } else if (const NodeId target = picker_.mirror_target(state.node); target != kNoNode) {
         const Counter counter = name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror;
         commands.push_back(copy_command(name, state.node, target, counter));
       } else {
@@ -115,23 +115,23 @@ std::vector<NodeCommand> Keeper::advance(int64_t now_ms, Effort effort) {
   return commands;
 }
 
-void Keeper::settle(const Outcome& outcome, int64_t now_ms) {
+void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   const auto entry = work_.extract(outcome.task);
   if (!entry) return;
   const Work& work = entry.mapped();
-  placement_.update(now_ms);
+  picker_.update(now_ms);
   --load_[work.node];
   in_work_[work.item] = false;
   if (outcome.error) {
-    placement_.note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
+    picker_.note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
   } else {
-    placement_.note_success(work.node);
+    picker_.note_success(work.node);
   }
   enqueue(work.item);
 }
 
 // Of a mirrored item, all but one copy on each of two machines.
-void Keeper::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
+void Custodian::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
   const pb::FileName name = name_of(item);
   std::set<uint32_t> kept;
   for (const NodeId node :
@@ -141,7 +141,7 @@ void Keeper::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) cons
   }
 }
 
-std::vector<PlacedFile> Keeper::take_garbage() {
+std::vector<PlacedFile> Custodian::take_garbage() {
   const Versions now(world_.version, files_.version);
   if (!work_.empty() || std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;

@@ -8,7 +8,7 @@
 namespace prefixsort {
 
 // Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
-class Keeper {
+class Custodian {
  public:
   struct Subject {
     pb::JobRecord record;
@@ -27,7 +27,7 @@ class Keeper {
     uint64_t unreadable = 0;
   };
 
-  Keeper(Subject subject, const World& world, JobFiles& files);
+  Custodian(Subject subject, const World& world, JobFiles& files);
 
   std::vector<NodeCommand> advance(int64_t now_ms, Effort effort);
   void settle(const Outcome& outcome, int64_t now_ms);
@@ -55,7 +55,7 @@ class Keeper {
   const World& world_;
   JobFiles& files_;
   SafetyJudge judge_;
-  Placement placement_;
+  NodePicker picker_;
   Effort effort_ = Effort::kReadable;
   std::map<NodeId, std::deque<size_t>> queues_;
   std::map<NodeId, unsigned> load_;
