@@ -72,3 +72,15 @@ half millisecond for 25 lines, and nothing on a node's first call, so they were 
 etcd, while leaders write without pause. Seeds 1, 3 and 5 ran with 4 nodes, and 2, 4 and 6 with 8: 118 faults,
 199 terms and 25,596 writes, none lost. The keepers are called in-process there, and faults come one at a time.
 With the repair from the keepers taken out, two of three 25-second runs (seeds 1 to 3) reported a lost write.
+
+## A thousand nodes at once
+
+At first `cluster up` started etcd and the nodes together, and every node stood for election. With 1,000
+nodes, their handshakes kept etcd from electing its own leader: the logs held 3,958 "no quorum" lines. Now
+nodes start once etcd serves, and only the keepers and about a dozen random others stand at a time. One run
+each, on a shared 32-core machine whose load was not the same:
+
+| | Load | `cluster up` | Leader killed, until 999 are up | "no quorum" lines |
+|---|---|---|---|---|
+| Before | 90 to 101 | 19.1 s | 10.8 s, two elections | 3,958 |
+| After | 64 | 4.9 s | 6.1 s, one election | 0 |

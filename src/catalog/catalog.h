@@ -53,7 +53,8 @@ class Catalog {
 
   // Who leads now, if anyone. Throws kUnreachable within a few seconds if etcd has no quorum.
   std::optional<Leader> leader();
-  // Tries once to become leader. Returns null if another node leads or it is not yet safe.
+  // Tries once to become leader. Returns null if another node leads or it is not yet safe. In a large
+  // cluster most nodes skip most tries.
   std::unique_ptr<Term> campaign();
   // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
   std::string serve_peer(std::string_view request);

@@ -70,16 +70,33 @@ Started ensure_member(const ClusterFile& cluster, size_t member) {
   return ensure_running(cluster, "etcd", "--machine", cluster.etcd[member].machine, supervisor_file);
 }
 
-class Readiness {
+class Startup {
  public:
-  Readiness(const ClusterFile& cluster, std::vector<Started> members, std::vector<Started> nodes)
-      : cluster_(cluster), members_(std::move(members)), nodes_(std::move(nodes)) {}
+  explicit Startup(const ClusterFile& cluster) : cluster_(cluster) {}
 
-  void await() {
+  void start_members() {
+    const File lock = lock_folder(pid_folder(cluster_));
+    for (size_t member = 0; member < cluster_.etcd.size(); ++member)
+      members_.push_back(ensure_member(cluster_, member));
+  }
+
+  void await_members() {
     EtcdAccess access(cluster_, nullptr);
     EtcdClient etcd(access);
     for (size_t member = 0; member < members_.size(); ++member)
       while (!member_is_ready(etcd, member)) keep_waiting_for(members_[member]);
+  }
+
+  // Returns how many were running already.
+  size_t start_nodes() {
+    const File lock = lock_folder(pid_folder(cluster_));
+    for (size_t node = 0; node < cluster_.nodes.size(); ++node)
+      nodes_.push_back(ensure_running(cluster_, "node", "--name", cluster_.nodes[node].name,
+                                      node_pid_file(cluster_, node)));
+    return std::ranges::count_if(nodes_, &Started::was_running);
+  }
+
+  void await_nodes() {
     ClusterClient client(cluster_);
     while (const Started* late = find_late_node(client)) keep_waiting_for(*late);
     // Until an emptied keeper has caught up, the cluster may not survive the next loss.
@@ -138,7 +155,8 @@ class Readiness {
   const ClusterFile& cluster_;
   std::vector<Started> members_;
   std::vector<Started> nodes_;
-  int64_t deadline_ms_ = steady_ms() + kReadyMs + kReadyMsPerNode * static_cast<int64_t>(nodes_.size());
+  int64_t deadline_ms_ =
+      steady_ms() + kReadyMs + kReadyMsPerNode * static_cast<int64_t>(cluster_.nodes.size());
   int64_t next_check_ms_ = 0;
 };
 
@@ -148,18 +166,12 @@ size_t start_local_cluster(const ClusterFile& cluster) {
   require_etcd_program();
   make_folder(pid_folder(cluster));
   make_folder(log_folder(cluster));
-  std::vector<Started> members;
-  std::vector<Started> nodes;
-  {
-    const File lock = lock_folder(pid_folder(cluster));
-    for (size_t member = 0; member < cluster.etcd.size(); ++member)
-      members.push_back(ensure_member(cluster, member));
-    for (size_t node = 0; node < cluster.nodes.size(); ++node)
-      nodes.push_back(
-          ensure_running(cluster, "node", "--name", cluster.nodes[node].name, node_pid_file(cluster, node)));
-  }
-  const size_t found_running = std::ranges::count_if(nodes, &Started::was_running);
-  Readiness(cluster, std::move(members), std::move(nodes)).await();
+  Startup startup(cluster);
+  startup.start_members();
+  // Nodes that find no quorum keep asking, and many of them would hold up etcd's own election.
+  startup.await_members();
+  const size_t found_running = startup.start_nodes();
+  startup.await_nodes();
   return found_running;
 }
 
