@@ -1,5 +1,7 @@
 #include "sorter/merge_runs.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <deque>
 #include <utility>
@@ -26,6 +28,11 @@ Run merge(std::span<const Run> runs, RunStore& store, const MergeOptions& option
   });
   for (const Run& run : runs) store.remove(run);
   return result;
+}
+
+// Buffers for long keys are large, and the allocator would keep them resident beside the next step's.
+void return_freed_memory(std::span<const Run> runs) {
+  if (longest_key_bytes(runs) > 64 << 10) ::malloc_trim(0);
 }
 
 // Takes one pass's groups off the front: as few runs as bring the count down to `goal`, or else all.
@@ -56,6 +63,7 @@ void merge_down(std::vector<Run>& runs, RunStore& store, const MergeOptions& opt
   const uint64_t cursors_bytes = std::max(options.memory_bytes / threads, writer_bytes) - writer_bytes;
   const size_t widest = std::clamp<uint64_t>(cursors_bytes / cursor_bytes, 2, kMaxOpenRuns / threads);
 
+  return_freed_memory(runs);
   while (runs.size() > goal) {
     std::ranges::sort(runs, {}, &Run::front_coded_bytes);
     // Wide merges rewrite the fewest runs, but each thread should get one.
@@ -63,7 +71,10 @@ void merge_down(std::vector<Run>& runs, RunStore& store, const MergeOptions& opt
     std::span<const Run> rest(runs);
     const auto groups = take_groups(rest, goal, std::min(widest, even));
     std::vector<Run> merged(groups.size());
-    Crew().share(groups.size(), threads, [&](size_t i) { merged[i] = merge(groups[i], store, options); });
+    Crew().share(groups.size(), threads, [&](size_t i) {
+      merged[i] = merge(groups[i], store, options);
+      return_freed_memory(groups[i]);
+    });
     merged.insert(merged.end(), rest.begin(), rest.end());
     runs = std::move(merged);
   }

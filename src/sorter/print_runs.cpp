@@ -29,8 +29,8 @@ PrintPlan plan_for(std::span<const Run> runs, uint64_t text_bytes, const RunStor
                    const PrintOptions& options) {
   const size_t key_bytes = longest_key_bytes(runs);
   const uint64_t own_bytes = OutputFile::kFillMemoryBytes + (5 * key_bytes);
-  // A cursor also holds its two bounds, and the planner a key for each run.
-  const uint64_t cursor_bytes = store.cursor_memory_bytes(key_bytes) + (3 * key_bytes);
+  // A cursor also holds its two bounds.
+  const uint64_t cursor_bytes = store.cursor_memory_bytes(key_bytes) + (2 * key_bytes);
   const uint64_t least_cursors = std::min<size_t>(runs.size(), 16);
   const uint64_t least_bytes = own_bytes + (2 * LineWriter::kMinBufferBytes) + (least_cursors * cursor_bytes);
   const size_t threads = std::clamp<uint64_t>(
