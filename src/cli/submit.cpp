@@ -70,7 +70,7 @@ void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOption
     start_job(client, options, record);
   } catch (const Error& error) {
     // The cluster has no report on a job that it never accepted. Without an answer, the verdict is open.
-    record.set_state(pb::JOB_FAILED);
+    record.set_state(error.fault() == Fault::kCancelled ? pb::JOB_CANCELLED : pb::JOB_FAILED);
     record.set_error(error.what());
     record.set_ended_unix_ms(unix_ms());
     if (error.fault() != Fault::kUnreachable) write_report(client, view, options.report);

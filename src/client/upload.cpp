@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kChunksPerNode = 4;
 constexpr int kPartnersPerNode = 16;
+constexpr int64_t kFarewellPatienceMs = 2'000;
 
 bool is_up(const pb::StatusReply& status, NodeId node) {
   return node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
@@ -65,9 +66,25 @@ Totals Upload::totals() const {
 }
 
 void Upload::check() const {
-  if (pin_.is_lost()) {
-    fail(Fault::kCancelled, "load {} was cancelled, or out of touch for too long; run it again",
-         job_name(job_));
+  if (!pin_.is_lost()) return;
+  const pb::JobRecord record = fetch_job(client_, job_).record();
+  fail(record.state() == pb::JOB_CANCELLED ? Fault::kCancelled : Fault::kFailed, "the load has ended: {}",
+       record.error());
+}
+
+void Upload::run_or_fail(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Error& error) {
+    pb::Request request;
+    request.mutable_fail_load()->set_job(job_);
+    request.mutable_fail_load()->set_error(error.what());
+    try {
+      client_.ask(request, {.patience_ms = kFarewellPatienceMs});
+    } catch (const Error&) {
+      // The load ends anyway, once its pin lapses.
+    }
+    throw;
   }
 }
 
@@ -77,11 +94,17 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   const std::vector<NodeConfig>& nodes = client_.cluster().nodes;
   const auto are_apart = [&](NodeId a, NodeId b) { return nodes[a].machine != nodes[b].machine; };
   Placement placement(targets_, targets_, are_apart, job_);
-  dataset_ = store_chunks(client_.network(), cutter, placement,
-                          {job_, options.threads, [this] { check(); }, options.stored});
+  run_or_fail([&] {
+    dataset_ = store_chunks(client_.network(), cutter, placement,
+                            {job_, options.threads, [this] { check(); }, options.stored});
+  });
 }
 
 void Upload::store_local(const std::string& pattern) {
+  run_or_fail([&] { gather_local(pattern); });
+}
+
+void Upload::gather_local(const std::string& pattern) {
   const ClusterFile& cluster = client_.cluster();
   if (static_cast<size_t>(status_.nodes_size()) > cluster.nodes.size()) {
     fail(Fault::kFailed, "{} lacks some of the nodes; fetch the current cluster file", cluster.path.string());

@@ -23,7 +23,7 @@ class Upload {
   uint64_t job() const { return job_; }
   Totals totals() const;
 
-  // Call one of these two, once.
+  // Call one of these two, once. If it throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
   void store_local(const std::string& pattern);
 
@@ -33,6 +33,8 @@ class Upload {
 
  private:
   void check() const;
+  void run_or_fail(const std::function<void()>& step);
+  void gather_local(const std::string& pattern);
 
   ClusterClient& client_;
   pb::StatusReply status_;

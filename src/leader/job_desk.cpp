@@ -85,8 +85,9 @@ void JobDesk::begin_load(uint64_t job) {
 
 pb::JobRecord JobDesk::loading_record(uint64_t job) const {
   const pb::JobRecord& record = office_.records.job(job);
-  if (record.state() != pb::JOB_LOADING) fail(Fault::kFailed, "the load has ended: {}", record.error());
-  return record;
+  if (record.state() == pb::JOB_LOADING) return record;
+  fail(record.state() == pb::JOB_CANCELLED ? Fault::kCancelled : Fault::kFailed, "the load has ended: {}",
+       record.error());
 }
 
 void JobDesk::commit_load(const pb::CommitLoad& request, const Call& call) {
@@ -115,6 +116,12 @@ void JobDesk::commit_load(const pb::CommitLoad& request, const Call& call) {
       shelf_.unpin(record.id());
     });
   });
+}
+
+void JobDesk::fail_load(const pb::FailLoad& request) {
+  constexpr size_t kMaxErrorBytes = 4096;
+  if (loading_.contains(request.job()))
+    end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
 }
 
 void JobDesk::submit(const pb::Submit& request) {

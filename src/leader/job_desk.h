@@ -23,6 +23,7 @@ class JobDesk {
 
   void begin_load(uint64_t job);
   void commit_load(const pb::CommitLoad& request, const Call& call);
+  void fail_load(const pb::FailLoad& request);
   void submit(const pb::Submit& request);
   void watch(const pb::WatchJob& request, const Call& call);
   pb::JobView cancel(uint64_t job);

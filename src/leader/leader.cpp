@@ -100,6 +100,8 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return answer([&] { desk_.begin_load(request.begin_load()); });
     case pb::Request::kCommitLoad:
       return hand_over([&] { desk_.commit_load(request.commit_load(), call); });
+    case pb::Request::kFailLoad:
+      return answer([&] { desk_.fail_load(request.fail_load()); });
     case pb::Request::kSubmit:
       return answer([&] { desk_.submit(request.submit()); });
     case pb::Request::kWatchJob:
