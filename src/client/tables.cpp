@@ -93,17 +93,12 @@ std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder) {
 
 std::vector<Part> read_parts(OpenTable& table) {
   std::vector<std::vector<Part>> by_range(table.ranges());
-  std::atomic<size_t> next = 0;
-  Crew crew;
-  crew.run(kListingThreads, [&] {
-    for (size_t range = next++; range < by_range.size() && !crew.has_failed(); range = next++) {
-      const pb::RangeView view = table.range(range);
-      // The manifest says all about a range of one part, even if no copy can be read.
-      by_range[range] =
-          view.parts() == 1
-              ? std::vector<Part>{{view.first_part(), table.whole(range), view.totals().bytes()}}
-              : read_parts(table, range);
-    }
+  Crew().share(table.ranges(), kListingThreads, [&](size_t range) {
+    const pb::RangeView view = table.range(range);
+    // The manifest says all about a range of one part, even if no copy can be read.
+    by_range[range] = view.parts() == 1
+                          ? std::vector<Part>{{view.first_part(), table.whole(range), view.totals().bytes()}}
+                          : read_parts(table, range);
   });
   std::vector<Part> parts;
   for (const std::vector<Part>& some : by_range) parts.insert(parts.end(), some.begin(), some.end());

@@ -54,19 +54,13 @@ class Verifier {
   }
 
   Verdict run(const std::function<void(uint64_t, uint64_t)>& progress) {
-    const size_t tasks = table_.ranges() + static_cast<size_t>(table_.spread_copy().size());
-    std::atomic<size_t> next = 0;
     std::atomic<uint64_t> done_bytes = 0;
-    Crew().run(kThreads, [&] {
-      for (size_t task = next++; task < tasks; task = next++) {
-        if (task >= table_.ranges()) {
-          verify_spread_file(table_.spread_copy()[static_cast<int>(task - table_.ranges())]);
-          continue;
-        }
-        verify_range(task);
-        progress(done_bytes += table_.range(task).totals().bytes(), verdict_.table.totals().bytes());
-      }
+    Crew().share(table_.ranges(), kThreads, [&](size_t range) {
+      verify_range(range);
+      progress(done_bytes += table_.range(range).totals().bytes(), verdict_.table.totals().bytes());
     });
+    Crew().share(table_.spread_copy().size(), kThreads,
+                 [&](size_t file) { verify_spread_file(table_.spread_copy()[static_cast<int>(file)]); });
     check_whole();
     std::ranges::sort(verdict_.damage);
     std::ranges::sort(verdict_.warnings);
