@@ -1,0 +1,310 @@
+openapi: 3.1.0
+info:
+  title: prefixsort
+  version: "1"
+  summary: Sort keys into tables, and read them. Every node serves this API; http.md has examples and limits.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security:
+  - token: []
+paths:
+  /v1/jobs:
+    get:
+      summary: The jobs that the cluster remembers, oldest first
+      responses:
+        "200":
+          description: The jobs
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Start a job on a dataset, or on files that the nodes can read
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/JobRequest"}
+      responses:
+        "202":
+          description: The job is accepted
+          content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}:
+    parameters: [{$ref: "#/components/parameters/job"}]
+    get:
+      summary: A job's state and progress
+      parameters:
+        - name: wait
+          in: query
+          description: Answer only when the job has ended, or after this long. At most 60s.
+          schema: {type: string, examples: [30s]}
+      responses:
+        "200":
+          description: The job
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/report:
+    parameters: [{$ref: "#/components/parameters/job"}]
+    get:
+      summary: A job's keys, time and bytes
+      responses:
+        "200":
+          description: The report
+          content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/cancel:
+    parameters: [{$ref: "#/components/parameters/job"}]
+    post:
+      summary: Stop a job. One that has committed gives 409.
+      responses:
+        "200":
+          description: The job is cancelled, or had already failed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      summary: The tables and datasets
+      responses:
+        "200":
+          description: Both lists
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables, datasets]
+                properties:
+                  tables:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/Stored"
+                      required: [mirrored, parts]
+                      properties: {mirrored: {type: boolean}, parts: {type: integer}}
+                  datasets: {type: array, items: {$ref: "#/components/schemas/Stored"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: A table and its parts
+      responses:
+        "200":
+          description: The table
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Stored"
+                required: [mirrored, parts]
+                properties:
+                  mirrored: {type: boolean}
+                  parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Start a job on the keys in the body
+      parameters:
+        - {name: part_size, in: query, schema: {$ref: "#/components/schemas/PartSize"}}
+        - {name: mirror, in: query, schema: {$ref: "#/components/schemas/Mirror"}}
+        - {name: optimize, in: query, schema: {$ref: "#/components/schemas/Optimize"}}
+        - {name: patience, in: query, schema: {$ref: "#/components/schemas/Patience"}}
+        - {name: unique, in: query, schema: {type: boolean, default: false}}
+        - {name: skip_cdx_header, in: query, schema: {type: boolean, default: false}}
+      requestBody:
+        description: Lines, plain or packed with gzip or zstd. At most 1 GiB as sent.
+        content: {application/octet-stream: {}}
+      responses:
+        "202":
+          description: The keys are stored on two machines, and the job is accepted
+          content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a table. Reads that are under way finish.
+      responses:
+        "200":
+          description: It is removed
+          content:
+            application/json:
+              schema: {type: object, required: [removed], properties: {removed: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/parts/{part}:
+    parameters:
+      - {$ref: "#/components/parameters/table"}
+      - {name: part, in: path, required: true, schema: {type: integer, minimum: 0}}
+    get:
+      summary: One part's keys
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/keys:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: The keys that meet all the conditions given. A value may hold any byte, percent-encoded.
+      parameters:
+        - {name: prefix, in: query, description: Keys that start with this, schema: {type: string}}
+        - {name: from, in: query, description: Keys from this one on, schema: {type: string}}
+        - {name: to, in: query, description: Keys below this one, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      summary: The nodes, as of their last heartbeats
+      responses:
+        "200":
+          description: The leader's view
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [leader, epoch, nodes]
+                properties:
+                  leader: {type: string}
+                  epoch: {type: integer}
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Metrics of the whole cluster, for Prometheus
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The file `token` in the cluster's secrets folder}
+  parameters:
+    job: {name: job, in: path, required: true, schema: {$ref: "#/components/schemas/JobId"}}
+    table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+  responses:
+    Error:
+      description: What went wrong, and what to do next
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+    Keys:
+      description: Keys in order, each ended by LF, in chunks. A read that fails midway has no last chunk.
+      headers:
+        Prefixsort-Job:
+          description: The job that made this version of the table
+          schema: {$ref: "#/components/schemas/JobId"}
+      content: {text/plain: {}}
+  schemas:
+    JobId: {type: string, pattern: "^[0-9a-f]{12}$"}
+    Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9._-]{0,199}$"}
+    PartSize: {type: [string, integer], default: 256M}
+    Mirror: {enum: [after-commit, before-commit, never], default: after-commit}
+    Optimize: {enum: [bytes, cpu], default: bytes}
+    Patience: {type: string, default: 10m}
+    Accepted: {type: object, required: [job], properties: {job: {$ref: "#/components/schemas/JobId"}}}
+    JobRequest:
+      type: object
+      required: [table]
+      oneOf: [{required: [dataset]}, {required: [shared]}, {required: [local]}]
+      additionalProperties: false
+      properties:
+        table: {$ref: "#/components/schemas/Name"}
+        dataset: {$ref: "#/components/schemas/Name"}
+        shared: {type: string, description: An absolute pattern of files that every node can read}
+        local: {type: string, description: "An absolute pattern of each node's own files; {node} is its name"}
+        part_size: {$ref: "#/components/schemas/PartSize"}
+        mirror: {$ref: "#/components/schemas/Mirror"}
+        optimize: {$ref: "#/components/schemas/Optimize"}
+        patience: {$ref: "#/components/schemas/Patience"}
+        unique: {type: boolean, default: false}
+        skip_cdx_header: {type: boolean, default: false}
+    JobState:
+      type: object
+      required: [job, table, state, submitted_unix_ms, seconds, mirror_state]
+      properties:
+        job: {$ref: "#/components/schemas/JobId"}
+        table: {type: string, description: Empty while input is being loaded}
+        state: {enum: [loading, queued, running, committed, failed, cancelled]}
+        error: {type: string}
+        submitted_unix_ms: {type: integer}
+        seconds: {type: number}
+        mirror_state: {enum: [none, running, done, "off"]}
+    Job:
+      $ref: "#/components/schemas/JobState"
+      required: [phase, done, total, input_bytes, stragglers]
+      properties:
+        phase: {type: string}
+        done: {type: integer, description: "Of the phase, in the unit of `total`"}
+        total: {type: integer}
+        input_bytes: {type: integer}
+        stragglers: {type: array, items: {type: string}}
+    Bytes:
+      type: object
+      required: [sort, replication, mirror, upkeep, load]
+      additionalProperties: {type: integer}
+    Report:
+      $ref: "#/components/schemas/JobState"
+      description: commands.md explains these fields, and some more.
+      required: [keys, input_keys, input_bytes, dropped, parts, nodes, distinguishing_prefix_sum, sort_bound,
+                 crash_free, bytes, total_bytes, unknown, per_node]
+      properties:
+        keys: {type: integer}
+        input_keys: {type: integer}
+        input_bytes: {type: integer}
+        dropped: {type: object, required: [duplicates, headers], additionalProperties: {type: integer}}
+        parts: {type: integer}
+        nodes: {type: integer}
+        distinguishing_prefix_sum: {type: integer}
+        sort_bound: {type: integer}
+        crash_free: {type: boolean}
+        bytes: {$ref: "#/components/schemas/Bytes"}
+        total_bytes: {type: integer}
+        unknown: {type: array, items: {type: string}}
+        per_node:
+          type: array
+          items:
+            type: object
+            required: [name, sent, received, peak_memory_bytes, cpu_seconds, bytes]
+            properties:
+              name: {type: string}
+              sent: {type: integer}
+              received: {type: integer}
+              peak_memory_bytes: {type: integer}
+              cpu_seconds: {type: number}
+              bytes: {$ref: "#/components/schemas/Bytes"}
+    Stored:
+      type: object
+      required: [name, job, keys, bytes, stored_bytes, committed_unix_ms, at_risk, unreadable]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        job: {$ref: "#/components/schemas/JobId"}
+        keys: {type: integer}
+        bytes: {type: integer, description: Each key with one LF}
+        stored_bytes: {type: integer}
+        committed_unix_ms: {type: integer}
+        at_risk: {type: integer, description: Ranges or chunks that would not survive one more lost machine}
+        unreadable: {type: integer, description: Ranges or chunks that cannot be read now}
+    Part:
+      type: object
+      required: [part, keys, bytes, machines, nodes, mirrored, at_risk]
+      properties:
+        part: {type: integer}
+        keys: {type: integer}
+        bytes: {type: integer}
+        machines: {type: array, items: {type: string}, description: The live machines that hold it whole}
+        nodes: {type: array, items: {type: string}}
+        mirrored: {type: boolean}
+        at_risk: {type: boolean}
+    Node:
+      type: object
+      description: Counters start at 0 when the node does.
+      required: [name, machine, up, drained, sent, received]
+      properties:
+        name: {type: string}
+        machine: {type: string}
+        up: {type: boolean}
+        drained: {type: boolean}
+        files: {type: integer}
+        stored_bytes: {type: integer}
+        tasks: {type: integer}
+        waiting_on: {type: [string, "null"], description: The node that holds up a range here}
+        connections: {type: integer}
+        memory_bytes: {type: integer}
+        cpu_seconds: {type: number}
+        input_bytes: {type: integer}
+        sent: {$ref: "#/components/schemas/Bytes"}
+        received: {type: integer}
