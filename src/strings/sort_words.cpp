@@ -7,6 +7,8 @@
 #include <array>
 #include <bit>
 
+#include "base/error.h"
+
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "strings/sort_words.cpp"
@@ -72,6 +74,12 @@ void sort_words(std::span<KeyRef> keys) {
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
+// Highway's own assertions call this, in builds with sanitizers or without optimisation.
+void hwy::Abort(const char* file, int line, const char* /*format*/, ...) {
+  prefixsort::abort_on_bug(fmt::format("Highway's claim at {}:{} holds", file, line).c_str(),
+                           std::source_location::current());
+}
+
 namespace prefixsort {
 
 const std::vector<SortWords>& word_sorters() {
