@@ -77,4 +77,7 @@ foreach(program ${programs})
   target_link_libraries(${name} PRIVATE core)
 endforeach()
 
+# The fault harness preloads this into each node.
+add_library(disk_shim SHARED tests/faults/disk_shim.cpp)
+
 include(packaging/install.cmake)

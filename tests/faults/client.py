@@ -1,0 +1,124 @@
+"""Runs the commands that a user would, and records each with what came back."""
+
+import hashlib
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .inputs import Recipe, as_text, make_keys
+from .record import PROGRESS_LIMIT_S, Event, await_true
+from .testbed import Testbed
+
+INPUT_KINDS = ("upload", "dataset", "shared", "local")
+MIRROR_MODES = ("after-commit", "before-commit", "never")
+HEAD_BYTES = 700
+
+
+class Client:
+    """While `must_succeed` is set, the cluster is healthy enough that the checker accepts no error."""
+
+    def __init__(self, bed: Testbed) -> None:
+        self.bed = bed
+        self.must_succeed = True
+
+    def run(self, kind: str, *words: object, kill_after_s: float | None = None, **fields: Any) -> Event:
+        arguments = list(map(str, words))
+        fields = {"must_succeed": self.must_succeed, "start": self.bed.record.now()} | fields
+        process = subprocess.Popen(
+            [self.bed.setup.binary, *arguments],
+            env=os.environ | {"PREFIXSORT_CLUSTER": str(self.bed.file)},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
+        try:
+            output, errors = process.communicate(timeout=kill_after_s or 2 * PROGRESS_LIMIT_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output, errors = process.communicate()
+            fields["killed" if kill_after_s else "hung"] = True
+        fields |= {"code": process.returncode, "errors": errors.decode(errors="replace")}
+        if kind == "cat":
+            digest = hashlib.sha1(output).hexdigest()
+            fields |= {"bytes": len(output), "sha1": digest, "head": output[:HEAD_BYTES].hex()}
+        elif process.returncode == 0 and output.startswith(b"{"):
+            fields["json"] = json.loads(output)
+        if kind == "submit":
+            fields |= self._learn_job(arguments, output.decode() + fields["errors"])
+        return self.bed.record.add(kind, words=arguments, **fields)
+
+    @staticmethod
+    def _learn_job(arguments: list[str], text: str) -> Event:
+        found = re.search(r"(?:^|job |job status )([0-9a-f]{12})\b", text)
+        learnt: Event = {"job": found and found[1]}
+        if "--report" in arguments:
+            report = Path(arguments[arguments.index("--report") + 1])
+            if report.exists() and report.read_text().endswith("}\n"):
+                learnt["json"] = json.loads(report.read_text())
+        return learnt
+
+    def folder_of(self, recipe: Recipe) -> Path:
+        return self.bed.inputs / str(recipe[1])
+
+    def write_input(self, recipe: Recipe, kind: str) -> list[object]:
+        """Deals the keys to a file for each node, and returns the words that name them."""
+        folder, keys, nodes = self.folder_of(recipe), make_keys(recipe), self.bed.nodes
+        folder.mkdir(exist_ok=True)
+        for turn, node in enumerate(nodes):
+            (folder / node.name).write_bytes(as_text(keys[turn :: len(nodes)]))
+        if kind == "shared":
+            return ["--shared", folder / "*"]
+        return ["--local", folder / "{node}"] if kind == "local" else sorted(folder.iterdir())
+
+    def load(self, recipe: Recipe, local: bool = False, **fields: Any) -> Event:
+        source = self.write_input(recipe, "local" if local else "upload")
+        return self.run("load", "load", f"d{recipe[1]}", *source, **fields)
+
+    def submit(self, table: str, recipe: Recipe, kind: str, *options: object, **fields: Any) -> Event:
+        """A dataset must have been loaded from the same recipe."""
+        source = ["--dataset", f"d{recipe[1]}"] if kind == "dataset" else self.write_input(recipe, kind)
+        if "--detach" not in options:
+            options += ("--report", self.bed.root / f"report-{self.bed.record.now()}.json")
+        fields |= {"table": table, "recipe": recipe, "input": kind}
+        return self.run("submit", "submit", table, *source, *options, **fields)
+
+    def job(self, action: str, job: str, *options: str, **fields: Any) -> Event:
+        words = ["job", action, job, *options, *(["--json"] if action == "status" else [])]
+        return self.run(action, *words, job=job, **fields)
+
+    def cat(self, table: str, *options: object, **fields: Any) -> Event:
+        return self.run("cat", "cat", table, *options, table=table, **fields)
+
+    def ls(self, table: str) -> Event:
+        return self.run("ls", "ls", table, "--json", table=table)
+
+    def rm(self, table: str) -> Event:
+        return self.run("rm", "rm", table, table=table)
+
+    def poll(self, *words: object) -> Event:
+        """A command's JSON, which is empty if it failed."""
+        return self.run("poll", *words, "--json", must_succeed=False).get("json", {})
+
+    def await_everyone(self, but: str = "") -> None:
+        def all_up() -> bool:
+            self.bed.start(node for node in self.bed.nodes if node.name != but)
+            status = self.poll("cluster", "status")
+            wanted = [process for process in status["nodes"] + status["etcd"] if process.get("name") != but]
+            return bool(status["leader"]) and all(process["state"] == "up" for process in wanted)
+
+        await_true(all_up, "every node and etcd member to be up")
+
+    def await_two_copies(self) -> Event:
+        """Returns the list of tables and datasets."""
+        listing: Event = {}
+
+        def safe() -> bool:
+            listing.clear()
+            listing.update(self.poll("ls"))
+            return bool(listing) and not any(t["at_risk"] for t in listing["tables"] + listing["datasets"])
+
+        await_true(safe, "every table to have two copies")
+        return listing

@@ -1,0 +1,68 @@
+"""Plants one bug at a time in a scratch build, and fails unless the harness finds each."""
+
+import json
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD = REPOSITORY / "build"
+SEEDS = "1-6"
+
+# The source file, and the texts to replace in it.
+BUGS = {
+    "skipped-fsync": ("node/store.cpp", {"File::open(draft).sync();": ""}),
+    "skipped-folder-fsync": ("node/store.cpp", {"sync_folder(folder_of(name.job()));": ""}),
+    "range-counted-twice": (
+        "job/tally.cpp",
+        {"entry.set_parts(note.parts());": "entry.set_parts(note.parts());"
+         "if (range == 1) entry = result.manifest.ranges(0);"},
+    ),
+    "commit-before-second-copy": (
+        "job/scheduler.cpp",
+        {"(mirror_first_ ? Safety::kMirrored : Safety::kSpread)": "Safety::kExposed",
+         "if (command.target != kNoNode) run.set_spare_target(command.target);": ""},
+    ),
+    "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
+    "removal-is-forgotten": ("leader/leader.cpp", {".point(request.dataset(), request.name(), 0)": ""}),
+}  # fmt: skip
+
+
+def build_with(bug: str, folder: Path) -> Path:
+    """Compiles one changed file, and links it ahead of the library that has the original."""
+    name, changes = BUGS[bug]
+    original, changed, binary = REPOSITORY / "src" / name, folder / f"{bug}.cpp", folder / bug
+    text = original.read_text()
+    for old, new in changes.items():
+        if old not in text:
+            sys.exit(f"{name} no longer has `{old}`: plant {bug} anew")
+        text = text.replace(old, new)
+    changed.write_text(text)
+    commands = json.loads((BUILD / "compile_commands.json").read_text())
+    words = shlex.split(next(entry["command"] for entry in commands if entry["file"] == str(original)))
+    subprocess.run([*words[: words.index("-o")], "-w", "-c", changed, "-o", f"{binary}.o"], check=True)
+    steps = subprocess.check_output(["ninja", "-t", "commands", "prefixsort"], cwd=BUILD, text=True)
+    link = steps.splitlines()[-1].replace(" -o prefixsort ", f" {binary}.o -o {binary} ")
+    subprocess.run(link, shell=True, check=True, cwd=BUILD)
+    return binary
+
+
+def is_caught(bug: str, folder: Path) -> bool:
+    options = ["--rounds", "1", "--binary", build_with(bug, folder), "--out", folder / f"{bug}-runs"]
+    command = [sys.executable, "-m", "tests.faults", SEEDS, *map(str, options)]
+    lines = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, check=False).stdout
+    findings = [line for line in lines.splitlines() if line.startswith("    ") and ": " in line]
+    print(f"{bug}: {lines.count(' FAILED ')} of the seeds {SEEDS} failed", *findings[:1], sep="\n", flush=True)
+    return bool(findings) and "harness:" not in lines
+
+
+def main() -> int:
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(3) as pool:
+        return 0 if all(list(pool.map(lambda bug: is_caught(bug, Path(folder)), BUGS))) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,288 @@
+"""Directed cases on four machines. The checker judges their records too, so every read is compared."""
+
+import contextlib
+import shutil
+import signal
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from .client import MIRROR_MODES, Client
+from .faults import cut_off, pause_machine, strike
+from .inputs import Recipe
+from .nemesis import COMMIT, caught_at
+from .network import address
+from .record import PROGRESS_LIMIT_S, await_true
+from .seeded import await_intact, await_keepers, await_repair, lose_power_and_machine
+from .testbed import Node, Testbed
+
+FIRST: Recipe = ("url", 1, 3 << 20)
+SECOND: Recipe = ("twin", 2, 3 << 20)
+Scenario = Callable[[Testbed, Client], None]
+SCENARIOS: dict[str, Scenario] = {}
+
+
+class Unmet(Exception):
+    """A scenario's own expectation."""
+
+
+def expect(condition: object, what: str) -> None:
+    if not condition:
+        raise Unmet(what)
+
+
+def scenario(play: Scenario) -> Scenario:
+    SCENARIOS[play.__name__] = play
+    return play
+
+
+def follower(bed: Testbed) -> Node:
+    """Neither the leader nor, if that can be had, a host of etcd."""
+    return bed.nodes[2] if bed.leader() is bed.nodes[3] else bed.nodes[3]
+
+
+def expect_table(client: Client, table: str, job: str) -> None:
+    expect(client.ls(table).get("json", {}).get("job") == job, f"table {table} is not that of job {job}")
+    expect(client.cat(table)["code"] == 0, f"table {table} cannot be read")
+
+
+def await_phase(client: Client, job: str, phase: str) -> None:
+    await_true(lambda: client.poll("job", "status", job).get("phase", "").startswith(phase), phase, 0.05)
+
+
+def await_no_files(bed: Testbed) -> None:
+    await_true(lambda: not any(node.disk.files() for node in bed.nodes), "the job's files to be cleared away")
+
+
+@contextlib.contextmanager
+def held(nodes: list[Node], bait: str) -> Iterator[None]:
+    for node in nodes:
+        node.disk.order("trap", bait)
+    yield
+    for node in nodes:
+        node.disk.revoke("trap")
+
+
+@scenario
+def origin_destroyed_before_commit(bed: Testbed, client: Client) -> None:
+    """Its runs are never synced, which holds back the commit while its keys cross."""
+    origin = follower(bed)
+    with held([origin], "/run-"):
+        job = client.submit("t", FIRST, "local", "--mirror", "never", "--detach")["job"]
+        await_phase(client, job, "committing")
+        bed.destroy(origin.machine)
+        shutil.rmtree(client.folder_of(FIRST))
+    expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+    # Most of etcd must live on, so if it lost a member, the second machine is the one without.
+    bed.destroy(3 if origin.machine != 3 else bed.leader().machine)
+    await_true(lambda: client.poll("ls"), "a leader")
+    expect_table(client, "t", job)
+
+
+@scenario
+def only_copy_returns(bed: Testbed, client: Client) -> None:
+    absent = follower(bed)
+    with strike(bed, pause_machine, absent, Random(0)):
+        job = client.submit("t", FIRST, "local", "--detach")["job"]
+        await_phase(client, job, "waiting")
+        client.cat("t")
+    expect(client.job("wait", job)["code"] == 0, "the job did not resume")
+    expect_table(client, "t", job)
+
+
+@scenario
+def only_copy_stays_away(bed: Testbed, client: Client) -> None:
+    absent = follower(bed)
+    bed.destroy(absent.machine)
+    failed = client.submit("t", FIRST, "local", "--patience", "2s", must_succeed=False)
+    expect(failed["code"] == 1, "the job did without some of its input")
+    for name in (absent.name, str(client.folder_of(FIRST))):
+        expect(name in failed["errors"], f"the error does not name {name}: {failed['errors']}")
+    client.cat("t")
+    await_no_files(bed)
+
+
+@scenario
+def input_changes_between_attempts(bed: Testbed, client: Client) -> None:
+    """The file keeps its size. Half of one input and half of another must never be committed."""
+    origin = follower(bed)
+    for node in bed.nodes:
+        bed.network.cap(node.machine, 2)
+    job = client.submit("t", ("tail", 3, 6 << 20), "shared", "--detach")["job"]
+    await_phase(client, job, "exchanging")
+    bed.signal([origin], signal.SIGSTOP)
+    for path in client.folder_of(("tail", 3, 0)).iterdir():
+        path.write_bytes(path.read_bytes().replace(b"a", b"b"))
+    bed.destroy(origin.machine)
+    for node in bed.nodes:
+        bed.network.cap(node.machine, 40)
+    verdict = client.job("wait", job)
+    expect(verdict["code"] == 0 or "changed" in verdict["errors"], f"unclear: {verdict['errors']}")
+    client.cat("t")
+
+
+@scenario
+def full_disks(bed: Testbed, client: Client) -> None:
+    kept = client.submit("t", FIRST, "shared", "--mirror", "before-commit")["job"]
+    full = follower(bed)
+    bed.record.add("fault", name="fill_disk", machines=[full.machine])
+    full.disk.order("full")
+    failed = client.submit("t", SECOND, "local", must_succeed=False)
+    expect(failed["code"] == 1, "a job committed without the input of the full node")
+    expect("No space left" in failed["errors"] and full.name in failed["errors"], failed["errors"])
+    expect_table(client, "t", kept)
+    expect_table(client, "u", client.submit("u", SECOND, "shared")["job"])
+    full.disk.revoke("full")
+    expect_table(client, "t", client.submit("t", SECOND, "local")["job"])
+
+
+@scenario
+def all_disks_full(bed: Testbed, client: Client) -> None:
+    """The catalogue cannot be written either."""
+    bed.record.add("fault", name="fill_disk", machines=bed.machines)
+    for node in bed.nodes:
+        node.disk.order("full")
+    failed = client.submit("t", FIRST, "shared", must_succeed=False)
+    expect(failed["code"] == 1 and "No space left" in failed["errors"], f"unclear: {failed['errors']}")
+    for node in bed.nodes:
+        node.disk.revoke("full")
+    client.await_everyone()
+    if failed["job"]:
+        client.job("wait", failed["job"])
+    expect_table(client, "u", client.submit("u", FIRST, "shared")["job"])
+
+
+@scenario
+def scrub_finds_rot(bed: Testbed, client: Client) -> None:
+    """Nobody reads the tables until every damaged file has been noticed."""
+    jobs = {mode: client.submit(mode, FIRST, "shared", "--mirror", mode)["job"] for mode in MIRROR_MODES}
+    client.job("wait", jobs["after-commit"], "--mirrored")
+    rotting, dice = follower(bed), Random(0)
+    bed.record.add("fault", name="rot_data", machines=[rotting.machine])
+    damaged = [path for path in rotting.disk.files() if path.name.startswith(("segment", "spare"))]
+    inodes = set()
+    for path in damaged:
+        with contextlib.suppress(FileNotFoundError):
+            inodes.add((path, path.stat().st_ino))
+            rotting.disk.flip_bit(path, dice)
+    await_true(lambda: not any(p.exists() and p.stat().st_ino == i for p, i in inodes), "the scrub")
+    expect("file_damaged" in bed.log(rotting), "the node did not log the damage")
+    client.await_two_copies()
+    bed.destroy((rotting.machine + 1) % 4)
+    await_true(lambda: client.poll("ls"), "a leader")
+    for table, job in jobs.items():
+        expect_table(client, table, job)
+
+
+@scenario
+def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
+    """Each machine is destroyed in turn. The one without etcd is not even replaced."""
+    jobs = {mode: client.submit(mode, FIRST, "local", "--mirror", mode)["job"] for mode in MIRROR_MODES}
+    shutil.rmtree(client.folder_of(FIRST))
+    for machine in (3, 0, 1):
+        bed.destroy(machine)
+        if machine != 3:
+            client.await_everyone(but="n3")
+        await_true(lambda: client.poll("cluster", "status")["nodes"][3]["state"] == "down", "the loss")
+        await_repair(bed, client)
+    bed.destroy(2)
+    await_true(lambda: client.poll("ls"), "a leader")
+    for table, job in jobs.items():
+        expect_table(client, table, job)
+
+
+@scenario
+def add_and_drain(bed: Testbed, client: Client) -> None:
+    jobs = {mode: client.submit(mode, FIRST, "local", "--mirror", mode)["job"] for mode in MIRROR_MODES}
+    client.load(SECOND)
+    client.run("add", "cluster", "add", address(4))
+    bed.follow_cluster_file()
+    client.await_everyone()
+    jobs["new"] = client.submit("new", FIRST, "local")["job"]
+    expect(bed.nodes[4].disk.files(), "the new node got no work")
+    client.run("drain", "cluster", "drain", "n3")
+    await_true(lambda: not bed.nodes[3].disk.files(), "the drained node to hold no file")
+    bed.destroy(3)
+    bed.destroy(0)
+    await_true(lambda: client.poll("ls"), "a leader")
+    jobs["loaded"] = client.submit("loaded", SECOND, "dataset")["job"]
+    for table, job in jobs.items():
+        expect_table(client, table, job)
+
+
+def replace_behind_leader(bed: Testbed, client: Client, fault: Callable[..., Iterator[None]]) -> None:
+    """The leader goes in the middle of a commit, and comes back after the table has been replaced."""
+    old = bed.leader()
+    with contextlib.ExitStack() as away, ThreadPoolExecutor(1) as pool:
+        pending = pool.submit(client.submit, "t", FIRST, "shared")
+        with caught_at(bed, COMMIT, PROGRESS_LIMIT_S) as caught:
+            expect(caught, "the commit was not seen")
+            away.enter_context(strike(bed, fault, old, Random(1)))
+        first = pending.result()["job"]
+        job = client.submit("t", SECOND, "shared")["job"]
+        expect(bed.leader() is not old, "the leader did not change")
+        for _ in range(5):
+            expect_table(client, "t", job)
+    for _ in range(10):
+        expect_table(client, "t", job)
+    client.await_everyone()
+    client.job("report", first)
+    await_intact(client, "t")
+    expect_table(client, "t", job)
+
+
+@scenario
+def paused_leader_wakes(bed: Testbed, client: Client) -> None:
+    replace_behind_leader(bed, client, pause_machine)
+
+
+@scenario
+def cut_off_leader_returns(bed: Testbed, client: Client) -> None:
+    replace_behind_leader(bed, client, cut_off)
+
+
+@scenario
+def all_of_etcd_is_lost(bed: Testbed, client: Client) -> None:
+    client.submit("t", FIRST, "upload")
+    client.submit("gone", FIRST, "shared")
+    client.rm("gone")
+    job = client.submit("t", SECOND, "local", "--mirror", "never")["job"]
+    bed.record.add("fault", name="lose_etcd", machines=[])
+    bed.kill(bed.nodes)
+    for node in bed.nodes:
+        node.disk.cut_power(Random(0), 0)
+        if node.etcd_folder:
+            shutil.rmtree(node.etcd_folder)
+    client.await_everyone()
+    expect_table(client, "t", job)
+    client.cat("gone")
+    client.job("report", job)
+    expect_table(client, "u", client.submit("u", FIRST, "shared")["job"])
+
+
+@scenario
+def emptied_and_lagging_members_do_not_outvote(bed: Testbed, client: Client) -> None:
+    """Machines 0 and 1 alone know of a commit. Then 0 is down, 1 is empty, and 2 is back."""
+    client.submit("t", FIRST, "shared", "--mirror", "before-commit")
+    await_keepers(bed, client)
+    bed.record.add("fault", name="kill_machine", machines=[2])
+    bed.kill(bed.on(2))
+    job = client.submit("t", SECOND, "shared", "--mirror", "before-commit")["job"]
+    bed.kill(bed.on(0))
+    bed.destroy(1)
+    bed.start(bed.on(1, 2))
+    client.cat("t", must_succeed=False, kill_after_s=6)
+    client.await_everyone()
+    expect_table(client, "t", job)
+
+
+def lose_all_at_commit(mode: str, machine: int) -> Scenario:
+    def play(bed: Testbed, client: Client) -> None:
+        job = client.submit("t", FIRST, "local", "--mirror", mode)["job"]
+        lose_power_and_machine(bed, client, machine, Random(1))
+        expect_table(client, "t", job)
+
+    return play
+
+
+SCENARIOS |= {f"blackout_{mode}": lose_all_at_commit(mode, at) for at, mode in enumerate(MIRROR_MODES)}

@@ -1,0 +1,115 @@
+"""One seeded run: load under faults, then healing, then the worst moment that the promises cover."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from .client import INPUT_KINDS, Client
+from .faults import cut_power
+from .load import TABLES, Load, draw_options, draw_recipe
+from .nemesis import Nemesis
+from .record import await_true
+from .testbed import Testbed
+
+SUBMITTERS = 3
+READERS = 2
+
+
+def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, job_bytes: int) -> None:
+    dice = Random(f"ending {seed}")
+    # With faults on one machine alone, reads and jobs must succeed throughout.
+    lone = client.must_succeed = seed % 3 == 0
+    load = Load(client, seed, job_bytes)
+    with ThreadPoolExecutor(SUBMITTERS + READERS) as pool:
+        users = [pool.submit(load.submitter, number) for number in range(SUBMITTERS)]
+        users += [pool.submit(load.reader, number) for number in range(READERS)]
+        try:
+            Nemesis(bed, seed, lone).run(rounds)
+        finally:
+            load.over.set()
+        client.await_everyone()
+        for user in users:
+            user.result()
+    client.must_succeed = True
+    learn_verdicts(client)
+    await_repair(bed, client)
+    lost = commit_and_lose_all(bed, client, dice, job_bytes)
+    for table in (*TABLES, "last"):
+        client.ls(table)
+        client.cat(table)
+    for job in jobs_of(client):
+        client.job("report", job)
+    # Readers' pins take half a minute to lapse, so only some runs wait for this.
+    if seed % 10 == 9:
+        bed.start(bed.on(lost))
+        await_nothing_left(bed, client)
+
+
+def jobs_of(client: Client) -> list[str]:
+    return [event["job"] for event in client.bed.record.events if event["kind"] == "submit" and event["job"]]
+
+
+def learn_verdicts(client: Client) -> None:
+    for job in jobs_of(client):
+        if client.job("status", job).get("json", {}).get("state") == "loading":
+            client.job("cancel", job)
+        client.job("wait", job)
+
+
+def await_repair(bed: Testbed, client: Client) -> None:
+    """Until it is within the promises to lose another machine."""
+    for table in client.await_two_copies()["tables"]:
+        await_intact(client, table["name"])
+    await_keepers(bed, client)
+    client.await_two_copies()
+
+
+def await_intact(client: Client, table: str) -> None:
+    def intact() -> bool:
+        done = client.run("verify", "verify", table, must_succeed=False)
+        return done["code"] == 0 and "not all of its copies" not in done["errors"]
+
+    await_true(intact, f"table {table} to pass verification")
+
+
+def await_keepers(bed: Testbed, client: Client) -> None:
+    """No command shows whether a keeper has caught up, so this looks for a new table's name in its file."""
+    name = f"probe-{len(bed.record.events)}"
+    client.submit(name, ("url", len(bed.record.events), 1000), "shared")
+    for keeper in bed.keepers:
+        path = keeper.disk.folder / "catalog" / "records"
+
+        def caught_up() -> bool:
+            return path.exists() and name.encode() in path.read_bytes()  # noqa: B023
+
+        await_true(caught_up, f"keeper {keeper.name} to catch up")
+
+
+def commit_and_lose_all(bed: Testbed, client: Client, dice: Random, job_bytes: int) -> int:
+    """As soon as a job commits: no power, no inputs, and one machine gone. Returns that machine."""
+    recipe, kind = (*draw_recipe(dice, job_bytes)[:2], job_bytes), dice.choice(INPUT_KINDS)
+    if kind == "dataset":
+        client.load(recipe)
+    client.submit("last", recipe, kind, *draw_options(dice, job_bytes))
+    lost = dice.choice(bed.machines)
+    lose_power_and_machine(bed, client, lost, dice)
+    return lost
+
+
+def lose_power_and_machine(bed: Testbed, client: Client, lost: int, dice: Random) -> None:
+    cut_power(bed, bed.nodes, dice)
+    shutil.rmtree(bed.inputs)
+    bed.inputs.mkdir()
+    bed.destroy(lost)
+    bed.start(node for node in bed.nodes if node.machine != lost)
+    await_true(lambda: client.poll("ls"), "the other machines to serve")
+
+
+def await_nothing_left(bed: Testbed, client: Client) -> None:
+    client.await_everyone()
+    listing = client.poll("ls")
+    for table in listing["tables"]:
+        client.rm(table["name"])
+    for dataset in listing["datasets"]:
+        client.run("rm dataset", "rm", "--dataset", dataset["name"])
+    await_true(lambda: not any(node.disk.files() for node in bed.nodes), "every file to be cleared away", 1)

@@ -1,0 +1,144 @@
+"""A cluster as on real hosts, with TLS: `cluster init`, then `prefixsort node` on each machine."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .disk import Disk
+from .network import Network, address, tool
+from .record import Record
+
+
+@dataclass(frozen=True)
+class Setup:
+    binary: Path
+    shim: Path
+    out: Path  # gets the record and the logs
+    nodes: int
+    machines: int
+    memory: str = "64M"
+
+
+@dataclass
+class Node:
+    name: str
+    machine: int
+    port: int
+    disk: Disk
+    etcd_folder: Path | None
+    process: "subprocess.Popen[bytes] | None" = None
+
+
+class Testbed:
+    """Needs mount, network and pid namespaces of its own, with which all that it makes goes away."""
+
+    def __init__(self, setup: Setup) -> None:
+        self.setup = setup
+        self.root = setup.out / "memory"
+        self.logs = setup.out / "logs"
+        self.inputs = self.root / "inputs"
+        self.file = self.root / "cluster" / "cluster.json"
+        self.record = Record(setup.out / "record.jsonl")
+        self.nodes: list[Node] = []
+        self.logs.mkdir()
+        self.root.mkdir()
+        tool("mount", "-t", "tmpfs", "faults", self.root)
+        self.inputs.mkdir()
+        self.network = Network(self.root / "namespaces")
+        hosts = ",".join(address(node % setup.machines) for node in range(setup.nodes))
+        options = ["--hosts", hosts, "--data-dir", self.root / "disks", "--input-root", self.inputs]
+        options += ["--dir", self.file.parent, "--memory", setup.memory, "--threads", "1"]
+        command = [str(word) for word in (setup.binary, "cluster", "init", *options)]
+        subprocess.run(command, check=True, capture_output=True)
+        self.follow_cluster_file()
+
+    @property
+    def machines(self) -> list[int]:
+        return sorted({node.machine for node in self.nodes})
+
+    def on(self, *machines: int) -> list[Node]:
+        return [node for node in self.nodes if node.machine in machines]
+
+    def follow_cluster_file(self) -> None:
+        cluster = json.loads(self.file.read_text())
+        etcd = {member["machine"]: self.file.parent / member["dir"] for member in cluster["etcd"]}
+        for entry in cluster["nodes"][len(self.nodes) :]:
+            machine = int(entry["machine"][1:])
+            first = machine not in self.machines
+            if first:
+                self.network.add(machine)
+            disk = Disk((self.file.parent / entry["dir"]).resolve(), self.root / "shim" / entry["name"])
+            port = int(entry["address"].rpartition(":")[2])
+            member = etcd.get(entry["machine"]) if first else None
+            self.nodes.append(Node(entry["name"], machine, port, disk, member))
+        self.keepers = [node for node in self.nodes if node.name in cluster["keepers"]]
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        """Starts those that do not run, and records any that had ended by itself."""
+        for node in nodes:
+            if node.process and node.process.poll() is not None:
+                self.kill([node])
+            if node.process:
+                continue
+            words = [self.setup.binary, "node", "--cluster", self.file, "--name", node.name]
+            with (self.logs / f"{node.name}.log").open("a") as log:
+                node.process = subprocess.Popen(
+                    [*self.network.enter(node.machine), *map(str, words)],
+                    env=os.environ | node.disk.environment | {"LD_PRELOAD": str(self.setup.shim)},
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+
+    def signal(self, nodes: Iterable[Node], number: int) -> None:
+        """Reaches each node's etcd too."""
+        for node in nodes:
+            with contextlib.suppress(ProcessLookupError):
+                if node.process:
+                    os.killpg(node.process.pid, number)
+
+    def kill(self, nodes: list[Node]) -> None:
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            process, node.process = node.process, None
+            if not process:
+                continue
+            if process.wait() != -signal.SIGKILL:
+                self.record.add("exit", node=node.name, code=process.returncode, log=self.log(node)[-400:])
+            # This is process 1, so it inherits the node's etcd.
+            with contextlib.suppress(ChildProcessError):
+                while True:
+                    os.waitpid(-process.pid, 0)
+
+    def empty_disks(self, nodes: list[Node]) -> None:
+        """The nodes must not be running."""
+        for node in nodes:
+            shutil.rmtree(node.disk.folder)
+            node.disk.folder.mkdir()
+            node.disk.take_as_durable()
+            if node.etcd_folder:
+                shutil.rmtree(node.etcd_folder, ignore_errors=True)
+
+    def destroy(self, machine: int) -> None:
+        self.record.add("fault", name="destroy", machines=[machine])
+        self.kill(self.on(machine))
+        self.empty_disks(self.on(machine))
+
+    def log(self, node: Node) -> str:
+        return (self.logs / f"{node.name}.log").read_text(errors="replace")
+
+    def leader(self) -> Node:
+        """The node that was elected last. The logs tell at once, even while nothing answers."""
+
+        def epoch(node: Node) -> int:
+            return max(map(int, re.findall(r"leads, in epoch (\d+)", self.log(node))), default=0)
+
+        return max(self.nodes, key=epoch)

@@ -1,0 +1,71 @@
+"""One run, inside its own namespaces. `__main__` starts it with its options as JSON."""
+
+import json
+import os
+import re
+import sys
+import traceback
+from collections import Counter
+from pathlib import Path
+
+from .checker import Checker
+from .client import Client
+from .record import Event, Stalled
+from .scenarios import SCENARIOS, Unmet
+from .seeded import run_seed
+from .testbed import Setup, Testbed
+
+# Nodes and machines, by seed.
+SMALL_CLUSTERS = ((4, 4), (3, 3), (6, 3), (5, 5), (7, 7), (8, 4), (4, 4))
+
+
+def play(bed: Testbed, name: str, options: Event) -> None:
+    client = Client(bed)
+    try:
+        client.await_everyone()
+        if name in SCENARIOS:
+            SCENARIOS[name](bed, client)
+        else:
+            run_seed(bed, client, int(name), options["rounds"], options["job_kib"] << 10)
+    except Stalled as stall:
+        bed.record.add("broken", promise="progress", what=str(stall))
+    except Unmet as unmet:
+        bed.record.add("broken", promise=name, what=str(unmet))
+    files = [f"{path.relative_to(bed.root)}\n" for node in bed.nodes for path in node.disk.files()]
+    (bed.setup.out / "files.txt").write_text("".join(files))
+    bed.kill(bed.nodes)
+    # On an overloaded machine a node can be declared lost with no fault injected.
+    for node in bed.nodes:
+        for at_ms in re.findall(r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"', bed.log(node)):
+            bed.record.add("loss", end=int(at_ms) / 1000, seen_by=node.name)
+
+
+def count(checker: Checker) -> Counter[str]:
+    counts = Counter(event["name"] for event in checker.of_kind("fault"))
+    counts["jobs"] = len(checker.of_kind("submit"))
+    counts["jobs committed"] = len(checker.committed)
+    counts["reads"] = len(checker.of_kind("cat"))
+    counts["reads with keys"] = sum(read["bytes"] > 0 for read in checker.of_kind("cat"))
+    counts["faults at commit"] = sum(m["caught"] and "manifest" in m["bait"] for m in checker.of_kind("moment"))
+    return counts
+
+
+def main(name: str, out: Path, options: Event) -> None:
+    if os.getpid() != 1:
+        sys.exit("a trial changes mounts and routes, so run it only through `python3 -m tests.faults`")
+    nodes, machines = SMALL_CLUSTERS[0 if name in SCENARIOS else int(name) % len(SMALL_CLUSTERS)]
+    if options["nodes"]:
+        nodes, machines = options["nodes"], options["machines"] or options["nodes"]
+    bed = Testbed(Setup(Path(options["binary"]), Path(options["shim"]), out, nodes, machines))
+    for node in bed.nodes if options["skip_fsync"] else ():
+        node.disk.order("forgetful")
+    try:
+        play(bed, name, options)
+    except Exception:  # noqa: BLE001
+        bed.record.add("broken", promise="harness", what=traceback.format_exc())
+    checker = Checker(bed.record.events)
+    print(json.dumps({"findings": checker.check(), "counts": count(checker)}))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], Path(sys.argv[2]), json.loads(sys.argv[3]))

@@ -1,0 +1,31 @@
+"""The short set of fault runs. docs/promises.md tells how to run many."""
+
+import subprocess
+import sys
+
+from cluster_fixture import REPOSITORY
+from faults.scenarios import SCENARIOS
+
+# This one waits half a minute for the scrub's next round.
+SLOW = {"scrub_finds_rot"}
+
+
+def run_harness(folder, *words):
+    command = [sys.executable, "-m", "tests.faults", *words, "--out", str(folder / "runs")]
+    return subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True, check=False)
+
+
+def test_seeded_faults_break_no_promise(tmp_path):
+    done = run_harness(tmp_path, "1-4")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_directed_faults_break_no_promise(tmp_path):
+    done = run_harness(tmp_path, *(name for name in SCENARIOS if name not in SLOW))
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_skipped_fsync_is_caught(tmp_path):
+    done = run_harness(tmp_path, "blackout_never", "--skip-fsync")
+    assert done.returncode == 1
+    assert "cannot read" in done.stdout, done.stdout + done.stderr
