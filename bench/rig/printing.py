@@ -54,7 +54,7 @@ def print_trial(trial: Trial, workload: Workload) -> None:
         print("  Mbit/s sent a node, each second:", *(f"{mbit:.0f}" for mbit in trial.timeline.sent_mbit))
         print("  percent of its core, each second:", *trial.timeline.own_percent)
         used = statistics.mean(trial.timeline.own_percent) + statistics.mean(trial.timeline.idle_percent)
-        print(f"  taken from these cores by other processes and the kernel: {max(0, 100 - used):.0f}%")
+        print(f"  used on these cores by other processes and the kernel: {max(0, 100 - used):.0f}%")
 
 
 def print_medians(trials: Sequence[Trial], floor_s: float | None) -> None:

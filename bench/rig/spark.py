@@ -22,12 +22,12 @@ MASTER = "spark://client:7077"
 
 # The fastest of those tried; journal/spark.md has the rest.
 TUNING = {
-    "spark.bench.slots": "1",  # tasks at a time on a node's one core
+    "spark.bench.slots": "2",  # tasks at a time on a node's one core
     "spark.bench.output": "none",
     "spark.bench.presort": "false",
     "spark.bench.java": "-XX:+UseSerialGC -Xms2g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages",
     "spark.executor.memory": "2g",
-    "spark.sql.shuffle.partitions": "128",
+    "spark.sql.shuffle.partitions": "512",
     "spark.sql.files.maxPartitionBytes": "128m",
     "spark.sql.adaptive.enabled": "false",
     "spark.sql.optimizer.excludedRules": "org.apache.spark.sql.catalyst.optimizer.EliminateSorts",
