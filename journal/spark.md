@@ -49,4 +49,4 @@ The floor is 0.262 N, or 11.0 s.
 | Tasks a core | Partitions | Other settings | Seconds | Wire / N | Others |
 |---|---|---|---|---|---|
 | 3 | 192 | | 29.3, 24.7 | 0.285 | 15%, 23% |
-
+| 2 | 512 | the default; a third run was stopped for lack of time | 27.7, 23.0 | 0.285 | 23%, 23% |
