@@ -76,7 +76,7 @@ class Cluster:
 
     def start(self, *words, **options):
         """Starts a command without waiting for it."""
-        pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        pipes: dict[str, Any] = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         return subprocess.Popen([BINARY, *map(str, words)], env=os.environ | self.env, **(pipes | options))
 
     def json(self, *words):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string_view>
 
 namespace prefixsort {
 
@@ -25,35 +26,58 @@ struct PlanBudget {
   uint64_t model_bytes() const { return prefix_credit / 32; }
 };
 
+// Where a head should end, between `wanted` and `most` bytes: after punctuation if there is some nearby,
+// because whole words pack better than their halves.
+inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {
+  constexpr size_t kReachBytes = 10;
+  const size_t limit = std::min(most, wanted + kReachBytes);
+  for (size_t end = wanted; end <= limit; ++end) {
+    if (end == text.size()) return end;
+    const auto last = static_cast<uint8_t>(text[end - 1]);
+    if (static_cast<uint8_t>((last | 0x20) - 'a') >= 26 && static_cast<uint8_t>(last - '0') >= 10) return end;
+  }
+  return wanted;
+}
+
 // Decides how much of each key one slice sends as head. What must be sent pays for itself out of the
 // distinguishing prefix that it proves. Anything further ahead is paid from what is left over.
+// Both functions return how many bytes of `unsent` to send. `spent` is the cost of all sent so far.
 class Ledger {
  public:
-  static constexpr size_t kFirstStepBytes = 2;
+  static constexpr size_t kFirstStepBytes = 2;  // beyond the proven prefix, always
+  static constexpr size_t kFirstWishBytes = 6;  // and beyond that, if it can be paid for
 
-  // The length of a key's first head. `proven` is its distinguishing prefix within the slice, of which
-  // the receiver can work out `known` bytes. `spent` is the cost of all that the slice has sent.
-  size_t first_head(size_t length, uint64_t count, size_t proven, size_t known, size_t wish, uint64_t spent) {
+  // A key's first head. The owner can work out the `known` bytes before `unsent`, and `proven` is the
+  // key's distinguishing prefix within the slice.
+  size_t first_head(std::string_view unsent, size_t known, uint64_t count, size_t proven, size_t wish,
+                    uint64_t spent) {
     // Half a byte for each proven one is held back: for the planner, the first tie and its framing.
     earned_ += proven * std::min(count, kCountLimit) * 3 / 2;
-    return extend(length, known, std::max(known, proven + kFirstStepBytes), wish, spent);
+    const size_t least = std::max(known + 1, proven + kFirstStepBytes) - known;
+    return extend(unsent, least, wish, spare(least, spent));
   }
 
-  // The new length of a head that is tied at `sent` bytes, which proves one byte more than that.
-  size_t next_head(size_t length, size_t proven, size_t sent, size_t wish, uint64_t spent) {
+  // More of a head that is tied at `sent` bytes, which proves one byte more than that. Each cut costs
+  // a round and packs worse, so it takes all of its key if its share among the `asks_left` nearly allows.
+  size_t next_head(std::string_view unsent, size_t sent, size_t proven, uint64_t asks_left, uint64_t spent) {
     earned_ += (sent + 1 - proven) * 15 / 8;
-    return extend(length, sent, sent + 2 + (sent / 4), wish, spent);
+    const size_t least = 2 + (sent / 4);
+    const uint64_t all = spare(least, spent);
+    const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (4 * sent));
+    return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
   }
 
  private:
   static constexpr uint64_t kCountLimit = 1 << 20;  // keeps the sum far from overflow
   static constexpr uint64_t kRecordBytes = 3;
 
-  size_t extend(size_t length, size_t known, size_t least, size_t wish, uint64_t spent) const {
-    if (least >= length) return length;
-    const uint64_t committed = spent + (least - known) + kRecordBytes;
-    const uint64_t spare = earned_ > committed ? earned_ - committed : 0;
-    return std::min<uint64_t>(length, least + std::min<uint64_t>(wish, spare));
+  uint64_t spare(size_t least, uint64_t spent) const {
+    return earned_ - std::min(earned_, spent + least + kRecordBytes);
+  }
+
+  static size_t extend(std::string_view unsent, size_t least, size_t wish, uint64_t spare) {
+    const size_t most = std::min<uint64_t>(unsent.size(), least + spare);
+    return end_of_word(unsent, std::min(least + wish, most), most);
   }
 
   uint64_t earned_ = 300;  // out of kSliceCostBytes, so that a slice of a few keys can send ahead too

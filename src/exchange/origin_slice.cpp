@@ -24,12 +24,6 @@ void end_with_count(PacketWriter& out, uint64_t count) {
 
 }  // namespace
 
-size_t wish_bytes(const Packing& packing, unsigned round, size_t sent_bytes) {
-  if (packing.fast_network) return round == 0 ? 24 : 256 + (8 * sent_bytes);
-  if (round == 0) return 3;
-  return round == 1 ? 16 : 256 + (8 * sent_bytes);
-}
-
 OriginSlice::OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes)
     : packing_(std::move(packing)),
       packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
@@ -52,12 +46,13 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint6
   cap_bytes_ = cap_bytes;
   PacketWriter out = start_reply(packing_.heads.get());
   SliceCursor cursor(runs, bounds);
-  const size_t wish = wish_bytes(packing_, 0, 0);
+  const size_t wish = packing_.fast_network ? 4 * Ledger::kFirstWishBytes : Ledger::kFirstWishBytes;
   bool first = true;
   for_each_with_prefix(cursor, [&](const Entry& entry, size_t proven) {
     const std::string_view key = entry.key;
     const size_t known = std::exchange(first, false) ? common_prefix(key, bounds.from) : entry.lcp;
-    const size_t head = ledger_.first_head(key.size(), entry.count, proven, known, wish, out.cost_bytes());
+    const size_t head =
+        known + ledger_.first_head(key.substr(known), known, entry.count, proven, wish, out.cost_bytes());
     out.add_number(known);
     out.add_text(key.substr(known, head - known));
     out.end_record(head == key.size());
@@ -83,8 +78,9 @@ void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
 }
 
 void OriginSlice::extend_heads() {
-  ++round_;
   asks_.seal();
+  uint64_t asks_left = 0;
+  for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply(packing_.tails.get());
   Tape still_unsent(scratch_);
   Tape::Reader keys(unsent_);
@@ -95,13 +91,11 @@ void OriginSlice::extend_heads() {
     }
     const Unsent key = keys.more() ? Unsent::read(keys.fields()) : Unsent{};
     if (key.rest.empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
-    const size_t head =
-        ledger_.next_head(key.sent + key.rest.size(), key.proven, key.sent,
-                          wish_bytes(packing_, round_, key.sent), spent_bytes_ + out.cost_bytes());
-    const size_t growth = head - key.sent;
+    const size_t growth =
+        ledger_.next_head(key.rest, key.sent, key.proven, asks_left--, spent_bytes_ + out.cost_bytes());
     out.add_text(key.rest.substr(0, growth));
     out.end_record(growth == key.rest.size());
-    Unsent{key.count, head, key.sent + 1, key.rest.substr(growth)}.write(still_unsent);
+    Unsent{key.count, key.sent + growth, key.sent + 1, key.rest.substr(growth)}.write(still_unsent);
   }
   while (keys.more()) Unsent::read(keys.fields()).write(still_unsent);
   still_unsent.seal();

@@ -11,9 +11,6 @@
 
 namespace prefixsort {
 
-// How far beyond the least a head would like to go, in the first message (round 0) and in tie rounds.
-size_t wish_bytes(const Packing& packing, unsigned round, size_t sent_bytes);
-
 // The origin's end of one attempt's pull of one slice. The records of each step are:
 //
 //   HEADS  flag: the head is the whole key   number: LCP        text: the head after the LCP
@@ -50,7 +47,6 @@ class OriginSlice {
   Ledger ledger_;
   uint64_t spent_bytes_ = 0;
   uint64_t cap_bytes_ = 0;
-  unsigned round_ = 0;
   bool last_step_ = false;
   bool finished_ = false;
 };

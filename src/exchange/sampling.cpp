@@ -5,7 +5,6 @@
 #include <random>
 
 #include "exchange/ledger.h"
-#include "exchange/origin_slice.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -165,19 +164,20 @@ pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_b
   }
 }
 
-pb::Models train_models(const SourceRuns& runs, uint64_t max_bytes) {
+pb::Models train_models(const SourceRuns& runs, uint64_t max_bytes, uint64_t sample_bytes) {
   constexpr uint64_t kPlaces = 256;
-  const uint64_t place_bytes = std::min<uint64_t>(12 * max_bytes, 2 << 20) / kPlaces;
+  const uint64_t place_bytes = std::min(40 * max_bytes, sample_bytes) / kPlaces;
   std::string heads;
   std::string tails;
-  const size_t ahead = Ledger::kFirstStepBytes + wish_bytes({}, 0, 0);
+  const size_t ahead = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
   for (uint64_t place = 0; place < kPlaces && !runs.empty(); ++place) {
     const KeyFile& run = *runs[place % runs.size()];
     if (run.blocks() == 0) continue;
     KeyFileCursor cursor(run, run.first_key(place * run.blocks() / kPlaces));
     const size_t end = heads.size() + tails.size() + place_bytes;
     for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
-      const size_t head = std::min(entry.key.size(), prefix + ahead);
+      const size_t head =
+          end_of_word(entry.key, std::min(entry.key.size(), prefix + ahead), entry.key.size());
       heads.append(entry.key.substr(entry.lcp, std::min(head - entry.lcp, place_bytes))) += '\n';
       if (head < entry.key.size()) tails.append(entry.key.substr(head, place_bytes)) += '\n';
       return heads.size() + tails.size() < end;

@@ -77,7 +77,7 @@ void Leader::turn(int64_t now_ms) {
 }
 
 void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
-  if (!office_.roster.assembled() && !request.has_get_status()) {
+  if (!office_.roster.assembled()) {
     deferred_.emplace_back([this, request, call] { serve(request, call); });
     return;
   }

@@ -19,6 +19,8 @@ struct Limits {
     const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();
     sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
     tape_bytes = shared_bytes / 4;
+    window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
+    training_bytes = std::min<uint64_t>(shared_bytes / 32, 5 << 20);
     chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
     packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 16, 16 << 10, kMaxPacketBytes);
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
@@ -29,6 +31,8 @@ struct Limits {
   unsigned serving_threads;
   uint64_t sort_bytes;
   uint64_t tape_bytes;
+  uint64_t window_bytes;    // of zstd input
+  uint64_t training_bytes;  // training takes about ten times this
   size_t chunk_bytes;
   size_t packet_bytes;
 };

@@ -183,7 +183,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kTrainModels:
       answer_on(sampling_, call, [=, this] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
-        return train_models(context_.store.open_runs(source), request->train_models().max_bytes());
+        return train_models(context_.store.open_runs(source), request->train_models().max_bytes(),
+                            context_.limits.training_bytes);
       });
       return true;
     default:

@@ -12,6 +12,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                  const std::function<void(const Totals&)>& vouch) {
   pb::InputSummary& summary = *note.mutable_input();
   LineReaderOptions reading;
+  reading.max_window_bytes = node.limits.window_bytes;
   if (command.skip_cdx_header()) {
     reading.take_header = [&](std::string_view line) {
       summary.set_header_lines(summary.header_lines() + 1);
