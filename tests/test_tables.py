@@ -1,6 +1,7 @@
 """`ls`, `cat`, `export`, `verify` and `rm` on a running cluster."""
 
 import gzip
+import http.client
 import os
 import random
 import subprocess
@@ -8,6 +9,7 @@ import zlib
 
 import pytest
 from cluster_fixture import wait_until
+from http_client import Api
 from sorted_keys import as_lines, odd_keys, read, submit, table_names, urls
 
 KEYS = sorted(urls(60_000) + odd_keys(3_000) + [b"org,hot)/"] * 50_000)
@@ -144,6 +146,8 @@ def test_a_read_that_cannot_finish_fails(make_cluster, tmp_path):
         for file in segment_files(cluster, node):
             file.write_bytes(b"")
     others = [cluster.start("export", "t", tmp_path / "out"), cluster.start("verify", "t")]
+    with pytest.raises(http.client.IncompleteRead):
+        Api(cluster).open("GET", "/v1/tables/t/keys").read()
     printed, message = reader.communicate(timeout=120)
     assert reader.returncode == 1 and b"of table t" in message
     assert as_lines(KEYS).startswith(start + printed)

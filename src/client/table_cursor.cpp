@@ -19,8 +19,9 @@ bool TableCursor::next() {
     if (begin >= end || (before_from_ && stored.key < stream_.bounds().from)) continue;
     before_from_ = false;
     if (batch_.reaches_bound && stored.key >= stream_.bounds().to) return false;
+    // In this order, the key's two words are not reloaded as one vector just after they were stored.
+    range_totals_.add(stored.key, end - begin);
     entry_ = {stored.key, 0, end - begin};
-    range_totals_.add(entry_.key, entry_.count);
     return true;
   }
 }

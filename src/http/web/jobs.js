@@ -31,11 +31,11 @@ export function showJobs(jobs) {
 }
 
 function stack(bytes, fullBytes, dimension) {
-  return Object.entries(bytes)
-    .filter(([, amount]) => amount > 0)
-    .map(([kind, amount]) => {
+  return ["input", ...KINDS]
+    .filter((kind) => bytes[kind] > 0)
+    .map((kind) => {
       const piece = element("div", { className: kind });
-      piece.style[dimension] = `${(100 * amount) / fullBytes}%`;
+      piece.style[dimension] = `${(100 * bytes[kind]) / fullBytes}%`;
       return piece;
     });
 }

@@ -5,6 +5,7 @@ import { hasEnded, showBytes, showJobs } from "./jobs.js";
 import { showNodes } from "./nodes.js";
 
 const REFRESH_MS = 2000;
+const ROUNDS_PER_REPORT = 5;
 const TABLES_SHOWN = 100;
 
 const byId = (id) => document.getElementById(id);
@@ -72,13 +73,13 @@ function show(cluster, jobs, { tables, datasets }) {
     `${size(rate)}/s between them`);
 }
 
-// A report asks every node while its counters still move, so a settled one is fetched once, and a running
-// job's only if it was chosen.
+// While its counters still move, a report is a question to every node, so it is refreshed seldom.
 async function reportFor(jobs) {
   const job = jobs.find((each) => `#${each.job}` === location.hash) ?? jobs.findLast((each) => each.state === "committed" && each.table);
   if (!job) return undefined;
-  const settled = report?.job === job.job && hasEnded(report) && report.mirror_state !== "running";
-  return settled ? report : get(`v1/jobs/${job.job}/report`);
+  const current = ["job", "state", "mirror_state"].every((field) => report?.[field] === job[field]);
+  const moving = !hasEnded(job) || job.mirror_state === "running";
+  return current && !(moving && round % ROUNDS_PER_REPORT === 0) ? report : get(`v1/jobs/${job.job}/report`);
 }
 
 function showFrame(trouble) {
