@@ -164,6 +164,7 @@ std::vector<PlacedFile> Custodian::take_garbage() {
     const bool needed = (kind == pb::KIND_SOURCE && !unmirrored.empty() &&
                          (world_.keeps(file.node) || health().at_risk > 0)) ||
                         (kind == pb::KIND_SPARE && unmirrored.contains(file.name.id())) ||
+                        (kind == pb::KIND_DAMAGED && health().at_risk > 0) ||
                         wanted.contains(to_key(file.name));
     if (!needed) garbage.push_back(std::move(file));
   }

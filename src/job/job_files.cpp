@@ -21,6 +21,8 @@ void JobFiles::add(NodeId node, const pb::Holding& holding) {
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
     add_once(chunks[name.id()], node);
+  } else if (name.kind() == pb::KIND_DAMAGED) {
+    damaged.emplace(node, name.id());
   } else {
     Attempt& attempt = attempts[name.id()];
     attempt.note = holding.segment();
@@ -42,6 +44,8 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
     ++inputs_version;
     std::erase(chunks[name.id()], node);
     if (chunks[name.id()].empty()) chunks.erase(name.id());
+  } else if (name.kind() == pb::KIND_DAMAGED) {
+    damaged.erase({node, name.id()});
   } else if (const auto found = attempts.find(name.id()); found != attempts.end()) {
     Attempt& attempt = found->second;
     changed_ranges.push_back(attempt.note.range());
@@ -72,6 +76,7 @@ std::vector<PlacedFile> list_files(uint64_t job, const JobFiles& files) {
       all.push_back({spare.node, file_name(job, pb::KIND_SPARE, id, spare.serial)});
     }
   }
+  for (const auto& [node, id] : files.damaged) all.push_back({node, file_name(job, pb::KIND_DAMAGED, id)});
   return all;
 }
 

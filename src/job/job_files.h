@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/ids.h"
@@ -22,12 +23,13 @@ struct JobFiles {
 
   void add(NodeId node, const pb::Holding& holding);
   void remove(NodeId node, const pb::FileName& name);
-  bool empty() const { return sources.empty() && attempts.empty() && chunks.empty(); }
+  bool empty() const { return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty(); }
 
   std::map<uint64_t, pb::SourceNote> sources;
   std::map<uint64_t, Attempt> attempts;
   std::map<uint64_t, std::vector<NodeId>> chunks;
   std::map<uint32_t, Ids> attempts_of_range;
+  std::set<std::pair<NodeId, uint64_t>> damaged;
 
   uint64_t stored_bytes = 0;
   uint64_t version = 1;

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 5> kKindNames = {"unknown", "source", "segment", "spare", "chunk"};
-constexpr std::string_view kDamagedSuffix = ".damaged";
+constexpr std::array<std::string_view, 6> kKindNames = {"unknown", "source", "segment",
+                                                        "spare",   "chunk",  "damaged"};
 
 uint64_t parse_hex(std::string_view text) {
   uint64_t value = 0;
@@ -65,7 +65,6 @@ void Store::load_job(const Path& folder) {
   std::vector<Path> used;
   for (const Path& path : std::vector<Path>(fs::directory_iterator(folder), {})) {
     const std::string text = path.filename();
-    if (text.ends_with(kDamagedSuffix)) continue;
     if (text.starts_with("run-")) stray_runs.insert(path);
     const auto* kind = std::ranges::find(kKindNames, text.substr(0, text.find('-')));
     if (kind == kKindNames.end()) continue;
@@ -79,7 +78,7 @@ void Store::load_job(const Path& folder) {
     } catch (const Error& error) {
       if (error.fault() == Fault::kDisk) throw;
       log("file_damaged", "{}", error.what());
-      fs::rename(path, Path(path) += kDamagedSuffix);
+      keep_as_damaged(job, path);
     }
   }
   // Runs that no source vouches for may never have been synced.
@@ -91,7 +90,8 @@ void Store::load_job(const Path& folder) {
 pb::Holding Store::read_holding(const Path& path, const pb::FileName& name) const {
   File file = File::open(path);
   const uint64_t bytes = file.size();
-  pb::Holding holding = name.kind() == pb::KIND_CHUNK ? pb::Holding() : read_note(KeyFile(std::move(file)));
+  const bool has_note = name.kind() != pb::KIND_CHUNK && name.kind() != pb::KIND_DAMAGED;
+  pb::Holding holding = !has_note ? pb::Holding() : read_note(KeyFile(std::move(file)));
   *holding.mutable_name() = name;
   holding.set_bytes(holding.bytes() + bytes);  // a source's note has the size of its runs
   return holding;
@@ -200,9 +200,17 @@ void Store::set_aside(const pb::FileName& name, std::string_view reason) {
   const auto holding = unlist(name);
   if (!holding) return;
   log("file_damaged", "{}", reason);
-  // Kept until the job's other files go, in case this was the last copy and someone wants to salvage it.
-  std::error_code ignored;
-  for (const Path& path : paths_of(*holding)) fs::rename(path, Path(path) += kDamagedSuffix, ignored);
+  for (const Path& path : paths_of(*holding)) keep_as_damaged(name.job(), path);
+}
+
+// It stays on the list under a new name, so that the leader clears it away once it has been replaced.
+void Store::keep_as_damaged(uint64_t job, const Path& path) {
+  const pb::FileName name = file_name(job, pb::KIND_DAMAGED, random_id());
+  std::error_code error;
+  fs::rename(path, path_of(name), error);
+  if (error) return;
+  log("file_set_aside", "{} is now {}", path.string(), path_of(name).filename().string());
+  list(read_holding(path_of(name), name));
 }
 
 void Store::remove(const pb::DeleteFiles& order) {
@@ -258,6 +266,7 @@ pb::Inventory Store::inventory(uint64_t since) {
 }
 
 void check_file(File file, pb::Kind kind) {
+  if (kind == pb::KIND_DAMAGED) return;
   if (kind != pb::KIND_CHUNK) {
     KeyFile(std::move(file)).check();
     return;

@@ -32,7 +32,7 @@ class Draft {
 //
 //   data/JOB/source-ID-0     a key file with only a note; written last, so it vouches for the runs
 //   data/JOB/run-ID-N
-//   data/JOB/segment-ID-0, spare-ID-SERIAL, chunk-ID-0
+//   data/JOB/segment-ID-0, spare-ID-SERIAL, chunk-ID-0, damaged-ID-0
 //   scratch/                 emptied at each start
 class Store {
  public:
@@ -82,6 +82,7 @@ class Store {
   std::vector<Path> paths_of(const pb::Holding& holding) const;
   pb::Holding read_holding(const Path& path, const pb::FileName& name) const;
   void load_job(const Path& folder);
+  void keep_as_damaged(uint64_t job, const Path& path);
   void list(pb::Holding holding);
   std::optional<pb::Holding> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
 
