@@ -130,7 +130,7 @@ void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   enqueue(work.item);
 }
 
-// Of a mirrored item, all but one copy on each of two machines.
+// Of a safe item, the copies on drained nodes, and all but one on each of two machines.
 void Custodian::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
   const pb::FileName name = name_of(item);
   std::set<uint32_t> kept;
@@ -151,6 +151,7 @@ std::vector<PlacedFile> Custodian::take_garbage() {
     const Assessment state = assess(item);
     if (state.safety != Safety::kMirrored) {
       unmirrored.insert(name_of(item).id());
+      if (state.safety == Safety::kSpread) collect_surplus(item, garbage);
     } else if (state.node == kNoNode) {
       continue;
     } else {
