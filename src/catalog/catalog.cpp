@@ -124,10 +124,17 @@ struct Catalog::State {
            std::random_device()() % cluster.nodes.size() < kCandidates;
   }
 
+  // Returns whether that is news.
+  bool note_obstacle(const std::string& obstacle) {
+    const std::scoped_lock lock(obstacle_mutex);
+    return std::exchange(last_obstacle, obstacle) != obstacle;
+  }
+
   Keeper keeper;
   std::shared_ptr<Shared> shared;
   std::mutex campaign_mutex;
   int64_t rest_until_ms = 0;
+  std::mutex obstacle_mutex;
   std::string last_obstacle;
 };
 
@@ -139,6 +146,7 @@ std::optional<Catalog::Leader> Catalog::leader() {
   EtcdClient etcd(state_->shared->etcd());
   const std::optional<LeaderKey> key = read_leader_key(etcd);
   if (!key || key->epoch == 0 || state_->is_left_over(*key)) return std::nullopt;
+  state_->note_obstacle({});
   return Leader{key->node, key->epoch};
 }
 
@@ -156,15 +164,19 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
     won_ms = steady_ms();
     auto term = std::make_unique<LeaderTerm>(state.shared, std::move(lease));
     term->begin();
-    state.last_obstacle.clear();
+    state.note_obstacle({});
     return term;
   } catch (const Error& error) {
     // A node that reaches etcd but not the keepers must leave the key to others half of the time.
     if (won_ms) state.rest_until_ms = 2 * steady_ms() - *won_ms;
-    if (std::exchange(state.last_obstacle, error.what()) != error.what())
-      log("cannot_lead", "{}", error.what());
+    if (state.note_obstacle(error.what())) log("cannot_lead", "{}", error.what());
     return nullptr;
   }
+}
+
+std::string Catalog::obstacle() const {
+  const std::scoped_lock lock(state_->obstacle_mutex);
+  return state_->last_obstacle;
 }
 
 std::string Catalog::serve_peer(std::string_view request) {

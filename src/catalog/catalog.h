@@ -56,6 +56,8 @@ class Catalog {
   // Tries once to become leader. Returns null if another node leads or it is not yet safe. In a large
   // cluster most nodes skip most tries.
   std::unique_ptr<Term> campaign();
+  // Why the last campaign failed, if no leader has been seen since.
+  std::string obstacle() const;
   // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
   std::string serve_peer(std::string_view request);
 

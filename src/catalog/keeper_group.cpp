@@ -22,6 +22,7 @@ struct KeeperGroup::Round {
   Answers answers;
   size_t open_calls;
   std::string failure = "no answer";
+  std::string disk_failure;
 };
 
 keeper::Answer KeeperGroup::ask(size_t keeper, const keeper::Request& request, Charge charge) const {
@@ -41,6 +42,8 @@ KeeperGroup::Answers KeeperGroup::ask_all(const keeper::Request& request, const 
   for (size_t keeper = 0; keeper < size(); ++keeper) send(keeper, request.SerializeAsString(), {}, round);
   wait(*round, kAskAllMs, enough);
   const std::scoped_lock lock(round->mutex);
+  if (!round->disk_failure.empty() && !enough(round->answers))
+    fail(Fault::kDisk, "too few of the catalogue's keepers can write: {}", round->disk_failure);
   return round->answers;
 }
 
@@ -52,6 +55,7 @@ void KeeperGroup::send(size_t keeper, std::string request, Charge charge,
                        keeper::Answer answer;
                        if (reply.error) {
                          round->failure = reply.error->what();
+                         if (reply.error->fault() == Fault::kDisk) round->disk_failure = round->failure;
                        } else if (answer.ParseFromString(reply.body)) {
                          round->answers[keeper] = std::move(answer);
                        }

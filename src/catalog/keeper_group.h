@@ -27,6 +27,7 @@ class KeeperGroup {
   // Throws kUnreachable if no answer comes.
   keeper::Answer ask(size_t keeper, const keeper::Request& request, Charge charge = {}) const;
   // Asks all at once. Returns when all have answered or failed, or soon after there are enough answers.
+  // Throws kDisk if there are not, and a disk is to blame.
   Answers ask_all(const keeper::Request& request, const Enough& enough) const;
 
  private:

@@ -49,7 +49,7 @@ class ClusterClient::LeaderCall {
       }
     }
     fail(Fault::kUnreachable, "no leader of the cluster in {} answers ({}); see `prefixsort cluster status`",
-         client_.cluster_.path.string(), trouble_);
+         client_.cluster_.path.string(), obstacle_.empty() ? trouble_ : obstacle_);
   }
 
  private:
@@ -81,6 +81,7 @@ class ClusterClient::LeaderCall {
     }
     client_.ever_answered_ = true;
     const auto hint = parse<pb::LeaderHint>(reply.body);
+    if (!hint.obstacle().empty()) obstacle_ = hint.obstacle();
     if (hint.has_node()) return send_to(hint.node());
     trouble_ = "the nodes have no leader, which needs most etcd members to be up";
   }
@@ -105,6 +106,7 @@ class ClusterClient::LeaderCall {
   int64_t started_ms_ = steady_ms();
   int64_t next_search_ms_ = 0;
   std::string trouble_ = "no reply";
+  std::string obstacle_;
 };
 
 ClusterClient::ClusterClient(ClusterFile cluster)

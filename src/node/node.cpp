@@ -198,6 +198,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer(call, [&] {
         pb::LeaderHint hint;
         if (const NodeId leader = membership_.leader(); leader != kNoNode) hint.set_node(leader);
+        hint.set_obstacle(catalog_.obstacle());
         return hint;
       });
       return true;
