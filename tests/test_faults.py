@@ -6,8 +6,8 @@ import sys
 from cluster_fixture import REPOSITORY
 from faults.scenarios import SCENARIOS
 
-# This one waits half a minute for the scrub's next round.
-SLOW = {"scrub_finds_rot"}
+# These wait for the scrub's next round, and for a client's two minutes of patience.
+SLOW = {"scrub_finds_rot", "all_disks_full"}
 
 
 def run_harness(folder, *words):

@@ -11,7 +11,7 @@ from .client import MIRROR_MODES, Client
 from .faults import cut_off, pause_machine, strike
 from .inputs import Recipe
 from .nemesis import COMMIT, caught_at
-from .network import address
+from .network import address, tool
 from .record import PROGRESS_LIMIT_S, await_true
 from .seeded import await_intact, await_keepers, await_repair, lose_power_and_machine
 from .testbed import Node, Testbed
@@ -153,6 +153,24 @@ def all_disks_full(bed: Testbed, client: Client) -> None:
 
 
 @scenario
+def job_too_large_for_the_disks(bed: Testbed, client: Client) -> None:
+    """Real file systems of 3 MiB fill up together."""
+    bed.kill(bed.nodes)
+    for node in bed.nodes:
+        tool("mount", "-t", "tmpfs", "-o", "size=3m", "small", node.disk.folder)
+    client.await_everyone()
+    small: Recipe = ("url", 4, 300_000)
+    kept = client.submit("t", small, "shared")["job"]
+    bed.record.add("fault", name="fill_disk", machines=bed.machines)
+    for kind, size in (("shared", 7 << 20), ("local", 16 << 20), ("upload", 8 << 20)):
+        failed = client.submit("t", ("tail", size, size), kind, must_succeed=False)
+        expect(failed["code"] == 1 and "No space left" in failed["errors"], f"unclear: {failed['errors']}")
+        expect_table(client, "t", kept)
+    await_true(lambda: all(p.parent.name == kept for n in bed.nodes for p in n.disk.files()), "free space")
+    expect_table(client, "u", client.submit("u", small, "upload")["job"])
+
+
+@scenario
 def scrub_finds_rot(bed: Testbed, client: Client) -> None:
     """Nobody reads the tables until every damaged file has been noticed."""
     jobs = {mode: client.submit(mode, FIRST, "shared", "--mirror", mode)["job"] for mode in MIRROR_MODES}
@@ -167,7 +185,7 @@ def scrub_finds_rot(bed: Testbed, client: Client) -> None:
             rotting.disk.flip_bit(path, dice)
     await_true(lambda: not any(p.exists() and p.stat().st_ino == i for p, i in inodes), "the scrub")
     expect("file_damaged" in bed.log(rotting), "the node did not log the damage")
-    client.await_two_copies()
+    await_repair(bed, client)
     bed.destroy((rotting.machine + 1) % 4)
     await_true(lambda: client.poll("ls"), "a leader")
     for table, job in jobs.items():
