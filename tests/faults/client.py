@@ -71,7 +71,9 @@ class Client:
             (folder / node.name).write_bytes(as_text(keys[turn :: len(nodes)]))
         if kind == "shared":
             return ["--shared", folder / "*"]
-        return ["--local", folder / "{node}"] if kind == "local" else sorted(folder.iterdir())
+        if kind == "local":
+            return ["--local", folder / "{node}"]
+        return [*sorted(folder.iterdir())]
 
     def load(self, recipe: Recipe, local: bool = False, **fields: Any) -> Event:
         source = self.write_input(recipe, "local" if local else "upload")
@@ -79,6 +81,7 @@ class Client:
 
     def submit(self, table: str, recipe: Recipe, kind: str, *options: object, **fields: Any) -> Event:
         """A dataset must have been loaded from the same recipe."""
+        source: list[object]
         source = ["--dataset", f"d{recipe[1]}"] if kind == "dataset" else self.write_input(recipe, kind)
         if "--detach" not in options:
             options += ("--report", self.bed.root / f"report-{self.bed.record.now()}.json")

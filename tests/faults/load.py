@@ -19,7 +19,7 @@ def draw_recipe(dice: Random, job_bytes: int) -> Recipe:
 def draw_options(dice: Random, job_bytes: int) -> list[object]:
     options: list[object] = ["--mirror", dice.choice(MIRROR_MODES)]
     options += ["--part-size", job_bytes // dice.choice((1, 10, 50))]
-    return options + dice.choice(([], [], [], ["-u"], ["--optimize", "cpu"]))
+    return [*options, *dice.choice(("", "", "", "-u", "--optimize cpu")).split()]
 
 
 class Load:
@@ -65,8 +65,9 @@ class Load:
         while not self.over.wait(dice.uniform(0, 0.5)):
             table, low = dice.choice(TABLES), dice.choice(("A", "b", "com,host1", "com,host3)/2"))
             bounds = ["--from", low, "--to", dice.choice(("com,host4", "z"))]
-            part = ["--part", dice.randrange(4)]
-            selection = dice.choice(([], [], ["--prefix", low], bounds, part))
+            part = ["--part", str(dice.randrange(4))]
+            selections: list[list[str]] = [[], [], ["--prefix", low], bounds, part]
+            selection = dice.choice(selections)
             if selection is part:
                 self.client.ls(table)
             self.client.cat(table, *selection)

@@ -55,7 +55,9 @@ def is_caught(bug: str, folder: Path) -> bool:
     command = [sys.executable, "-m", "tests.faults", SEEDS, *map(str, options)]
     lines = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, check=False).stdout
     findings = [line for line in lines.splitlines() if line.startswith("    ") and ": " in line]
-    print(f"{bug}: {lines.count(' FAILED ')} of the seeds {SEEDS} failed", *findings[:1], sep="\n", flush=True)
+    print(
+        f"{bug}: {lines.count(' FAILED ')} of the seeds {SEEDS} failed", *findings[:1], sep="\n", flush=True
+    )
     return bool(findings) and "harness:" not in lines
 
 

@@ -46,7 +46,9 @@ def count(checker: Checker) -> Counter[str]:
     counts["jobs committed"] = len(checker.committed)
     counts["reads"] = len(checker.of_kind("cat"))
     counts["reads with keys"] = sum(read["bytes"] > 0 for read in checker.of_kind("cat"))
-    counts["faults at commit"] = sum(m["caught"] and "manifest" in m["bait"] for m in checker.of_kind("moment"))
+    counts["faults at commit"] = sum(
+        m["caught"] and "manifest" in m["bait"] for m in checker.of_kind("moment")
+    )
     return counts
 
 
