@@ -241,6 +241,21 @@ def test_a_load_goes_round_a_paused_node_and_a_dead_one(make_cluster):
     assert done.returncode == 1 and b"is down" in done.stderr
 
 
+def test_chunks_that_lose_a_copy_during_a_load_get_another(make_cluster):
+    cluster = make_cluster(nodes=6)
+    first, second = [node for node in ["n3", "n4", "n5"] if node != cluster.leader()][:2]
+    keys = urls(150_000)
+    client = cluster.start("load", "d", stdin=subprocess.PIPE)
+    client.stdin.write(as_lines(keys))
+    wait_until(lambda: len(list(cluster.dir(first).rglob("chunk-*"))) >= 10, "chunks")
+    cluster.destroy(first)
+    _, messages = client.communicate(timeout=120)
+    assert client.returncode == 0, messages
+    cluster.destroy(second)
+    submit(cluster, "t", "--dataset", "d", "--patience", "10s")
+    assert read(cluster, "t") == sorted(keys)
+
+
 def test_a_waiting_client_learns_the_verdict_after_a_restart_of_the_whole_cluster(cluster):
     keys = urls(8_000)
     words = place(cluster, "t", "local", deal(keys))

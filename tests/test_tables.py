@@ -6,6 +6,7 @@ import os
 import random
 import subprocess
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_fixture import wait_until
@@ -146,9 +147,10 @@ def test_a_read_that_cannot_finish_fails(make_cluster, tmp_path):
         for file in segment_files(cluster, node):
             file.write_bytes(b"")
     others = [cluster.start("export", "t", tmp_path / "out"), cluster.start("verify", "t")]
-    with pytest.raises(http.client.IncompleteRead):
-        Api(cluster).open("GET", "/v1/tables/t/keys").read()
-    printed, message = reader.communicate(timeout=120)
+    with ThreadPoolExecutor() as pool:
+        over_http = pool.submit(Api(cluster).open("GET", "/v1/tables/t/keys").read)
+        printed, message = reader.communicate(timeout=120)
+    assert isinstance(over_http.exception(), http.client.IncompleteRead)
     assert reader.returncode == 1 and b"of table t" in message
     assert as_lines(KEYS).startswith(start + printed)
     assert [other.wait(timeout=120) for other in others] == [1, 1]

@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint64_t kChunksPerNode = 4;
 constexpr int kPartnersPerNode = 16;
+constexpr int kCommitRounds = 5;
+constexpr size_t kCopyThreads = 16;
 constexpr int64_t kFarewellPatienceMs = 2'000;
 
 bool is_up(const pb::StatusReply& status, NodeId node) {
@@ -32,6 +34,13 @@ std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusRep
          "input is stored on two machines, but fewer are up; see `prefixsort cluster status`");
   }
   return targets;
+}
+
+Placement place_on(const ClusterClient& client, const std::vector<NodeId>& targets) {
+  const auto are_apart = [&client](NodeId a, NodeId b) {
+    return client.machine_name(a) != client.machine_name(b);
+  };
+  return {targets, targets, are_apart, random_id()};
 }
 
 uint64_t begin_load(ClusterClient& client) {
@@ -91,9 +100,7 @@ void Upload::run_or_fail(const std::function<void()>& step) {
 void Upload::store(InputPieces pieces, const UploadOptions& options) {
   ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes,
                                          kChunksPerNode * targets_.size(), options.max_window_bytes});
-  const std::vector<NodeConfig>& nodes = client_.cluster().nodes;
-  const auto are_apart = [&](NodeId a, NodeId b) { return nodes[a].machine != nodes[b].machine; };
-  Placement placement(targets_, targets_, are_apart, job_);
+  Placement placement = place_on(client_, targets_);
   run_or_fail([&] {
     dataset_ = store_chunks(client_.network(), cutter, placement,
                             {job_, options.threads, [this] { check(); }, options.stored});
@@ -144,7 +151,16 @@ void Upload::commit(const std::string& dataset_name) {
   request.mutable_commit_load()->set_job(job_);
   request.mutable_commit_load()->set_name(dataset_name);
   *request.mutable_commit_load()->mutable_dataset() = dataset_;
-  client_.ask(request, {.patience_ms = kHandOverPatienceMs});
+  run_or_fail([&] {
+    for (int round = 0; round < kCommitRounds; ++round) {
+      const auto shortfall = client_.ask<pb::Shortfall>(request, {.patience_ms = kHandOverPatienceMs});
+      if (shortfall.singles().empty()) return;
+      Placement placement = place_on(client_, find_targets(client_.cluster(), fetch_status(client_)));
+      copy_again(client_.network(), shortfall, placement, {job_, kCopyThreads, [this] { check(); }});
+    }
+    fail(Fault::kFailed,
+         "nodes keep failing, so the input is not on two machines; see `prefixsort cluster status`");
+  });
 }
 
 void Upload::submit(const pb::JobSpec& spec) { submit_job(client_, job_, spec, dataset_); }

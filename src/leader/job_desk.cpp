@@ -25,6 +25,24 @@ pb::JobRecord new_record(uint64_t job) {
   return record;
 }
 
+pb::Shortfall find_shortfall(Roster& roster, const pb::CommitLoad& load) {
+  const World& world = roster.world();
+  const auto& chunks = roster.holdings().of_job(load.job()).chunks;
+  const auto is_up = [&](NodeId node) { return world.up(node); };
+  pb::Shortfall shortfall;
+  for (const pb::Chunk& chunk : load.dataset().chunks()) {
+    const auto found = chunks.find(chunk.id());
+    if (found == chunks.end() || std::ranges::none_of(found->second, is_up)) {
+      fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
+    }
+    if (machines_keeping(world, found->second) >= 2) continue;
+    pb::Shortfall::Single& single = *shortfall.add_singles();
+    single.set_chunk(chunk.id());
+    single.set_holder(*std::ranges::find_if(found->second, is_up));
+  }
+  return shortfall;
+}
+
 }  // namespace
 
 JobDesk::JobDesk(Office& office, Shelf& shelf) : office_(office), shelf_(shelf) {
@@ -95,16 +113,10 @@ void JobDesk::commit_load(const pb::CommitLoad& request, const Call& call) {
   const Charge charge{request.job(), Counter::kLoad};
   office_.roster.refresh(office_.roster.nodes_up(), charge, [=, this] {
     answer_or_refuse(*call, [&] {
-      if (office_.records.job(request.job()).state() == pb::JOB_COMMITTED) return;
+      if (office_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
       pb::JobRecord record = loading_record(request.job());
-      const auto& chunks = office_.roster.holdings().of_job(record.id()).chunks;
-      for (const pb::Chunk& chunk : request.dataset().chunks()) {
-        const auto found = chunks.find(chunk.id());
-        if (found == chunks.end() || machines_keeping(office_.roster.world(), found->second) < 2) {
-          end_unstarted(record.id(), pb::JOB_FAILED, "a node was lost during the load");
-          fail(Fault::kFailed, "a node was lost during the load, so nothing was stored; load again");
-        }
-      }
+      pb::Shortfall shortfall = find_shortfall(office_.roster, request);
+      if (!shortfall.singles().empty()) return shortfall;
       record.set_state(pb::JOB_COMMITTED);
       record.set_ended_unix_ms(unix_ms());
       Records::Change change;
@@ -114,6 +126,7 @@ void JobDesk::commit_load(const pb::CommitLoad& request, const Call& call) {
       office_.records.write(change, charge);
       loading_.erase(record.id());
       shelf_.unpin(record.id());
+      return shortfall;
     });
   });
 }

@@ -6,7 +6,6 @@ namespace prefixsort {
 namespace {
 
 constexpr uint64_t kLeastChunkBytes = 64 << 10;
-constexpr uint64_t kMostChunkBytes = 64 << 20;
 constexpr uint64_t kFrameBytes = 1 << 20;
 
 }  // namespace

@@ -10,6 +10,8 @@
 
 namespace prefixsort {
 
+constexpr uint64_t kMostChunkBytes = 64 << 20;
+
 struct CutOptions {
   Path scratch;
   uint64_t expected_bytes = 0;  // a lower bound on the input, if one is known

@@ -21,29 +21,38 @@ constexpr int64_t transfer_limit_ms(uint64_t bytes) { return 60'000 + static_cas
 // One chunk on its way to two machines. Copies left by failed tries are in no dataset, so they get deleted.
 class Delivery {
  public:
-  Delivery(Network& network, Placement& placement, uint64_t job, const File& file,
+  Delivery(Network& network, Placement& placement, uint64_t job, uint64_t bytes,
            const std::function<void()>& check)
-      : network_(network), placement_(placement), charge_{job, Counter::kLoad}, file_(file), check_(check) {}
+      : network_(network),
+        placement_(placement),
+        charge_{job, Counter::kLoad},
+        bytes_(bytes),
+        check_(check) {}
 
   // Returns the chunk's id.
-  uint64_t run() {
+  uint64_t run(const File& file) {
     for (;;) {
       const Placement::Slot slot = placement_.next_slot(steady_ms());
       const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
-      if (!send(name, slot.holder)) continue;
-      for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
-        if (copy(name, slot.holder, placement_.next_partner(slot.holder, steady_ms()))) return slot.chunk_id;
-      }
+      if (!send(file, name, slot.holder)) continue;
+      if (add_copy(name, slot.holder)) return slot.chunk_id;
       placement_.report_failure(slot.holder, steady_ms());
     }
+  }
+
+  bool add_copy(const pb::FileName& name, NodeId holder) {
+    for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
+      if (copy(name, holder, placement_.next_partner(holder, steady_ms()))) return true;
+    }
+    return false;
   }
 
  private:
   using Check = std::function<void()>;
 
-  bool send(const pb::FileName& name, NodeId holder) {
+  bool send(const File& file, const pb::FileName& name, NodeId holder) {
     return succeeds({holder},
-                    [&](const Check& check) { send_file(network_, file_, holder, name, charge_, check); });
+                    [&](const Check& check) { send_file(network_, file, holder, name, charge_, check); });
   }
 
   bool copy(const pb::FileName& name, NodeId holder, NodeId partner) {
@@ -60,7 +69,7 @@ class Delivery {
   // A failure is blamed on the last of the nodes, which is the one that receives.
   bool succeeds(const std::vector<NodeId>& nodes, const std::function<void(const Check&)>& transfer) {
     Liveness liveness(network_, nodes, charge_);
-    const int64_t deadline_ms = steady_ms() + transfer_limit_ms(file_.size());
+    const int64_t deadline_ms = steady_ms() + transfer_limit_ms(bytes_);
     try {
       transfer([&] {
         check_();
@@ -89,7 +98,7 @@ class Delivery {
   Network& network_;
   Placement& placement_;
   Charge charge_;
-  const File& file_;
+  uint64_t bytes_;
   const Check& check_;
   int failures_ = 0;
   int64_t first_failure_ms_ = 0;
@@ -107,7 +116,7 @@ pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& place
   std::mutex mutex;
   pb::Dataset dataset;
   const auto store = [&](const ChunkFile& file, bool header) {
-    const uint64_t id = Delivery(network, placement, options.job, file.file(), check).run();
+    const uint64_t id = Delivery(network, placement, options.job, file.file().size(), check).run(file.file());
     options.stored(file.totals().bytes);
     const std::lock_guard lock(mutex);
     pb::Chunk& chunk = *dataset.add_chunks();
@@ -122,6 +131,15 @@ pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& place
   std::sort(dataset.mutable_chunks()->begin(), dataset.mutable_chunks()->end(),
             [](const pb::Chunk& a, const pb::Chunk& b) { return a.id() < b.id(); });
   return dataset;
+}
+
+void copy_again(Network& network, const pb::Shortfall& shortfall, Placement& placement,
+                const StoreOptions& options) {
+  Crew().share(shortfall.singles().size(), options.threads, [&](size_t at) {
+    const pb::Shortfall::Single& single = shortfall.singles(static_cast<int>(at));
+    Delivery(network, placement, options.job, kMostChunkBytes, options.check)
+        .add_copy(file_name(options.job, pb::KIND_CHUNK, single.chunk()), single.holder());
+  });
 }
 
 }  // namespace prefixsort

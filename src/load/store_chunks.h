@@ -21,4 +21,8 @@ struct StoreOptions {
 pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
                          const StoreOptions& options);
 
+// Tries to give each of these chunks a second copy again. Only the leader can say if that is enough.
+void copy_again(Network& network, const pb::Shortfall& shortfall, Placement& placement,
+                const StoreOptions& options);
+
 }  // namespace prefixsort
