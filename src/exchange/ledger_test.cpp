@@ -1,0 +1,131 @@
+// Each slice must stay within 15/8 of its own keys' distinguishing prefixes, plus kSliceCostBytes.
+#include "exchange/test_exchange.h"
+
+namespace prefixsort {
+namespace {
+
+using Random = std::mt19937_64;
+
+// A key that one or two bytes tell from all others cannot pay for its own head. A whole job has at most
+// 65,536 of them, and what the planner leaves of the smallest cluster's allowance pays for those.
+constexpr uint64_t kShortPrefixDebtBytes = 2;
+
+TEST(Ledger, ThreeNodesCanPayForAllShortPrefixes) {
+  const PlanBudget budget{.nodes = 3};
+  EXPECT_LT(budget.range_bytes() + budget.sample_bytes() + budget.splitter_bytes() +
+                (65'536 * kShortPrefixDebtBytes),
+            3 * (256U << 10));
+}
+
+// A byte or two tells the keys apart, so nearly nothing may be sent ahead.
+void add_short_prefixes(Origins& origins, Random& random) {
+  for (uint64_t left = 1 + (random() % 4000); left > 0; --left) {
+    ++origins[random() % origins.size()][random_text(random, 60)];
+  }
+}
+
+void add_tiny_keys_everywhere(Origins& origins, Random& random) {
+  const size_t bytes = 1 + (random() % 4);
+  for (uint64_t left = 3000; left > 0; --left) {
+    const std::string key = random_text(random, bytes);
+    for (size_t at = 0; at < std::min<size_t>(origins.size(), 4); ++at) origins[at][key] = 1;
+  }
+}
+
+// All pairs part at the same depth. The seeds try every depth, and so the worst one of each growth step.
+void add_near_twins(Origins& origins, Random& random) {
+  const size_t depth = 1 + (random() % (random() % 2 == 0 ? 12 : 400));
+  for (uint64_t left = 1 + (random() % 600); left > 0; --left) {
+    const std::string stem = random_text(random, depth);
+    const size_t first = random() % origins.size();
+    for (const size_t at : {first, (first + 1) % origins.size()}) {
+      ++origins[at][stem + random_text(random, 100 + (2 * depth))];
+    }
+  }
+}
+
+// One long tie drags the slice through every round, each with framing of its own.
+void add_lone_twins(Origins& origins, Random& random) {
+  const std::string stem = random_text(random, 1 + (random() % (size_t{2} << (random() % 14))));
+  for (KeyCounts& origin : origins) ++origin[stem + random_text(random, 3 * stem.size())];
+}
+
+// Keys branch off one stem at every depth, so each round ties heads that had looked settled.
+void add_chain(Origins& origins, Random& random) {
+  const std::string stem = random_text(random, 1 + (random() % 600));
+  const size_t tail_bytes = random() % 2 * 300;
+  for (size_t depth = 0; depth <= stem.size(); depth += 1 + (random() % 3)) {
+    ++origins[random() % origins.size()][stem.substr(0, depth) + random_text(random, tail_bytes)];
+  }
+}
+
+double expect_slices_within_ledger(const Origins& origins, uint64_t seed) {
+  TestExchange exchange(origins, seed);
+  exchange.options.bounds = seed % 3 == 0 ? awkward_bounds(origins, seed) : Bounds();
+  exchange.options.packet_bytes = 16 << 10;  // a node's least, and so the most framing
+  TestChannel channel = exchange.channel();
+  expect_entries(KeyFileCursor(*exchange.pull(channel).segment),
+                 keys_within(origins, exchange.options.bounds));
+
+  constexpr uint64_t kHandshakeBytes = 500;
+  std::vector<uint64_t> spent(origins.size(), kHandshakeBytes);
+  for (const auto& call : channel.calls)
+    spent[call.position] += call.counter == Counter::kSort ? call.wire_bytes : 0;
+  const KeyCounts prefixes = naive_prefixes(keys_within(origins));
+  double worst_share = 0;
+  for (size_t at = 0; at < origins.size(); ++at) {
+    const KeyCounts keys = keys_within({origins[at]}, exchange.options.bounds);
+    const uint64_t earned = prefix_sum(keys, prefixes);
+    const uint64_t short_prefixes = std::ranges::count_if(
+        keys, [&](const auto& entry) { return prefixes.at(entry.first) <= 2 && entry.first.size() > 2; });
+    const uint64_t allowed = (earned * 15 / 8) + kSliceCostBytes + (short_prefixes * kShortPrefixDebtBytes);
+    EXPECT_LE(spent[at], allowed) << "slice " << at << ", whose prefixes sum to " << earned;
+    worst_share = std::max(worst_share, static_cast<double>(spent[at]) / static_cast<double>(allowed));
+  }
+  return worst_share;
+}
+
+TEST(Ledger, HostileSlicesStayWithinWhatTheyEarn) {
+  const std::array families = {add_short_prefixes, add_tiny_keys_everywhere, add_near_twins, add_lone_twins,
+                               add_chain};
+  double worst_share = 0;
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Origins origins(2 + (random() % (seed % 4 == 0 ? 30 : 2)));
+    families.at(seed % families.size())(origins, random);
+    if (random() % 3 == 0) families.at(random() % families.size())(origins, random);
+    worst_share = std::max(worst_share, expect_slices_within_ledger(origins, seed));
+  }
+  RecordProperty("worst_share", std::to_string(worst_share));
+  EXPECT_GT(worst_share, 0.7) << "these inputs no longer come near the limit";
+}
+
+TEST(Ledger, AwkwardSlicesStayWithinWhatTheyEarn) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_slices_within_ledger(awkward_origins(seed), seed);
+  }
+}
+
+TEST(Ledger, ARaceStopsAtItsCap) {
+  Random random(1);
+  Origins origins(2);
+  for (int left = 3000; left > 0; --left) {
+    const std::string stem = random_text(random, 200);
+    for (KeyCounts& origin : origins) ++origin[stem + random_text(random, 5)];
+  }
+  for (const uint64_t cap_bytes : {5'000, 50'000, 200'000}) {
+    TestExchange exchange(origins, cap_bytes);
+    exchange.options.packet_bytes = 16 << 10;
+    exchange.options.cap_bytes = cap_bytes;
+    TestChannel channel = exchange.channel();
+    EXPECT_THROW(exchange.pull(channel), Error);
+    uint64_t spent_bytes = 0;
+    for (const auto& call : channel.calls) spent_bytes += call.wire_bytes;
+    EXPECT_LE(spent_bytes, origins.size() * cap_bytes);
+  }
+}
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,180 @@
+#pragma once
+
+// A whole exchange in one process, and the naive model that it is held to.
+
+#include <numeric>
+#include <set>
+
+#include "base/test_folder.h"
+#include "exchange/range_pull.h"
+#include "exchange/test_channel.h"
+#include "strings/test_keys.h"
+
+namespace prefixsort {
+
+using Origins = std::vector<KeyCounts>;
+
+inline KeyCounts keys_within(const Origins& origins, const Bounds& bounds = {}) {
+  KeyCounts merged;
+  for (const KeyCounts& origin : origins) {
+    for (const auto& [key, count] : origin) {
+      if (key >= bounds.from && (!bounds.to || key < *bounds.to)) merged[key] += count;
+    }
+  }
+  return merged;
+}
+
+// Each key's distinguishing prefix.
+inline KeyCounts naive_prefixes(const KeyCounts& keys) {
+  KeyCounts prefixes;
+  for (auto at = keys.begin(); at != keys.end(); ++at) {
+    const auto& [key, count] = *at;
+    size_t lcp = count > 1 ? key.size() : 0;
+    if (at != keys.begin()) lcp = std::max<size_t>(lcp, naive_lcp(key, std::prev(at)->first));
+    if (std::next(at) != keys.end()) lcp = std::max<size_t>(lcp, naive_lcp(key, std::next(at)->first));
+    prefixes[key] = std::min(key.size(), lcp + 1);
+  }
+  return prefixes;
+}
+
+inline uint64_t prefix_sum(const KeyCounts& keys, const KeyCounts& prefixes) {
+  uint64_t sum = 0;
+  for (const auto& [key, count] : keys) sum += prefixes.at(key) * count;
+  return sum;
+}
+
+inline Totals totals_of(const KeyCounts& keys) {
+  Totals totals;
+  for (const auto& [key, count] : keys) totals.add(key, count);
+  return totals;
+}
+
+// Some origins may stay empty, and a repeated key may be on several.
+inline Origins awkward_origins(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Origins origins(1 + (random() % (seed % 8 == 0 ? 200 : 6)));
+  const size_t keys = std::vector<size_t>{0, 1, 5, 60, 400, 1500}[random() % 6];
+  for (const std::string& key : awkward_keys(seed, keys)) {
+    origins[random() % origins.size()][key] += seed % 5 == 0 && random() % 50 == 0 ? uint64_t{5} << 30 : 1;
+  }
+  return origins;
+}
+
+inline std::string random_text(std::mt19937_64& random, size_t bytes) {
+  std::string text(bytes, '\0');
+  for (char& byte : text) byte = static_cast<char>('\n' + 1 + (random() % 255));
+  return text;
+}
+
+// The seed chooses the codec, the size of packets, and how much must spill.
+class TestExchange {
+ public:
+  struct Pulled {
+    pb::SegmentNote note;
+    std::unique_ptr<KeyFile> segment;
+    std::unique_ptr<KeyFile> spare;
+  };
+
+  TestExchange(const Origins& origins, uint64_t seed, size_t block_bytes = 256)
+      : lineup(origins.size()), random_(seed) {
+    budget.free_bytes = budget_bytes_ = std::vector<int64_t>{0, 4000, 1 << 30}[random_() % 3];
+    budget.chunk_bytes = size_t{64} << (random_() % 8);
+    options.packet_bytes = size_t{64} << (random_() % 12);
+    options.packing.fast_network = random_() % 2 == 0;
+    options.packing.codec = options.packing.fast_network ? Codec::kNone : Codec::kSmall;
+    layout.set_part_bytes(uint64_t{1} << 50);
+    std::iota(lineup.begin(), lineup.end(), 100);
+    for (const KeyCounts& keys : origins) sources.push_back(write_runs(keys, block_bytes));
+    *input_.mutable_totals() = to_message(totals_of(keys_within(origins)));
+  }
+  ~TestExchange() { EXPECT_EQ(budget.free_bytes, budget_bytes_) << "tapes kept some of the budget"; }
+
+  TestChannel channel() { return {sources, budget, options}; }
+
+  // `settled` is called once the order is final.
+  Pulled pull(TestChannel& channel, const Ids& covers = {}, const std::function<void()>& settled = [] {}) {
+    RangePull range(channel, budget, options.packing, sources.size(), random_());
+    range.settle_order(options.bounds);
+    settled();
+    const Path segment = folder.new_path();
+    const Path spare = folder.new_path();
+    SpareWriter spare_writer(File::create(spare), lineup, covers);
+    SegmentWriter writer(File::create(segment),
+                         {.bounds = options.bounds, .layout = layout, .spare = &spare_writer});
+    range.weave(writer);
+    pb::SegmentNote note;
+    *note.mutable_lineup() = to_id_set(lineup);
+    *note.mutable_input() = input_;
+    note.set_tie_rounds(range.tie_rounds());
+    return {writer.finish(note), open(segment), open(spare)};
+  }
+  Pulled pull(const Ids& covers = {}) {
+    TestChannel fresh = channel();
+    return pull(fresh, covers);
+  }
+
+  static std::unique_ptr<KeyFile> open(const Path& path) {
+    return std::make_unique<KeyFile>(File::open(path));
+  }
+
+  TestFolder folder;
+  TapeBudget budget{.folder = folder.path()};
+  TestChannel::Options options;
+  pb::Layout layout;
+  Ids lineup;
+  std::vector<SourceRuns> sources;
+
+ private:
+  SourceRuns write_runs(const KeyCounts& keys, size_t block_bytes) {
+    std::vector<KeyCounts> shares(keys.empty() ? 0 : 1 + (random_() % 3));
+    for (const auto& [key, count] : keys) {
+      shares[random_() % shares.size()][key] += count - (count / 2);
+      if (count > 1) shares[random_() % shares.size()][key] += count / 2;
+    }
+    SourceRuns runs;
+    for (const KeyCounts& share : shares) {
+      const Path path = folder.new_path();
+      KeyFileWriter writer(File::create(path), {Codec::kFast, block_bytes + (random_() % 4)});
+      for (const Entry& entry : entries_of(share)) writer.add(entry);
+      writer.finish();
+      runs.push_back(open(path));
+    }
+    return runs;
+  }
+
+  std::mt19937_64 random_;
+  int64_t budget_bytes_ = 0;
+  pb::InputSummary input_;
+};
+
+// Keys, their prefixes and their extensions, so that bounds fall on keys, beside them and on nothing.
+inline KeyList awkward_splitters(const KeyCounts& keys, uint64_t seed, size_t most) {
+  std::mt19937_64 random(seed);
+  std::set<std::string> chosen;
+  for (size_t left = keys.empty() ? 0 : random() % (most + 1); left > 0; --left) {
+    const std::string& key = std::next(keys.begin(), static_cast<ptrdiff_t>(random() % keys.size()))->first;
+    const std::string splitter = random() % 2 == 0 ? key : key.substr(0, random() % (key.size() + 1));
+    chosen.insert(splitter);
+    if (random() % 2 == 0) chosen.insert(splitter + std::string(1 + (random() % 2), '\0'));
+  }
+  chosen.erase("");
+  KeyList splitters;
+  for (const std::string& splitter : chosen) splitters.add(splitter, 0);
+  return splitters;
+}
+
+inline Bounds awkward_bounds(const Origins& origins, uint64_t seed) {
+  const KeyList splitters = awkward_splitters(keys_within(origins), seed, 2);
+  return Bounds::of_range(splitters, seed % (splitters.size() + 1));
+}
+
+inline std::vector<std::vector<uint32_t>> read_order(const KeyFile& file) {
+  std::vector<std::vector<uint32_t>> order;
+  OrderReader reader(file);
+  for (auto positions = reader.next(); !positions.empty(); positions = reader.next()) {
+    std::ranges::sort(order.emplace_back(positions.begin(), positions.end()));
+  }
+  return order;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,119 @@
+#include "node/store.h"
+
+#include <set>
+
+#include "base/test_folder.h"
+#include "strings/test_keys.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kJob = 0xabc;
+
+class StoreTest : public testing::Test {
+ protected:
+  Path draft() {
+    Path path = store_->draft_path();
+    KeyFileWriter writer(File::create(path), {});
+    writer.add({"key"});
+    writer.add_record(Section::kNote, "");
+    writer.finish();
+    return path;
+  }
+  pb::FileName publish(uint64_t id) {
+    const pb::FileName name = file_name(kJob, pb::KIND_SPARE, id, 0x2f);
+    store_->publish(draft(), name);
+    return name;
+  }
+  void remove(const pb::FileName& name, uint64_t fence) {
+    pb::DeleteFiles order;
+    order.set_fence(fence);
+    *order.add_names() = name;
+    store_->remove(order);
+  }
+  void restart() {
+    store_.reset();
+    store_ = std::make_unique<Store>(folder_.path(), "n0");
+  }
+  std::set<FileKey> listed() const {
+    std::set<FileKey> keys;
+    for (const pb::FileName& name : store_->names()) keys.insert(to_key(name));
+    return keys;
+  }
+
+  TestFolder folder_;
+  std::unique_ptr<Store> store_ = std::make_unique<Store>(folder_.path(), "n0");
+};
+
+TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
+  const pb::FileName synced = file_name(kJob, pb::KIND_SOURCE, 1);
+  store_->add_source(synced, {}, {draft(), draft()});
+  store_->add_source(file_name(kJob, pb::KIND_SOURCE, 2), {}, {draft()});
+  EXPECT_FALSE(store_->holding(synced).source().durable());
+  store_->sync_source(synced);
+  const pb::FileName spare = publish(3);
+  const Path unfinished = draft();
+  restart();
+  EXPECT_EQ(listed(), (std::set{to_key(synced), to_key(spare)}));
+  EXPECT_TRUE(store_->holding(synced).source().durable());
+  expect_entries(KeyFileCursor(*store_->open_runs(synced).at(1)), {{"key", 1}});
+  EXPECT_FALSE(exists(unfinished));
+  EXPECT_FALSE(exists(store_->path_of(spare).replace_filename("run-2-0")));
+}
+
+TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreNotListed) {
+  const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
+  store_->add_source(source, {}, {draft()});
+  store_->sync_source(source);
+  const pb::FileName cut = publish(2);
+  const pb::FileName flipped = publish(3);
+  std::filesystem::remove(store_->path_of(source).replace_filename("run-1-0"));
+  resize_file(store_->path_of(cut), 20);
+  restart();
+  EXPECT_EQ(listed(), std::set{to_key(flipped)});
+  File::open_for_writing(store_->path_of(flipped)).write_at(10, "rot");
+  EXPECT_THROW(store_->guard(flipped, [&] { check_file(store_->open(flipped), flipped.kind()); }), Error);
+  EXPECT_TRUE(listed().empty());
+}
+
+TEST_F(StoreTest, AnOrderToDeleteNeedsTheLatestFence) {
+  const pb::FileName name = publish(1);
+  const uint64_t old_fence = store_->inventory(0).fence();
+  const uint64_t fence = store_->inventory(0).fence();
+  EXPECT_THROW(remove(name, old_fence), Error);
+  restart();
+  EXPECT_THROW(remove(name, fence), Error);
+  EXPECT_TRUE(exists(store_->path_of(name)));
+  remove(name, store_->inventory(0).fence());
+  EXPECT_FALSE(exists(store_->path_of(name).parent_path()));
+}
+
+TEST_F(StoreTest, InventoriesOfChangesAddUpToWhatIsHeld) {
+  std::mt19937_64 random(1);
+  const pb::Inventory first = store_->inventory(0);
+  uint64_t version = first.version();
+  std::set<FileKey> known;
+  for (int step = 0; step < 150; ++step) {
+    const pb::FileName name = file_name(kJob, pb::KIND_SPARE, random() % 4, 0x2f);
+    if (random() % 2 == 0) {
+      publish(name.id());
+    } else {
+      remove(name, first.fence());
+    }
+    const pb::Inventory changes = store_->inventory(version);
+    if (random() % 3 != 0) continue;  // the answer is lost
+    for (const pb::FileName& gone : changes.removed()) known.erase(to_key(gone));
+    for (const pb::Holding& holding : changes.added()) known.insert(to_key(holding.name()));
+    version = changes.version();
+    ASSERT_EQ(known, listed());
+  }
+}
+
+TEST_F(StoreTest, AFolderServesOneProcessOfOneNode) {
+  EXPECT_THROW(Store(folder_.path(), "n0"), Error);
+  store_.reset();
+  EXPECT_THROW(Store(folder_.path(), "n1"), Error);
+}
+
+}  // namespace
+}  // namespace prefixsort
