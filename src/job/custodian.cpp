@@ -147,10 +147,12 @@ std::vector<PlacedFile> Custodian::take_garbage() {
   std::vector<PlacedFile> garbage;
   std::set<FileKey> wanted;
   std::set<uint64_t> unmirrored;
+  std::set<uint64_t> spread;
   for (size_t item = 0; item < items(); ++item) {
     const Assessment state = assess(item);
     if (state.safety != Safety::kMirrored) {
       unmirrored.insert(name_of(item).id());
+      if (state.safety == Safety::kSpread) spread.insert(name_of(item).id());
       if (state.safety == Safety::kSpread) collect_surplus(item, garbage);
     } else if (state.node == kNoNode) {
       continue;
@@ -167,7 +169,10 @@ std::vector<PlacedFile> Custodian::take_garbage() {
                         (kind == pb::KIND_SPARE && unmirrored.contains(file.name.id())) ||
                         (kind == pb::KIND_DAMAGED && health().at_risk > 0) ||
                         wanted.contains(to_key(file.name));
-    if (!needed) garbage.push_back(std::move(file));
+    // A spread range is judged without the spares on drained nodes, so it does not need them.
+    const bool drained =
+        kind == pb::KIND_SPARE && !world_.keeps(file.node) && spread.contains(file.name.id());
+    if (!needed || drained) garbage.push_back(std::move(file));
   }
   std::erase_if(garbage, [&](const PlacedFile& file) { return !world_.up(file.node); });
   return garbage;
