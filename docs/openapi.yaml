@@ -225,12 +225,12 @@ components:
         mirror_state: {enum: [none, running, done, "off"]}
     Job:
       $ref: "#/components/schemas/JobState"
-      required: [phase, done, total, input_bytes, stragglers]
+      required: [phase, done, total, stragglers]
       properties:
         phase: {type: string}
         done: {type: integer, description: "Of the phase, in the unit of `total`"}
         total: {type: integer}
-        input_bytes: {type: integer}
+        input_bytes: {type: integer, description: "While the job runs, once it is known"}
         stragglers: {type: array, items: {type: string}}
     Bytes:
       type: object

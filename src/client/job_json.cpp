@@ -146,8 +146,9 @@ Json job_json(const ClusterClient& client, const pb::JobView& job) {
   json.update({{"phase", job.phase()},
                {"done", job.done()},
                {"total", job.total()},
-               {"input_bytes", job.input_bytes()},
+
                {"stragglers", Json::array()}});
+  if (job.input_bytes() > 0) json["input_bytes"] = job.input_bytes();
   for (const NodeId node : job.stragglers()) json["stragglers"].push_back(client.node_name(node));
   return json;
 }

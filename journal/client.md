@@ -1,0 +1,44 @@
+# Loading, reading and HTTP
+
+## Exporting into N even files
+
+A reader can seek by ordinal, but only whole parts have a known size in bytes.
+
+| Option | Largest of 40 files over the mean | Extra reading |
+|---|---|---|
+| Guess from each part's mean key length ("Load input, submit jobs and read tables from a client", bda7972) | 1.67 | none |
+| Read each part that holds a cut, unless it is under a twentieth of a file | under 1.1 | up to the table again |
+
+The keys were those of `tests/test_tables.py`, where a short hot key shares a part with long ones. The second is
+in use. A 3 TB table in 300 shards has parts of a fortieth of a shard or less, so it is never read twice.
+
+## A node lost during a load
+
+At first the leader failed a load at its last step if any chunk was down to one copy. That is safe, but on a large
+cluster a long load would seldom finish. The leader now names those chunks, and the client has them copied again
+before it asks once more. Committing with one copy and repairing later was not built: `load` would then return
+before its input is safe.
+
+## Speed of `cat`
+
+The profile is flat: zstd about 30%, the digest 14%, undoing the front coding 6%, copies 10%. One line stood out.
+The cursor copied each key's pointer and size as one vector just after they were stored as two words, which
+stalls. Hashing the key first took that function from 9.7% to 3.4% of the profile; the machine was too busy to
+see it in the time (3.76, 3.84 and 3.78 s of CPU before, 3.26, 3.86 and 3.62 s after). The digest stays, because
+it is all that catches a copy whose blocks are well formed but wrong.
+
+The aim of 600 MB/s a core is met only when the output is thrown away and the nodes' CPU is left out. Writing
+to a file in memory brings it to about 500.
+
+## Look-ups
+
+The aim is 5 ms at the 99th percentile. A new process misses it: `prefixsort --version` alone took 4.7 ms on the
+same machine, and a look-up 12.7 ms, half of it in the kernel and a good share of the rest in starting OpenSSL.
+Over HTTP the node keeps its connections, and a look-up is one call to the leader and one to a holder: 2.5 ms.
+Caching a table's ranges would save the first, but could serve a table that has been replaced, so it was not built.
+
+## HTTP: a thread a connection
+
+The client library blocks, so each connection gets a thread, up to 64, and an idle server is one thread in `poll`.
+With 90 callers at one 64 MiB node for 25 s, while it also sorted their jobs (40 uploads and 327 whole reads of
+21 MB, and 6,886 scrapes), every request succeeded and the node peaked at 41 MiB.
