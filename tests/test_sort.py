@@ -116,9 +116,9 @@ def test_spills_within_its_memory_and_leaves_nothing(tmp_path, kind, size, memor
     measure = "import os, sys; print(os.wait4(os.spawnv(os.P_NOWAIT, sys.argv[1], sys.argv[1:]), 0)[2][2])"
     command = [str(PROGRAM), "sort", "in", "-o", "out", f"-S{memory_mib}M", "-T.", "--parallel=6"]
     peak_kib = int(subprocess.check_output([sys.executable, "-c", measure, *command], cwd=tmp_path))
-    assert peak_kib <= memory_mib * 1024
     assert sorted(os.listdir(tmp_path)) == ["in", "out"]
     assert (tmp_path / "out").read_bytes() == lines(sorted(keys))
+    assert peak_kib <= memory_mib * 1024
 
 
 def test_scratch_folder_is_needed_only_to_spill(tmp_path, large):

@@ -1,0 +1,85 @@
+# Sorting on one machine
+
+The same sorter feeds a node's runs and `prefixsort sort`. In a cluster job the network idles until the runs
+exist, so one core's speed from text to runs matters most. All figures are from a 32-core AMD EPYC virtual
+machine (AVX-512) shared with other builds and tests, where one and the same run varied by up to 2x. Only
+ratios taken side by side mean much. Inputs are 125 MB shards of the synthetic workloads, and 45 MB of
+shuffled real URLs (end-of-term/eot2024, Apache-2.0).
+
+## The sorter
+
+Each key has a 16-byte record: offset, length and a cached 8-byte word. A group is sorted by its words,
+neighbouring words give the LCPs, and ties are marked in place and refined from left to right, with no stack.
+MB/s on one core, and the ratio to ips4o (which gives no LCPs) in the same run:
+
+| Words sorted by | `urls` | `cdx` | `tails` | `skew` | `deep` | `stems` | real |
+|---|---|---|---|---|---|---|---|
+| `std::sort` (951bf70, "Add the key file, the loser tree and the run writer") | 456, 1.06 | 1,861, 1.20 | 1,363, 0.97 | 661, 0.87 | 4,347, 2.29 | 16,902, 1.18 | 295, 1.40 |
+| **vqsort, counting for 32 keys or fewer, pairs directly, prefetch across groups** | 845, 2.05 | 3,831, 2.06 | 2,973, 1.98 | 1,278, 1.59 | 8,949, 4.37 | 25,336, 1.65 | 653, 2.14 |
+
+- Debian has no static Highway library, so only its headers are used, and the instruction set is chosen by hand.
+- The model tests caught two bugs that the benchmark's data did not. vqsort 1.0.3 mixes up its padding with
+  key-value pairs whose key is all ones, which lost keys with eight 0xFF bytes; those are now set aside first.
+  And zero padding looks like NUL, which gave wrong LCPs when such keys were put in order too late.
+- About a third of the time is waiting for the text of tied keys. Prefetching 16, 32 or 64 keys ahead, 7 to 63
+  bytes further, and again after large groups all fell within the noise, so the simplest stayed.
+
+## LZ4 in runs
+
+The profile of `write_runs` showed LZ4 at 45% on `urls`: front coding has already taken what LZ4 finds easily.
+MB/s from text to runs, and their size over the input (the first row is from an earlier run):
+
+| | `urls` | `cdx` | real |
+|---|---|---|---|
+| LZ4 always (until 93ec9d7, "Leave blocks plain where LZ4 saves under a third") | 255, 0.56 | 536, 0.41 | 396, 0.16 |
+| plain | 469, 0.73 | 584, 0.96 | 441, 0.29 |
+| **LZ4 where it saves a third** | 435, 0.72 | 353, 0.41 | 396, 0.21 |
+
+On `cdx` the first and last rows do the same work, so their gap is the machine's noise. By arithmetic, LZ4 on
+`urls` would win again only on a disk slower than about 190 MB/s. The scratch runs of `prefixsort sort` are plain.
+
+## The loser tree
+
+A node first held the loser and its LCP, and read both keys whenever LCPs were equal (until afdda25, "Decide
+most matches of the loser tree by one comparison of numbers"). Packing the LCP, the next byte and the source
+into one number makes most matches a min and a max. Nanoseconds a key, reading and decoding included:
+
+| Files merged | `urls`: 6 | 15 | 120 | real: 6 | 15 | 43 |
+|---|---|---|---|---|---|---|
+| LCP alone | 112 | 133 | 264 | 80 | 109 | 154 |
+| **LCP and next byte** | 87 | 99 | 228 | 60 | 74 | 118 |
+
+## Writing the output
+
+With sorting spread over 12 cores, the kernel's write path is the limit. Seconds to write 2 GiB from memory
+into a new file, two runs each:
+
+| | ext4 | tmpfs |
+|---|---|---|
+| one thread, `pwrite` | 1.39, 0.58 | 5.24, 1.22 |
+| 12 threads, `pwrite` | 1.38, 0.66 | 1.23, 1.97 |
+| 12 threads, mapped | 0.98, 1.17 | 0.78, 0.79 |
+| 12 threads, mapped with huge pages | 0.66, 0.72 | **0.69, 0.73** |
+| the same after `fallocate` | **0.29, 0.21** | 2.44, 2.35 |
+
+So the draft is mapped, and allocated ahead except on tmpfs. `MADV_POPULATE_WRITE` turns a full disk into an
+error instead of SIGBUS. The same figures ruled out `memfd` for runs in memory, which would have needed no
+new code: they lie in anonymous huge pages behind the key file's `Medium` instead.
+
+## The parallel merge
+
+- Each range first searched each run's whole index. With 2 GB in 200 MiB that was millions of tiny reads:
+  8.0 to 11.1 s of system time. The planner already knows the blocks, and passing them on left 4.3 to 4.9 s.
+- Wrong guess: that giving merged scratch space back range by range would let the output reuse warm pages.
+  It took 1.06 and 1.07 s against 1.04 to 1.28 s in memory, and 1.22 to 2.21 s against 1.25 to 1.48 s when
+  spilling, and it raced with readers of the index. It is in a59de3b, "Seek from the planner's hints, and try
+  giving back merged scratch space".
+- Wrong guess: that mid-sized inputs would gain from smaller, reused chunks and ranges. On 125 MB of `urls`
+  that took 0.13 to 0.18 s against 0.12 s, so the constants stayed.
+- Still serial: all copies of one hot key are written by one thread.
+
+## Memory
+
+The budget reserves for keys of 1 MiB in every buffer, since the next line may be one. Even so, such keys took
+a 48 MiB limit to 49 MiB, because the allocator kept freed buffers resident. Merges now trim the heap when keys
+are long, and the reserve is larger. The price is that ordinary keys use about two thirds of a 200 MiB limit.
