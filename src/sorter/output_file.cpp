@@ -59,6 +59,16 @@ Path follow_links(Path path) {
   return path;
 }
 
+// Leaves none of the pages resident. On failure a plain write names the cause, if there is one.
+bool copy_to_mapping(char* out, uint64_t offset, std::string_view bytes) {
+  // Faulting the pages in first turns a full disk into an error instead of SIGBUS.
+  const size_t lead_bytes = offset % static_cast<size_t>(::getpagesize());
+  const bool is_ready = ::madvise(out - lead_bytes, lead_bytes + bytes.size(), MADV_POPULATE_WRITE) == 0;
+  if (is_ready) std::memcpy(out, bytes.data(), bytes.size());
+  ::madvise(out - lead_bytes, lead_bytes + bytes.size(), MADV_DONTNEED);
+  return is_ready;
+}
+
 Path draft_name_for(const Path& target) {
   return target.parent_path() / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
 }
@@ -113,12 +123,15 @@ OutputFile::Claim OutputFile::claim(std::string_view bytes) {
     write_stream(file_, bytes);
     return {};
   }
+  Claim claim{claimed_bytes_, bytes};
   claimed_bytes_ += bytes.size();
-  if (can_map_ && bytes.size() >= kLeastMappedBytes && claimed_bytes_ > file_bytes_) grow();
-  return {claimed_bytes_ - bytes.size(), bytes};
+  if (!can_map_ || bytes.size() < kLeastMappedBytes) return claim;
+  if (claimed_bytes_ > file_bytes_) grow(claim.offset);
+  if (mapping_) claim.mapped = {mapping_, mapping_.get() + (claim.offset - mapped_from_)};
+  return claim;
 }
 
-void OutputFile::grow() {
+void OutputFile::grow(uint64_t offset) {
   constexpr uint64_t kMostAheadBytes = 256 << 20;
   const uint64_t wanted_bytes =
       (((claimed_bytes_ + std::min(claimed_bytes_, kMostAheadBytes)) / kWindowBytes) + 1) * kWindowBytes;
@@ -131,35 +144,34 @@ void OutputFile::grow() {
     ::fallocate(file_.descriptor(), 0, static_cast<off_t>(file_bytes_),
                 static_cast<off_t>(bytes - file_bytes_));
   file_bytes_ = bytes;
+  map(offset - (offset % kWindowBytes));
+}
+
+// Mappings are few and long, because making one stops every other thread's page faults.
+void OutputFile::map(uint64_t begin) {
+  mapping_.reset();
+  const size_t bytes = file_bytes_ - begin;
+  void* const start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.descriptor(),
+                             static_cast<off_t>(begin));
+  if (start == MAP_FAILED) return;
+  ::madvise(start, bytes, MADV_HUGEPAGE);
+  mapping_.reset(static_cast<char*>(start), [bytes](char* mapped) { ::munmap(mapped, bytes); });
+  mapped_from_ = begin;
 }
 
 void OutputFile::fill(const Claim& claim) const {
-  const bool maps = can_map_ && claim.bytes.size() >= kLeastMappedBytes;
   for (size_t done = 0; done < claim.bytes.size();) {
     const uint64_t offset = claim.offset + done;
     const std::string_view bytes = claim.bytes.substr(done, kWindowBytes - (offset % kWindowBytes));
-    if (!maps || !fill_by_mapping(offset, bytes)) file_.write_at(offset, bytes);
+    if (!claim.mapped || !copy_to_mapping(claim.mapped.get() + done, offset, bytes))
+      file_.write_at(offset, bytes);
     done += bytes.size();
   }
 }
 
-bool OutputFile::fill_by_mapping(uint64_t offset, std::string_view bytes) const {
-  const size_t skipped_bytes = offset % kWindowBytes;
-  void* const window = ::mmap(nullptr, kWindowBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.descriptor(),
-                              static_cast<off_t>(offset - skipped_bytes));
-  if (window == MAP_FAILED) return false;
-  ::madvise(window, kWindowBytes, MADV_HUGEPAGE);
-  // Faulting the pages in first turns a full disk into an error instead of SIGBUS.
-  char* const out = static_cast<char*>(window) + skipped_bytes;
-  const size_t lead_bytes = skipped_bytes % static_cast<size_t>(::getpagesize());
-  const bool is_ready = ::madvise(out - lead_bytes, lead_bytes + bytes.size(), MADV_POPULATE_WRITE) == 0;
-  if (is_ready) std::memcpy(out, bytes.data(), bytes.size());
-  ::munmap(window, kWindowBytes);
-  return is_ready;
-}
-
 void OutputFile::commit(const std::vector<Path>& inputs) {
   if (target_.empty()) return;
+  mapping_.reset();
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
   // Closing a descriptor is when a network file system reports a failed write.
   if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +24,7 @@ class OutputFile {
   struct Claim {
     uint64_t offset = 0;
     std::string_view bytes;
+    std::shared_ptr<char> mapped;  // the place of the bytes, if it is mapped
   };
   Claim claim(std::string_view bytes);
   void fill(const Claim& claim) const;
@@ -34,14 +36,16 @@ class OutputFile {
 
  private:
   void open_draft(const Path& path);
-  void grow();
-  bool fill_by_mapping(uint64_t offset, std::string_view bytes) const;
+  void grow(uint64_t offset);
+  void map(uint64_t begin);
 
   File file_;
   Path target_;      // empty for a stream
   Path draft_name_;  // empty while the draft has none
   uint64_t claimed_bytes_ = 0;
   uint64_t file_bytes_ = 0;
+  std::shared_ptr<char> mapping_;  // from `mapped_from_` to `file_bytes_`
+  uint64_t mapped_from_ = 0;
   bool can_map_ = false;
   bool allocates_ahead_ = false;
 };
