@@ -215,8 +215,9 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       // It takes a sort's turn, and so its memory. The leader knows nothing of it, and so cannot call it off.
       answer_on(sorting_, call, [=, this] {
         const pb::LoadLocal& load = request->load_local();
-        return load_local(context_.network, context_.self.node, list_own_files(context_, load.pattern()),
-                          load, context_.store.scratch(), [] {});
+        return load_local(
+            context_.network, context_.self.node, list_own_files(context_, load.pattern()), load,
+            context_.store.scratch(), [] {}, context_.limits.window_bytes);
       });
       return true;
     default:
