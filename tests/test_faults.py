@@ -6,8 +6,8 @@ import sys
 from cluster_fixture import REPOSITORY
 from faults.scenarios import SCENARIOS
 
-# These wait for the scrub's next round, and for a client's two minutes of patience.
-SLOW = {"scrub_finds_rot", "all_disks_full"}
+# These wait for the scrub's next round, for a client's patience, or for stale uploads to lapse.
+SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
 
 
 def run_harness(folder, *words):
@@ -21,7 +21,7 @@ def test_seeded_faults_break_no_promise(tmp_path):
 
 
 def test_directed_faults_break_no_promise(tmp_path):
-    done = run_harness(tmp_path, *(name for name in SCENARIOS if name not in SLOW))
+    done = run_harness(tmp_path, *(name for name in SCENARIOS if not name.startswith(SLOW)))
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -20,10 +20,8 @@ NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", 
 
 
 def expand(word: str) -> list[str]:
-    if word in SCENARIOS:
-        return [word]
-    if word == "scenarios":
-        return list(SCENARIOS)
+    if named := [name for name in SCENARIOS if word == "scenarios" or name.startswith(word)]:
+        return named
     first, _, last = word.partition("-")
     return [str(seed) for seed in range(int(first), int(last or first) + 1)]
 
@@ -31,7 +29,7 @@ def expand(word: str) -> list[str]:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.faults", description=__doc__)
     add = parser.add_argument
-    add("runs", nargs="+", type=expand, help=f"SEED, FIRST-LAST, scenarios, or one: {', '.join(SCENARIOS)}")
+    add("runs", nargs="+", type=expand, help="SEED, FIRST-LAST, `scenarios`, or the start of some's names")
     add("--parallel", type=int, default=2 * len(os.sched_getaffinity(0)), help="runs at once")
     add("--nodes", type=int, help="by default 3 to 8, by seed")
     add("--machines", type=int, help="by default one for each of --nodes")

@@ -73,13 +73,24 @@ def cut_off(bed: Testbed, node: Node, dice: Random) -> Healing:
         yield
 
 
-def cut_one_way(bed: Testbed, node: Node, dice: Random) -> Healing:
-    """Packets are lost in one direction, or calls are: it can dial and not be dialled, or the reverse."""
-    host = address(node.machine)
+def drop_one_way(bed: Testbed, node: Node, side: str, calls_only: bool) -> Healing:
     ports = ", ".join(map(str, {other.port for other in bed.nodes}))
-    match = f"ip {dice.choice(('saddr', 'daddr'))} {host}" + dice.choice(("", f" tcp dport {{ {ports} }}"))
+    match = f"ip {side} {address(node.machine)}" + (f" tcp dport {{ {ports} }}" if calls_only else "")
     with bed.network.filtering(f"{match} drop", clients_too=False):
         yield
+
+
+def cut_one_way(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """Packets are lost in one direction, or only the nodes' calls are, while etcd's get through."""
+    return drop_one_way(bed, node, dice.choice(("saddr", "daddr")), dice.choice((False, True)))
+
+
+def cannot_dial(bed: Testbed, node: Node, dice: Random) -> Healing:
+    return drop_one_way(bed, node, "saddr", True)
+
+
+def cannot_be_dialled(bed: Testbed, node: Node, dice: Random) -> Healing:
+    return drop_one_way(bed, node, "daddr", True)
 
 
 def cut_pair(bed: Testbed, node: Node, dice: Random) -> Healing:

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import MIRROR_MODES, Client
-from .faults import cut_off, pause_machine, strike
+from .faults import PASSING, Fault, cannot_be_dialled, cannot_dial, cut_off, cut_pair, pause_machine, strike
 from .inputs import Recipe
 from .nemesis import COMMIT, caught_at
 from .network import address, tool
@@ -228,7 +228,7 @@ def add_and_drain(bed: Testbed, client: Client) -> None:
         expect_table(client, table, job)
 
 
-def replace_behind_leader(bed: Testbed, client: Client, fault: Callable[..., Iterator[None]]) -> None:
+def replace_behind_leader(bed: Testbed, client: Client, fault: Fault) -> None:
     """The leader goes in the middle of a commit, and comes back after the table has been replaced."""
     old = bed.leader()
     with contextlib.ExitStack() as away, ThreadPoolExecutor(1) as pool:
@@ -304,3 +304,29 @@ def lose_all_at_commit(mode: str, machine: int) -> Scenario:
 
 
 SCENARIOS |= {f"blackout_{mode}": lose_all_at_commit(mode, at) for at, mode in enumerate(MIRROR_MODES)}
+
+
+def lasting(fault: Fault, at_leader: bool) -> Scenario:
+    """The fault strikes in mid-exchange and never heals. One machine is not needed for anything."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        old = client.submit("old", SECOND, "local", "--mirror", "never")["job"]
+        with contextlib.ExitStack() as active, ThreadPoolExecutor(1) as pool:
+            pending = pool.submit(client.submit, "t", FIRST, "shared", kill_after_s=PROGRESS_LIMIT_S)
+            with caught_at(bed, ".upload", PROGRESS_LIMIT_S):
+                node = bed.leader() if at_leader else follower(bed)
+                active.enter_context(strike(bed, fault, node, Random(1)))
+            expect(pending.result()["code"] == 0, f"the job did not commit: {pending.result()['errors']}")
+            expect_table(client, "t", pending.result()["job"])
+            expect_table(client, "old", old)
+            expect_table(client, "u", client.submit("u", SECOND, "upload")["job"])
+            client.await_two_copies()
+
+    return play
+
+
+SCENARIOS |= {
+    f"lasting_{fault.__name__}_{'leader' if at_leader else 'follower'}": lasting(fault, at_leader)
+    for fault in (*PASSING, cannot_dial, cannot_be_dialled, cut_pair)
+    for at_leader in (False, True)
+}
