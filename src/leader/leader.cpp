@@ -67,6 +67,8 @@ void Leader::turn(int64_t now_ms) {
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kTickMs;
     office_.roster.expire(now_ms);
+    // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
+    if (office_.roster.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
   }
   if (!office_.roster.assembled()) return;
   for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));

@@ -63,6 +63,16 @@ void Roster::expire(int64_t now_ms) {
   assembled_ = assembled_ || complete_ || now_ms - elected_ms_ > wait_ms;
 }
 
+bool Roster::hears_no_other_machine(int64_t now_ms) const {
+  const int64_t since_ms = now_ms - (2 * silence_limit_ms(members_.size()));
+  if (elected_ms_ > since_ms) return false;
+  std::set<uint32_t> machines;
+  for (NodeId node = 0; node < members_.size() && machines.size() < 2; ++node) {
+    if (members_[node].heard_ms > since_ms) machines.insert(world_.machine(node));
+  }
+  return machines.size() < 2;
+}
+
 void Roster::lose(NodeId node, std::string_view why) {
   Member& member = members_[node];
   if (!world_.up(node) && !member.asking) return;

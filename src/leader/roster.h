@@ -24,6 +24,7 @@ class Roster {
   void follow(const ClusterFile& cluster);
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
   void expire(int64_t now_ms);
+  bool hears_no_other_machine(int64_t now_ms) const;
   // False until the nodes have had time to report to this leader.
   bool assembled() const { return assembled_; }
 

@@ -38,6 +38,8 @@ void Membership::follow_election() {
   const auto cluster = node_.cluster.get();
   const int64_t period_ms = heartbeat_ms(cluster->nodes.size());
   if (own_leader_ && own_leader_->running()) return;
+  // After stepping down, leave the first turn to the others.
+  if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
   if (steady_ms() - answered_ms_ < 1000 + (2 * period_ms) || steady_ms() < next_election_ms_) return;
   next_election_ms_ =
@@ -45,7 +47,7 @@ void Membership::follow_election() {
   try {
     const std::optional<Catalog::Leader> found = catalog_.leader();
     NodeId leader = found ? found->node : kNoNode;
-    if (!found && !cluster->nodes[node_.self.node].drained) {
+    if (!found && steady_ms() >= next_campaign_ms_ && !cluster->nodes[node_.self.node].drained) {
       if (auto term = catalog_.campaign()) {
         log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
         const auto share_plan = [this](uint64_t job, uint64_t epoch, const std::string& plan) {

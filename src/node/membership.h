@@ -32,6 +32,7 @@ class Membership {
   std::atomic<int64_t> answered_ms_ = 0;
   std::atomic<int64_t> next_heartbeat_ms_ = 0;
   int64_t next_election_ms_ = 0;
+  int64_t next_campaign_ms_ = 0;
   std::mutex mutex_;
   std::unique_ptr<Leader> own_leader_;
 };
