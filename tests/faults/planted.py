@@ -51,7 +51,7 @@ def build_with(bug: str, folder: Path) -> Path:
 
 
 def is_caught(bug: str, folder: Path) -> bool:
-    options = ["--rounds", "1", "--binary", build_with(bug, folder), "--out", folder / f"{bug}-runs"]
+    options = ["--binary", build_with(bug, folder), "--out", folder / f"{bug}-runs"]
     command = [sys.executable, "-m", "tests.faults", SEEDS, *map(str, options)]
     lines = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, check=False).stdout
     findings = [line for line in lines.splitlines() if line.startswith("    ") and ": " in line]
@@ -62,7 +62,7 @@ def is_caught(bug: str, folder: Path) -> bool:
 
 
 def main() -> int:
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(3) as pool:
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(2) as pool:
         return 0 if all(list(pool.map(lambda bug: is_caught(bug, Path(folder)), BUGS))) else 1
 
 
