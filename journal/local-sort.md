@@ -66,6 +66,10 @@ So the draft is mapped, and allocated ahead except on tmpfs. `MADV_POPULATE_WRIT
 error instead of SIGBUS. The same figures ruled out `memfd` for runs in memory, which would have needed no
 new code: they lie in anonymous huge pages behind the key file's `Medium` instead.
 
+The first version made a mapping for each 2 MiB, and each one waited for every other thread's page faults.
+A few long mappings took 2 GB of `deep` from 1.01 to 1.55 s down to 0.61 s, and `urls` from 1.27 to 1.68 s down
+to 1.02 to 1.26 s (three runs each, alternately).
+
 ## The parallel merge
 
 - Each range first searched each run's whole index. With 2 GB in 200 MiB that was millions of tiny reads:
@@ -76,7 +80,9 @@ new code: they lie in anonymous huge pages behind the key file's `Medium` instea
   giving back merged scratch space".
 - Wrong guess: that mid-sized inputs would gain from smaller, reused chunks and ranges. On 125 MB of `urls`
   that took 0.13 to 0.18 s against 0.12 s, so the constants stayed.
-- Still serial: all copies of one hot key are written by one thread.
+- One thread first wrote all copies of a hot key, and `skew` was only 1.2 times as fast as in DuckDB. Now one
+  buffer of copies is written many times over, by all threads: 0.76 to 1.12 s against 1.35 to 4.48 s.
+- The test that kills the sort found an empty scratch file, made and not yet unlinked. They now never have a name.
 
 ## Memory
 

@@ -121,6 +121,13 @@ def test_spills_within_its_memory_and_leaves_nothing(tmp_path, kind, size, memor
     assert peak_kib <= memory_mib * 1024
 
 
+def test_a_hot_key_is_written_in_full(tmp_path):
+    keys = awkward_keys(2, 40_000) + [b"a hot key"] * 2_000_001
+    source = write(tmp_path / "in", lines(keys))
+    output_of(source, "-o", tmp_path / "out", "--parallel=4")
+    assert (tmp_path / "out").read_bytes() == output_of(source, "--parallel=4") == lines(sorted(keys))
+
+
 def test_scratch_folder_is_needed_only_to_spill(tmp_path, large):
     missing = {"TMPDIR": str(tmp_path / "missing")}
     assert output_of("-S", "1", input=b"b\na\n", env=missing) == b"a\nb\n"

@@ -1,8 +1,10 @@
 #include "sorter/line_writer.h"
 
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
+#include "sorter/crew.h"
 
 namespace prefixsort {
 
@@ -25,6 +27,19 @@ void Turns::abandon() {
 }
 
 void LineWriter::repeat(std::string_view key, uint64_t count) {
+  const size_t per_buffer = buffer_.size() / (key.size() + 1);
+  if (count >= 2 * per_buffer) {
+    // One buffer of copies is written many times over.
+    flush();
+    for (size_t i = 0; i < per_buffer; ++i) add(key);
+    const std::string_view copies(buffer_.data(), std::exchange(filled_bytes_, 0));
+    while (count >= per_buffer) {
+      std::vector<OutputFile::Claim> claims;
+      for (; count >= per_buffer && claims.size() < 8 * threads_; count -= per_buffer)
+        claims.push_back(output_.claim(copies));
+      Crew().share(claims.size(), threads_, [&](size_t i) { output_.fill(claims[i]); });
+    }
+  }
   for (; count > 0; --count) add(key);
 }
 

@@ -31,8 +31,12 @@ class LineWriter {
  public:
   static constexpr size_t kMinBufferBytes = kMaxKeyBytes + 1;
 
-  LineWriter(OutputFile& output, Turns& turns, size_t buffer_bytes, bool unique)
-      : output_(output), turns_(turns), buffer_(std::max(buffer_bytes, kMinBufferBytes)), unique_(unique) {}
+  LineWriter(OutputFile& output, Turns& turns, size_t buffer_bytes, bool unique, size_t threads = 1)
+      : output_(output),
+        turns_(turns),
+        buffer_(std::max(buffer_bytes, kMinBufferBytes)),
+        unique_(unique),
+        threads_(threads) {}
 
   template <typename Cursor>
   void write_stretch(uint64_t number, Cursor&& keys) {
@@ -63,6 +67,7 @@ class LineWriter {
   Turns& turns_;
   Pages buffer_;
   bool unique_;
+  size_t threads_;  // that may be started to write a hot key, while the others wait for their turn
   size_t filled_bytes_ = 0;
   uint64_t number_ = 0;
 };

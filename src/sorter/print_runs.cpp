@@ -63,7 +63,8 @@ void print_runs(std::vector<Run> runs, RunStore& store, OutputFile& output, cons
 
   Turns turns;
   const auto work = [&] {
-    LineWriter writer(output, turns, is_shared ? std::min(room_bytes, 2 * range_bytes) : 0, options.unique);
+    LineWriter writer(output, turns, is_shared ? std::min(room_bytes, 2 * range_bytes) : 0, options.unique,
+                      plan.threads);
     while (const auto range = planner.next()) {
       std::vector<KeyFileCursor> cursors;
       cursors.reserve(files.size());
