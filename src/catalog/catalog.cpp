@@ -1,8 +1,5 @@
 #include "catalog/catalog.h"
 
-#include <algorithm>
-#include <random>
-
 #include "base/clock.h"
 #include "base/log.h"
 #include "catalog/keeper.h"
@@ -11,8 +8,6 @@
 
 namespace prefixsort {
 namespace {
-
-constexpr size_t kCandidates = 12;
 
 // What a term shares with its catalogue, which it may outlive.
 struct Shared {
@@ -117,13 +112,6 @@ struct Catalog::State {
     return key.node == shared->options.self && shared->terms == 0;
   }
 
-  // A thousand candidates would swamp etcd. Keepers always stand, and of the rest about a dozen at a time.
-  bool takes_a_turn() const {
-    const ClusterFile& cluster = shared->options.cluster;
-    return std::ranges::count(cluster.keepers, shared->options.self) > 0 ||
-           std::random_device()() % cluster.nodes.size() < kCandidates;
-  }
-
   // Returns whether that is news.
   bool note_obstacle(const std::string& obstacle) {
     const std::scoped_lock lock(obstacle_mutex);
@@ -153,7 +141,7 @@ std::optional<Catalog::Leader> Catalog::leader() {
 std::unique_ptr<Catalog::Term> Catalog::campaign() {
   State& state = *state_;
   const std::scoped_lock lock(state.campaign_mutex);
-  if (steady_ms() < state.rest_until_ms || !state.takes_a_turn()) return nullptr;
+  if (steady_ms() < state.rest_until_ms) return nullptr;
   EtcdClient etcd(state.shared->etcd());
   std::optional<int64_t> won_ms;
   try {

@@ -53,8 +53,7 @@ class Catalog {
 
   // Who leads now, if anyone. Throws kUnreachable within a few seconds if etcd has no quorum.
   std::optional<Leader> leader();
-  // Tries once to become leader. Returns null if another node leads or it is not yet safe. In a large
-  // cluster most nodes skip most tries.
+  // Tries once to become leader. Returns null if another node leads or it is not yet safe.
   std::unique_ptr<Term> campaign();
   // Why the last campaign failed, if no leader has been seen since.
   std::string obstacle() const;

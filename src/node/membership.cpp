@@ -2,12 +2,32 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/log.h"
 #include "base/usage.h"
 
 namespace prefixsort {
+namespace {
+
+// A thousand TLS handshakes at once swamp etcd, and their retries keep it down. So the keepers turn to it,
+// and of the rest about a dozen at a time.
+bool may_call_etcd(const ClusterFile& cluster, NodeId self) {
+  constexpr size_t kCallers = 12;
+  return std::ranges::count(cluster.keepers, self) > 0 || random_id() % cluster.nodes.size() < kCallers;
+}
+
+std::optional<NodeId> ask_a_keeper(Network& network, const ClusterFile& cluster, int64_t timeout_ms) {
+  pb::Request request;
+  request.mutable_find_leader();
+  const NodeId keeper = cluster.keepers[random_id() % cluster.keepers.size()];
+  const auto hint =
+      parse<pb::LeaderHint>(network.call(keeper, request.SerializeAsString(), {{}, timeout_ms}).body);
+  return hint.has_node() ? std::optional<NodeId>(hint.node()) : std::nullopt;
+}
+
+}  // namespace
 
 void Membership::send_heartbeat() {
   const NodeId leader = leader_;
@@ -45,6 +65,11 @@ void Membership::follow_election() {
   next_election_ms_ =
       steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
   try {
+    if (!may_call_etcd(*cluster, node_.self.node)) {
+      const NodeId named = ask_a_keeper(node_.network, *cluster, period_ms).value_or(leader_);
+      if (leader_.exchange(named) != named) next_heartbeat_ms_ = 0;
+      return;
+    }
     const std::optional<Catalog::Leader> found = catalog_.leader();
     NodeId leader = found ? found->node : kNoNode;
     if (!found && steady_ms() >= next_campaign_ms_ && !cluster->nodes[node_.self.node].drained) {
