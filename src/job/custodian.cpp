@@ -72,6 +72,7 @@ void Custodian::enqueue(size_t item) {
         return assess(other).safety != Safety::kRebuildable;
       });
   queue.insert(place, item);
+  to_visit_.insert(state.node);
 }
 
 std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
@@ -89,7 +90,8 @@ std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
   }
 
   std::vector<NodeCommand> commands;
-  for (auto& [node, queue] : queues_) {
+  for (const NodeId node : std::exchange(to_visit_, {})) {
+    std::deque<size_t>& queue = queues_[node];
     for (; !queue.empty() && load_[node] < kTasksPerNode && picker_.rested(node); queue.pop_front()) {
       const size_t item = queue.front();
       const Assessment state = assess(item);
@@ -110,8 +112,9 @@ std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
       in_work_[item] = true;
       ++load_[state.node];
     }
+    if (!queue.empty() && load_[node] < kTasksPerNode) to_visit_.insert(node);
+    if (queue.empty()) queues_.erase(node);
   }
-  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
   return commands;
 }
 
@@ -121,6 +124,7 @@ void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   const Work& work = entry.mapped();
   picker_.update(now_ms);
   --load_[work.node];
+  to_visit_.insert(work.node);
   in_work_[work.item] = false;
   if (outcome.error) {
     picker_.note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "job/safety.h"
 
@@ -58,6 +59,7 @@ class Custodian {
   NodePicker picker_;
   Effort effort_ = Effort::kReadable;
   std::map<NodeId, std::deque<size_t>> queues_;
+  std::set<NodeId> to_visit_;  // may have both work and room for it
   std::map<NodeId, unsigned> load_;
   std::map<uint64_t, Work> work_;
   std::vector<bool> in_work_;

@@ -39,7 +39,8 @@ void JobFiles::add(NodeId node, const pb::Holding& holding) {
 void JobFiles::remove(NodeId node, const pb::FileName& name) {
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
-    inputs_version += sources.erase(name.id());
+    ++inputs_version;
+    sources_removed += sources.erase(name.id());
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
     std::erase(chunks[name.id()], node);

@@ -38,7 +38,7 @@ Assessment assess_copies(const World& world, const std::vector<NodeId>& holders)
 }
 
 const SafetyJudge::Lineup& SafetyJudge::survey(const pb::IdSet& lineup) {
-  const std::pair versions(world_.version, files_.inputs_version);
+  const std::pair versions(world_.version, files_.sources_removed);
   if (std::exchange(surveyed_versions_, versions) != versions) lineups_.clear();
   const auto [entry, fresh] = lineups_.try_emplace(Ids(lineup.stretches().begin(), lineup.stretches().end()));
   Lineup& result = entry->second;

@@ -34,7 +34,7 @@ Ids Scheduler::winners() const {
 
 void Scheduler::advance(const Lineup* lineup) {
   load_.resize(job_.world.nodes.size());
-  const std::pair versions(job_.world.version, job_.files.inputs_version);
+  const std::pair versions(job_.world.version, job_.files.sources_removed);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
@@ -146,7 +146,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
 }
 
 void Scheduler::race(const Lineup& lineup) {
-  next_race_ms_ = job_.now_ms + 100;
+  next_race_ms_ = job_.now_ms + survey_ms(load_.size());
   if (measured_weight_ == 0) return;
   constexpr unsigned kMostRaces = 2;
   const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);

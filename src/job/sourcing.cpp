@@ -158,7 +158,7 @@ void Sourcing::advance(bool wanted) {
   const bool changed = versions != seen_versions_ && (lineup_ || sorts_.size() < 16);
   if (!changed && job_.now_ms < next_look_ms_) return;
   seen_versions_ = versions;
-  next_look_ms_ = job_.now_ms + 100;
+  next_look_ms_ = job_.now_ms + survey_ms(job_.world.nodes.size());
   job_.blocked.clear();
   sync_sources();
   if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;

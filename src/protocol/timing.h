@@ -13,6 +13,9 @@ constexpr int64_t heartbeat_ms(size_t nodes) {
 // A node that has been silent for this long is declared lost.
 constexpr int64_t silence_limit_ms(size_t nodes) { return 2400 + (4 * heartbeat_ms(nodes)); }
 
+// How often the coordinator goes through all of a job's sources or ranges when nothing has changed.
+constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
+
 // How many ranges a node works on at once: enough that its link is busy while one is being merged.
 constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads) {
   return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + 2));
