@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+#include <vector>
+
+#include "base/file.h"
+#include "strings/entry.h"
+#include "strings/lcp.h"
+
+namespace prefixsort {
+
+using SortedKeys = std::vector<Entry>;
+
+inline SortedKeys to_entries(std::vector<std::string_view> keys) {
+  std::ranges::sort(keys);
+  SortedKeys entries;
+  for (const std::string_view key : keys) {
+    if (!entries.empty() && entries.back().key == key) {
+      ++entries.back().count;
+    } else {
+      entries.push_back(
+          {key, entries.empty() ? 0 : static_cast<uint32_t>(common_prefix(key, entries.back().key))});
+    }
+  }
+  return entries;
+}
+
+// A file's keys in memory: all together, and dealt to origins at random.
+struct DealtKeys {
+  DealtKeys(const Path& path, size_t origin_count) : text(read_file(path)) {
+    std::mt19937_64 random(1);
+    std::vector<std::string_view> keys;
+    std::vector<std::vector<std::string_view>> shares(origin_count);
+    for (size_t at = 0; at < text.size(); at += keys.back().size() + 1) {
+      keys.push_back(std::string_view(text).substr(at, text.find('\n', at) - at));
+      shares[random() % origin_count].push_back(keys.back());
+    }
+    all = to_entries(std::move(keys));
+    for (auto& share : shares) origins.push_back(to_entries(std::move(share)));
+  }
+
+  std::string text;
+  SortedKeys all;
+  std::vector<SortedKeys> origins;
+};
+
+}  // namespace prefixsort
