@@ -1,0 +1,167 @@
+"""The rules that keep the byte counts honest, checked from outside the nodes.
+
+That the order is final before any tail is asked for is tested in src/exchange/range_pull_test.cpp.
+"""
+
+import contextlib
+import itertools
+import random
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+from cluster_fixture import run, wait_until
+from http_client import Api
+from kernel_counts import KernelCounts, received_by, sent_by
+from placed_input import deal, gnu_sort, place, random_bytes, report_of, sort_placed, turn_on_tls
+from sorted_keys import as_lines, job_of, urls
+
+JOB_COUNTERS = ("sort", "replication", "mirror", "load")
+
+
+def random_keys(count):
+    rng = random.Random(count)
+    return [random_bytes(rng, 499) for _ in range(count)]
+
+
+class Audit:
+    """Sets the nodes' meters, as their heartbeats carry them, against the kernel's count.
+
+    A node's last heartbeat counts all that went before it, so at rest the kernel is ahead by exactly one
+    heartbeat and its answer. Each connection has a follower at one end, so followers' figures cover all.
+    """
+
+    def __init__(self, cluster):
+        self.leader = cluster.leader()
+        self.followers = [f"n{node}" for node in range(cluster.nodes) if f"n{node}" != self.leader]
+        self.api = Api(cluster, int(self.leader[1:]))
+        self.kernel = KernelCounts(cluster)
+
+    def meters(self):
+        return {node["name"]: node for node in self.api.get("/v1/cluster")["nodes"]}
+
+    def kernel_lead(self):
+        """None if bytes moved during the reading."""
+
+        def totals():
+            flows = self.kernel.read()
+            return [(sent_by(flows, name), received_by(flows, name)) for name in self.followers]
+
+        before, meters, after = totals(), self.meters(), totals()
+        return before == after and [
+            (sent - sum(meters[name]["sent"].values()), received - meters[name]["received"])
+            for name, (sent, received) in zip(self.followers, after, strict=True)
+        ]
+
+    def lead_at_rest(self):
+        first = wait_until(self.kernel_lead, "a quiet moment")
+        time.sleep(0.5)
+        return first == wait_until(self.kernel_lead, "a quiet moment") and first
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
+    if tls:
+        turn_on_tls(cluster)
+    audit = Audit(cluster)
+    pattern = place(cluster, "t", deal(urls(60_000), 4))
+    lead = wait_until(audit.lead_at_rest, "the cluster to rest")
+    start = time.monotonic()
+    meters_before, flows_before = audit.meters(), audit.kernel.read()
+
+    job = job_of(cluster.run("submit", "t", "--local", pattern))
+    cluster.run("job", "wait", job, "--mirrored")
+    report = report_of(cluster, job)
+    time.sleep(0.5)
+    wait_until(lambda: audit.kernel_lead() == lead, "the meters to equal the kernel's count", timeout=10)
+
+    meters = audit.meters()
+    for node in report["per_node"]:
+        for counter in JOB_COUNTERS:
+            grown = meters[node["name"]]["sent"][counter] - meters_before[node["name"]]["sent"][counter]
+            assert node["bytes"][counter] == grown
+
+    # The rest is upkeep: heartbeats, leases, the gathering of the report and the orders to delete.
+    flows = audit.kernel.read() - flows_before
+    rest = sum(sent_by(flows, name) for name in meters) - sum(report["bytes"][kind] for kind in JOB_COUNTERS)
+    assert 0 < rest < 16_000 + 4096 * (time.monotonic() - start)
+    assert report["bytes"]["upkeep"] < 4096 * (1 + report["seconds"])
+
+
+def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):
+    keys = random_keys(40_000)
+    size = 499 * len(keys)
+    report = sort_placed(shared_cluster, "one-copy", deal(keys, 4))
+    # Random keys cannot shrink, so all of them must show up in the two counters, and only once.
+    assert report["bytes"]["sort"] < 0.03 * size
+    assert 0.99 * size < report["bytes"]["sort"] + report["bytes"]["replication"] < 1.03 * size
+    assert report["bytes"]["mirror"] == report["bytes"]["load"] == 0
+    assert report["total_bytes"] == sum(report["bytes"].values())
+    summary = shared_cluster.run("job", "wait", report["job"])
+    shown = dict(re.findall(rb"^ +(?:on the )?(wire|sort) +([\d.]+ \w+)", summary.stderr, re.MULTILINE))
+    assert shown[b"wire"] == b"%.1f MiB" % (report["total_bytes"] / 2**20) and b"sort" in shown
+
+
+def test_keys_that_stay_on_their_machine_are_copied_off_it(make_cluster):
+    cluster = make_cluster(nodes=6, machines=3)
+    keys = random_keys(20_000)
+    sort_placed(cluster, "t", deal(keys, 6))
+    nodes = cluster.status()["nodes"]
+    for path in cluster.inputs.iterdir():
+        path.unlink()
+    spared = next(node["machine"] for node in nodes if node["name"] == cluster.leader())
+    doomed = next(node["machine"] for node in nodes if node["machine"] != spared)
+    cluster.destroy(*(node["name"] for node in nodes if node["machine"] == doomed))
+    assert cluster.run("cat", "t").stdout == gnu_sort(keys)
+
+
+def test_receivers_report_what_a_dead_node_sent(cluster):
+    (cluster.inputs / "keys").write_bytes(as_lines(random_keys(300_000)))
+    victim = "n1" if cluster.leader() == "n0" else "n0"
+    kernel = KernelCounts(cluster)
+    job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", "--detach").stdout.decode().strip()
+    wait_until(lambda: sent_by(kernel.read(), victim) > 4 << 20, "the node to send")
+    cluster.kill(victim)
+    cluster.run("job", "wait", job)
+    report = report_of(cluster, job)
+    assert next(node["sent"] for node in report["per_node"] if node["name"] == victim) > 3 << 20
+    assert report["crash_free"] or report["unknown"] == [victim]
+
+
+def test_load_cuts_the_input_without_looking_at_keys(shared_cluster):
+    keys = random_keys(60_000)
+    before = set(shared_cluster.folder.glob("n*/data/*/chunk-*"))
+    shared_cluster.run("load", "blind", "-", stdin=as_lines(keys))
+    chunks = set(shared_cluster.folder.glob("n*/data/*/chunk-*")) - before
+    line_of = {key: line for line, key in enumerate(keys)}
+    assert len(chunks) > 2
+    for chunk in chunks:
+        lines = sorted(line_of[key] for key in run("sort", chunk).stdout.split(b"\n")[:-1])
+        # Whole stretches of the input. Placing random keys by value would scatter single lines.
+        assert sum(after != line + 1 for line, after in itertools.pairwise(lines)) < len(lines) / 500
+
+
+@contextlib.contextmanager
+def tracing_reads(pids, path, log):
+    command = ["strace", "-ff", "-s0", "-e", "trace=read,pread64", "-P", path, "-o", log]
+    with subprocess.Popen(command + [f"-p{pid}" for pid in pids], stderr=subprocess.PIPE) as tracer:
+        try:
+            assert tracer.stderr
+            assert all(b"attached" in tracer.stderr.readline() for _ in pids)
+            yield
+        finally:
+            tracer.terminate()
+            tracer.communicate()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_shared_input_is_read_once(cluster, tmp_path):
+    path = cluster.inputs / "keys"
+    size = path.write_bytes(as_lines(random_keys(40_000)))
+    with tracing_reads([cluster.pid(f"n{node}") for node in range(4)], path, tmp_path / "reads"):
+        cluster.run("submit", "t", "--shared", path)
+    results = [re.findall(r"= (\d+)$", log.read_text(), re.MULTILINE) for log in tmp_path.glob("reads.*")]
+    # A reader looks a little past its split, for the end of a line.
+    assert size <= sum(int(count) for counts in results for count in counts) < 1.1 * size

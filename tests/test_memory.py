@@ -1,0 +1,67 @@
+"""With the least memory allowed, no node's peak resident size passes it, the leader's included."""
+
+import json
+import random
+import re
+
+from pathlib import Path
+
+import pytest
+from hostile_keys import FAMILIES
+from placed_input import deal, place, random_bytes
+from sorted_keys import urls
+
+LIMIT_BYTES = 64 << 20
+NODES = 3
+
+
+def peak_bytes(pid):
+    return int(re.findall(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())[0]) << 10
+
+
+def under_stems(rng, stems, count):
+    starts = [random_bytes(rng, 4096) for _ in range(stems)]
+    return deal([rng.choice(starts) + random_bytes(rng, 12) for _ in range(count)], NODES)
+
+
+def many_urls(_rng):
+    block = urls(50_000)
+    return deal([key + b"?page=%d" % page for page in range(40) for key in block], NODES)
+
+
+def huge_twins(rng):
+    """Heads of 1 MiB."""
+    stems = [random_bytes(rng, (1 << 20) - 1) for _ in range(30)]
+    return [[stem + b"%d" % node for stem in stems] for node in range(NODES)]
+
+
+def tiny_keys(rng):
+    return [
+        rng.randbytes(12 << 20).translate(b"\n" * 48 + bytes(range(48, 256))).split() for _ in range(NODES)
+    ]
+
+
+INPUTS = {
+    "urls": many_urls,
+    "deep": lambda rng: under_stems(rng, 64, 30_000),
+    "stems": lambda rng: under_stems(rng, 8000, 30_000),
+    "tiny": tiny_keys,
+    "huge": lambda rng: FAMILIES["huge_keys"](rng, NODES, 150 << 20),
+    "huge_twins": huge_twins,
+}
+
+
+@pytest.mark.parametrize("name", INPUTS)
+def test_peak_memory_through_sort_mirror_and_read(make_cluster, name):
+    cluster = make_cluster(nodes=NODES, memory="64M")
+    shares = INPUTS[name](random.Random(name))
+    report_file = cluster.inputs / "report.json"
+    cluster.run("submit", name, "--local", place(cluster, name, shares), "--report", report_file)
+    report = json.loads(report_file.read_text())
+    cluster.run("job", "wait", report["job"], "--mirrored")
+    cluster.run("verify", name)
+
+    assert report["keys"] == sum(map(len, shares))
+    for node in report["per_node"]:
+        assert 8 << 20 < node["peak_memory_bytes"] <= LIMIT_BYTES
+        assert peak_bytes(cluster.pid(node["name"])) <= LIMIT_BYTES
