@@ -118,10 +118,24 @@ def tiny_job_on_200_nodes(folder: Path) -> None:
         check_table(folder, "cat in-n*")
 
 
+def huge_twins(folder: Path) -> None:
+    """Fails today: an owner holds the current key of every origin."""
+    rng = random.Random(1)
+    stems = [rng.randbytes((1 << 19) - 1).hex().encode() for _ in range(2)]
+    for node in range(48):
+        (folder / f"in-n{node}").write_bytes(b"".join(b"%s%02d\n" % (stem, node) for stem in stems))
+    with cluster(folder, 48):
+        submit(folder, "--local 'in-{node}'")
+        check_table(folder, "cat in-n*")
+
+
 CASES = {
     "tenfold": urls_on_one_node("640M"),
     "hundredfold": urls_on_one_node("6400M"),
-    **{case.__name__: case for case in (one_pair, large_count, million_files, tiny_job_on_200_nodes)},
+    **{
+        case.__name__: case
+        for case in (one_pair, large_count, million_files, tiny_job_on_200_nodes, huge_twins)
+    },
 }
 
 

@@ -16,10 +16,16 @@ cores with other work, so CPU seconds say more than wall time. One run each; eve
 
 Ten times the input took 10.3 times the CPU and 5.6 MiB more memory.
 
+**The memory limit does not hold when many origins have huge keys in one range.** An owner keeps each origin's
+current key and tape chunk. On 48 nodes with two near-equal keys of 1 MiB each, the answer was right and the
+peak was 123 MiB (`huge_twins`). With 200 unrelated keys of 1 MiB it was 58 MiB. The cure would be to merge origins
+in groups.
+
 ## Trying to break the bound
 
 `tests/hostile_keys.py` has 19 families of keys, which run on three nodes with TLS on and compression off. None
-broke the bound. `src/exchange/ledger_test.cpp` holds each slice to its own share, 15/8 of its keys' distinguishing
+broke the bound. Nor did two of them on 200 nodes with TLS, which used 0.8% and 8% of it.
+`src/exchange/ledger_test.cpp` holds each slice to its own share, 15/8 of its keys' distinguishing
 prefixes plus 4,500 B, and that claim failed: 12,184 B against 12,131 B.
 
 The cause is keys whose distinguishing prefix is one or two bytes. A first head goes two bytes past what is

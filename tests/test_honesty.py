@@ -87,6 +87,10 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     flows = audit.kernel.read() - flows_before
     rest = sum(sent_by(flows, name) for name in meters) - sum(report["bytes"][kind] for kind in JOB_COUNTERS)
     assert 0 < rest < 16_000 + 4096 * (time.monotonic() - start)
+    with_etcd = sum(
+        count for flow, count in flows.items() if not meters.keys() >= set(flow[:2]) and audit.leader in flow
+    )
+    assert 0 < report["etcd_bytes"] < with_etcd
     assert report["bytes"]["upkeep"] < 4096 * (1 + report["seconds"])
 
 
