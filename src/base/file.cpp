@@ -38,6 +38,9 @@ File File::create(const Path& path, unsigned mode) {
 File File::open_for_writing(const Path& path) { return open_with(path, O_RDWR | O_CREAT, 0600, "create"); }
 
 File File::temporary(const Path& folder) {
+  const int nameless = ::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
+  if (nameless >= 0) return {nameless, folder / "(scratch)"};
+  // NFS and some other file systems lack O_TMPFILE. There the file has a name for an instant.
   std::string name = folder / "prefixsort-XXXXXX";
   const int descriptor = ::mkostemp(name.data(), O_CLOEXEC);
   if (descriptor < 0) fail_on("create a scratch file in", folder);

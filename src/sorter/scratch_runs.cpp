@@ -16,12 +16,6 @@ namespace {
 // Small blocks keep the cursors of a wide merge in the cache. Packing them costs more than it saves.
 constexpr KeyFileOptions kScratchOptions = {.codec = Codec::kNone, .block_bytes = 8 << 10};
 
-// File::temporary has a name for an instant, which a kill can leave behind. It serves where this cannot.
-File open_nameless(const Path& folder) {
-  const int descriptor = ::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
-  return descriptor >= 0 ? File(descriptor, folder / "(scratch)") : File::temporary(folder);
-}
-
 }  // namespace
 
 // A log whose start is in memory and whose rest is in a file. One thread appends, and any may read what
@@ -64,7 +58,7 @@ class ScratchRuns::Lane {
 
   void spill(uint64_t offset, std::string_view bytes) {
     try {
-      if (!file_.is_open()) file_ = open_nameless(folder_);
+      if (!file_.is_open()) file_ = File::temporary(folder_);
       file_.write_at(offset, bytes);
     } catch (const Error& error) {
       fail(error.fault(), "{} (-T names another scratch folder, and -S allows more memory)", error.what());
