@@ -70,6 +70,12 @@ def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
     assert written["tls"]
 
 
+@pytest.mark.parametrize("hosts, tls", [("a,b,c", True), ("127.0.0.1,127.0.0.2,127.0.0.3", False)])
+def test_init_writes_whether_tls_is_on(tmp_path, hosts, tls):
+    run("cluster", "init", "--dir", tmp_path, "--hosts", hosts)
+    assert json.loads((tmp_path / "cluster.json").read_text())["tls"] is tls
+
+
 def test_secrets_are_private_and_never_replaced(file):
     secrets = file.parent / "secrets"
     assert {stat.S_IMODE(path.stat().st_mode) & 0o077 for path in [secrets, *secrets.iterdir()]} == {0}

@@ -92,6 +92,11 @@ uint64_t whole_number(const Json& json, const char* field) {
   return json.at(field);
 }
 
+bool leaves_loopback(const ClusterFile& cluster) {
+  const auto is_remote = [](const std::string& address) { return !HostPort::parse(address).is_loopback(); };
+  return std::ranges::any_of(addresses_of(cluster), is_remote);
+}
+
 void parse(const Json& json, ClusterFile& cluster) {
   if (json.at("version") != kVersion)
     fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
@@ -110,8 +115,7 @@ void parse(const Json& json, ClusterFile& cluster) {
   cluster.threads = static_cast<unsigned>(std::min<uint64_t>(whole_number(json, "threads"), UINT32_MAX));
   cluster.secrets = resolve(folder, json.at("secrets"));
   cluster.local = json.value("local", false);
-  const auto is_remote = [](const std::string& address) { return !HostPort::parse(address).is_loopback(); };
-  cluster.tls = json.value("tls", false) || std::ranges::any_of(addresses_of(cluster), is_remote);
+  cluster.tls = json.value("tls", false) || leaves_loopback(cluster);
 }
 
 }  // namespace
@@ -151,7 +155,7 @@ void ClusterFile::save() const {
   const Path folder = path.parent_path();
   Json json = {{"version", kVersion},
                {"local", local},
-               {"tls", tls},
+               {"tls", tls || leaves_loopback(*this)},
                {"secrets", shorten(folder, secrets)},
                {"memory_bytes", memory_bytes},
                {"threads", threads},
