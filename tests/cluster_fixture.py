@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = Path(os.environ.get("PREFIXSORT_BINARY", REPOSITORY / "build" / "prefixsort"))
@@ -76,7 +77,7 @@ class Cluster:
 
     def start(self, *words, **options):
         """Starts a command without waiting for it."""
-        pipes: dict[str, Any] = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        pipes: dict[str, Any] = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         return subprocess.Popen([BINARY, *map(str, words)], env=os.environ | self.env, **(pipes | options))
 
     def json(self, *words):
