@@ -1,13 +1,23 @@
 """The short set of fault runs. docs/promises.md tells how to run many."""
 
+import os
 import subprocess
 import sys
 
+import pytest
 from cluster_fixture import REPOSITORY
+from faults.network import isolated
 from faults.scenarios import SCENARIOS
 
 # These wait for the scrub's next round, for a client's patience, or for stale uploads to lapse.
 SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
+
+
+@pytest.fixture(autouse=True)
+def namespaces():
+    """Under CI a machine without namespaces fails, so that these tests never drop out unseen."""
+    if "CI" not in os.environ and subprocess.run(isolated("true"), check=False).returncode != 0:
+        pytest.skip("needs root or user namespaces")
 
 
 def run_harness(folder, *words):

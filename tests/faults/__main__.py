@@ -12,11 +12,11 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
+from .network import isolated
 from .record import Event
 from .scenarios import SCENARIOS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 
 
 def expand(word: str) -> list[str]:
@@ -47,10 +47,9 @@ def run_trial(name: str, options: Event) -> Event:
     folder = Path(options["out"]) / name
     folder.mkdir()
     started = time.monotonic()
-    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
     trial = [sys.executable, "-m", "tests.faults.trial", name, str(folder), json.dumps(options)]
     done = subprocess.run(
-        NAMESPACES + as_root + trial,
+        isolated(*trial),
         cwd=REPOSITORY,
         env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"},
         capture_output=True,

@@ -1,6 +1,7 @@
 """A network namespace for each machine, routed through the harness's own, where the clients run."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +11,13 @@ LINK_MBIT = 40
 
 def tool(*words: object, text: str = "") -> None:
     subprocess.run(list(map(str, words)), input=text, text=True, check=True)
+
+
+def isolated(*command: str) -> list[str]:
+    """The words that run a command as root of new network, mount and pid namespaces."""
+    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
+    namespaces = ["--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    return ["unshare", *namespaces, *as_root, *command]
 
 
 def subnet(machine: int) -> str:
