@@ -1,7 +1,9 @@
 """Plants one bug at a time in a scratch build, and fails unless the harness finds each."""
 
 import json
+import os
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -51,18 +53,20 @@ def build_with(bug: str, folder: Path) -> Path:
 
 
 def is_caught(bug: str, folder: Path) -> bool:
+    """Stops at the first finding, since a run that has lost data takes minutes to give up."""
     options = ["--binary", build_with(bug, folder), "--out", folder / f"{bug}-runs"]
     command = [sys.executable, "-m", "tests.faults", SEEDS, *map(str, options)]
-    lines = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, check=False).stdout
-    findings = [line for line in lines.splitlines() if line.startswith("    ") and ": " in line]
-    print(
-        f"{bug}: {lines.count(' FAILED ')} of the seeds {SEEDS} failed", *findings[:1], sep="\n", flush=True
-    )
-    return bool(findings) and "harness:" not in lines
+    with subprocess.Popen(
+        command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, process_group=0
+    ) as runs:
+        finding = next((line.strip() for line in runs.stdout or () if line.startswith("    ")), "")
+        os.killpg(runs.pid, signal.SIGKILL)
+    print(f"{bug}: {finding or 'NOT CAUGHT'}", flush=True)
+    return bool(finding) and not finding.startswith("harness:")
 
 
 def main() -> int:
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(2) as pool:
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(3) as pool:
         return 0 if all(list(pool.map(lambda bug: is_caught(bug, Path(folder)), BUGS))) else 1
 
 

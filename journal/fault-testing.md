@@ -1,0 +1,67 @@
+# Fault testing on real processes
+
+The harness and its checker were written apart from the product, from its documents and commands.
+docs/promises.md says what they check. All runs below had 12 cores of a 32-core machine whose load average
+was between 75 and 120.
+
+## Choices
+
+- **Real-host mode, a namespace for each machine.** `cluster up` puts every node on 127.0.0.1, where a filter
+  cannot tell who sent a packet, and leaves TLS off. Routed namespaces give one-way cuts and capped links.
+- **A preloaded shim for power cuts.** It copies a file or a folder's listing aside at each fsync, and a cut
+  rebuilds the folder from those copies. It cannot see etcd, which is Go and makes its own system calls.
+- **Traps, not timing, to hit the commit.** The shim holds back the write that contains the manifest until the
+  fault has struck. The product has no hooks.
+- **One victim a run.** Rot is silent, so nobody outside can know when it has been repaired. Letting one
+  machine take all the data loss keeps every run within the promises.
+
+## Bugs found
+
+| Found by | What happened | Cause | Fix |
+|---|---|---|---|
+| Seeds 19, 29, 39 | Files stayed for ever after `rm` | A damaged file left the inventory, so the leader never ordered it deleted | "Clear damaged files away once they are replaced" |
+| `add_and_drain` | The drain never ended | A spread range that was safe without the drained node kept its segment there | "Take a spread range's segment off a drained node" |
+| `all_disks_full` | The client blamed etcd, and the log advised emptying the keepers' disks | The keepers' errors were dropped | "Tell the client why there is no leader" |
+| `lasting_cannot_be_dialled_leader` | No job could finish | The leader still reached etcd and the keepers, so it kept its lease while it heard nobody | "Step down when no other machine reaches the leader" |
+| Seed 2004, 1,000 nodes | No leader for 70 s after one machine was cut off; reads failed | Every node opened TLS connections to etcd, timed out and retried | "Let most nodes ask a keeper who leads, not etcd" |
+
+The seeded faults heal within 6 s, so they could not find the fourth. Reading the leader's code suggested
+it, and the `lasting_` cases, whose faults never heal, were added for it.
+
+Seen and not fixed. None loses data:
+
+- A dead link between two followers, or a follower that cannot be dialled, stalls a small job for about 30 s.
+  A follower that cannot dial stalled an upload for 60 s, and that case once took 98 s in all.
+- A failed upload's partial files hold their space for 60 s.
+- With most keepers' disks full there is no leader, so `rm` cannot free space, and the error takes 120 s.
+- `crash_free` also turns false after a disk error, a broken connection or a straggler. The checker only
+  demands that some fault came before.
+
+## Tests that were wrong
+
+- `scrub_finds_rot` destroyed a second machine once `ls` showed nothing at risk. That was 40 ms after the
+  scrub's find and before any heartbeat, so it destroyed the last copy. It now waits until `verify` passes.
+- The planted bug "removal is forgotten" went unnoticed in six runs of one round each. With the usual four
+  rounds it is caught.
+
+## Runs
+
+| Product | Runs | Passed |
+|---|---|---|
+| 9dcc0b5, before any fix | Seeds 1-110 | 107: all but 19, 29 and 39 |
+| 9dcc0b5 | The first 16 directed cases | 13: all but `add_and_drain`, `all_disks_full` and `scrub_finds_rot` |
+| With the first three fixes (41ad312, built before its last rebase) | Seeds 1-1000 | 1,000 |
+| 12773f5 | The 30 `lasting_` cases | 29 |
+| With four fixes (d989eac, likewise) | Seed 2001, `--nodes 200 --machines 20` | Yes, 27 s |
+| The same | Seed 2002, `--nodes 1000 --machines 50` | Yes, 76 s |
+| The same | Seed 2004, as above with `--job-kib 65536` | No |
+| With all five (e09b420) | Seed 2004, the same options | Yes, 169 s; the new leader came 4.4 s after the cut |
+| e09b420 | All 47 directed cases | 47 |
+| e09b420 | Seeds 1001-1100 | 100 |
+
+The 1,000 seeds took 28 minutes, 24 at a time: 17 to 101 s each, with a median of 36 s. They ran 24,464 jobs, of
+which 22,418 committed, and 43,323 reads. They held 4,359 faults, and a commit was held back for one 1,792 times.
+Every run then lost all power and one machine. The jobs at 1,000 nodes were small, with one to three ranges.
+
+All six planted bugs are caught within seeds 1-6: a skipped fsync of a file, and of a folder; a range counted
+twice; a commit before the second copy; a D that ignores range boundaries; and a removal that does nothing.
