@@ -40,6 +40,14 @@ class StoreTest : public testing::Test {
     for (const pb::FileName& name : store_->names()) keys.insert(to_key(name));
     return keys;
   }
+  // Damaged files get random names, so those can only be counted.
+  void expect_listed(const std::set<FileKey>& sound, size_t damaged) const {
+    std::set<FileKey> keys = listed();
+    for (const pb::FileName& name : store_->names())
+      if (name.kind() == pb::KIND_DAMAGED && name.job() == kJob) keys.erase(to_key(name));
+    EXPECT_EQ(keys, sound);
+    EXPECT_EQ(listed().size(), sound.size() + damaged);
+  }
 
   TestFolder folder_;
   std::unique_ptr<Store> store_ = std::make_unique<Store>(folder_.path(), "n0");
@@ -61,7 +69,7 @@ TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
   EXPECT_FALSE(exists(store_->path_of(spare).replace_filename("run-2-0")));
 }
 
-TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreNotListed) {
+TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreListedOnlyAsDamaged) {
   const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
   store_->add_source(source, {}, {draft()});
   store_->sync_source(source);
@@ -70,10 +78,10 @@ TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreNotListed) {
   std::filesystem::remove(store_->path_of(source).replace_filename("run-1-0"));
   resize_file(store_->path_of(cut), 20);
   restart();
-  EXPECT_EQ(listed(), std::set{to_key(flipped)});
+  expect_listed({to_key(flipped)}, 2);
   File::open_for_writing(store_->path_of(flipped)).write_at(10, "rot");
   EXPECT_THROW(store_->guard(flipped, [&] { check_file(store_->open(flipped), flipped.kind()); }), Error);
-  EXPECT_TRUE(listed().empty());
+  expect_listed({}, 3);
 }
 
 TEST_F(StoreTest, AnOrderToDeleteNeedsTheLatestFence) {
