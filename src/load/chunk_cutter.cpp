@@ -24,26 +24,36 @@ std::optional<ChunkFile> ChunkCutter::next(const std::function<void()>& check) {
   std::optional<ChunkFile> chunk;
   std::string lines;
   for (uint64_t bytes = 0; bytes < goal_bytes; bytes += lines.size()) {
-    check();
-    if (!take_lines(std::min(goal_bytes - bytes, kFrameBytes), lines)) break;
+    if (!take_lines(std::min(goal_bytes - bytes, kFrameBytes), lines, check)) break;
     if (!chunk) chunk.emplace(options_.scratch);
     chunk->add(lines);
   }
   return chunk;
 }
 
-bool ChunkCutter::take_lines(uint64_t bytes, std::string& lines) {
+// One hold of the lock, so that threads do not deal a pipe's short reads out among their chunks.
+bool ChunkCutter::take_lines(uint64_t bytes, std::string& lines, const std::function<void()>& check) {
   const std::lock_guard lock(mutex_);
+  lines.clear();
+  while (lines.size() < bytes) {
+    check();
+    if (!refill()) break;
+    const uint64_t wanted_bytes = std::min<uint64_t>(bytes - lines.size(), unread_.size());
+    const size_t size = unread_.find('\n', wanted_bytes - 1) + 1;
+    lines.append(unread_.substr(0, size));
+    unread_.remove_prefix(size);
+  }
+  taken_bytes_ += lines.size();
+  return !lines.empty();
+}
+
+bool ChunkCutter::refill() {
   if (unread_.empty() && !ended_) {
     ended_ = true;  // stays so if the reader throws, which must not be called again
     unread_ = {buffer_.data(), reader_.read(buffer_.data(), buffer_.size())};
     ended_ = unread_.empty();
   }
-  if (ended_) return false;
-  lines = unread_.substr(0, unread_.find('\n', std::min<uint64_t>(bytes, unread_.size()) - 1) + 1);
-  unread_.remove_prefix(lines.size());
-  taken_bytes_ += lines.size();
-  return true;
+  return !ended_;
 }
 
 void ChunkCutter::add_header(std::string_view line) {

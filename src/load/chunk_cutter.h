@@ -31,7 +31,8 @@ class ChunkCutter {
 
  private:
   // Replaces `lines` with about this many bytes of whole lines. False at the end.
-  bool take_lines(uint64_t bytes, std::string& lines);
+  bool take_lines(uint64_t bytes, std::string& lines, const std::function<void()>& check);
+  bool refill();  // false at the end
   void add_header(std::string_view line);
   void flush_headers();
 
