@@ -14,6 +14,8 @@ namespace {
 constexpr int64_t kFirstTimeoutMs = 600;
 constexpr int64_t kLongestTimeoutMs = 2400;
 constexpr std::chrono::milliseconds kPauseBetweenRounds{50};
+// Members notice a dead leader within two seconds, and a split vote takes as long again.
+constexpr int64_t kElectionMs = 4000;
 constexpr unsigned kHttpOk = 200;
 
 // Bad request, not found, failed precondition, and out of space.
@@ -75,8 +77,23 @@ EtcdClient::Json EtcdClient::call_member(size_t member, const std::string& metho
 }
 
 bool EtcdClient::member_serves(size_t member, int64_t timeout_ms) {
+  return member_reads(member, true, timeout_ms);
+}
+
+bool EtcdClient::member_serves_after_election(size_t member, int64_t timeout_ms) {
+  const KeepTrying keep_trying = for_ms(kElectionMs);
+  while (member_reads(member, false, timeout_ms)) {
+    if (member_serves(member, timeout_ms)) return true;
+    if (!keep_trying()) break;
+    std::this_thread::sleep_for(kPauseBetweenRounds);
+  }
+  return false;
+}
+
+bool EtcdClient::member_reads(size_t member, bool needs_quorum, int64_t timeout_ms) {
   try {
-    call_member(member, "kv/range", {{"key", to_base64("health")}}, timeout_ms);
+    const Json request = {{"key", to_base64("health")}, {"serializable", !needs_quorum}};
+    call_member(member, "kv/range", request, timeout_ms);
     return true;
   } catch (const Error&) {
     return false;

@@ -37,10 +37,13 @@ class EtcdClient {
                    Charge charge = {});
   // Whether the member answers a read that needs a quorum.
   bool member_serves(size_t member, int64_t timeout_ms);
+  // The same, but a member that runs gets the time to elect a new leader.
+  bool member_serves_after_election(size_t member, int64_t timeout_ms);
 
   uint64_t wire_bytes() const { return wire_bytes_; }
 
  private:
+  bool member_reads(size_t member, bool needs_quorum, int64_t timeout_ms);
   void count_bytes(Charge charge);
 
   EtcdAccess& access_;

@@ -64,7 +64,8 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
 Json describe_member(const ClusterFile& cluster, EtcdAccess& access, size_t member) {
   const EtcdConfig& config = cluster.etcd[member];
   const std::optional<pid_t> pid = cluster.local ? running_pid(etcd_pid_file(cluster, member)) : std::nullopt;
-  const bool serves = (pid || !cluster.local) && EtcdClient(access).member_serves(member, kProbeMs);
+  const bool serves =
+      (pid || !cluster.local) && EtcdClient(access).member_serves_after_election(member, kProbeMs);
   return {{"machine", config.machine},
           {"address", config.address},
           {"state", serves ? "up" : "down"},
