@@ -16,8 +16,8 @@ from pathlib import Path
 
 from .shell import Command, background, run, wait_until
 
-SUBNET = "10.77.0.0/16"
-CLIENT_ADDRESS = "10.77.255.1"
+SUBNET = "10.201.0.0/16"
+CLIENT_ADDRESS = "10.201.255.1"
 # Of a full Ethernet frame, as tc counts it, this much is TCP payload.
 PAYLOAD_SHARE = 1448 / 1514
 # A switch port buffers 20 ms, as a small office switch does at 100 Mbit/s. A host queues more.
@@ -146,7 +146,7 @@ def build_testbed(cores: list[int], links: Links, work: Path) -> Iterator[Testbe
         _add_switches(client, links)
         nodes = []
         for index, core in enumerate(cores):
-            address = f"10.77.{index // 200}.{index % 200 + 10}"
+            address = f"10.201.{index // 200}.{index % 200 + 10}"
             nodes.append(stack.enter_context(_namespace(Host(f"{name}-{index}", address, core))))
             switch = "switch1" if links.uplink_mbit > 0 and 2 * index >= len(cores) else "switch0"
             _plug_in(client, nodes[-1], index, switch, links)

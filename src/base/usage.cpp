@@ -1,7 +1,10 @@
 #include "base/usage.h"
 
+#include <sched.h>
+
 #include <ctime>
 #include <fstream>
+#include <sstream>
 #include <string>
 #include <string_view>
 
@@ -29,5 +32,26 @@ uint64_t process_cpu_ms() { return clock_ms(CLOCK_PROCESS_CPUTIME_ID); }
 uint64_t thread_cpu_ms() { return clock_ms(CLOCK_THREAD_CPUTIME_ID); }
 uint64_t resident_bytes() { return status_bytes("VmRSS:"); }
 uint64_t peak_resident_bytes() { return status_bytes("VmHWM:"); }
+
+CoreTicks core_ticks() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  CoreTicks ticks;
+  std::ifstream stat("/proc/stat");
+  std::string line;
+  std::getline(stat, line);  // the sum of all cores
+  while (std::getline(stat, line) && line.starts_with("cpu")) {
+    // The core's number, then: user, nice, system, idle, waiting for disks, two kinds of interrupt, stolen.
+    std::istringstream fields(line.substr(3));
+    size_t core = 0;
+    fields >> core;
+    uint64_t value = 0;
+    for (int field = 0; CPU_ISSET(core, &allowed) && field < 8 && fields >> value; ++field) {
+      ticks.all += value;
+      if (field == 3 || field == 4) ticks.idle += value;
+    }
+  }
+  return ticks;
+}
 
 }  // namespace prefixsort

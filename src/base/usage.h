@@ -9,4 +9,11 @@ uint64_t thread_cpu_ms();
 uint64_t resident_bytes();
 uint64_t peak_resident_bytes();
 
+// How the cores that this process may run on have spent their time, whoever used them.
+struct CoreTicks {
+  uint64_t idle = 0;
+  uint64_t all = 0;
+};
+CoreTicks core_ticks();
+
 }  // namespace prefixsort

@@ -1,5 +1,8 @@
 #include "base/workers.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 namespace prefixsort {
 
 Workers::~Workers() {
@@ -22,6 +25,9 @@ void Workers::post(std::function<void()> work) {
 }
 
 void Workers::run() {
+  // On Linux each thread has its own, and the process's id names its first thread.
+  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
+                ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
   for (;;) {
     std::unique_lock lock(mutex_);
     ++idle_;

@@ -13,7 +13,8 @@ namespace prefixsort {
 // thousand nodes may share a machine. Work must not throw.
 class Workers {
  public:
-  explicit Workers(unsigned max_threads) : max_threads_(max_threads) {}
+  // Threads with a higher `niceness` get the cores only when the process's others do not want them.
+  explicit Workers(unsigned max_threads, int niceness = 0) : max_threads_(max_threads), niceness_(niceness) {}
   ~Workers();  // drops what has not started, and waits for the rest
 
   void post(std::function<void()> work);
@@ -22,6 +23,7 @@ class Workers {
   void run();
 
   unsigned max_threads_;
+  int niceness_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<std::function<void()>> queue_;

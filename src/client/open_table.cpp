@@ -7,10 +7,12 @@ namespace {
 
 constexpr int64_t kLocatePatienceMs = 1'500;
 
-pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds) {
+pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
+                   std::optional<uint64_t> part) {
   check_name("table", name);
   pb::Request request;
   request.mutable_open_table()->set_name(name);
+  if (part) request.mutable_open_table()->set_part(*part);
   if (bounds) {
     pb::Bounds& message = *request.mutable_open_table()->mutable_bounds();
     message.set_from(bounds->from);
@@ -21,8 +23,9 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
 
 }  // namespace
 
-OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds)
-    : client_(client), view_(open(client, name, bounds)), pin_(client, view_.summary().job()) {}
+OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
+                     std::optional<uint64_t> part)
+    : client_(client), view_(open(client, name, bounds, part)), pin_(client, view_.summary().job()) {}
 
 pb::RangeView OpenTable::range(size_t range) const {
   const std::lock_guard lock(mutex_);

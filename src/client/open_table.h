@@ -19,9 +19,11 @@ struct Slice {
 // removed. Thread-safe.
 class OpenTable {
  public:
-  // Opens the ranges that overlap the bounds. Without bounds, it also lists the spread copy.
+  // Opens the ranges that overlap the bounds and have the part. Without bounds, it also lists the spread
+  // copy.
   OpenTable(ClusterClient& client, const std::string& name,
-            const std::optional<KeyBounds>& bounds = KeyBounds{});
+            const std::optional<KeyBounds>& bounds = KeyBounds{},
+            std::optional<uint64_t> part = std::nullopt);
 
   ClusterClient& client() const { return client_; }
   const pb::TableSummary& summary() const { return view_.summary(); }

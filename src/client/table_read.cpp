@@ -20,7 +20,7 @@ std::vector<Slice> slices_of(OpenTable& table, const Selection& selection) {
 
 TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
                      uint32_t max_batch_bytes)
-    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection)),
+    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part),
       cursor_(table_, {.slices = slices_of(table_, selection),
                        .bounds = bounds_of(selection),
                        .max_batch_bytes = max_batch_bytes}) {}

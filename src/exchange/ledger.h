@@ -63,7 +63,7 @@ class Ledger {
     earned_ += (sent + 1 - proven) * 15 / 8;
     const size_t least = 2 + (sent / 4);
     const uint64_t all = spare(least, spent);
-    const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (4 * sent));
+    const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (sent * sent / 4));
     return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
   }
 

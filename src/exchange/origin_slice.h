@@ -23,6 +23,9 @@ class OriginSlice {
  public:
   OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes);
 
+  // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
+  void set_codec(Codec codec) { packing_.codec = codec; }
+
   // Both prepare the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes);
   void open_whole(const SourceRuns& runs, const Bounds& bounds);

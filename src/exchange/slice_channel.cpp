@@ -6,7 +6,7 @@
 namespace prefixsort {
 namespace {
 
-// Enough to fill a link across a long round trip, and few enough not to flood a switch's queue.
+// Replies are unpacked as each origin finishes, so only this many are ever half received.
 constexpr size_t kOriginsAtOnce = 32;
 
 struct Conversation {

@@ -90,10 +90,12 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
-    if (number >= first && parts > 0) *view.add_ranges() = view_range(office, custodian, number, first_part);
+    const bool has_part =
+        request.has_part() ? request.part() >= first_part && request.part() - first_part < parts : parts > 0;
+    if (number >= first && has_part) *view.add_ranges() = view_range(office, custodian, number, first_part);
     first_part += parts;
   }
-  if (request.has_bounds() || custodian.mirrored()) return view;
+  if (request.has_bounds() || request.has_part() || custodian.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, office.roster.holdings().of_job(job))) {
     if (!office.roster.world().up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_SPARE))
       continue;

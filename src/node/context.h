@@ -10,6 +10,7 @@
 #include "node/plans.h"
 #include "node/store.h"
 #include "node/tasks.h"
+#include "protocol/call_window.h"
 
 namespace prefixsort {
 
@@ -29,11 +30,13 @@ struct NodeContext {
   Store store;
   TapeBudget tapes;
   Network network;
+  CallWindow window{network};
   Tasks tasks;
   Plans plans{network};
   Accounts accounts{network, self};
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
+  std::atomic<uint64_t> pulls = 0;
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;

@@ -51,7 +51,7 @@ pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
   return node.store.guard(request.name(), [&] {
     const KeyFile file(node.store.open(request.name()));
-    const size_t max_bytes = std::min<size_t>(request.max_bytes(), 2 * node.limits.packet_bytes);
+    const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
     pb::Blocks reply;
     std::string& blocks = *reply.mutable_blocks();
     uint64_t block =

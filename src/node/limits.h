@@ -22,7 +22,8 @@ struct Limits {
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
     training_bytes = std::min<uint64_t>(shared_bytes / 32, 5 << 20);
     chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
-    packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 16, 16 << 10, kMaxPacketBytes);
+    packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 16, 16 << 10, 64 << 10);
+    page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
@@ -34,7 +35,8 @@ struct Limits {
   uint64_t window_bytes;    // of zstd input
   uint64_t training_bytes;  // training takes about ten times this
   size_t chunk_bytes;
-  size_t packet_bytes;
+  size_t packet_bytes;  // before packing
+  size_t page_bytes;    // of a reply to a reader
 };
 
 }  // namespace prefixsort

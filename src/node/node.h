@@ -34,7 +34,8 @@ class Node {
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock.
   Workers sorting_{1};
-  Workers ranges_{context_.limits.ranges_at_once};
+  // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
+  Workers ranges_{context_.limits.ranges_at_once, 10};
   Workers copies_{context_.limits.ranges_at_once};
   Workers sampling_{kJobsAtOnce + 1};
   Workers serving_{context_.limits.serving_threads};

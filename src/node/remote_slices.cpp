@@ -35,7 +35,12 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   origin.calling = true;
   pb::Request wrapped;
   *wrapped.mutable_slice() = std::move(request);
-  calls_.start(position, origin_of(lineup_[position]), wrapped, {{job_, counter}});
+  const NodeId peer = origin_of(lineup_[position]);
+  if (peer == node_.self.node) {
+    calls_.start(position, peer, wrapped, {{job_, counter}});
+  } else {
+    calls_.start(position, peer, wrapped, {{job_, counter}}, node_.window, rank_);
+  }
 }
 
 SliceChannel::Answer RemoteSlices::next() {
@@ -56,6 +61,7 @@ SliceChannel::Answer RemoteSlices::next() {
 
 void RemoteSlices::check() {
   task_.check();
+  node_.window.pump();
   for (const NodeId peer : task_.abandoned_peers()) {
     for (size_t at = 0; at < lineup_.size(); ++at) {
       if (origin_of(lineup_[at]) == peer && !origins_[at].finished) task_.check(peer);

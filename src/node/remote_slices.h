@@ -36,6 +36,7 @@ class RemoteSlices : public SliceChannel {
   pb::SliceRequest opening_;
   std::vector<Origin> origins_;
   Calls calls_;
+  uint64_t rank_ = ++node_.pulls;  // older pulls go first
   uint64_t sort_bytes_ = 0;
   NodeId culprit_ = kNoNode;
   size_t last_position_ = 0;

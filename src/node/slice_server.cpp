@@ -2,6 +2,21 @@
 
 namespace prefixsort {
 
+std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
+  node_.store.holding(source);  // throws if it has been set aside since it was opened
+  std::unique_lock lock(mutex_);
+  if (const auto found = open_runs_.find(to_key(source)); found != open_runs_.end()) return found->second;
+  lock.unlock();
+  auto runs = std::make_shared<const SourceRuns>(node_.store.open_runs(source));
+  lock.lock();
+  return open_runs_[to_key(source)] = std::move(runs);
+}
+
+void SliceServer::choose_codec(Session& session) {
+  if (session.adapts)
+    session.slice.set_codec(effort_.take_turn(steady_ms()) ? Codec::kSmall : Codec::kBalanced);
+}
+
 pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, Peer owner) {
   const bool whole = request.step() == pb::SliceRequest::WHOLE;
   const auto loaded = whole ? nullptr : node_.plan(job, request.plan_epoch());
@@ -9,12 +24,15 @@ pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, 
                               : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
   if (owner.node == node_.self.node) packing.codec = Codec::kNone;
-  const std::shared_ptr<Session> session(
-      new Session{job, owner, OriginSlice(node_.tapes, std::move(packing), node_.limits.packet_bytes)});
+  const bool adapts = packing.codec == Codec::kSmall;
+  const std::shared_ptr<Session> session(new Session{
+      job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), node_.limits.packet_bytes)});
 
+  choose_codec(*session);
   const pb::FileName source = file_name(job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {
-    const SourceRuns runs = node_.store.open_runs(source);
+    const auto held = runs_of(source);
+    const SourceRuns& runs = *held;
     if (whole) {
       session->slice.open_whole(runs, bounds);
     } else {
@@ -51,6 +69,8 @@ pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job
   try {
     const std::lock_guard session_lock(session->mutex);
     session->used_ms = steady_ms();
+    if (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS)
+      choose_codec(*session);
     const bool closing = request.step() == pb::SliceRequest::CLOSE;
     pb::SliceReply reply = closing ? pb::SliceReply() : session->slice.answer(request);
     if (closing || session->slice.finished()) close();
@@ -70,6 +90,7 @@ void SliceServer::close_idle() {
   constexpr int64_t kIdleLimitMs = 3'600'000;
   const int64_t now_ms = steady_ms();
   const std::lock_guard lock(mutex_);
+  open_runs_.clear();
   std::erase_if(sessions_, [&](const auto& entry) { return now_ms - entry.second->used_ms > kIdleLimitMs; });
 }
 

@@ -6,6 +6,7 @@
 
 #include "exchange/origin_slice.h"
 #include "node/context.h"
+#include "node/effort.h"
 
 namespace prefixsort {
 
@@ -16,7 +17,7 @@ class SliceServer {
 
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
   void close_job(uint64_t job);
-  // Closes sessions that their owners must have given up.
+  // Closes sessions that their owners must have given up, and files that may have been deleted.
   void close_idle();
 
  private:
@@ -24,15 +25,22 @@ class SliceServer {
   struct Session {
     uint64_t job;
     Peer owner;
+    bool adapts;  // its codec to the cores that are free
     OriginSlice slice;
     std::atomic<int64_t> used_ms = steady_ms();
     std::mutex mutex;
   };
   pb::SliceReply open(const pb::SliceRequest& request, uint64_t job, Peer owner);
 
+  std::shared_ptr<const SourceRuns> runs_of(const pb::FileName& source);
+
+  void choose_codec(Session& session);
+
   NodeContext& node_;
+  Effort effort_{heartbeat_ms(node_.cluster.get()->nodes.size()) / 2};
   std::mutex mutex_;
   std::map<uint32_t, std::shared_ptr<Session>> sessions_;
+  std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
   uint32_t last_session_;
 };
 

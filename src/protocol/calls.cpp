@@ -4,15 +4,24 @@ namespace prefixsort {
 
 constexpr int64_t kCheckEveryMs = 100;
 
-void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
+Network::Callback Calls::expect(size_t tag) {
   ++in_flight_;
-  network_.call(peer, request.SerializeAsString(), options, [inbox = inbox_, tag](Reply reply) {
+  return [inbox = inbox_, tag](Reply reply) {
     {
       const std::lock_guard lock(inbox->mutex);
       inbox->replies.push_back({tag, std::move(reply)});
     }
     inbox->arrived.notify_one();
-  });
+  };
+}
+
+void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
+  network_.call(peer, request.SerializeAsString(), options, expect(tag));
+}
+
+void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options,
+                  CallWindow& window, uint64_t rank) {
+  window.start(rank, {peer, request.SerializeAsString(), options, expect(tag), alive_});
 }
 
 Calls::Finished Calls::next() {

@@ -7,7 +7,7 @@ namespace prefixsort {
 
 void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
                const std::function<void()>& check) {
-  constexpr uint64_t kPageBytes = 128 << 10;
+  constexpr uint64_t kPageBytes = 40 << 10;
   constexpr size_t kPagesInFlight = 4;
   const uint64_t upload = random_id();
   const uint64_t size = file.size();

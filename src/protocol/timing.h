@@ -18,7 +18,7 @@ constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static
 
 // How many ranges a node works on at once: enough that its link is busy while one is being merged.
 constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads) {
-  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + 2));
+  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + 4));
 }
 
 constexpr unsigned kJobsAtOnce = 3;
