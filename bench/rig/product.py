@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .shell import BenchError, Command, background, run, wait_until
 from .testbed import Testbed
@@ -34,6 +35,19 @@ class Product:
     def command(self, *words: str | Path) -> Command:
         command: Command = ["env", f"PREFIXSORT_CLUSTER={self.work / 'cluster.json'}", self.binary, *words]
         return self.testbed.client.wrap(command) if self.testbed else command
+
+    def start_nodes(self, stack: contextlib.ExitStack) -> None:
+        """One on each host of the testbed, until the stack is closed."""
+        assert self.testbed
+        for index, host in enumerate(self.testbed.nodes):
+            name = f"n{index}"
+            command: Command = [self.binary, "node", "--cluster", self.work / "cluster.json", "--name", name]
+            stack.enter_context(background(host.wrap(command), self.work / f"{name}.log"))
+
+    def ask(self, *words: str) -> dict[str, Any]:
+        """Runs a command that prints JSON."""
+        answer: dict[str, Any] = json.loads(run(self.command(*words)))
+        return answer
 
     def sort(self, trial: Trial) -> None:
         report = self.work / "report.json"
@@ -74,17 +88,7 @@ def start_product(product: Product) -> Iterator[Product]:
         if product.testbed:
             hosts = ",".join(node.address for node in product.testbed.nodes)
             run(product.command("cluster", "init", "--hosts", hosts, "--data-dir", work / "data", *shared))
-            for index, node in enumerate(product.testbed.nodes):
-                name = f"n{index}"
-                command: Command = [
-                    product.binary,
-                    "node",
-                    "--cluster",
-                    work / "cluster.json",
-                    "--name",
-                    name,
-                ]
-                stack.enter_context(background(node.wrap(command), work / f"{name}.log"))
+            product.start_nodes(stack)
         else:
             run(product.command("cluster", "up", "--nodes", str(product.options.nodes), *shared))
             stack.callback(run, product.command("cluster", "down"))

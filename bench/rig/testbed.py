@@ -48,6 +48,11 @@ class Host:
     def pids(self) -> list[int]:
         return [int(pid) for pid in run(["ip", "netns", "pids", self.namespace]).split()]
 
+    def signal_all(self, number: signal.Signals) -> None:
+        for pid in self.pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
     def ip(self, *lines: str) -> None:
         run(["ip", "-n", self.namespace, "-batch", "-"], "\n".join(lines) + "\n")
 
@@ -72,6 +77,17 @@ class Testbed:
                     stack.callback(run, [*tc, "del", "dev", device, "root"])
             yield
 
+    def recap(self, index: int, mbit: float) -> None:
+        """Changes one node's cap, both ways, while the links are capped."""
+        ends = [(self.nodes[index], "eth0", HOST_QUEUE_S), (self.client, f"port{index}", SWITCH_QUEUE_S)]
+        for host, device, queue_s in ends:
+            change = ["tc", "-n", host.namespace, "qdisc", "change", "dev", device, "root"]
+            run([*change, *_token_bucket(mbit, queue_s)])
+
+    def cut_off(self, index: int) -> None:
+        """The node's link stays up, but leads nowhere."""
+        self.client.ip(f"link set port{index} nomaster")
+
 
 def _token_bucket(mbit: float, queue_s: float) -> list[str]:
     bytes_per_s = mbit * 1e6 / 8
@@ -87,9 +103,7 @@ def _namespace(host: Host) -> Iterator[Host]:
         host.ip("link set lo up")
         yield host
     finally:
-        for pid in host.pids():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+        host.signal_all(signal.SIGKILL)
         run(["ip", "netns", "del", host.namespace])
 
 

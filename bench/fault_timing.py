@@ -1,0 +1,256 @@
+"""Times jobs, reads and repairs on capped links while machines fail, and checks every output.
+
+sudo python3 -m bench.fault_timing --input DIR --mbit 5 none kill slow-leader
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from .rig.answers import check_parts
+from .rig.product import TABLE, Product, ProductOptions, start_product
+from .rig.shell import BUILD, BenchError, run, wait_until
+from .rig.testbed import Links, Testbed, build_testbed
+from .rig.traffic import payload_bytes, reset_payload_counts
+from .rig.workload import Workload, deal_shards
+
+Figures = dict[str, Any]
+LIMIT_S = 1800
+
+
+@dataclass
+class Case:
+    """One job on a fresh cluster, and what was measured of it."""
+
+    product: Product
+    testbed: Testbed
+    stack: contextlib.ExitStack
+    moment: float
+    figures: Figures
+    job: str = ""
+    start_s: float = 0
+
+    def submit(self, mirror: str = "after-commit") -> None:
+        self.start_s = time.monotonic()
+        words = ["--shared", str(self.product.workload.source / "*"), "--mirror", mirror, "--detach"]
+        self.job = run(self.product.command("submit", TABLE, *words)).strip()
+
+    def note_time(self, name: str) -> None:
+        self.figures[name] = round(time.monotonic() - self.start_s, 2)
+
+    def share_done(self) -> float:
+        view = self.product.ask("job", "status", self.job, "--json")
+        if view["state"] not in ("queued", "running"):
+            raise BenchError(f"the job was {view['state']} too soon; choose an earlier --moment")
+        return float(view["done"] / view["total"]) if view["phase"] == "exchanging" else 0
+
+    def wait_for_share(self, share: float) -> None:
+        wait_until(lambda: self.share_done() >= share, "the exchange to get that far", LIMIT_S)
+        self.note_time("fault_s")
+
+    def wait_for_commit(self) -> None:
+        run(self.product.command("job", "wait", self.job))
+        self.note_time("commit_s")
+        self.figures["kernel_bytes"] = payload_bytes(self.testbed)
+        report = self.product.ask("job", "report", self.job)
+        self.figures |= {key: report[key] for key in ("ranges", "ranges_kept", "races", "parts", "bytes")}
+
+    def wait_for_mirror(self) -> None:
+        run(self.product.command("job", "wait", self.job, "--mirrored"))
+        self.note_time("mirrored_s")
+
+    def pick(self, leader: bool) -> int:
+        """The leader, or else a node that neither leads nor hosts etcd."""
+        status = self.product.ask("cluster", "status", "--json")
+        hosts = {member["machine"] for member in status["etcd"]}
+        return max(
+            index
+            for index, node in enumerate(status["nodes"])
+            if (node["name"] == status["leader"]) == leader and (leader or node["machine"] not in hosts)
+        )
+
+    def folders(self) -> list[Path]:
+        return [Path(node["dir"]) for node in self.product.ask("cluster", "status", "--json")["nodes"]]
+
+    def read_table(self) -> float:
+        """Reads and checks all parts, 16 at a time, and returns how long that took."""
+        start_s = time.monotonic()
+        parts = range(self.figures["parts"])
+        readers = [self.product.command("cat", TABLE, "--part", str(part)) for part in parts]
+        check_parts(readers, self.product.workload.totals)
+        return round(time.monotonic() - start_s, 2)
+
+
+FAULTS: dict[str, Callable[[Testbed, int], None]] = {
+    "kill": lambda testbed, node: testbed.nodes[node].signal_all(signal.SIGKILL),
+    "pause": lambda testbed, node: testbed.nodes[node].signal_all(signal.SIGSTOP),
+    "cut": Testbed.cut_off,
+    "slow": lambda testbed, node: testbed.recap(node, testbed.links.node_mbit / 10),
+}
+
+
+def _no_fault(case: Case) -> None:
+    case.submit()
+    case.wait_for_commit()
+
+
+def _one_fault(fault: str, leader: bool, case: Case) -> None:
+    victim = case.pick(leader)
+    case.submit()
+    case.wait_for_share(case.moment)
+    FAULTS[fault](case.testbed, victim)
+    case.wait_for_commit()
+
+
+def _restart_all(case: Case) -> None:
+    case.submit()
+    case.wait_for_share(0.5)
+    case.figures["share_before"] = case.share_done()
+    with ThreadPoolExecutor(len(case.testbed.nodes)) as pool:
+        list(pool.map(lambda host: host.signal_all(signal.SIGKILL), case.testbed.nodes))
+    case.figures["segments_before"] = len(list(case.product.work.rglob("*segment*")))
+    case.product.start_nodes(case.stack)
+    wait_until(lambda: case.share_done() > 0, "the exchange to go on", LIMIT_S)
+    case.note_time("resumed_s")
+    case.figures["share_after"] = case.share_done()
+    case.wait_for_commit()
+
+
+def _commit_and_settle(mirror: str, case: Case) -> list[Figures]:
+    """Returns the parts, once the table is in the state that the mode leaves it in."""
+    case.submit(mirror)
+    case.wait_for_commit()
+    if mirror == "after-commit":
+        case.wait_for_mirror()
+    time.sleep(3)  # for the runs to be freed
+    case.figures["bytes"] = case.product.ask("job", "report", case.job)["bytes"]
+    table = case.product.ask("ls", TABLE, "--json")
+    case.figures["stored_bytes"] = table["stored_bytes"]
+    case.figures["holder_sets"] = len({tuple(part["machines"]) for part in table["parts"]})
+    return list(table["parts"])
+
+
+def _destroy(case: Case, victim: int) -> None:
+    folder = case.folders()[victim]
+    FAULTS["kill"](case.testbed, victim)
+    case.start_s = time.monotonic()
+    shutil.rmtree(folder)
+
+
+def _repair(mirror: str, case: Case) -> None:
+    """Times count from the loss. The last part that the machine held is the last to be rebuilt."""
+    parts = _commit_and_settle(mirror, case)
+    victim = case.pick(leader=False)
+    held = [part["part"] for part in parts if f"n{victim}" in part["nodes"]]
+    other = next(part["part"] for part in parts if part["part"] not in held)
+    _destroy(case, victim)
+
+    def read(name: str, part: int) -> None:
+        run(["sh", "-c", '"$@" >/dev/null', "sh", *case.product.command("cat", TABLE, "--part", str(part))])
+        case.note_time(name)
+
+    def at_risk() -> bool:
+        return bool(case.product.ask("ls", "--json")["tables"][0]["at_risk"])
+
+    with ThreadPoolExecutor() as pool:
+        probes = {"read_other_s": other, "read_first_lost_s": held[0], "read_last_lost_s": held[-1]}
+        reads = pool.map(read, probes, probes.values())
+        wait_until(at_risk, "the loss to be seen")
+        wait_until(lambda: not at_risk(), "the repair", LIMIT_S)
+        case.note_time("repaired_s")
+        list(reads)
+
+
+def _degraded_read(mirror: str, case: Case) -> None:
+    _commit_and_settle(mirror, case)
+    case.figures["healthy_read_s"] = case.read_table()
+    _destroy(case, case.pick(leader=False))
+    case.figures["degraded_read_s"] = case.read_table()
+
+
+CASES: dict[str, Callable[[Case], None]] = {
+    "none": _no_fault,
+    **{fault: partial(_one_fault, fault, False) for fault in FAULTS},
+    **{f"{fault}-leader": partial(_one_fault, fault, True) for fault in FAULTS},
+    "restart-all": _restart_all,
+    **{f"repair-{mode}": partial(_repair, mode) for mode in ("never", "after-commit", "before-commit")},
+    **{f"read-{mode}": partial(_degraded_read, mode) for mode in ("never", "after-commit", "before-commit")},
+}
+
+
+def _measure(options: argparse.Namespace, workload: Workload, name: str) -> Figures:
+    figures: Figures = {"case": name, "moment": options.moment}
+    allowed = sorted(os.sched_getaffinity(0))
+    cores = [allowed[node % len(allowed)] for node in range(options.nodes)]
+    choices = ProductOptions(options.nodes, options.memory, "after-commit", "bytes")
+    with contextlib.ExitStack() as stack:
+        work = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="psfault-", dir=options.disk)))
+        if options.logs:
+            stack.callback(_keep_logs, work, options.logs / name)
+        testbed = stack.enter_context(build_testbed(cores, Links(options.mbit, 0, 0, "cubic"), work))
+        product = Product(name, options.binary, choices, testbed, workload, work)
+        case = Case(stack.enter_context(start_product(product)), testbed, stack, options.moment, figures)
+        reset_payload_counts(testbed)
+        with testbed.capped():
+            CASES[name](case)
+        figures["load"] = round(os.getloadavg()[0])
+        case.read_table()
+    return figures
+
+
+def _keep_logs(work: Path, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    for log in work.glob("*.log"):
+        shutil.copy(log, folder)
+
+
+def _parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python3 -m bench.fault_timing", description=__doc__.splitlines()[0]
+    )
+    add = parser.add_argument
+    add("cases", nargs="+", choices=CASES, metavar="CASE", help=", ".join(CASES))
+    add("--input", type=Path, required=True, metavar="DIR", help="plain-text shards, one a node or more")
+    add("--nodes", type=int, default=16)
+    add("--mbit", type=float, default=5, help="each node's link, each way (%(default)s)")
+    add("--memory", default="256M", help="a node's (%(default)s)")
+    add("--moment", type=float, default=0.85, help="the share of the exchange done at a fault (%(default)s)")
+    add("--parallel", type=int, default=1, help="cases at once, each on its own rig")
+    add("--binary", type=Path, default=BUILD / "prefixsort")
+    add("--disk", default=tempfile.gettempdir(), metavar="DIR", help="/dev/shm is memory-backed")
+    add("--logs", type=Path, metavar="DIR", help="keep the nodes' logs here")
+    return parser.parse_args()
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    options = _parse_options()
+
+    def attempt(workload: Workload, name: str) -> bool:
+        try:
+            print(json.dumps(_measure(options, workload, name)), flush=True)
+        except BenchError as error:
+            print(f"bench: {name}: {error}", file=sys.stderr)
+            return False
+        return True
+
+    with tempfile.TemporaryDirectory() as links, ThreadPoolExecutor(options.parallel) as pool:
+        workload = deal_shards(options.input.resolve(), options.nodes, Path(links))
+        passed = list(pool.map(partial(attempt, workload), options.cases))
+    sys.exit(0 if all(passed) else 1)
+
+
+if __name__ == "__main__":
+    main()
