@@ -96,6 +96,14 @@ def test_mirror_modes(shared_cluster, name, mode):
     assert read(shared_cluster, name) == sorted(keys)
 
 
+def test_asking_for_the_report_does_not_stop_the_mirror(cluster):
+    cluster.run("gen", "binary", "--size", "100M", "--shards", 4, "--dir", cluster.inputs)
+    job = cluster.run("submit", "t", "--shared", cluster.inputs / "*", "--detach").stdout.decode().strip()
+    cluster.run("job", "wait", job)
+    wait_until(lambda: cluster.json("job", "report", job)["mirror_state"] == "done", "the mirror")
+    assert "copy_failed" not in cluster.log(cluster.leader())
+
+
 CONTENTS: dict[str, tuple[list[bytes], list[bytes]]] = {
     "empty": ([b""], []),
     "one empty key": ([b"\n"], [b""]),

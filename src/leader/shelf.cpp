@@ -102,7 +102,9 @@ void Shelf::tend(uint64_t job, Custodian::Effort effort, int64_t now_ms) {
 void Shelf::recount(uint64_t job, bool mirrored, Roster::Done done) {
   const pb::JobRecord& record = office_.records.job(job);
   const int64_t age_ms = std::max<int64_t>(1, unix_ms() - record.submitted_unix_ms());
-  collect_counts(office_, record, Counter::kUpkeep, true,
+  // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
+  const bool job_over = kept(job).custodian->idle();
+  collect_counts(office_, record, Counter::kUpkeep, job_over,
                  [=, this, done = std::move(done)](const auto& round) {
                    if (auto report = office_.records.get<pb::Report>("report", job)) {
                      merge_mirror_counts(*report, round);
