@@ -67,13 +67,13 @@ std::unique_ptr<Lease> Lease::acquire(EtcdAccess& access, EtcdClient& etcd, Node
 }
 
 Lease::Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms)
-    : etcd_(access), self_(self), id_(id), good_until_ms_(asked_ms + kTrustedMs), renewer_([this] {
-        renew_until_ended();
-      }) {}
+    : etcd_(access), self_(self), id_(id), good_until_ms_(asked_ms + kTrustedMs) {
+  for (size_t member = 0; member < access.addresses.size(); ++member)
+    renewers_.emplace_back([this, &access, member] { renew_until_ended(access, member); });
+}
 
 Lease::~Lease() {
   end({});
-  renewer_.join();
   try {
     etcd_.call("lease/revoke", {{"ID", std::to_string(id_)}}, for_ms(kResignMs));
   } catch (const Error& error) {
@@ -106,10 +106,12 @@ void Lease::run_guarded(EtcdClient& etcd, const Json& operations) const {
     fail(Fault::kStale, "this node no longer leads");
 }
 
-void Lease::renew_until_ended() {
+// On a saturated link one lost packet can hold a connection up for seconds, and a new one costs several
+// round trips. So the lease is renewed through every member at once, each on a connection that is kept.
+void Lease::renew_until_ended(EtcdAccess& access, size_t member) {
   try {
-    for (;;) {
-      renew();
+    for (EtcdClient etcd(access);;) {
+      renew(etcd, member);
       std::unique_lock lock(mutex_);
       if (ended_.wait_for(lock, kRenewalGap, [&] { return good_until_ms_ == 0; })) return;
     }
@@ -118,17 +120,19 @@ void Lease::renew_until_ended() {
   }
 }
 
-void Lease::renew() {
-  int64_t asked_ms = steady_ms();
-  const auto try_again = [&] {
-    asked_ms = steady_ms();
-    return holds();
-  };
-  const Json response = etcd_.call("lease/keepalive", {{"ID", std::to_string(id_)}}, try_again);
+void Lease::renew(EtcdClient& etcd, size_t member) {
+  const int64_t asked_ms = steady_ms();
+  Json response;
+  try {
+    response = etcd.call_member(member, "lease/keepalive", {{"ID", std::to_string(id_)}}, kPatienceMs);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable || !holds()) throw;
+    return;
+  }
   const std::scoped_lock lock(mutex_);
   if (number_field(response.at("result"), "TTL") == 0 || steady_ms() >= good_until_ms_)
     fail(Fault::kStale, "the lease ran out");
-  good_until_ms_ = asked_ms + kTrustedMs;
+  good_until_ms_ = std::max(good_until_ms_, asked_ms + kTrustedMs);
 }
 
 }  // namespace prefixsort

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "catalog/etcd_client.h"
 
@@ -41,8 +42,8 @@ class Lease {
   void confirm(EtcdClient& etcd) const;
 
  private:
-  void renew_until_ended();
-  void renew();
+  void renew_until_ended(EtcdAccess& access, size_t member);
+  void renew(EtcdClient& etcd, size_t member);
   void run_guarded(EtcdClient& etcd, const nlohmann::json& operations) const;
 
   EtcdClient etcd_;
@@ -51,7 +52,7 @@ class Lease {
   mutable std::mutex mutex_;
   std::condition_variable ended_;
   int64_t good_until_ms_;
-  std::thread renewer_;
+  std::vector<std::jthread> renewers_;  // one for each member
 };
 
 }  // namespace prefixsort
