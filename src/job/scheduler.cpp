@@ -150,6 +150,8 @@ void Scheduler::race(const Lineup& lineup) {
   if (measured_weight_ == 0) return;
   constexpr unsigned kMostRaces = 2;
   const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
+  // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
+  const uint64_t slack = 4 * std::ranges::count(load_, 0U) >= 3 * std::ssize(load_) ? 1 : 2;
   NodeId idle = 0;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     Range& range = ranges_[number];
@@ -157,7 +159,7 @@ void Scheduler::race(const Lineup& lineup) {
     const Work& latest = work_.at(range.tasks.back());
     const uint64_t usual_ms =
         std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (2 * usual_ms);
+    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);
     if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
 
     // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
