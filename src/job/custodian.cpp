@@ -66,17 +66,36 @@ void Custodian::enqueue(size_t item) {
   const Assessment state = assess(item);
   if (in_work_[item] || !needs_work(state)) return;
   std::deque<size_t>& queue = queues_[state.node];
-  // Readers wait for rebuilds, so those go first, in key order.
+  // Readers wait for rebuilds, so those go first, in key order. Then comes what has only one copy.
   const auto place =
-      state.safety != Safety::kRebuildable ? queue.end() : std::ranges::find_if(queue, [&](size_t other) {
+      state.safety == Safety::kSpread ? queue.end() : std::ranges::find_if(queue, [&](size_t other) {
         return assess(other).safety != Safety::kRebuildable;
       });
   queue.insert(place, item);
   to_visit_.insert(state.node);
 }
 
+std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& state) {
+  const pb::FileName name = name_of(item);
+  if (state.safety == Safety::kRebuildable) {
+    return rebuild_command(name.id(), state.node, subject_.splitters, static_cast<uint32_t>(item),
+                           subject_.record.spec().layout(), Counter::kMirror);
+  }
+  // While most of the runs remain, a spare makes a range safe for a fraction of a whole copy's bytes.
+  if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
+      2 * state.needed.size() < to_ids(files_.attempts.at(name.id()).note.lineup()).size()) {
+    return protect_command(name.id(), state, picker_, Counter::kMirror);
+  }
+  const NodeId target = picker_.mirror_target(state.node);
+  if (target == kNoNode) return std::nullopt;
+  return copy_command(name, state.node, target,
+                      name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror);
+}
+
 std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
   picker_.update(now_ms);
+  // Rebuilds get the links to themselves, since readers may be waiting for them.
+  if (rebuilds_ > 0) effort = Effort::kReadable;
   const Versions now(world_.version, files_.version);
   const bool new_effort = std::exchange(effort_, effort) != effort;
   if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
@@ -96,19 +115,12 @@ std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
       const size_t item = queue.front();
       const Assessment state = assess(item);
       if (in_work_[item] || !needs_work(state)) continue;
-      const pb::FileName name = name_of(item);
-      if (state.safety == Safety::kRebuildable) {
-        commands.push_back(rebuild_command(name.id(), state.node, subject_.splitters,
-                                           static_cast<uint32_t>(item), subject_.record.spec().layout(),
-                                           Counter::kMirror));
-      } else if (const NodeId target = picker_.mirror_target(state.node); target != kNoNode) {
-        const Counter counter = name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror;
-        commands.push_back(copy_command(name, state.node, target, counter));
-      } else {
-        break;
-      }
+      std::optional<NodeCommand> command = remedy(item, state);
+      if (!command) break;
+      commands.push_back(std::move(*command));
       commands.back().task = ++last_task_;
-      work_[last_task_] = {item, state.node};
+      work_[last_task_] = {item, state.node, state.safety == Safety::kRebuildable};
+      rebuilds_ += work_[last_task_].rebuilds ? 1 : 0;
       in_work_[item] = true;
       ++load_[state.node];
     }
@@ -124,6 +136,7 @@ void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   const Work& work = entry.mapped();
   picker_.update(now_ms);
   --load_[work.node];
+  rebuilds_ -= work.rebuilds ? 1 : 0;
   to_visit_.insert(work.node);
   in_work_[work.item] = false;
   if (outcome.error) {

@@ -45,11 +45,13 @@ class Custodian {
   struct Work {
     size_t item = 0;
     NodeId node = kNoNode;
+    bool rebuilds = false;
   };
   size_t items() const;
   pb::FileName name_of(size_t item) const;
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
+  std::optional<NodeCommand> remedy(size_t item, const Assessment& state);
   void collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const;
 
   Subject subject_;
@@ -63,6 +65,7 @@ class Custodian {
   std::map<NodeId, unsigned> load_;
   std::map<uint64_t, Work> work_;
   std::vector<bool> in_work_;
+  size_t rebuilds_ = 0;  // under way
   uint64_t last_task_ = 0;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;

@@ -94,6 +94,19 @@ NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, C
   return command;
 }
 
+std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
+                                           Counter counter) {
+  const bool same_holder = state.spare_holder != kNoNode && picker.usable(state.spare_holder);
+  const NodeId target = same_holder ? state.spare_holder : picker.spare_target(state.node);
+  if (target == kNoNode) return std::nullopt;
+  NodeCommand command{.node = state.node, .counter = counter, .target = target};
+  pb::Protect& protect = *command.request.mutable_protect();
+  protect.set_attempt(attempt);
+  *protect.mutable_sources() = to_id_set(target == state.spare_holder ? state.uncovered : state.needed);
+  protect.set_target(target);
+  return command;
+}
+
 NodeCommand rebuild_command(uint64_t attempt, NodeId node, const KeyList& splitters, uint32_t range,
                             const pb::Layout& layout, Counter counter) {
   NodeCommand command{.node = node, .counter = counter};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "exchange/key_list.h"
 #include "job/job_files.h"
@@ -56,6 +57,9 @@ Assessment assess_copies(const World& world, const std::vector<NodeId>& holders)
 
 // The commands that make a range safer. Their task is left to the caller.
 NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, Counter counter);
+// Sends a spare for an exposed range, if there is a node to take it.
+std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
+                                           Counter counter);
 NodeCommand rebuild_command(uint64_t attempt, NodeId node, const KeyList& splitters, uint32_t range,
                             const pb::Layout& layout, Counter counter);
 

@@ -100,16 +100,9 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
           number, attempt);
     return true;
   }
-  const bool same_holder = state.spare_holder != kNoNode && job_.picker.usable(state.spare_holder);
-  const NodeId target = same_holder ? state.spare_holder : job_.picker.spare_target(state.node);
-  if (target == kNoNode) return false;
-  NodeCommand command{.node = state.node, .counter = Counter::kReplication, .target = target};
-  pb::Protect& protect = *command.request.mutable_protect();
-  protect.set_attempt(attempt);
-  *protect.mutable_sources() = to_id_set(target == state.spare_holder ? state.uncovered : state.needed);
-  protect.set_target(target);
-  start(std::move(command), number, attempt);
-  return true;
+  std::optional<NodeCommand> command = protect_command(attempt, state, job_.picker, Counter::kReplication);
+  if (command) start(std::move(*command), number, attempt);
+  return command.has_value();
 }
 
 void Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
