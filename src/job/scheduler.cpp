@@ -138,18 +138,27 @@ void Scheduler::hand_out(const Lineup& lineup) {
   }
 }
 
+bool Scheduler::mostly_idle() const {
+  std::vector<bool> working(load_.size());
+  for (const auto& [task, work] : work_) working[work.node] = true;
+  return std::ranges::count(working, true) <= std::max<ptrdiff_t>(1, std::ssize(working) / 4);
+}
+
 void Scheduler::race(const Lineup& lineup) {
   next_race_ms_ = job_.now_ms + survey_ms(load_.size());
   if (measured_weight_ == 0) return;
   constexpr unsigned kMostRaces = 2;
   const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
   // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
-  const uint64_t slack = 4 * std::ranges::count(load_, 0U) >= 3 * std::ssize(load_) ? 1 : 2;
+  const bool quiet = mostly_idle();
+  const uint64_t slack = quiet ? 1 : 2;
   NodeId idle = 0;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     Range& range = ranges_[number];
     if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
     const Work& latest = work_.at(range.tasks.back());
+    // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
+    if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
     const uint64_t usual_ms =
         std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
     const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);

@@ -52,6 +52,7 @@ class Scheduler {
   void start(NodeCommand command, uint32_t number, uint64_t attempt);
   void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
   void hand_out(const Lineup& lineup);
+  bool mostly_idle() const;
   void race(const Lineup& lineup);
   void measure(const Work& work);
 
