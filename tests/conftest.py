@@ -1,8 +1,26 @@
 import contextlib
 import itertools
+import shutil
 
 import pytest
 from cluster_fixture import Cluster
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Pytest's own, but kept only after a failure: a cluster leaves 370 MB, and a whole run 17 GB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def shared_folders(tmp_path_factory, request):
+    """Likewise for the folders that several tests use."""
+    yield
+    if request.session.testsfailed == 0:
+        shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
 
 
 @pytest.fixture
