@@ -34,7 +34,8 @@ meter before the peer can see them. Counting them later breaks that rule, and co
 the definition of upkeep. So a hello of about 35 bytes goes ahead of TLS, names the job and counter, and is
 signed with the secret. It also lets the listener say "wrong secret" or "wrong node" in one byte, where TLS
 would say "binder does not verify", and a stranger never makes a node allocate a TLS session. The price is
-that an observer sees node numbers and a job number.
+that an observer sees node numbers and a job number. An observer can also replay a hello: that gets no further
+than the handshake, but makes the listener start one, and count its few hundred bytes against that job.
 
 The handshake keeps X25519, about 90 of its bytes, so that a secret that leaks later does not open recorded
 traffic. No TLS record holds parts of two frames: that costs 22 B a message, and makes the owner of every
