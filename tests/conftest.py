@@ -13,6 +13,7 @@ def tmp_path(tmp_path, request):
     yield tmp_path
     if request.session.testsfailed == failures:
         shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)  # keeps its name taken, since tables are named after it
 
 
 @pytest.fixture(scope="session", autouse=True)
