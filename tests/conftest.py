@@ -19,9 +19,13 @@ def tmp_path(tmp_path, request):
 @pytest.fixture(scope="session", autouse=True)
 def shared_folders(tmp_path_factory, request):
     """Likewise for the folders that several tests use."""
-    yield
-    if request.session.testsfailed == 0:
-        shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
+
+    def remove():
+        if request.session.testsfailed == 0:
+            shutil.rmtree(tmp_path_factory.getbasetemp(), ignore_errors=True)
+
+    # Later than any fixture's end, since a cluster needs its folder to stop.
+    request.config.add_cleanup(remove)
 
 
 @pytest.fixture
