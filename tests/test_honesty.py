@@ -10,6 +10,7 @@ import re
 import shutil
 import subprocess
 import time
+from functools import partial
 
 import pytest
 from cluster_fixture import run, wait_until
@@ -42,23 +43,24 @@ class Audit:
     def meters(self):
         return {node["name"]: node for node in self.api.get("/v1/cluster")["nodes"]}
 
-    def kernel_lead(self):
-        """None if bytes moved during the reading."""
+    def lead_of(self, name):
+        """False if the follower's bytes moved during the reading."""
 
         def totals():
             flows = self.kernel.read()
-            return [(sent_by(flows, name), received_by(flows, name)) for name in self.followers]
+            return sent_by(flows, name), received_by(flows, name)
 
-        before, meters, after = totals(), self.meters(), totals()
-        return before == after and [
-            (sent - sum(meters[name]["sent"].values()), received - meters[name]["received"])
-            for name, (sent, received) in zip(self.followers, after, strict=True)
-        ]
+        before, meter, after = totals(), self.meters()[name], totals()
+        return before == after and (after[0] - sum(meter["sent"].values()), after[1] - meter["received"])
+
+    def kernel_lead(self):
+        """One follower at a time: their heartbeats may be so staggered that no reading fits between all."""
+        return [wait_until(partial(self.lead_of, name), "a quiet moment") for name in self.followers]
 
     def lead_at_rest(self):
-        first = wait_until(self.kernel_lead, "a quiet moment")
+        first = self.kernel_lead()
         time.sleep(0.5)
-        return first == wait_until(self.kernel_lead, "a quiet moment") and first
+        return first == self.kernel_lead() and first
 
 
 @pytest.mark.parametrize("tls", [False, True])
