@@ -120,6 +120,8 @@ def _restart_all(case: Case) -> None:
     case.figures["share_before"] = case.share_done()
     with ThreadPoolExecutor(len(case.testbed.nodes)) as pool:
         list(pool.map(lambda host: host.signal_all(signal.SIGKILL), case.testbed.nodes))
+    wait_until(lambda: not any(host.pids() for host in case.testbed.nodes), "the nodes to end")
+    time.sleep(1)  # a process leaves its namespace before it lets go of its folder's lock
     case.figures["segments_before"] = len(list(case.product.work.rglob("*segment*")))
     case.product.start_nodes(case.stack)
     wait_until(lambda: case.share_done() > 0, "the exchange to go on", LIMIT_S)
