@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/tape.h"
 #include "catalog/cluster_watch.h"
+#include "node/abandoned_uploads.h"
 #include "node/accounts.h"
 #include "node/limits.h"
 #include "node/plans.h"
@@ -28,6 +29,7 @@ struct NodeContext {
   const Limits limits;
   const int64_t started_ms = steady_ms();
   Store store;
+  AbandonedUploads abandoned_uploads;
   TapeBudget tapes;
   Network network;
   CallWindow window{network};

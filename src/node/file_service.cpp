@@ -16,9 +16,12 @@ Path upload_path(const NodeContext& node, uint64_t upload) {
 
 void write_upload(NodeContext& node, const pb::WriteFile& request) {
   const Path path = upload_path(node, request.upload());
+  if (request.data().empty()) node.abandoned_uploads.add(request.upload());
   try {
     const File file = File::open_for_writing(path);
     file.write_at(request.offset(), request.data());
+    // Only after the write, so that whichever thread ends last removes the file.
+    if (node.abandoned_uploads.contains(request.upload())) fail(Fault::kCancelled, "the upload was given up");
   } catch (const Error&) {
     const Draft discarded(path);
     throw;

@@ -6,6 +6,7 @@ namespace prefixsort {
 
 // Uploads, copies, reads and checks of a node's stored files.
 
+// A page without data gives the upload up.
 void write_upload(NodeContext& node, const pb::WriteFile& request);
 void seal_upload(NodeContext& node, const pb::SealFile& request);
 void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task);

@@ -14,13 +14,20 @@ void send_file(Network& network, const File& file, NodeId target, const pb::File
   Calls calls(network, check);
   pb::Request request;
   request.mutable_write_file()->set_upload(upload);
-  for (uint64_t offset = 0; offset < size; offset += kPageBytes) {
-    if (calls.in_flight() == kPagesInFlight) calls.next_success();
-    request.mutable_write_file()->set_offset(offset);
-    request.mutable_write_file()->set_data(file.read_at(offset, std::min(kPageBytes, size - offset)));
+  try {
+    for (uint64_t offset = 0; offset < size; offset += kPageBytes) {
+      if (calls.in_flight() == kPagesInFlight) calls.next_success();
+      request.mutable_write_file()->set_offset(offset);
+      request.mutable_write_file()->set_data(file.read_at(offset, std::min(kPageBytes, size - offset)));
+      calls.start(0, target, request, {charge});
+    }
+    while (calls.in_flight() > 0) calls.next_success();
+  } catch (const Error&) {
+    // An empty page frees the target's space at once. If it is lost, the file goes when it is stale.
+    request.mutable_write_file()->clear_data();
     calls.start(0, target, request, {charge});
+    throw;
   }
-  while (calls.in_flight() > 0) calls.next_success();
 
   pb::SealFile& seal = *request.mutable_seal_file();
   seal.set_upload(upload);

@@ -17,11 +17,13 @@ class Stalled(Exception):
     """A healthy cluster did not get somewhere in time."""
 
 
-def await_true(condition: Callable[[], object], what: str, gap_s: float = 0.2) -> None:
-    deadline = time.monotonic() + PROGRESS_LIMIT_S
+def await_true(
+    condition: Callable[[], object], what: str, gap_s: float = 0.2, limit_s: float = PROGRESS_LIMIT_S
+) -> None:
+    deadline = time.monotonic() + limit_s
     while not condition():
         if time.monotonic() > deadline:
-            raise Stalled(f"waited {PROGRESS_LIMIT_S} s for {what}")
+            raise Stalled(f"waited {limit_s} s for {what}")
         time.sleep(gap_s)
 
 

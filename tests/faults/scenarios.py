@@ -166,13 +166,18 @@ def job_too_large_for_the_disks(bed: Testbed, client: Client) -> None:
         failed = client.submit("t", ("tail", size, size), kind, must_succeed=False)
         expect(failed["code"] == 1 and "No space left" in failed["errors"], f"unclear: {failed['errors']}")
         expect_table(client, "t", kept)
-    await_true(lambda: all(p.parent.name == kept for n in bed.nodes for p in n.disk.files()), "free space")
+
+    def space_is_free() -> bool:
+        return all(path.parent.name == kept for node in bed.nodes for path in node.disk.files())
+
+    # Well before a partial upload would be dropped as stale.
+    await_true(space_is_free, "free space", limit_s=20)
     expect_table(client, "u", client.submit("u", small, "upload")["job"])
 
 
 @scenario
 def scrub_finds_rot(bed: Testbed, client: Client) -> None:
-    """Nobody reads the tables until every damaged file has been noticed."""
+    """Nobody reads the tables until every damaged file has been noticed and replaced."""
     jobs = {mode: client.submit(mode, FIRST, "shared", "--mirror", mode)["job"] for mode in MIRROR_MODES}
     client.job("wait", jobs["after-commit"], "--mirrored")
     rotting, dice = follower(bed), Random(0)
