@@ -50,7 +50,8 @@ The aim of 1.5 is missed when there are few ranges. Short distinguishing prefixe
 node, a faster node is handed more of them, and a range whose owner is also its only origin lands whole on a
 spare's holder, which is chosen in turn and not by load. Longer prefixes were the first guess at a cure, and
 were not enough. A quota on each node's share would idle the fast nodes, so it was not built.
-`tests/test_skew.py` reports a ratio between 1.5 and 2.5 as an expected failure, except with the hot key.
+`tests/test_skew.py` reports a ratio between 1.5 and 2.5 as an expected failure if there are fewer than four
+ranges a node.
 
 ## The counters against the kernel
 

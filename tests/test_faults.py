@@ -9,7 +9,7 @@ from cluster_fixture import REPOSITORY
 from faults.network import isolated
 from faults.scenarios import SCENARIOS
 
-# These wait for the scrub's next round, for a client's patience, or for stale uploads to lapse.
+# These wait for the scrub's next round, or for a client's patience.
 SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
 
 

@@ -96,6 +96,24 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     assert report["bytes"]["upkeep"] < 4096 * (1 + report["seconds"])
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a known miss: gathering the report counts as upkeep")
+def test_a_job_adds_no_upkeep(cluster):
+    audit = Audit(cluster)
+    pattern = place(cluster, "t", deal(urls(400), 4))
+    wait_until(audit.lead_at_rest, "the cluster to rest")
+
+    def most_between_heartbeats():
+        counts = []
+        for _ in range(40):
+            counts.append(audit.meters()[audit.followers[0]]["sent"]["upkeep"])
+            time.sleep(0.05)
+        return max(after - before for before, after in itertools.pairwise(counts))
+
+    idle_bytes = most_between_heartbeats()
+    cluster.run("submit", "t", "--local", pattern, "--detach")
+    assert most_between_heartbeats() <= idle_bytes
+
+
 def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):
     keys = random_keys(40_000)
     size = 499 * len(keys)

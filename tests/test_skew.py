@@ -58,9 +58,9 @@ def test_nodes_and_parts_get_even_shares_and_keys_travel_once(eight_nodes, case)
 
     received = [node["received"] for node in report["per_node"]]
     ratio = max(received) * NODES / sum(received)
-    # A faster node is handed more ranges, and these inputs' short prefixes pay for only three a node.
-    if case != "hot_key" and 1.5 < ratio < 2.5:
-        pytest.xfail(f"a node received {ratio:.2f} x the mean, a known miss: see journal/limits.md")
+    # A faster node is handed more ranges, which shows when short prefixes pay for only three a node.
+    if report["ranges"] < 4 * NODES and 1.5 < ratio < 2.5:
+        pytest.xfail(f"a node received {ratio:.2f} x the mean, a known miss: see docs/promises.md")
     assert ratio <= 1.5
 
 

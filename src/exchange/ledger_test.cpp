@@ -12,7 +12,8 @@ constexpr uint64_t kShortPrefixDebtBytes = 2;
 
 TEST(Ledger, ThreeNodesCanPayForAllShortPrefixes) {
   const PlanBudget budget{.nodes = 3};
-  EXPECT_LT(budget.range_bytes() + budget.sample_bytes() + budget.splitter_bytes() +
+  constexpr uint64_t kCommandBytes = 54 << 10;  // for each node, as docs/byte-bound.md sets aside
+  EXPECT_LT(budget.range_bytes() + budget.sample_bytes() + budget.splitter_bytes() + (3 * kCommandBytes) +
                 (65'536 * kShortPrefixDebtBytes),
             3 * (256U << 10));
 }

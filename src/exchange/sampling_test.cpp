@@ -72,7 +72,7 @@ void expect_balance(const std::function<std::string(std::mt19937_64&)>& make_key
 
   constexpr uint64_t kRanges = 12;
   const KeyList splitters(plan_for(origins, 3, {1000, 100'000}, kRanges, 20'000).splitters());
-  ASSERT_GE(splitters.size() + 2, kRanges);
+  ASSERT_EQ(splitters.size() + 1, kRanges);
   const uint64_t mean_bytes = front_coded_bytes(keys) / kRanges;
   for (size_t range = 0; range <= splitters.size(); ++range) {
     const Bounds bounds = Bounds::of_range(splitters, range);

@@ -190,7 +190,9 @@ def scrub_finds_rot(bed: Testbed, client: Client) -> None:
             rotting.disk.flip_bit(path, dice)
     await_true(lambda: not any(p.exists() and p.stat().st_ino == i for p, i in inodes), "the scrub")
     expect("file_damaged" in bed.log(rotting), "the node did not log the damage")
-    await_repair(bed, client)
+    # No `verify`, which could itself set off the repair. The leader's order to delete shows that it knows.
+    await_true(lambda: not any(p.name.startswith("damaged") for p in rotting.disk.files()), "the repair")
+    client.await_two_copies()
     bed.destroy((rotting.machine + 1) % 4)
     await_true(lambda: client.poll("ls"), "a leader")
     for table, job in jobs.items():
