@@ -51,7 +51,7 @@ void print_summary(const Json& report) {
          format_count(report["dropped"]["headers"], "header line"));
   }
   if (!report["crash_free"].get<bool>())
-    tell("  a node was lost during the job, so the bound does not apply");
+    tell("  a node was lost, too slow or failed a task, so the bound does not apply");
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {
 }
 
 // Decides how much of each key one slice sends as head. What must be sent pays for itself out of the
-// distinguishing prefix that it proves. Anything further ahead is paid from what is left over.
+// distinguishing prefix that it proves, unless that is very short. Anything more is paid from what is left.
 // Both functions return how many bytes of `unsent` to send. `spent` is the cost of all sent so far.
 class Ledger {
  public:
