@@ -46,9 +46,9 @@ Seen and not fixed. None loses data:
 
 ## A second look at tests that were changed after they failed
 
-A checker that wrote neither the product nor these tests judged each change. Only the first two are in the history.
-The others were made before their first commit, so those verdicts rest on the test as it stands, the code and
-limits.md.
+A checker that wrote neither the product nor these tests judged each change. Only the first two and the audit of one
+follower at a time are in the history. The others were made before their first commit, so those verdicts rest on
+the test as it stands, the code and limits.md.
 
 | Test | Was it wrong? | Was the replacement as strict? | Now |
 |---|---|---|---|
@@ -60,6 +60,7 @@ limits.md.
 | `sampling_test.cpp` | Cannot tell | It let a plan have 11 of 12 ranges | It demands all 12, with the same 1.5 on balance. Passes |
 | `test_honesty.py`, upkeep | No. Upkeep should be only what flows with no job, and gathering the report is not | No. It allows 16 KB | That ceiling stays. `test_a_job_adds_no_upkeep` states the rule as an expected failure: a follower sent 283 B between two heartbeats, against 140 B at rest |
 | `test_honesty.py`, load | Cannot tell. `load` deals stretches of lines, so a chunk need not be one stretch | Strict enough. It allows a break in 500 lines, and placing by value would break at most lines | Kept |
+| `test_honesty.py`, one follower at a time | Yes. It needed a moment in which no follower sent a heartbeat | Yes. Each is still held to the byte | Kept |
 | `test_memory.py` | Cannot tell | The promise is checked in full: 64 MiB with no slack, by the report and by the kernel | Kept. The miss with many origins is in docs/promises.md |
 
 Four runs of the skew cases on overloaded cores gave 1.21 to 1.58 sorted, 1.49 to 1.88 reversed, 1.41 to 1.48 with
@@ -92,3 +93,4 @@ Every run then lost all power and one machine. The jobs at 1,000 nodes were smal
 
 All six planted bugs are caught within seeds 1-6: a skipped fsync of a file, and of a folder; a range counted
 twice; a commit before the second copy; a D that ignores range boundaries; and a removal that does nothing.
+They were all caught again at 68ded23.
