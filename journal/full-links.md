@@ -36,9 +36,10 @@ whole node. Serving the oldest range first also staggers the ranges, which the g
 The text model saves a third of the bytes and costs twice zstd's CPU. `Effort` gives it to every reply while the
 node's cores have idle time, and to as few as a quarter when they have none.
 
-Its known flaw is that it reads the cores, not the link. When *other* processes keep the cores busy on a very
-thin link, it packs lightly although the link is the limit. At 5 Mbit/s on a loaded machine, that raised the wire
-from 493 to 622-656 MB, and the time from 75 to 85-94 s. Counting only this process's own demand would be better.
+Its first form read only the cores. When *other* processes kept them busy on a very
+thin link, it packed lightly although the link was the limit. At 5 Mbit/s on a loaded machine, that raised the wire
+from 493 to 622-656 MB, and the time from 75 to 85-94 s. A node that uses under a third of a core now
+counts as having time to spare.
 
 ## Not tried
 

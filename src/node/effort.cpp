@@ -16,18 +16,23 @@ bool Effort::take_turn(int64_t now_ms) {
 
 void Effort::adjust(int64_t now_ms) {
   constexpr double kWantedIdle = 0.06;
+  constexpr double kMostIdle = 0.15;  // so that one quiet moment does not undo the rest
   constexpr double kGain = 2;
   // Even on a fast network the job was asked to save bytes.
   constexpr double kLeastShare = 0.25;
   const CoreTicks before = std::exchange(ticks_, core_ticks());
-  const bool after_rest = now_ms - std::exchange(read_ms_, now_ms) > 10 * period_ms_;
-  if (after_rest || ticks_.all <= before.all) {
+  const int64_t passed_ms = now_ms - std::exchange(read_ms_, now_ms);
+  const uint64_t cpu_before_ms = std::exchange(cpu_ms_, process_cpu_ms());
+  // Cores that others keep busy are no reason to hurry, if this node itself needs little of one.
+  const bool needs_little = 3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms);
+  if (passed_ms > 10 * period_ms_ || ticks_.all <= before.all) {
     share_ = 1;
     return;
   }
   const double idle =
       static_cast<double>(ticks_.idle - before.idle) / static_cast<double>(ticks_.all - before.all);
-  share_ = std::clamp(share_ + (kGain * (std::min(idle, 0.15) - kWantedIdle)), kLeastShare, 1.0);
+  const double room = needs_little ? kMostIdle : std::min(idle, kMostIdle);
+  share_ = std::clamp(share_ + (kGain * (room - kWantedIdle)), kLeastShare, 1.0);
 }
 
 }  // namespace prefixsort

@@ -23,6 +23,7 @@ class Effort {
   int64_t period_ms_;
   std::mutex mutex_;
   int64_t read_ms_ = 0;
+  uint64_t cpu_ms_ = 0;
   CoreTicks ticks_;
   double share_ = 1;
   double owed_ = 0;
