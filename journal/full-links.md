@@ -39,10 +39,14 @@ node's cores have idle time, and to as few as a quarter when they have none.
 Its first form read only the cores. When *other* processes kept them busy on a very
 thin link, it packed lightly although the link was the limit. At 5 Mbit/s on a loaded machine, that raised the wire
 from 493 to 622-656 MB, and the time from 75 to 85-94 s. A node that uses under a third of a core now
-counts as having time to spare.
+counts as having time to spare. With other processes using 84% of the cores, 1.4 GB at 10 Mbit/s then sent 0.252 N
+in 0.92 of the floor's time (one run). The times at 100 Mbit/s were not taken again after this change.
+
+On a quiet machine, the changes above took 8 GB from the baseline's 17.8 s to 14.1 s.
 
 ## Not tried
 
+- A text model for jobs under about 40 MB a node. They get none, and so send about the floor.
 - Starting the exchange before the sort ends. The links idle for the first 2.3 s of about 18.
 - Packing the mirror with the text model. The mirror now sends more than the job.
 - Writing segments unpacked until they are mirrored: about 8% of the CPU.
