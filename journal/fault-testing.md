@@ -86,10 +86,15 @@ the fix and passes after it.
 | e09b420 | Seeds 1001-1100 | 100 |
 | f8c7787, with the window on calls, on 8 cores | All 47 directed cases and seeds 1-100 | 147 |
 | That, with the fix for uploads | Seeds 101-130, and four directed cases | 34 |
+| 1cf01a8, after the last fix, on 16 cores | All 47 directed cases and seeds 3001-3450 | 497 |
 
 The 1,000 seeds took 28 minutes, 24 at a time: 17 to 101 s each, with a median of 36 s. They ran 24,464 jobs, of
 which 22,418 committed, and 43,323 reads. They held 4,359 faults, and a commit was held back for one 1,792 times.
 Every run then lost all power and one machine. The jobs at 1,000 nodes were small, with one to three ranges.
+
+The run on 1cf01a8 was made once, by the checker that took the second look, with the tightened cases. It had no
+failure. It ran 14,110 jobs, of which 13,133 committed, and 24,321 reads, and held a commit back for a fault 810
+times. The slowest cases were `all_disks_full` (123 s) and `lasting_cannot_dial_follower` (84 s), both known limits.
 
 All six planted bugs are caught within seeds 1-6: a skipped fsync of a file, and of a folder; a range counted
 twice; a commit before the second copy; a D that ignores range boundaries; and a removal that does nothing.
