@@ -159,7 +159,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       return true;
     case pb::Request::kRebuild:
       answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
-        rebuild_segment(context_, job, request->rebuild(), *task);
+        rebuild_segment(context_, charge, request->rebuild(), *task);
       });
       return true;
     case pb::Request::kCancel:

@@ -98,8 +98,9 @@ void protect_range(NodeContext& node, Charge charge, const pb::Protect& command,
   send_spare(node, spare, command.attempt(), command.target(), charge, task);
 }
 
-void rebuild_segment(NodeContext& node, uint64_t job, const pb::Rebuild& command, const Task& task) {
+void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
   task.check();
+  const uint64_t job = charge.job;
   std::vector<std::unique_ptr<KeyFile>> files;
   std::vector<const KeyFile*> spares;
   for (const pb::FileName& name : node.store.names(job, pb::KIND_SPARE, command.attempt())) {
@@ -111,7 +112,7 @@ void rebuild_segment(NodeContext& node, uint64_t job, const pb::Rebuild& command
   const pb::SegmentNote original = read_note(*spares.front()).segment();
   pb::SliceRequest opening;
   *opening.mutable_bounds() = command.bounds();
-  RemoteSlices channel(node, task, job, to_ids(original.lineup()), opening);
+  RemoteSlices channel(node, task, job, to_ids(original.lineup()), opening, charge.counter);
 
   const Draft segment(node.store.draft_path());
   SegmentWriter writer(File::create(segment.path()), {.bounds = Bounds::of_message(command.bounds()),

@@ -5,12 +5,13 @@
 namespace prefixsort {
 
 RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup,
-                           pb::SliceRequest opening)
+                           pb::SliceRequest opening, Counter copy_counter)
     : node_(node),
       task_(task),
       job_(job),
       lineup_(std::move(lineup)),
       opening_(std::move(opening)),
+      copy_counter_(copy_counter),
       origins_(lineup_.size()),
       calls_(node.network, [this] { check(); }) {}
 
@@ -31,6 +32,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
     request.set_source(lineup_[position]);
   }
   request.set_session(origin.session);
+  if (counter == Counter::kReplication) counter = copy_counter_;
   origin.counter = counter;
   origin.calling = true;
   pb::Request wrapped;
@@ -55,7 +57,7 @@ SliceChannel::Answer RemoteSlices::next() {
   }
   Answer answer{position, parse<pb::SliceReply>(reply.body)};
   if (origin.session == 0) origin.session = answer.reply.session();
-  origin.finished = origin.session == 0 || (origin.counter == Counter::kReplication && !answer.reply.more());
+  origin.finished = origin.session == 0 || (origin.counter == copy_counter_ && !answer.reply.more());
   return answer;
 }
 

@@ -10,7 +10,9 @@ namespace prefixsort {
 class RemoteSlices : public SliceChannel {
  public:
   // `opening` has the fields of the first request that are the same for all origins.
-  RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup, pb::SliceRequest opening);
+  // `copy_counter` pays for the steps that only copy keys: after commit they are repair, not replication.
+  RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup, pb::SliceRequest opening,
+               Counter copy_counter = Counter::kReplication);
   ~RemoteSlices() override;  // closes the sessions that are still open
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
@@ -34,6 +36,7 @@ class RemoteSlices : public SliceChannel {
   uint64_t job_;
   Ids lineup_;
   pb::SliceRequest opening_;
+  Counter copy_counter_;
   std::vector<Origin> origins_;
   Calls calls_;
   uint64_t rank_ = ++node_.pulls;  // older pulls go first
