@@ -7,6 +7,7 @@
 #include "load/load_local.h"
 #include "node/file_service.h"
 #include "node/owning.h"
+#include "node/repairing.h"
 #include "node/sample_tree.h"
 #include "node/scrubber.h"
 #include "node/sorting.h"

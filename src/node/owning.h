@@ -8,9 +8,4 @@ namespace prefixsort {
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
                            const Task& task);
 
-// Sends another spare of a segment, for sources that no longer count as a second copy.
-void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
-
-void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task);
-
 }  // namespace prefixsort

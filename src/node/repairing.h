@@ -1,0 +1,15 @@
+#pragma once
+
+#include "node/context.h"
+
+namespace prefixsort {
+
+void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
+                const Task& task);
+
+// Sends another spare of a segment, for sources that no longer count as a second copy.
+void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
+
+void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task);
+
+}  // namespace prefixsort
