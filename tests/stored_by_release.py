@@ -1,0 +1,51 @@
+"""Writes the data folders that test_upgrade.py opens. Run it once for each release, with that binary:
+
+PREFIXSORT_BINARY=prefixsort-0.1.0 /usr/bin/python3 tests/stored_by_release.py
+"""
+
+import json
+import tarfile
+import tempfile
+from pathlib import Path
+
+from cluster_fixture import Cluster, run, wait_until
+from sorted_keys import as_lines
+
+ARCHIVES = Path(__file__).resolve().parent / "stored"
+NODES = ["n0", "n1", "n2", "n3"]
+# Long and regular, so that they fill several blocks and ranges, and yet pack into little.
+KEYS = [b"org,host%d)/%d %s" % (at % 7, at * at % 1511, b"filler " * (150 + at % 2)) for at in range(1500)]
+KEYS += [b"", b"", b"\0", b"\r", b"\xff\xff", b"org", b"org,"] + [b"org,hot)/"] * 3000
+TABLES = {
+    "spread": (["--mirror", "never", "--part-size", "200K"], sorted(KEYS)),
+    "spread-unique": (["--mirror", "never", "--optimize", "cpu", "-u"], sorted(set(KEYS))),
+    "mirrored": (["--mirror", "before-commit", "--part-size", "200K"], sorted(KEYS)),
+}
+
+
+def fill(cluster):
+    for at, node in enumerate(NODES):
+        (cluster.inputs / node).write_bytes(as_lines(KEYS[at :: len(NODES)]))
+    for table, (options, _) in TABLES.items():
+        cluster.run("submit", table, "--local", cluster.inputs / "{node}", *options)
+    cluster.run("load", "loaded", stdin=as_lines(KEYS))
+    cluster.run("submit", "removed", stdin=b"key\n")
+    cluster.run("rm", "removed")
+    job = cluster.json("ls", "mirrored", "--json")["job"]
+    wait_until(lambda: not list(cluster.folder.glob(f"*/data/{job}/run-*")), "the runs to be freed")
+
+
+def main():
+    version = run("--version").stdout.decode().strip()
+    with tempfile.TemporaryDirectory() as folder:
+        with Cluster(folder) as cluster:
+            fill(cluster)
+        cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
+        # etcd's folders are large and name their ports. The keepers have the same records.
+        with tarfile.open(ARCHIVES / f"{version}.tar.xz", "w:xz") as archive:
+            for name in [*NODES, cluster.file.name]:
+                archive.add(cluster.folder / name, name)
+
+
+if __name__ == "__main__":
+    main()
