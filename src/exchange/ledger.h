@@ -67,6 +67,10 @@ class Ledger {
     return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
   }
 
+  // A key that goes whole is never tied, so only the planner's share of its prefix is held back.
+  void whole_key(uint64_t count, size_t proven) { earned_ += proven * std::min(count, kCountLimit) * 15 / 8; }
+  bool covers(uint64_t spent) const { return spent <= earned_; }
+
  private:
   static constexpr uint64_t kCountLimit = 1 << 20;  // keeps the sum far from overflow
   static constexpr uint64_t kRecordBytes = 3;

@@ -60,8 +60,9 @@ void add_chain(Origins& origins, Random& random) {
   }
 }
 
-double expect_slices_within_ledger(const Origins& origins, uint64_t seed) {
+double expect_slices_within_ledger(const Origins& origins, uint64_t seed, bool whole_keys = false) {
   TestExchange exchange(origins, seed);
+  exchange.options.packing.whole_keys = whole_keys;
   exchange.options.bounds = seed % 3 == 0 ? awkward_bounds(origins, seed) : Bounds();
   exchange.options.packet_bytes = 16 << 10;  // a node's least, and so the most framing
   TestChannel channel = exchange.channel();
@@ -97,6 +98,7 @@ TEST(Ledger, HostileSlicesStayWithinWhatTheyEarn) {
     families.at(seed % families.size())(origins, random);
     if (random() % 3 == 0) families.at(random() % families.size())(origins, random);
     worst_share = std::max(worst_share, expect_slices_within_ledger(origins, seed));
+    expect_slices_within_ledger(origins, seed, true);
   }
   RecordProperty("worst_share", std::to_string(worst_share));
   EXPECT_GT(worst_share, 0.7) << "these inputs no longer come near the limit";
@@ -106,6 +108,7 @@ TEST(Ledger, AwkwardSlicesStayWithinWhatTheyEarn) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);
     expect_slices_within_ledger(awkward_origins(seed), seed);
+    expect_slices_within_ledger(awkward_origins(seed), seed, true);
   }
 }
 

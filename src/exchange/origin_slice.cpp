@@ -22,6 +22,12 @@ void end_with_count(PacketWriter& out, uint64_t count) {
   out.end_record(count > 1);
 }
 
+void add_whole_key(PacketWriter& out, const Entry& entry, size_t known) {
+  out.add_number(known);
+  out.add_text(entry.key.substr(known));
+  end_with_count(out, entry.count);
+}
+
 }  // namespace
 
 OriginSlice::OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes)
@@ -42,8 +48,30 @@ void OriginSlice::spend(uint64_t bytes) {
   }
 }
 
+// What the keys cost is known only once they are packed, so this packs them and then looks at the ledger.
+bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
+  PacketWriter out = start_reply(packing_.heads.get());
+  Ledger ledger;
+  SliceCursor cursor(runs, bounds);
+  bool more = cursor.next();
+  for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
+    const Entry entry = cursor.entry();
+    add_whole_key(out, entry, known);
+    more = cursor.next();
+    known = more ? cursor.entry().lcp : 0;
+    ledger.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
+                                                        std::max<size_t>(entry.lcp, known)));
+  }
+  out.finish();
+  if (!local_ && !ledger.covers(out.cost_bytes())) return false;
+  spend(out.cost_bytes());
+  return true;
+}
+
 void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes) {
-  cap_bytes_ = cap_bytes;
+  cap_bytes_ = local_ ? 0 : cap_bytes;
+  whole_keys_ = last_step_ = packing_.whole_keys && try_whole_keys(runs, bounds);
+  if (whole_keys_) return;
   PacketWriter out = start_reply(packing_.heads.get());
   SliceCursor cursor(runs, bounds);
   const size_t wish = packing_.fast_network ? 4 * Ledger::kFirstWishBytes : Ledger::kFirstWishBytes;
@@ -68,10 +96,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint6
 void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
   PacketWriter out = start_reply(nullptr);
   for (SliceCursor cursor(runs, bounds); cursor.next();) {
-    const Entry& entry = cursor.entry();
-    out.add_number(entry.lcp);
-    out.add_text(entry.key.substr(entry.lcp));
-    end_with_count(out, entry.count);
+    add_whole_key(out, cursor.entry(), cursor.entry().lcp);
   }
   out.finish();
   last_step_ = true;
@@ -133,6 +158,7 @@ pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
   pb::SliceReply reply;
   if (step == pb::SliceRequest::ASKS || !reply_reader_) return reply;
   if (reply_reader_->more()) reply.set_packet(std::string(reply_reader_->fields().sized()));
+  reply.set_whole(whole_keys_);
   reply.set_more(reply_reader_->more());
   if (!reply.more()) {
     reply_reader_.reset();

@@ -18,13 +18,20 @@ namespace prefixsort {
 //   TAILS  flag: the key repeats             number: its count, if so   text: the rest, if any
 //   WHOLE  flag: the key repeats             numbers: LCP, then count if so   text: the key after the LCP
 //
-// The first key's LCP is with the range's lower bound, which both ends know. Not thread-safe.
+// A slice whose ledger pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
+// The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
 class OriginSlice {
  public:
   OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes);
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
+
+  // For an owner on this node. Nothing crosses the network, so nothing is packed or paid for.
+  void stay_local() {
+    packing_.codec = Codec::kNone;
+    local_ = true;
+  }
 
   // Both prepare the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes);
@@ -35,6 +42,7 @@ class OriginSlice {
   bool finished() const { return finished_; }
 
  private:
+  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds);
   void extend_heads();
   void send_tails();
   PacketWriter start_reply(const TextModel* model);
@@ -50,6 +58,8 @@ class OriginSlice {
   Ledger ledger_;
   uint64_t spent_bytes_ = 0;
   uint64_t cap_bytes_ = 0;
+  bool local_ = false;
+  bool whole_keys_ = false;
   bool last_step_ = false;
   bool finished_ = false;
 };

@@ -28,17 +28,31 @@ class GrowthReader {
 
 uint64_t read_count(PacketReader& record) { return record.flag() ? record.number() : 1; }
 
+// A slice's first key is coded against the range's lower bound, and a tape's is whole.
+void write_first(const KeyRecord& record, std::string_view lower_bound, Tape& tape) {
+  KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(
+      tape);
+}
+
 }  // namespace
 
 void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
   for (uint64_t index = 0; heads.next(); ++index) {
     const KeyRecord record{heads.number(), HeadTag{index, heads.flag()}.to_count(), heads.text()};
     if (index == 0) {
-      KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(
-          heads_);
+      write_first(record, lower_bound, heads_);
     } else {
       record.write(heads_);
     }
+  }
+  heads_.seal();
+}
+
+void OwnerSlice::keys_as_heads() {
+  uint64_t index = 0;
+  for (Tape::Reader keys(keys_); keys.more(); ++index) {
+    const KeyRecord key = KeyRecord::read(keys.fields());
+    KeyRecord{key.lcp, HeadTag{index, true}.to_count(), key.suffix}.write(heads_);
   }
   heads_.seal();
 }
@@ -117,7 +131,8 @@ void OwnerSlice::take_tails(PacketReader tails) {
   growth_.clear();
 }
 
-void OwnerSlice::take_whole(PacketReader keys) {
+void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound) {
+  if (keys.next()) write_first({keys.number(), read_count(keys), keys.text()}, lower_bound, keys_);
   while (keys.next()) KeyRecord{keys.number(), read_count(keys), keys.text()}.write(keys_);
   keys_.seal();
 }

@@ -28,7 +28,10 @@ class OwnerSlice {
         keys_(scratch) {}
 
   void take_heads(PacketReader heads, std::string_view lower_bound);
-  bool empty() const { return heads_.empty(); }
+  // Whether the origin still has parts of these keys.
+  bool incomplete() const { return !heads_.empty() && keys_.empty(); }
+  // Lets a slice that came whole take part in the rounds of those that did not.
+  void keys_as_heads();
 
   // The heads whose place was not final after the last round, as a key tape.
   const Tape& open_heads() const { return rounds_ == 0 ? heads_ : open_; }
@@ -44,7 +47,7 @@ class OwnerSlice {
   void take_growth(PacketReader growth);
 
   void take_tails(PacketReader tails);
-  void take_whole(PacketReader keys);
+  void take_whole(PacketReader keys, std::string_view lower_bound = {});
   const Tape& keys() const { return keys_; }
 
  private:

@@ -28,9 +28,14 @@ pb::Bounds Bounds::to_message() const {
   return message;
 }
 
-Plan::Plan(const pb::SharedPlan& message)
-    : splitters(message.splitters()),
-      packing{message.optimize_cpu() ? Codec::kNone : Codec::kSmall, load_model(message.models().heads()),
-              load_model(message.models().tails()), message.optimize_cpu()} {}
+Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()) {
+  packing.fast_network = message.optimize_cpu();
+  packing.whole_keys = message.models().whole_keys();
+  // Unpacked, most slices could not pay for their whole keys.
+  if (packing.fast_network) packing.codec = packing.whole_keys ? Codec::kBalanced : Codec::kNone;
+  packing.heads = load_model(message.models().heads());
+  // A model of whole keys knows their tails too.
+  packing.tails = packing.whole_keys ? packing.heads : load_model(message.models().tails());
+}
 
 }  // namespace prefixsort

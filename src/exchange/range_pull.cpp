@@ -17,16 +17,21 @@ RangePull::RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing,
 }
 
 void RangePull::settle_order(const Bounds& bounds) {
-  run_step(
-      channel_, scratch_,
-      {.step = pb::SliceRequest::HEADS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
-         slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
-       }});
-  std::erase_if(positions_, [&](size_t at) { return slices_[at].empty(); });
+  SliceStep heads{.step = pb::SliceRequest::HEADS, .positions = positions_};
+  heads.take = [&](size_t at, const Tape& reply) {
+    slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
+  };
+  heads.take_whole = [&](size_t at, const Tape& reply) {
+    slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from);
+  };
+  run_step(channel_, scratch_, heads);
+  std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });
+  if (positions_.empty()) return;
+  for (OwnerSlice& slice : slices_) slice.keys_as_heads();
   for (;;) {
     merge_open_heads();
     SliceStep more{.step = pb::SliceRequest::MORE};
-    for (const size_t at : positions_) {
+    for (const size_t at : heads.positions) {
       if (slices_[at].end_round()) more.positions.push_back(at);
     }
     if (more.positions.empty()) return;
@@ -64,15 +69,27 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
+std::vector<KeyTapeCursor> RangePull::key_cursors() const {
+  std::vector<KeyTapeCursor> keys;
+  keys.reserve(slices_.size());
+  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
+  return keys;
+}
+
 void RangePull::weave(SegmentWriter& out) {
+  if (positions_.empty()) {
+    std::vector<KeyTapeCursor> keys = key_cursors();
+    for (LoserTree<KeyTapeCursor> tree(pointers_to(keys)); tree.next();) {
+      out.add(static_cast<uint32_t>(tree.source()), tree.entry().key, tree.entry().count);
+    }
+    return;
+  }
   run_step(
       channel_, scratch_,
       {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
          slices_[at].take_tails({reply, packing_.tails.get()});
        }});
-  std::vector<KeyTapeCursor> keys;
-  keys.reserve(slices_.size());
-  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
+  std::vector<KeyTapeCursor> keys = key_cursors();
   std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();

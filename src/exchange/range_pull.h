@@ -12,7 +12,8 @@
 namespace prefixsort {
 
 // An owner's work on one range: it orders the keys by their heads alone, and only then fetches the tails.
-// All of it runs on tapes, so a range may be of any size.
+// If every slice came as whole keys, one merge does it all. All of it runs on tapes, so a range may be of any
+// size.
 class RangePull {
  public:
   // Owners that start at different positions do not all call on the same origin at once.
@@ -21,18 +22,19 @@ class RangePull {
 
   // Fetches heads, and more of the tied ones, until the order is final.
   void settle_order(const Bounds& bounds);
-  unsigned tie_rounds() const { return static_cast<unsigned>(orders_.size()) - 1; }
+  unsigned tie_rounds() const { return orders_.empty() ? 0 : static_cast<unsigned>(orders_.size()) - 1; }
   // Fetches the tails, and hands over the keys in the settled order.
   void weave(SegmentWriter& out);
 
  private:
   void merge_open_heads();
+  std::vector<KeyTapeCursor> key_cursors() const;
 
   SliceChannel& channel_;
   Scratch scratch_;
   Packing packing_;
   std::deque<OwnerSlice> slices_;
-  std::vector<size_t> positions_;  // of the slices that have keys
+  std::vector<size_t> positions_;  // of the slices whose origins have more to send
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
   std::deque<Tape> orders_;
 };

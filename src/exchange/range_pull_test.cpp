@@ -1,5 +1,5 @@
-#include "exchange/sampling.h"
 #include "exchange/test_exchange.h"
+#include "exchange/training.h"
 
 namespace prefixsort {
 namespace {
@@ -50,7 +50,9 @@ TEST(RangePull, ManyTiesWithTrainedModels) {
   }
   TestExchange exchange(origins, 1);
   pb::SharedPlan plan;
-  *plan.mutable_models() = train_models(exchange.sources[0], 64 << 10, 1 << 20);
+  pb::TrainModels training;
+  training.set_max_bytes(64 << 10);
+  *plan.mutable_models() = train_models(exchange.sources[0], training, 1 << 20);
   exchange.options = {.packing = Plan(plan).packing, .packet_bytes = 16 << 10};
   ASSERT_NE(exchange.options.packing.tails, nullptr);
   TestChannel channel = exchange.channel();

@@ -4,7 +4,6 @@
 #include <optional>
 #include <random>
 
-#include "exchange/ledger.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -162,31 +161,6 @@ pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_b
   for (;; ranges = ranges * 2 / 3) {
     if (auto plan = try_splitters(sample, std::max<uint64_t>(1, ranges), max_bytes)) return std::move(*plan);
   }
-}
-
-pb::Models train_models(const SourceRuns& runs, uint64_t max_bytes, uint64_t sample_bytes) {
-  constexpr uint64_t kPlaces = 256;
-  const uint64_t place_bytes = std::min(40 * max_bytes, sample_bytes) / kPlaces;
-  std::string heads;
-  std::string tails;
-  const size_t ahead = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
-  for (uint64_t place = 0; place < kPlaces && !runs.empty(); ++place) {
-    const KeyFile& run = *runs[place % runs.size()];
-    if (run.blocks() == 0) continue;
-    KeyFileCursor cursor(run, run.first_key(place * run.blocks() / kPlaces));
-    const size_t end = heads.size() + tails.size() + place_bytes;
-    for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
-      const size_t head =
-          end_of_word(entry.key, std::min(entry.key.size(), prefix + ahead), entry.key.size());
-      heads.append(entry.key.substr(entry.lcp, std::min(head - entry.lcp, place_bytes))) += '\n';
-      if (head < entry.key.size()) tails.append(entry.key.substr(head, place_bytes)) += '\n';
-      return heads.size() + tails.size() < end;
-    });
-  }
-  pb::Models models;
-  models.set_heads(TextModel::train(heads, max_bytes));
-  models.set_tails(TextModel::train(tails, max_bytes));
-  return models;
 }
 
 }  // namespace prefixsort

@@ -24,8 +24,4 @@ KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits);
 // are made smaller than the rest, to even out the end of the job.
 pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes);
 
-// Trains the wire's models on at most `sample_bytes` of heads and tails from all over the runs. Each takes at
-// most `max_bytes`.
-pb::Models train_models(const SourceRuns& runs, uint64_t max_bytes, uint64_t sample_bytes);
-
 }  // namespace prefixsort

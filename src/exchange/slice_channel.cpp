@@ -49,11 +49,12 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     } else if (reply.more()) {
       channel.start(position, {}, counter);
     } else {
-      Tape whole = std::move(conversation.reply);
+      Tape packets = std::move(conversation.reply);
       open.erase(position);
       open_more();  // first, so that the link works while we unpack
-      whole.seal();
-      step.take(position, whole);
+      packets.seal();
+      if (reply.whole() && !step.take_whole) fail(Fault::kCorrupt, "an origin sent whole keys out of turn");
+      (reply.whole() ? step.take_whole : step.take)(position, packets);
     }
   }
 }

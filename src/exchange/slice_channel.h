@@ -28,8 +28,9 @@ class SliceChannel {
 struct SliceStep {
   pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
   std::vector<size_t> positions;
-  std::function<const Tape&(size_t)> asks;        // packets, for MORE
-  std::function<void(size_t, const Tape&)> take;  // gets each origin's whole reply
+  std::function<const Tape&(size_t)> asks;              // packets, for MORE
+  std::function<void(size_t, const Tape&)> take;        // gets each origin's reply, once it is all there
+  std::function<void(size_t, const Tape&)> take_whole;  // in its place, if HEADS is answered with whole keys
 };
 
 // The step alone decides the counter: tails, and the whole keys of a range whose order is stored, are

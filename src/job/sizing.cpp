@@ -40,6 +40,10 @@ Sizing size_job(const Lineup& lineup, uint64_t nodes, uint64_t memory_bytes) {
       std::min({budget.model_bytes() / (4 * nodes + 2), bytes / nodes / 1024, uint64_t{256} << 10});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
+  // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
+  constexpr uint64_t kFewSources = 24;
+  sizing.whole_keys = sources > kFewSources;
+
   constexpr uint64_t kSamplesPerRange = 48;
   *sizing.sampling.mutable_sources() = lineup.set;
   sizing.sampling.set_root(true);

@@ -9,6 +9,7 @@ struct Sizing {
   uint64_t ranges = 1;
   uint64_t splitter_bytes = 0;
   uint64_t model_bytes = 0;  // of each of the two models; 0 for none
+  bool whole_keys = false;   // wanted, where the bound allows
   pb::TakeSample sampling;
 };
 

@@ -92,13 +92,15 @@ void JobRun::start_planning(const Lineup& lineup) {
       state.sample = KeyList(parse<pb::Sample>(body).keys());
     });
   }
-  if (planning.sizing.model_bytes > 0 && !record_.spec().optimize_cpu()) {
+  pb::TrainModels& training = *request.mutable_train_models();
+  training.set_max_bytes(record_.spec().optimize_cpu() ? 0 : planning.sizing.model_bytes);
+  training.set_wants_whole_keys(planning.sizing.whole_keys);
+  if (!lineup.sources.empty() && (training.max_bytes() > 0 || training.wants_whole_keys())) {
     const JobFiles& files = office_.roster.holdings().of_job(record_.id());
     const uint64_t source = std::ranges::max(lineup.sources, {}, [&](uint64_t id) {
       return files.sources.contains(id) ? files.sources.at(id).front_coded_bytes() : 0;
     });
-    request.mutable_train_models()->set_source(source);
-    request.mutable_train_models()->set_max_bytes(planning.sizing.model_bytes);
+    training.set_source(source);
     ask(origin_of(source), request, silence_limit_ms(record_.nodes()),
         [](Planning& state, const std::string& body) { state.models = parse<pb::Models>(body); });
   }

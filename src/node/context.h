@@ -32,7 +32,7 @@ struct NodeContext {
   AbandonedUploads abandoned_uploads;
   TapeBudget tapes;
   Network network;
-  CallWindow window{network};
+  CallWindow window{network, limits.open_calls};
   Tasks tasks;
   Plans plans{network};
   Accounts accounts{network, self};

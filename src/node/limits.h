@@ -22,7 +22,10 @@ struct Limits {
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
     training_bytes = std::min<uint64_t>(shared_bytes / 32, 5 << 20);
     chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
-    packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 16, 16 << 10, 64 << 10);
+    // Among many nodes a call is dear, so a packet may hold a whole slice.
+    const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 11, 64 << 10, 256 << 10);
+    packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 10, 16 << 10, most_packet_bytes);
+    open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
@@ -36,6 +39,7 @@ struct Limits {
   uint64_t training_bytes;  // training takes about ten times this
   size_t chunk_bytes;
   size_t packet_bytes;  // before packing
+  size_t open_calls;    // for packets
   size_t page_bytes;    // of a reply to a reader
 };
 

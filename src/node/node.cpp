@@ -3,7 +3,7 @@
 #include <malloc.h>
 
 #include "base/log.h"
-#include "exchange/sampling.h"
+#include "exchange/training.h"
 #include "load/load_local.h"
 #include "node/file_service.h"
 #include "node/owning.h"
@@ -96,7 +96,11 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
     case pb::Request::kSlice:
-      answer_on(serving_, call, [=, this] { return slices_.answer(request->slice(), job, call->from); });
+      answer_on(serving_, call, [=, this, arrived_ms = steady_ms()] {
+        pb::SliceReply reply = slices_.answer(request->slice(), job, call->from);
+        reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
+        return reply;
+      });
       return true;
     case pb::Request::kWriteFile:
       answer_on(files_, call, [=, this] { write_upload(context_, request->write_file()); });
@@ -184,7 +188,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kTrainModels:
       answer_on(sampling_, call, [=, this] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
-        return train_models(context_.store.open_runs(source), request->train_models().max_bytes(),
+        return train_models(context_.store.open_runs(source), request->train_models(),
                             context_.limits.training_bytes);
       });
       return true;

@@ -37,7 +37,9 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
   RemoteSlices channel(node, task, job, lineup, opening);
   try {
     RangePull pull(channel, node.tapes, packing, lineup.size(), command.attempt());
+    const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
+    const int64_t settled_ms = steady_ms();
     std::optional<SpareWriter> spare_writer;
     if (command.has_spare_target()) {
       spare_writer.emplace(File::create(spare.path()), lineup, sources_on_this_machine(node, lineup),
@@ -57,6 +59,10 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     note.set_sort_bytes(channel.sort_bytes());
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
+    log("range_done",
+        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms",
+        command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
+        channel.longest_hold().origin, channel.longest_hold().ms);
   } catch (const Error& error) {
     if (channel.culprit() == kNoNode || error.fault() == Fault::kCancelled) throw;
     pb::RangeOutcome outcome;

@@ -56,8 +56,12 @@ SliceChannel::Answer RemoteSlices::next() {
     throw Error(*reply.error);
   }
   Answer answer{position, parse<pb::SliceReply>(reply.body)};
+  if (origin_of(lineup_[position]) != node_.self.node) node_.window.note_held(answer.reply.held_ms());
+  if (answer.reply.held_ms() >= longest_hold_.ms)
+    longest_hold_ = {origin_of(lineup_[position]), answer.reply.held_ms()};
   if (origin.session == 0) origin.session = answer.reply.session();
-  origin.finished = origin.session == 0 || (origin.counter == copy_counter_ && !answer.reply.more());
+  const bool last_step = origin.counter == copy_counter_ || answer.reply.whole();
+  origin.finished = origin.session == 0 || (last_step && !answer.reply.more());
   return answer;
 }
 

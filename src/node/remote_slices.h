@@ -21,6 +21,12 @@ class RemoteSlices : public SliceChannel {
   uint64_t sort_bytes() const { return sort_bytes_; }
   // The origin whose failure ended the pull, if one did.
   NodeId culprit() const { return culprit_; }
+  // Of all calls, the one that spent longest at its origin.
+  struct Hold {
+    NodeId origin = kNoNode;
+    uint32_t ms = 0;
+  };
+  Hold longest_hold() const { return longest_hold_; }
 
  private:
   struct Origin {
@@ -42,6 +48,7 @@ class RemoteSlices : public SliceChannel {
   uint64_t rank_ = ++node_.pulls;  // older pulls go first
   uint64_t sort_bytes_ = 0;
   NodeId culprit_ = kNoNode;
+  Hold longest_hold_;
   size_t last_position_ = 0;
   int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one
 };

@@ -23,11 +23,12 @@ pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, 
   const Bounds bounds = whole ? Bounds::of_message(request.bounds())
                               : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
-  if (owner.node == node_.self.node) packing.codec = Codec::kNone;
-  const bool adapts = packing.codec == Codec::kSmall;
+  const bool local = owner.node == node_.self.node;
+  const bool adapts = !local && packing.codec == Codec::kSmall;
   const std::shared_ptr<Session> session(new Session{
       job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), node_.limits.packet_bytes)});
 
+  if (local) session->slice.stay_local();
   choose_codec(*session);
   const pb::FileName source = file_name(job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {

@@ -1,0 +1,67 @@
+#include "exchange/training.h"
+
+#include "exchange/ledger.h"
+
+namespace prefixsort {
+namespace {
+
+// Calls `visit(entry, prefix)` on a stretch of keys at each of many places, until it has taken `place_bytes`
+// there. It returns how many it took.
+template <typename Visit>
+void visit_places(const SourceRuns& runs, uint64_t places, uint64_t place_bytes, Visit visit) {
+  for (uint64_t place = 0; place < places && !runs.empty(); ++place) {
+    const KeyFile& run = *runs[place % runs.size()];
+    if (run.blocks() == 0) continue;
+    KeyFileCursor cursor(run, run.first_key(place * run.blocks() / places));
+    uint64_t taken_bytes = 0;
+    for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
+      taken_bytes += visit(entry, prefix);
+      return taken_bytes < place_bytes;
+    });
+  }
+}
+
+// A slice that cannot pay has been packed in vain, so nearly all must be able to, even without a model.
+bool can_pay_for_whole_keys(const SourceRuns& runs) {
+  constexpr uint64_t kPlaces = 32;
+  constexpr uint64_t kPlaceBytes = 4 << 10;
+  Ledger ledger;
+  std::string texts;
+  visit_places(runs, kPlaces, kPlaceBytes, [&](const Entry& entry, size_t prefix) {
+    ledger.whole_key(entry.count, prefix);
+    const std::string_view text = entry.key.substr(entry.lcp, 16 * kPlaceBytes);
+    texts.append(text) += '\n';
+    return text.size() + 1;
+  });
+  std::string packed;
+  pack(texts, Codec::kBalanced, packed);
+  return ledger.covers(packed.size() * 5 / 4);
+}
+
+}  // namespace
+
+pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
+  pb::Models models;
+  models.set_whole_keys(request.wants_whole_keys() && can_pay_for_whole_keys(runs));
+  if (request.max_bytes() == 0) return models;
+
+  constexpr uint64_t kPlaces = 256;
+  constexpr size_t kAheadBytes = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
+  const uint64_t place_bytes = std::min(40 * request.max_bytes(), sample_bytes) / kPlaces;
+  std::string heads;
+  std::string tails;
+  visit_places(runs, kPlaces, place_bytes, [&](const Entry& entry, size_t prefix) {
+    const size_t before_bytes = heads.size() + tails.size();
+    const size_t size = entry.key.size();
+    const size_t head =
+        models.whole_keys() ? size : end_of_word(entry.key, std::min(size, prefix + kAheadBytes), size);
+    heads.append(entry.key.substr(entry.lcp, std::min(head - entry.lcp, place_bytes))) += '\n';
+    if (head < size) tails.append(entry.key.substr(head, place_bytes)) += '\n';
+    return heads.size() + tails.size() - before_bytes;
+  });
+  models.set_heads(TextModel::train(heads, request.max_bytes()));
+  if (!models.whole_keys()) models.set_tails(TextModel::train(tails, request.max_bytes()));
+  return models;
+}
+
+}  // namespace prefixsort
