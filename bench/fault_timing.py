@@ -11,8 +11,9 @@ import shutil
 import signal
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -28,6 +29,34 @@ from .rig.workload import Workload, deal_shards
 
 Figures = dict[str, Any]
 LIMIT_S = 1800
+REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes")
+
+
+@contextlib.contextmanager
+def _link_use(testbed: Testbed) -> Iterator[list[int]]:
+    """Lists how full the links into the nodes are, second by second."""
+    percents: list[int] = []
+    ended = threading.Event()
+
+    def read() -> tuple[int, float]:
+        lines = run(testbed.client.wrap(["cat", "/proc/net/dev"])).splitlines()
+        return sum(int(line.split()[9]) for line in lines if "port" in line), time.monotonic()
+
+    def follow() -> None:
+        capacity = len(testbed.nodes) * testbed.links.node_mbit * 1e6 / 8
+        before = read()
+        while not ended.wait(1 - (time.monotonic() - before[1])):
+            now = read()
+            percents.append(round(100 * (now[0] - before[0]) / (now[1] - before[1]) / capacity))
+            before = now
+
+    with ThreadPoolExecutor(1) as pool:
+        following = pool.submit(follow)
+        try:
+            yield percents
+        finally:
+            ended.set()
+        following.result()
 
 
 @dataclass
@@ -59,13 +88,16 @@ class Case:
     def wait_for_share(self, share: float) -> None:
         wait_until(lambda: self.share_done() >= share, "the exchange to get that far", LIMIT_S)
         self.note_time("fault_s")
+        self.figures["fault_unix_s"] = round(time.time(), 2)  # to read the logs by
 
     def wait_for_commit(self) -> None:
-        run(self.product.command("job", "wait", self.job))
-        self.note_time("commit_s")
+        with _link_use(self.testbed) as percents:
+            run(self.product.command("job", "wait", self.job))
+            self.note_time("commit_s")
+        self.figures["link_percent_each_s"] = " ".join(map(str, percents))
         self.figures["kernel_bytes"] = payload_bytes(self.testbed)
         report = self.product.ask("job", "report", self.job)
-        self.figures |= {key: report[key] for key in ("ranges", "ranges_kept", "races", "parts", "bytes")}
+        self.figures |= {key: report[key] for key in REPORTED}
 
     def wait_for_mirror(self) -> None:
         run(self.product.command("job", "wait", self.job, "--mirrored"))
@@ -106,12 +138,29 @@ def _no_fault(case: Case) -> None:
     case.wait_for_commit()
 
 
-def _one_fault(fault: str, leader: bool, case: Case) -> None:
+def _one_fault(fault: Callable[[Testbed, int], None], leader: bool, case: Case) -> None:
     victim = case.pick(leader)
     case.submit()
     case.wait_for_share(case.moment)
-    FAULTS[fault](case.testbed, victim)
+    fault(case.testbed, victim)
     case.wait_for_commit()
+
+
+def _cut_pair(case: Case) -> None:
+    status = case.product.ask("cluster", "status", "--json")
+    followers = [index for index, node in enumerate(status["nodes"]) if node["name"] != status["leader"]]
+    other = case.testbed.nodes[followers[-2]]
+    _one_fault(partial(_drop_arrivals, f"ip saddr {other.address}"), False, case)
+
+
+def _drop_arrivals(match: str, testbed: Testbed, node: int) -> None:
+    rules = f"table ip faults {{ chain input {{ type filter hook input priority 0; {match} drop; }}; }}\n"
+    run(testbed.nodes[node].wrap(["nft", "-f", "-"]), rules)
+
+
+def _cannot_be_dialled(case: Case) -> None:
+    address = case.product.ask("cluster", "status", "--json")["nodes"][case.pick(leader=False)]["address"]
+    _one_fault(partial(_drop_arrivals, f"tcp dport {address.rpartition(':')[2]}"), False, case)
 
 
 def _restart_all(case: Case) -> None:
@@ -184,8 +233,10 @@ def _degraded_read(mirror: str, case: Case) -> None:
 
 CASES: dict[str, Callable[[Case], None]] = {
     "none": _no_fault,
-    **{fault: partial(_one_fault, fault, False) for fault in FAULTS},
-    **{f"{fault}-leader": partial(_one_fault, fault, True) for fault in FAULTS},
+    **{name: partial(_one_fault, fault, False) for name, fault in FAULTS.items()},
+    **{f"{name}-leader": partial(_one_fault, fault, True) for name, fault in FAULTS.items()},
+    "cut-pair": _cut_pair,
+    "cannot-be-dialled": _cannot_be_dialled,
     "restart-all": _restart_all,
     **{f"repair-{mode}": partial(_repair, mode) for mode in ("never", "after-commit", "before-commit")},
     **{f"read-{mode}": partial(_degraded_read, mode) for mode in ("never", "after-commit", "before-commit")},
@@ -200,7 +251,7 @@ def _measure(options: argparse.Namespace, workload: Workload, name: str) -> Figu
     with contextlib.ExitStack() as stack:
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="psfault-", dir=options.disk)))
         if options.logs:
-            stack.callback(_keep_logs, work, options.logs / name)
+            stack.callback(_keep_logs, work, options.logs / f"{name}-{work.name}")
         testbed = stack.enter_context(build_testbed(cores, Links(options.mbit, 0, 0, "cubic"), work))
         product = Product(name, options.binary, choices, testbed, workload, work)
         case = Case(stack.enter_context(start_product(product)), testbed, stack, options.moment, figures)
