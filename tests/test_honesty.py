@@ -85,7 +85,7 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
             grown = meters[node["name"]]["sent"][counter] - meters_before[node["name"]]["sent"][counter]
             assert node["bytes"][counter] == grown
 
-    # The rest is upkeep: heartbeats, leases, the gathering of the report and the orders to delete.
+    # The rest is upkeep: heartbeats and leases.
     flows = audit.kernel.read() - flows_before
     rest = sum(sent_by(flows, name) for name in meters) - sum(report["bytes"][kind] for kind in JOB_COUNTERS)
     assert 0 < rest < 16_000 + 4096 * (time.monotonic() - start)
@@ -96,7 +96,6 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     assert report["bytes"]["upkeep"] < 4096 * (1 + report["seconds"])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known miss: gathering the report counts as upkeep")
 def test_a_job_adds_no_upkeep(cluster):
     audit = Audit(cluster)
     pattern = place(cluster, "t", deal(urls(400), 4))

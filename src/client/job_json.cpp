@@ -6,12 +6,12 @@
 #include "base/clock.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
+#include "job/tally.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kOverheadBytesPerNode = 256 << 10;
 constexpr std::array kStateNames = {"loading", "queued", "running", "committed", "failed", "cancelled"};
 constexpr std::array kMirrorStateNames = {"none", "running", "done", "off"};
 constexpr std::array kInputKindNames = {"upload", "dataset", "shared", "local"};
@@ -86,7 +86,7 @@ Json keys_json(const pb::JobView& job) {
           {"parts", report.parts()},
           {"nodes", job.record().nodes()},
           {"distinguishing_prefix_sum", report.prefix_sum()},
-          {"sort_bound", (2 * report.prefix_sum()) + (kOverheadBytesPerNode * job.record().nodes())},
+          {"sort_bound", sort_bound(report.prefix_sum(), job.record().nodes())},
           {"crash_free", !report.crashed()}};
 }
 

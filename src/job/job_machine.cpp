@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "job/tally.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -61,7 +62,7 @@ void JobMachine::find_straggler() {
     return;
   }
   job_.picker.note_slow(named);
-  job_.crashed = true;
+  job_.spoilers.insert(named);
   stragglers_.push_back(named);
   for (NodeId node = 0; node < nodes; ++node) {
     if (!scheduler_->busy(node)) continue;
@@ -83,6 +84,20 @@ void JobMachine::watch_patience() {
   if (!reason.empty() && waited_ms > job_.record.spec().patience_ms() && job_.failure.empty()) {
     job_.failure = fmt::format("gave up after {} s: {}", waited_ms / 1000, reason);
   }
+}
+
+// Work that was done again comes out of what the keys earned and did not spend. Only the counters can say
+// whether that was enough.
+std::set<NodeId> JobMachine::declare_losses(const pb::Report& report) {
+  if (job_.crashed || job_.spoilers.empty()) return {};
+  // For storing the report and clearing up, which are yet to come.
+  constexpr uint64_t kClosingBytesPerNode = 16 << 10;
+  constexpr uint64_t kClosingBytesPerRange = 500;
+  uint64_t bytes = (kClosingBytesPerNode * job_.record.nodes()) + (kClosingBytesPerRange * report.ranges());
+  for (const pb::NodeCounts& life : report.nodes()) bytes += life.sent(static_cast<int>(Counter::kSort));
+  if (bytes <= sort_bound(report.prefix_sum(), job_.record.nodes())) return {};
+  job_.crashed = true;
+  return job_.spoilers;
 }
 
 bool JobMachine::can_commit() const {

@@ -16,6 +16,9 @@ class JobMachine {
   void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
   void plan_is_shared() { plan_shared_ = true; }
   void note_crash() { job_.crashed = true; }
+  // At the verdict: returns the nodes that have spoilt more work than the bound has room for, if any. They
+  // count as lost.
+  std::set<NodeId> declare_losses(const pb::Report& report);
   void task_returned(uint64_t task);
   void task_settled(const Outcome& outcome, int64_t now_ms);
 

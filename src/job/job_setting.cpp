@@ -5,12 +5,13 @@ namespace prefixsort {
 void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& failures) {
   if (!outcome.error || outcome.error->fault() == Fault::kCancelled) return;
   const Fault fault = outcome.error->fault();
-  crashed = true;
+  spoilers.insert(outcome.culprit == kNoNode ? node : outcome.culprit);
   // A node that is down gets no work anyway, and its failures say nothing about the work.
   const bool culprit_down = outcome.culprit != kNoNode && !world.up(outcome.culprit);
   if (fault != Fault::kBadInput && (!world.up(node) || culprit_down)) return;
   picker.note_failure(node);
   picker.note_failure(outcome.culprit);
+  if (fault == Fault::kUnreachable && outcome.culprit != kNoNode) picker.note_cut(node, outcome.culprit);
 
   // A broken link may heal, so it gets more tries than a broken disk.
   constexpr unsigned kFailureLimit = 30;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,9 +23,10 @@ struct JobSetting {
   int64_t now_ms = 0;
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;
-  bool crashed = false;  // some work was lost, so the bound on sorting bytes no longer holds
-  std::string failure;   // once set, the job has failed
-  std::string blocked;   // why it cannot go on just now
+  bool crashed = false;  // a node died or was declared lost, so the bound on sorting bytes no longer holds
+  std::set<NodeId> spoilers;  // the nodes whose failures or slowness had work done again
+  std::string failure;        // once set, the job has failed
+  std::string blocked;        // why it cannot go on just now
 
   uint64_t issue(NodeCommand command) {
     command.task = ++last_task;

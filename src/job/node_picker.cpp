@@ -30,11 +30,31 @@ void NodePicker::note_failure(NodeId node) {
   standing.rest_until_ms = now_ms_ + (int64_t{50} << standing.failures);
 }
 
+void NodePicker::note_cut(NodeId from, NodeId to) {
+  constexpr int64_t kFirstShunMs = 15'000;
+  if (std::max(from, to) >= standing_.size() || from == to || !reaches(from, to)) return;
+  Standing& standing = standing_[from];
+  standing.cut_until_ms[to] = now_ms_ + (kFirstShunMs << std::min(standing.cuts++, 6U));
+}
+
+bool NodePicker::reaches(NodeId from, NodeId to) const {
+  const auto& cuts = standing_[from].cut_until_ms;
+  const auto found = cuts.find(to);
+  return found == cuts.end() || found->second <= now_ms_;
+}
+
+// A node that is down or slow is in no lineup, if the job can help it.
+bool NodePicker::reaches_all(NodeId from) const {
+  return std::ranges::all_of(standing_[from].cut_until_ms, [&](const auto& cut) {
+    return cut.second <= now_ms_ || !world_.up(cut.first) || slow(cut.first);
+  });
+}
+
 template <typename Nodes>
 NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
   for (size_t tries = 0; tries < nodes.size(); ++tries) {
     const NodeId node = nodes[++turn % nodes.size()];
-    if (usable(node) && world_.machine(node) != world_.machine(from)) return node;
+    if (usable(node) && world_.machine(node) != world_.machine(from) && reaches(from, node)) return node;
   }
   return kNoNode;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "job/world.h"
@@ -19,7 +20,12 @@ class NodePicker {
     return node >= standing_.size() || standing_[node].rest_until_ms <= now_ms_;
   }
   bool slow(NodeId node) const { return node < standing_.size() && standing_[node].slow; }
+  // Whether `from` is worth trying with work that calls `to`, and with work that calls every node.
+  bool reaches(NodeId from, NodeId to) const;
+  bool reaches_all(NodeId from) const;
   void note_failure(NodeId node);
+  // A call failed on the way, though both nodes are up. The link is avoided, for longer each time.
+  void note_cut(NodeId from, NodeId to);
   void note_success(NodeId node) { standing_[node].failures = 0; }
   void note_slow(NodeId node) { standing_[node].slow = true; }
 
@@ -36,6 +42,8 @@ class NodePicker {
     int64_t rest_until_ms = 0;
     bool slow = false;
     size_t turn = 0;
+    std::map<NodeId, int64_t> cut_until_ms;  // by peer
+    unsigned cuts = 0;
   };
   template <typename Nodes>
   NodeId next_of(const Nodes& nodes, NodeId from, size_t& turn) const;

@@ -96,7 +96,8 @@ NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, C
 
 std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
                                            Counter counter) {
-  const bool same_holder = state.spare_holder != kNoNode && picker.usable(state.spare_holder);
+  const bool same_holder = state.spare_holder != kNoNode && picker.usable(state.spare_holder) &&
+                           picker.reaches(state.node, state.spare_holder);
   const NodeId target = same_holder ? state.spare_holder : picker.spare_target(state.node);
   if (target == kNoNode) return std::nullopt;
   NodeCommand command{.node = state.node, .counter = counter, .target = target};

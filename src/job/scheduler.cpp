@@ -32,6 +32,12 @@ Ids Scheduler::winners() const {
   return attempts;
 }
 
+uint32_t Scheduler::kept_ranges() const {
+  return static_cast<uint32_t>(std::ranges::count_if(ranges_, [&](const Range& range) {
+    return range.winner != 0 && epoch_of(range.winner) != job_.epoch;
+  }));
+}
+
 void Scheduler::advance(const Lineup* lineup) {
   load_.resize(job_.world.nodes.size());
   const std::pair versions(job_.world.version, job_.files.sources_removed);
@@ -42,6 +48,7 @@ void Scheduler::advance(const Lineup* lineup) {
   } else {
     for (const uint32_t number : numbers) review(number);
   }
+  recover(lineup != nullptr);
   if (lineup == nullptr) return;
   hand_out(*lineup);
   if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
@@ -60,6 +67,8 @@ void Scheduler::review(uint32_t number) {
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
   set_winner(range, safe ? best : 0);
   pending_.erase(range.turn);
+  rebuildable_.erase(number);
+  if (state.safety <= Safety::kExposed) range.holder = state.node;
   for (const uint64_t task : safe ? range.tasks : Ids()) {
     Work& work = work_.at(task);
     if (work.attempt != best && !std::exchange(work.called_off, true)) job_.call_off(work.node, work.attempt);
@@ -68,8 +77,27 @@ void Scheduler::review(uint32_t number) {
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
     pending_.insert(range.turn);
+    if (range.holder != kNoNode) job_.spoilers.insert(range.holder);
+  } else if (state.safety == Safety::kRebuildable) {
+    rebuildable_[number] = {best, std::move(state)};
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
+  }
+}
+
+// A rebuild moves whole keys to the one node that has the spare, and then needs a new spare. Sorting the
+// range afresh costs a third less and can go anywhere. But it takes sorting bytes and the input, so it is
+// only for a job that is past its bound and has a lineup or must get one.
+void Scheduler::recover(bool has_lineup) {
+  if (rebuildable_.empty()) return;
+  const bool ranges_open = !pending_.empty() || std::ranges::any_of(load_, std::identity());
+  if (job_.crashed && !has_lineup && ranges_open && job_.blocked.empty()) return;
+  for (const auto& [number, found] : std::exchange(rebuildable_, {})) {
+    if (job_.crashed && has_lineup) {
+      pending_.insert(ranges_[number].turn);
+    } else if (!job_.picker.rested(found.second.node) || !secure(number, found.first, found.second)) {
+      to_review_.insert(number);
+    }
   }
 }
 
@@ -127,12 +155,31 @@ void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineu
   start(std::move(command), number, attempt);
 }
 
+// The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
+// so many have one that the fault is hardly theirs.
+std::vector<NodeId> Scheduler::owners() const {
+  std::vector<NodeId> nodes;
+  size_t keeping = 0;
+  size_t whole = 0;
+  for (size_t step = 0; step < load_.size(); ++step) {
+    const auto node = static_cast<NodeId>((job_.record.id() + step) % load_.size());
+    if (!job_.world.keeps(node) || job_.picker.slow(node)) continue;
+    ++keeping;
+    whole += job_.picker.reaches_all(node) ? 1 : 0;
+    if (load_[node] < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
+  }
+  if (whole < keeping && 3 * whole >= keeping) {
+    std::erase_if(nodes, [&](NodeId node) { return !job_.picker.reaches_all(node); });
+  }
+  return nodes;
+}
+
 void Scheduler::hand_out(const Lineup& lineup) {
-  const size_t nodes = load_.size();
+  if (pending_.empty()) return;
+  const std::vector<NodeId> nodes = owners();
   for (unsigned level = 0; level < job_.range_slots; ++level) {
-    for (size_t step = 0; step < nodes && !pending_.empty(); ++step) {
-      const auto node = static_cast<NodeId>((job_.record.id() + step) % nodes);
-      if (load_[node] > level || !job_.picker.usable(node)) continue;
+    for (const NodeId node : nodes) {
+      if (load_[node] > level || pending_.empty()) continue;
       start_attempt(queue_[pending_.extract(pending_.begin()).value()], node, lineup, 0);
     }
   }
@@ -152,7 +199,8 @@ void Scheduler::race(const Lineup& lineup) {
   // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
   const bool quiet = mostly_idle();
   const uint64_t slack = quiet ? 1 : 2;
-  NodeId idle = 0;
+  std::vector<NodeId> idle = owners();
+  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0; });
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     Range& range = ranges_[number];
     if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
@@ -169,14 +217,16 @@ void Scheduler::race(const Lineup& lineup) {
     const uint64_t cap_bytes =
         (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
     const uint64_t cost_bytes = ((cap_bytes + kSliceCostBytes) * sources) + kRangeCostBytes;
-    if (!job_.crashed && cost_bytes > unspent_bytes_) continue;
-    while (idle < load_.size() && (load_[idle] > 0 || !job_.picker.usable(idle) || idle == latest.node))
-      ++idle;
-    if (idle == load_.size()) return;
+    // A straggler is not waited for, whatever that costs.
+    const bool capped = !job_.crashed && !job_.picker.slow(latest.node);
+    if (capped && cost_bytes > unspent_bytes_) continue;
+    const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
+    if (racer == idle.end()) return;
     unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
     ++range.races;
     ++races_;
-    start_attempt(number, idle, lineup, job_.crashed ? 0 : cap_bytes);
+    start_attempt(number, *racer, lineup, capped ? cap_bytes : 0);
+    idle.erase(racer);
   }
 }
 

@@ -23,7 +23,7 @@ class Scheduler {
   Ids winners() const;
   const KeyList& splitters() const { return splitters_; }
   bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
-  size_t safe_ranges() const { return safe_ranges_; }
+  uint32_t kept_ranges() const;  // whose winner an earlier leader started
   double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
   uint32_t races() const { return races_; }
 
@@ -36,6 +36,7 @@ class Scheduler {
     unsigned failures = 0;
     unsigned races = 0;
     bool measured = false;
+    NodeId holder = kNoNode;  // of its best segment so far
   };
   struct Work {
     uint32_t range = 0;
@@ -47,11 +48,13 @@ class Scheduler {
   };
 
   void review(uint32_t number);
+  void recover(bool has_lineup);
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   void start(NodeCommand command, uint32_t number, uint64_t attempt);
   void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
   void hand_out(const Lineup& lineup);
+  std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const Lineup& lineup);
   void measure(const Work& work);
@@ -64,8 +67,9 @@ class Scheduler {
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
   std::set<uint32_t> to_review_;
-  std::map<uint64_t, Work> work_;  // by task
-  std::vector<unsigned> load_;     // by node
+  std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
+  std::map<uint64_t, Work> work_;                                    // by task
+  std::vector<unsigned> load_;                                       // by node
   std::pair<uint64_t, uint64_t> reviewed_versions_;
   uint64_t last_attempt_ = 0;
   size_t safe_ranges_ = 0;

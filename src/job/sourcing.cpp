@@ -162,6 +162,9 @@ void Sourcing::advance(bool wanted) {
   job_.blocked.clear();
   sync_sources();
   if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  for (const uint64_t source : lineup_ ? members_ : Ids()) {
+    if (!readable(source)) job_.spoilers.insert(origin_of(source));
+  }
   lineup_.reset();
 
   Cover newest = cover(true);

@@ -5,6 +5,11 @@
 
 namespace prefixsort {
 
+// The most that a crash-free job may send for sorting.
+constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
+  return (2 * prefix_sum) + (nodes << 18);
+}
+
 struct Tally {
   pb::Manifest manifest;
   pb::Report report;  // only the figures of the keys

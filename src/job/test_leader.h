@@ -65,6 +65,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
 
   const World& world() const { return world_; }
   const std::optional<JobMachine>& machine() const { return machine_; }
+  std::optional<JobMachine>& machine() { return machine_; }
   const JobFiles& files() const { return files_; }
   bool ordered_deleted(NodeId node, const FileKey& file) const {
     return members_[node].doomed.contains(file);

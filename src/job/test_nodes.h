@@ -7,6 +7,7 @@
 #include "job/test_timeline.h"
 #include "job/world.h"
 #include "protocol/ids.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 
@@ -78,6 +79,11 @@ class SimulatedNodes {
       return file.second.has_source() && !file.second.source().durable();
     });
     end_tasks(node, Fault::kUnreachable, [](const Task&) { return true; });
+  }
+  // For good. Pulls across the link fail once the network has given it up.
+  void cut(NodeId one, NodeId other) {
+    cut_from_[one] = other;
+    cut_from_[other] = one;
   }
   void cancel_all(NodeId node) {
     end_tasks(node, Fault::kCancelled, [](const Task&) { return true; });
@@ -176,6 +182,12 @@ class SimulatedNodes {
   }
 
   void pull(const Shared& task) {
+    if (const auto cut = cut_from_.find(task->command.node); cut != cut_from_.end()) {
+      time_.after(silence_limit_ms(size()), [=, this, peer = cut->second] {
+        if (!task->ended) end(task, Fault::kUnreachable, peer);
+      });
+      return;
+    }
     const uint64_t source = obstacle(*task->pulling);
     const NodeId origin = origin_of(source);
     if (source != 0 && (!nodes_[origin].alive || find(origin, name(pb::KIND_SOURCE, source)) == nullptr)) {
@@ -300,6 +312,7 @@ class SimulatedNodes {
   uint32_t machines_;
   Costs costs_;
   std::vector<Node> nodes_;
+  std::map<NodeId, NodeId> cut_from_;
   uint64_t last_serial_ = 0;
   // Ten thousand sources are too many to go through for every task.
   std::map<Ids, Ids> lineups_;

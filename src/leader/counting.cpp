@@ -30,6 +30,33 @@ void merge_life(pb::NodeCounts& into, const pb::NodeCounts& from) {
   into.set_sample_bytes(larger(into.sample_bytes(), from.sample_bytes()));
 }
 
+// Bookkeeping is entered as one more life of each node, which no round of counts ever names.
+void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, Traffic>& by_peer) {
+  constexpr uint64_t kIncarnation = UINT64_MAX;
+  std::map<NodeId, pb::NodeCounts*> entries;
+  for (pb::NodeCounts& counts : *report.mutable_nodes()) {
+    if (counts.incarnation() == kIncarnation) entries[counts.node()] = &counts;
+  }
+  const auto add = [&](NodeId node, const ByteCounts& sent, const ByteCounts& received) {
+    pb::NodeCounts*& entry = entries[node];
+    if (entry == nullptr) entry = report.add_nodes();
+    entry->set_node(node);
+    entry->set_incarnation(kIncarnation);
+    combine(*entry->mutable_sent(), {sent.begin(), sent.end()}, std::plus());
+    combine(*entry->mutable_received(), {received.begin(), received.end()}, std::plus());
+  };
+  for (const auto& [peer, traffic] : by_peer) {
+    add(leader, traffic.sent, traffic.received);
+    if (peer != kNoNode) {
+      add(peer, traffic.received, traffic.sent);
+      continue;
+    }
+    for (size_t at = 0; at < kCounters; ++at) {
+      report.set_etcd_bytes(report.etcd_bytes() + traffic.sent[at] + traffic.received[at]);
+    }
+  }
+}
+
 }  // namespace
 
 void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
@@ -59,46 +86,62 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
   for (auto& [peer, counts] : lives) *report.add_nodes() = std::move(counts);
 }
 
-void merge_mirror_counts(pb::Report& report, std::vector<pb::Counts> round) {
-  const auto keep_mirror = [](pb::NodeCounts& counts) {
-    for (Numbers* numbers : {counts.mutable_sent(), counts.mutable_received()}) {
-      for (int at = 0; at < numbers->size(); ++at) {
-        if (at != static_cast<int>(Counter::kMirror)) numbers->Set(at, 0);
-      }
-    }
-    counts.clear_peak_memory_bytes();
-    counts.clear_cpu_ms();
-    counts.clear_messages();
-  };
+void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
   for (pb::Counts& counts : round) {
-    keep_mirror(*counts.mutable_own());
-    std::ranges::for_each(*counts.mutable_senders(), keep_mirror);
+    pb::NodeCounts& own = *counts.mutable_own();
+    for (Numbers* numbers : {own.mutable_sent(), own.mutable_received()}) {
+      numbers->Resize(kCounters, 0);
+      numbers->Set(static_cast<int>(Counter::kUpkeep), 0);
+    }
+    own.clear_peak_memory_bytes();
+    own.clear_cpu_ms();
+    own.clear_messages();
   }
   merge_counts(report, round);
 }
 
-void collect_counts(Office& office, const pb::JobRecord& job, Counter counter, bool job_over,
+void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, bool job_over,
                     std::function<void(const std::vector<pb::Counts>&)> done) {
   struct Round {
     std::vector<pb::Counts> counts;
     size_t left = 0;
     std::function<void(const std::vector<pb::Counts>&)> done;
   };
-  std::vector<NodeId> nodes = office.roster.nodes_up();
-  if (nodes.empty()) nodes.push_back(office.host.self);
-  const auto round = std::make_shared<Round>(Round{{}, nodes.size(), std::move(done)});
+  const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
   pb::Request request;
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
   get.set_job_over(job_over);
   *get.mutable_lost_nodes() = to_id_set(office.roster.lost_within(unix_ms() - job.submitted_unix_ms()));
-  const Charge charge{counter == Counter::kUpkeep ? 0 : job.id(), counter};
-  for (const NodeId node : nodes) {
-    office.roster.call(node, request, charge, 0, [round](const Reply& reply) {
-      if (!reply.error) round->counts.push_back(parse<pb::Counts>(reply.body));
-      if (--round->left == 0) round->done(round->counts);
-    });
-  }
+  office.roster.after_deletions(job.id(), [&office, round, request, charge] {
+    std::vector<NodeId> nodes = office.roster.nodes_up();
+    if (nodes.empty()) nodes.push_back(office.host.self);
+    round->left = nodes.size();
+    for (const NodeId node : nodes) {
+      office.roster.call(node, request, charge, 0, [round](const Reply& reply) {
+        if (!reply.error) round->counts.push_back(parse<pb::Counts>(reply.body));
+        if (--round->left == 0) round->done(round->counts);
+      });
+    }
+  });
+}
+
+Charge clearing_charge(const pb::JobRecord& job) {
+  const bool mirrors = job.state() == pb::JOB_COMMITTED && job.spec().mirror() != pb::MIRROR_NEVER;
+  const Counter of_table = mirrors ? Counter::kMirror : Counter::kSort;
+  return {job.id(), job.has_spec() ? of_table : Counter::kLoad, true};
+}
+
+void store_report(Office& office, pb::Report report, Charge charge) {
+  add_bookkeeping(report, office.host.self, office.host.network.meter().take_bookkeeping(charge.job));
+  office.records.write(Records::Change().put("report", charge.job, report), charge);
+}
+
+pb::Report read_report(Office& office, uint64_t job) {
+  std::optional<pb::Report> report = office.records.get<pb::Report>("report", job);
+  if (!report) return {};
+  add_bookkeeping(*report, office.host.self, office.host.network.meter().bookkeeping(job));
+  return *report;
 }
 
 }  // namespace prefixsort

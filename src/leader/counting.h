@@ -11,11 +11,20 @@ namespace prefixsort {
 // A node that could not answer is credited with what the others received from it.
 void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
 
-// The same for a committed job, of which only the mirror's bytes may still rise.
-void merge_mirror_counts(pb::Report& report, std::vector<pb::Counts> round);
+// The same after the verdict, when the nodes' upkeep, memory and time are no longer the job's.
+void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round);
 
-// Asks every node that is up what the job has cost it. `counter` pays for the asking.
-void collect_counts(Office& office, const pb::JobRecord& job, Counter counter, bool job_over,
+// Asks every node that is up what the job has cost it, once its files have been deleted as ordered.
+void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, bool job_over,
                     std::function<void(const std::vector<pb::Counts>&)> done);
+
+// Who pays for deleting the files of a job that has ended.
+Charge clearing_charge(const pb::JobRecord& job);
+
+// No round of counts can hold its own bytes, nor a report those of its storing. All such bookkeeping starts
+// at the leader, so its meter has both directions. Storing a report takes them in, and reading one adds
+// what has come since.
+void store_report(Office& office, pb::Report report, Charge charge);
+pb::Report read_report(Office& office, uint64_t job);
 
 }  // namespace prefixsort

@@ -62,6 +62,7 @@ void JobDesk::advance(int64_t now_ms) {
     }
     if (open.run) open.run->advance(now_ms);
   }
+  office_.roster.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
   for (const uint64_t job : std::set(loading_)) {
     if (!shelf_.pinned(job, now_ms))
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
@@ -199,8 +200,7 @@ pb::JobView JobDesk::view(uint64_t job, bool with_report) {
     return view;
   }
   view.set_mirror_state(shelf_.mirror_state(view.record()));
-  if (with_report)
-    *view.mutable_report() = office_.records.get<pb::Report>("report", job).value_or(pb::Report());
+  if (with_report) *view.mutable_report() = read_report(office_, job);
   return view;
 }
 

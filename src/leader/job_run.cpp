@@ -31,8 +31,7 @@ JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
       machine_(setting_for(office, record)),
       plan_(office.records.get<pb::Plan>("plan", record.id())),
       losses_at_start_(office.roster.losses()),
-      cpu_at_start_ms_(thread_cpu_ms()),
-      count_kept_ranges_(inherited) {
+      cpu_at_start_ms_(thread_cpu_ms()) {
   if (plan_) machine_.set_plan(*plan_);
   if (inherited) machine_.note_crash();
 }
@@ -55,9 +54,6 @@ void JobRun::advance(int64_t now_ms) {
                        });
   }
   const auto& scheduler = machine_.scheduler();
-  if (std::exchange(count_kept_ranges_, false) && scheduler) {
-    report_.set_ranges_kept(static_cast<uint32_t>(scheduler->safe_ranges()));
-  }
   if (!machine_.failure().empty()) {
     end(pb::JOB_FAILED, machine_.failure(), {});
   } else if (const auto& lineup = machine_.lineup(); lineup && machine_.wants_plan() && !planning_) {
@@ -130,7 +126,7 @@ void JobRun::finish_planning() {
 // Heartbeats would miss a node that died in the last seconds, so each one vouches for its files anew.
 void JobRun::confirm() {
   phase_ = Phase::kConfirming;
-  collect_counts(office_, record_, Counter::kSort, false, [self = shared_from_this()](const auto& round) {
+  collect_counts(office_, record_, charge(), false, [self = shared_from_this()](const auto& round) {
     merge_counts(self->report_, round);
     self->office_.roster.refresh(self->office_.roster.nodes_up(), self->charge(), [self] {
       if (self->phase_ != Phase::kConfirming) return;
@@ -166,18 +162,31 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_state(state);
   record_.set_error(error);
   record_.set_ended_unix_ms(unix_ms());
-  report_.set_crashed(machine_.crashed());
+  if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
+  report_crash();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put("report", record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));
   log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
 
   // The verdict's own bytes can only be counted after it.
-  collect_counts(office_, record_, Counter::kUpkeep, true, [self = shared_from_this()](const auto& round) {
+  const Charge closing{record_.id(), Counter::kSort, true};
+  collect_counts(office_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
     merge_counts(self->report_, round);
-    self->office_.records.write(Records::Change().put("report", self->record_.id(), self->report_), {});
+    self->report_crash();
+    store_report(self->office_, self->report_, closing);
     self->phase_ = Phase::kOver;
   });
+}
+
+void JobRun::report_crash() {
+  for (const NodeId node : machine_.declare_losses(report_)) {
+    log("node_lost",
+        "{} is declared lost to job {}: the work that it spoilt cost more sorting bytes than the job could "
+        "spare",
+        office_.roster.world().nodes[node].name, job_name(record_.id()));
+  }
+  report_.set_crashed(machine_.crashed());
 }
 
 bool JobRun::waiting() const { return machine_.waiting(); }

@@ -36,6 +36,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void confirm();
   void commit(const Scheduler& scheduler);
   void end(pb::JobState state, const std::string& error, Records::Change change);
+  void report_crash();
   int64_t age_ms() const;
   Charge charge() const { return {record_.id(), Counter::kSort}; }
 
@@ -48,7 +49,6 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   pb::Report report_;
   uint64_t losses_at_start_;
   uint64_t cpu_at_start_ms_;
-  bool count_kept_ranges_;
 };
 
 }  // namespace prefixsort

@@ -12,6 +12,7 @@ constexpr int64_t kTickMs = 50;
 Office open_office(LeaderHost host, std::unique_ptr<Catalog::Term> term, std::shared_ptr<Mailbox> mailbox) {
   const uint64_t epoch = term->epoch();
   Network& network = host.network;
+  network.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
   return {std::move(host), Records(std::move(term)), Roster(network, std::move(mailbox), epoch, steady_ms())};
 }
 

@@ -1,5 +1,6 @@
 #include "leader/roster.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/clock.h"
@@ -39,9 +40,10 @@ void Roster::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
   member.heartbeat = heartbeat;
   world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
   // A running task's changes are fetched when it ends, and charged to its job.
-  const bool behind = heartbeat.inventory_version() > member.version && member.tasks.empty();
+  const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;
   if (!member.asking && (!world_.up(peer.node) || behind)) {
-    member.next_charge = {};
+    member.next_charge =
+        world_.up(peer.node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
     ask_inventory(peer.node);
   }
 }
@@ -88,13 +90,16 @@ void Roster::lose(NodeId node, std::string_view why) {
   ++losses_;
   complete_ = false;
   last_loss_ms_ = steady_ms();
+  call_off_tasks_needing(node);
+}
 
-  // Tasks that wait for a paused node would otherwise wait for ever.
+// Tasks that wait for a paused node would otherwise wait for ever.
+void Roster::call_off_tasks_needing(NodeId node) {
   pb::Request request;
   request.mutable_cancel()->add_needing(node);
   for (const NodeId other : nodes_up()) {
-    for (const auto& [job, count] : members_[other].tasks)
-      call(other, request, {job, Counter::kSort}, 0, [](const Reply&) {});
+    for (const auto& [payer, count] : members_[other].tasks)
+      call(other, request, {payer.first, payer.second}, 0, [](const Reply&) {});
   }
 }
 
@@ -181,11 +186,16 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
   const Charge charge{job, command.counter};
   const NodeId node = command.node;
   const bool is_range = command.request.has_run_range();
-  ++members_[node].tasks[job];
+  const std::pair payer(job, command.counter);
+  ++members_[node].tasks[payer];
+  ++members_[node].changes_due;
+  if (command.target != kNoNode) ++members_[command.target].changes_due;
   call(node, std::move(command.request), charge, 0,
        [=, this, task = command.task, target = command.target, returned = std::move(returned),
         settled = std::move(settled)](const Reply& reply) {
-         if (--members_[node].tasks[job] == 0) members_[node].tasks.erase(job);
+         if (--members_[node].tasks[payer] == 0) members_[node].tasks.erase(payer);
+         --members_[node].changes_due;
+         if (target != kNoNode) --members_[target].changes_due;
          if (task == 0) return;
          returned();
          Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
@@ -199,7 +209,7 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
        });
 }
 
-void Roster::remove(const std::vector<PlacedFile>& files) {
+void Roster::remove(const std::vector<PlacedFile>& files, Charge charge) {
   std::map<NodeId, pb::Request> orders;
   for (const auto& [node, name] : files) {
     if (!world_.up(node)) continue;
@@ -207,11 +217,31 @@ void Roster::remove(const std::vector<PlacedFile>& files) {
     *orders[node].mutable_delete_files()->add_names() = name;
   }
   for (auto& [node, order] : orders) {
-    order.mutable_delete_files()->set_fence(members_[node].fence);
-    call(node, std::move(order), {}, 0, [this, node, spell = members_[node].spell](const Reply& reply) {
-      if (reply.error && members_[node].spell == spell) lose(node, reply.error->what());
-    });
+    const auto is_chunk = [](const pb::FileName& name) { return name.kind() == pb::KIND_CHUNK; };
+    const bool ends_load = std::ranges::all_of(order.delete_files().names(), is_chunk);
+    order_deletion(node, std::move(order), ends_load ? Charge{charge.job, Counter::kLoad, true} : charge);
   }
+}
+
+void Roster::order_deletion(NodeId node, pb::Request order, Charge charge) {
+  order.mutable_delete_files()->set_fence(members_[node].fence);
+  ++members_[node].changes_due;
+  ++deletions_[charge.job].orders;
+  call(node, std::move(order), charge, 0, [=, this, spell = members_[node].spell](const Reply& reply) {
+    --members_[node].changes_due;
+    if (reply.error && members_[node].spell == spell) lose(node, reply.error->what());
+    refresh({node}, charge, [this, job = charge.job] {
+      if (--deletions_[job].orders > 0) return;
+      const auto ended = deletions_.extract(job);
+      for (const Done& done : ended.mapped().waiting) done();
+    });
+  });
+}
+
+void Roster::after_deletions(uint64_t job, Done done) {
+  const auto found = deletions_.find(job);
+  if (found == deletions_.end()) return done();
+  found->second.waiting.push_back(std::move(done));
 }
 
 pb::StatusReply Roster::status() {

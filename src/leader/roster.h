@@ -47,7 +47,11 @@ class Roster {
   // `returned` is called as the node answers, and `settled` once its effects are in the holdings.
   void run(uint64_t job, NodeCommand command, Done returned, std::function<void(const Outcome&)> settled);
   // Forgets the files at once, so that nothing counts on them, and has them deleted.
-  void remove(const std::vector<PlacedFile>& files);
+  void remove(const std::vector<PlacedFile>& files, Charge charge);
+  // Calls `done` once no order to delete files of the job is under way, perhaps at once.
+  void after_deletions(uint64_t job, Done done);
+  // Files that turn up unasked are this load's, and it pays for listing them. 0 for none.
+  void expect_uploads(uint64_t job) { loading_job_ = job; }
 
  private:
   struct Member {
@@ -60,14 +64,21 @@ class Roster {
     uint64_t fence = 0;
     bool asking = false;
     Charge next_charge;
-    std::vector<Done> asked;             // wait for the inventory that is on its way
-    std::vector<Done> waiting;           // need a later one
-    std::map<uint64_t, unsigned> tasks;  // by job
+    std::vector<Done> asked;                                 // wait for the inventory that is on its way
+    std::vector<Done> waiting;                               // need a later one
+    std::map<std::pair<uint64_t, Counter>, unsigned> tasks;  // by job and counter
+    unsigned changes_due = 0;  // orders under way that change its files, and will have them listed
+  };
+  struct Deletions {
+    size_t orders = 0;
+    std::vector<Done> waiting;
   };
 
   void ask_inventory(NodeId node);
   void take_inventory(NodeId node, const pb::Inventory& inventory);
   void lose(NodeId node, std::string_view why);
+  void call_off_tasks_needing(NodeId node);
+  void order_deletion(NodeId node, pb::Request order, Charge charge);
 
   Network& network_;
   std::shared_ptr<Mailbox> mailbox_;
@@ -79,6 +90,8 @@ class Roster {
   int64_t expired_ms_;
   bool assembled_ = false;
   bool complete_ = false;
+  std::map<uint64_t, Deletions> deletions_;  // by job
+  uint64_t loading_job_ = 0;
   uint64_t losses_ = 0;
   int64_t last_loss_ms_;
 };

@@ -87,7 +87,7 @@ void Shelf::tend(uint64_t job, Custodian::Effort effort, int64_t now_ms) {
         });
   }
   if (!entry.custodian->idle()) return;
-  office_.roster.remove(entry.custodian->take_garbage());
+  office_.roster.remove(entry.custodian->take_garbage(), clearing_charge(office_.records.job(job)));
   const bool newly_mirrored = !entry.mirror_recorded && entry.custodian->mirrored();
   if (entry.recording || !(newly_mirrored || entry.recount_due)) return;
   entry.recording = true;
@@ -104,15 +104,15 @@ void Shelf::recount(uint64_t job, bool mirrored, Roster::Done done) {
   const int64_t age_ms = std::max<int64_t>(1, unix_ms() - record.submitted_unix_ms());
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
   const bool job_over = kept(job).custodian->idle();
-  collect_counts(office_, record, Counter::kUpkeep, job_over,
-                 [=, this, done = std::move(done)](const auto& round) {
-                   if (auto report = office_.records.get<pb::Report>("report", job)) {
-                     merge_mirror_counts(*report, round);
-                     if (mirrored) report->set_mirrored_ms(age_ms);
-                     office_.records.write(Records::Change().put("report", job, *report), {});
-                   }
-                   done();
-                 });
+  const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};
+  collect_counts(office_, record, charge, job_over, [=, this, done = std::move(done)](const auto& round) {
+    if (auto report = office_.records.get<pb::Report>("report", job)) {
+      merge_later_counts(*report, round);
+      if (mirrored) report->set_mirrored_ms(age_ms);
+      store_report(office_, *report, charge);
+    }
+    done();
+  });
 }
 
 pb::MirrorState Shelf::mirror_state(const pb::JobRecord& job) {
@@ -136,9 +136,12 @@ void Shelf::clear_away(const std::set<uint64_t>& needed) {
   std::erase_if(kept_, [&](const auto& entry) { return dead(entry.first); });
 
   Records::Change change;
+  Charge charge;
   for (const std::string_view kind : {"manifest", "plan", "chunks"}) {
     for (const uint64_t job : office_.records.jobs_with(kind)) {
-      if (dead(job)) change.drop(kind, job);
+      if (!dead(job)) continue;
+      change.drop(kind, job);
+      charge = clearing_charge(office_.records.job(job));
     }
   }
   Ids reported = office_.records.jobs_with("report");
@@ -146,14 +149,14 @@ void Shelf::clear_away(const std::set<uint64_t>& needed) {
   std::ranges::sort(reported, std::greater(),
                     [&](uint64_t job) { return office_.records.job(job).ended_unix_ms(); });
   for (size_t at = kReportsKept; at < reported.size(); ++at) change.drop("report", reported[at]);
-  if (!change.empty()) office_.records.write(change, {});
+  if (!change.empty()) office_.records.write(change, charge);
 
   Holdings& holdings = office_.roster.holdings();
   Ids jobs;
   for (const auto& [job, files] : holdings.jobs()) jobs.push_back(job);
   for (const uint64_t job : jobs) {
     if (!dead(job)) continue;
-    office_.roster.remove(list_files(job, holdings.of_job(job)));
+    office_.roster.remove(list_files(job, holdings.of_job(job)), clearing_charge(office_.records.job(job)));
     holdings.forget_if_empty(job);
   }
 }

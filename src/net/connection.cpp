@@ -176,7 +176,7 @@ void Connection::write_later() {
 bool Connection::write_once() {
   const auto hold = context_.meter.hold();
   return outbox_.write_to(socket_.native_handle(), [this](uint64_t call, Charge charge, uint64_t bytes) {
-    if (metered()) context_.meter.count_sent(charge, bytes);
+    if (metered()) context_.meter.count_sent(charge, bytes, peer().node);
     on_sent(call, bytes);
   });
 }

@@ -63,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket& socket() { return socket_; }
   Outbox& outbox() { return outbox_; }
   Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
+  bool connected() const { return begun_; }
   bool established() const { return !handshake_ && !closed_; }
 
  private:

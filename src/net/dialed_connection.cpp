@@ -1,5 +1,6 @@
 #include "net/dialed_connection.h"
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace prefixsort {
@@ -18,6 +19,7 @@ std::shared_ptr<DialedConnection> DialedConnection::self() {
 }
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
+  if (calls_.empty()) trusted_ms_ = steady_ms();
   const uint64_t number = calls_.add(options.charge, std::move(done));
   if (options.timeout_ms > 0) {
     calls_.set_timeout(number, *context().io, options.timeout_ms,
@@ -62,6 +64,7 @@ void DialedConnection::connect(const Endpoint& endpoint) {
   } catch (const std::exception& error) {
     return close(error.what());
   }
+  endpoint_ = endpoint;
   socket().async_connect(endpoint, [self = self()](boost::system::error_code error) {
     if (error) self->close(error.message());
     if (!self->closed()) self->begin();
@@ -70,9 +73,27 @@ void DialedConnection::connect(const Endpoint& endpoint) {
 
 void DialedConnection::watch(int64_t now_ms) {
   Connection::watch(now_ms);
-  if (!established() || probing_often_ != calls_.empty()) return;
+  if (closed()) return;
+  if (!calls_.empty() && endpoint_ && !probe_) watch_path(now_ms);
+  if (!connected() || probing_often_ != calls_.empty()) return;
   probing_often_ = !calls_.empty();
-  probe_path(socket(), probing_often_);
+  probe_path(socket(), probing_often_ ? context().options.dead_path_ms / 4 : kIdleProbeGapMs);
+}
+
+void DialedConnection::watch_path(int64_t now_ms) {
+  const auto silent_ms = [this](int64_t at_ms) {
+    return std::min(at_ms - trusted_ms_, connected() ? path_state(socket()).silent_ms : INT64_MAX);
+  };
+  const int64_t limit_ms = context().options.dead_path_ms;
+  const int64_t doubt_ms = limit_ms * 3 / 8;
+  if (now_ms - trusted_ms_ < doubt_ms || silent_ms(now_ms) < doubt_ms) return;
+  const int64_t probe_ms = (limit_ms / 2) + (connected() ? 4 * path_state(socket()).round_trip_ms : 0);
+  probe_ = PathProbe::start(*context().io, *endpoint_, probe_ms, [=, this](bool reachable) {
+    const auto held = self();
+    if (!reachable && silent_ms(steady_ms()) >= probe_ms) close("nothing gets through to it");
+    trusted_ms_ = steady_ms();
+    probe_.reset();
+  });
 }
 
 Error DialedConnection::unreachable(const std::string& reason) const {
@@ -91,6 +112,7 @@ void DialedConnection::on_frame(Frame frame) {
 }
 
 void DialedConnection::on_closed(const std::string& reason, bool damaged) {
+  probe_.reset();
   if (damaged) log("connection_damaged", "closed the connection to {}: {}", address_, reason);
   calls_.fail_all(unreachable(reason));
 }

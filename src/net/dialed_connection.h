@@ -2,6 +2,7 @@
 
 #include "net/connection.h"
 #include "net/open_calls.h"
+#include "net/path_probe.h"
 
 namespace prefixsort {
 
@@ -20,6 +21,7 @@ class DialedConnection final : public Connection {
   std::shared_ptr<DialedConnection> self();
   void resolve(const HostAndPort& address);
   void connect(const Endpoint& endpoint);
+  void watch_path(int64_t now_ms);
   void expire(uint64_t call, int64_t timeout_ms);
   Error unreachable(const std::string& reason) const;
 
@@ -32,6 +34,9 @@ class DialedConnection final : public Connection {
   std::string address_;
   OpenCalls calls_;
   bool probing_often_ = false;
+  std::optional<Endpoint> endpoint_;
+  int64_t trusted_ms_ = 0;  // when the path was last known to work, or of no concern
+  std::shared_ptr<PathProbe> probe_;
 };
 
 }  // namespace prefixsort

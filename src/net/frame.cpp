@@ -42,7 +42,7 @@ Envelope make_envelope(const Frame& frame, FrameFormat format) {
   append_varint(envelope.header, frame.body.size());
   append_varint(envelope.header, frame.call);
   if (format.kind == FrameKind::kRequest) {
-    append_varint(envelope.header, static_cast<uint8_t>(frame.charge.counter));
+    append_varint(envelope.header, frame.charge.tag());
     append_varint(envelope.header, frame.charge.job);
   } else {
     append_varint(envelope.header, frame.fault);
@@ -94,8 +94,7 @@ void FrameParser::parse_header() {
   frame_.call = reader.varint();
   const uint64_t tag = reader.varint();
   if (format_.kind == FrameKind::kRequest) {
-    if (tag >= kCounters) fail(Fault::kCorrupt, "a request names the unknown counter {}", tag);
-    frame_.charge = {reader.varint(), static_cast<Counter>(tag)};
+    frame_.charge = Charge::of_tag(reader.varint(), tag);
   } else {
     if (tag > UINT8_MAX) fail(Fault::kCorrupt, "a reply names the unknown fault {}", tag);
     frame_.fault = static_cast<uint8_t>(tag);

@@ -122,7 +122,7 @@ bool Handshake::send_hello(std::string& output) {
   append_varint(fields, static_cast<NodeId>(options_.self.node + 1));
   fields += encode_word(options_.self.incarnation);
   append_varint(fields, peer_.node);
-  append_varint(fields, static_cast<uint8_t>(charge_.counter));
+  append_varint(fields, charge_.tag());
   append_varint(fields, charge_.job);
   fields += make_nonce();
   transcript_ = std::string(kMagic) + kVersion + static_cast<char>(fields.size() + kWordBytes) + fields;
@@ -159,9 +159,8 @@ void Handshake::check_hello(std::string& output) {
   const bool tls = reader.varint() != 0;
   const Peer peer{static_cast<NodeId>(reader.varint() - 1), decode_word(reader.bytes(kWordBytes))};
   const uint64_t target = reader.varint();
-  const uint64_t counter = reader.varint();
-  if (counter >= kCounters) fail(Fault::kCorrupt, "a hello names the unknown counter {}", counter);
-  charge_ = {reader.varint(), static_cast<Counter>(counter)};
+  const uint64_t tag = reader.varint();
+  charge_ = Charge::of_tag(reader.varint(), tag);
   peer_ = peer;
   if (tls != options_.tls) refuse(Refusal::kTls, output);
   if (target != options_.self.node) refuse(Refusal::kTarget, output);

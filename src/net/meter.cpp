@@ -1,19 +1,41 @@
 #include "net/meter.h"
 
+#include <utility>
+
+#include "base/error.h"
+
 namespace prefixsort {
 
-void Meter::count_sent(Charge charge, uint64_t bytes) {
+Charge Charge::of_tag(uint64_t job, uint64_t tag) {
+  if (tag >= 2 * kCounters) fail(Fault::kCorrupt, "a message names the unknown counter {}", tag);
+  return {job, static_cast<Counter>(tag % kCounters), tag >= kCounters};
+}
+
+Traffic& Meter::bookkeeping_with(uint64_t job, NodeId peer) {
+  constexpr size_t kJobsKept = 256;
+  if (!bookkeeping_.contains(job)) bookkept_jobs_.push_back(job);
+  for (; bookkept_jobs_.size() > kJobsKept; bookkept_jobs_.pop_front()) {
+    bookkeeping_.erase(bookkept_jobs_.front());
+  }
+  return bookkeeping_[job][peer];
+}
+
+void Meter::count_sent(Charge charge, uint64_t bytes, NodeId to) {
   const auto lock = hold();
   const auto counter = static_cast<size_t>(charge.counter);
   total_.sent[counter] += bytes;
-  jobs_[charge.job].traffic.sent[counter] += bytes;
+  (charge.bookkeeping ? bookkeeping_with(charge.job, to) : jobs_[charge.job].traffic).sent[counter] += bytes;
 }
 
 void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {
   const auto lock = hold();
   const auto counter = static_cast<size_t>(charge.counter);
-  Job& job = jobs_[charge.job];
   total_.received[counter] += bytes;
+  if (charge.bookkeeping) {
+    bookkeeping_with(charge.job, from.node).received[counter] += bytes;
+    return;
+  }
+  Job& job = jobs_[charge.job];
   job.traffic.received[counter] += bytes;
   job.senders[from][counter] += bytes;
 }
@@ -41,6 +63,24 @@ void Meter::for_each_sender(uint64_t job, const std::function<void(Peer, const B
 void Meter::forget(uint64_t job) {
   const auto lock = hold();
   jobs_.erase(job);
+}
+
+std::map<NodeId, Traffic> Meter::bookkeeping(uint64_t job) const {
+  const auto lock = hold();
+  const auto found = bookkeeping_.find(job);
+  return found == bookkeeping_.end() ? std::map<NodeId, Traffic>() : found->second;
+}
+
+std::map<NodeId, Traffic> Meter::take_bookkeeping(uint64_t job) {
+  const auto lock = hold();
+  const auto found = bookkeeping_.find(job);
+  return found == bookkeeping_.end() ? std::map<NodeId, Traffic>() : std::exchange(found->second, {});
+}
+
+void Meter::forget_bookkeeping() {
+  const auto lock = hold();
+  bookkeeping_.clear();
+  bookkept_jobs_.clear();
 }
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -19,6 +20,11 @@ using ByteCounts = std::array<uint64_t, kCounters>;
 struct Charge {
   uint64_t job = 0;
   Counter counter = Counter::kUpkeep;
+  bool bookkeeping = false;  // it follows the job's verdict, and is listed apart from the job's other bytes
+
+  // On the wire, the counter and the flag are one number.
+  uint64_t tag() const { return static_cast<uint64_t>(counter) + (bookkeeping ? kCounters : 0); }
+  static Charge of_tag(uint64_t job, uint64_t tag);  // throws kCorrupt
 };
 
 // One life of one node: the incarnation is drawn anew at each start.
@@ -36,7 +42,7 @@ struct Traffic {
 // Bytes written to and read from other nodes' sockets, TLS and handshakes included. Thread-safe.
 class Meter {
  public:
-  void count_sent(Charge charge, uint64_t bytes);
+  void count_sent(Charge charge, uint64_t bytes, NodeId to = kNoNode);
   void count_received(Charge charge, Peer from, uint64_t bytes);
 
   Traffic total() const;  // since the node started
@@ -44,6 +50,10 @@ class Meter {
   // What this node has received for a job from each peer, so that a dead sender's bytes are known.
   void for_each_sender(uint64_t job, const std::function<void(Peer, const ByteCounts&)>& visit) const;
   void forget(uint64_t job);
+  // A recent job's bookkeeping, by peer. It is in the total but not in the job's figures above.
+  std::map<NodeId, Traffic> bookkeeping(uint64_t job) const;
+  std::map<NodeId, Traffic> take_bookkeeping(uint64_t job);
+  void forget_bookkeeping();
 
   // Keeps readers out between a write to a socket and its count, so that nobody who has heard of the
   // bytes can find a figure without them.
@@ -55,9 +65,13 @@ class Meter {
     std::map<Peer, ByteCounts> senders;
   };
 
+  Traffic& bookkeeping_with(uint64_t job, NodeId peer);
+
   mutable std::recursive_mutex mutex_;
   Traffic total_;
   std::map<uint64_t, Job> jobs_;
+  std::map<uint64_t, std::map<NodeId, Traffic>> bookkeeping_;
+  std::deque<uint64_t> bookkept_jobs_;  // oldest first
 };
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
@@ -10,8 +11,6 @@ namespace prefixsort {
 namespace {
 
 constexpr int kBacklog = 65535;  // the kernel lowers it to net.core.somaxconn
-constexpr int kBusyProbeSeconds = 10;
-constexpr int kIdleProbeSeconds = 300;
 constexpr int kProbeIntervalSeconds = 4;
 // What the kernel has taken can no longer be overtaken by a small message.
 constexpr int kUnsentBytes = 128 << 10;
@@ -85,12 +84,19 @@ void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceLimitMs);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalSeconds);
-  probe_path(socket, false);
+  probe_path(socket, kIdleProbeGapMs);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void probe_path(Socket& socket, bool often) {
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, often ? kBusyProbeSeconds : kIdleProbeSeconds);
+void probe_path(Socket& socket, int64_t gap_ms) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(std::max<int64_t>(1, gap_ms / 1000)));
+}
+
+PathState path_state(Socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv), info.tcpi_rtt / 1000};
 }
 
 }  // namespace prefixsort

@@ -35,6 +35,13 @@ void close_socket(Socket& socket);
 void tune_connection(Socket& socket);
 // Probes the path often while a reply is awaited, and seldom otherwise: one machine may hold a million
 // idle connections.
-void probe_path(Socket& socket, bool often);
+void probe_path(Socket& socket, int64_t gap_ms);
+constexpr int64_t kIdleProbeGapMs = 300'000;
+
+struct PathState {
+  int64_t silent_ms = 0;  // since the peer's kernel last sent anything
+  int64_t round_trip_ms = 0;
+};
+PathState path_state(Socket& socket);
 
 }  // namespace prefixsort

@@ -13,13 +13,15 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                .listen = file.nodes[id].address,
                .secret = file.token(),
                .tls = file.tls,
-               .address_of = [this](NodeId node) {
-                 const auto now = cluster.get();
-                 if (node >= now->nodes.size()) {
-                   fail(Fault::kUnreachable, "{} lacks a newer node; copy the cluster file here",
-                        now->path.string());
-                 }
-                 return now->nodes[node].address;
-               }}) {}
+               .address_of =
+                   [this](NodeId node) {
+                     const auto now = cluster.get();
+                     if (node >= now->nodes.size()) {
+                       fail(Fault::kUnreachable, "{} lacks a newer node; copy the cluster file here",
+                            now->path.string());
+                     }
+                     return now->nodes[node].address;
+                   },
+               .dead_path_ms = silence_limit_ms(file.nodes.size())}) {}
 
 }  // namespace prefixsort

@@ -76,7 +76,7 @@ void Node::receive(const Call& call) {
   try {
     const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
-    context_.accounts.open(call->charge.job);
+    if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     if (!route_peer_request(call, request) && !route_command(call, request) &&
         !route_client_request(call, request)) {
       membership_.deliver(std::move(*request), call);

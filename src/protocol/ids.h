@@ -28,6 +28,7 @@ constexpr NodeId origin_of(uint64_t source) { return static_cast<NodeId>(source 
 constexpr uint64_t attempt_id(uint64_t epoch, uint64_t serial) {
   return (epoch << kEpochShift) | (uint64_t{1} << (kEpochShift - 1)) | serial;
 }
+constexpr uint64_t epoch_of(uint64_t source_or_attempt) { return source_or_attempt >> kEpochShift; }
 
 uint64_t random_id();
 std::string job_name(uint64_t job);

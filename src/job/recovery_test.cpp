@@ -1,0 +1,152 @@
+// What single faults cost, and what they do to the report, on eight simulated nodes.
+#include <gtest/gtest.h>
+
+#include "job/test_leader.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr NodeId kNodes = 8;
+constexpr uint32_t kRanges = 240;
+
+class Recovery : public testing::Test {
+ protected:
+  void start(pb::InputKind kind) {
+    catalog_.record.set_id(kSimulatedJob);
+    catalog_.record.set_nodes(kNodes);
+    catalog_.record.mutable_spec()->set_input_kind(kind);
+    catalog_.record.mutable_spec()->set_patience_ms(600'000);
+    *catalog_.record.mutable_local_nodes() = to_id_set({0, 1, 2, 3, 4, 5, 6, 7});
+    elect();
+  }
+
+  void elect() {
+    const auto committed = [this] {
+      crashed_ = leader_->machine()->crashed();
+      kept_ranges_ = leader_->machine()->scheduler()->kept_ranges();
+    };
+    leader_ = std::make_shared<SimulatedLeader>(
+        time_, nodes_, catalog_,
+        SimulatedLeader::Hooks{.make_plan = [](const Lineup&) { return even_plan(kRanges, 1 << 20); },
+                               .commanded = [this](const NodeCommand& one) { commands_.push_back(one); },
+                               .committed = committed});
+    leader_->start();
+  }
+
+  void run_until(const std::function<bool()>& reached) {
+    while (!reached()) {
+      time_.step();
+      ASSERT_EQ(catalog_.failure, "");
+      ASSERT_LT(time_.now_ms(), 300'000);
+    }
+  }
+  void run_to_share(double share) {
+    run_until([&] {
+      const auto& scheduler = leader_->machine()->scheduler();
+      return scheduler && scheduler->share_done() >= share;
+    });
+    commands_.clear();
+  }
+  void run_to_commit() {
+    run_until([&] { return catalog_.manifest.has_value(); });
+  }
+  size_t commands(pb::Request::BodyCase kind) const {
+    return std::ranges::count(commands_, kind, [](const auto& one) { return one.request.body_case(); });
+  }
+
+  // Three at a time on each node, the ranges take about 11 s.
+  Timeline time_{1};
+  SimulatedNodes nodes_{time_, kNodes, kNodes, {1 << 20, 2, 1000, 100, 600, 100}};
+  SimulatedCatalog catalog_;
+  std::shared_ptr<SimulatedLeader> leader_;
+  std::vector<NodeCommand> commands_;
+  bool crashed_ = false;
+  uint32_t kept_ranges_ = 0;
+};
+
+pb::Report report_of(uint64_t prefix_sum, uint64_t sort_bytes) {
+  pb::Report report;
+  report.set_prefix_sum(prefix_sum);
+  report.add_nodes()->add_sent(sort_bytes);
+  return report;
+}
+
+TEST_F(Recovery, AFailedTaskIsNoCrash) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.5);
+  nodes_.alter(3).tasks_to_fail = 2;
+  run_to_commit();
+  EXPECT_EQ(nodes_[3].tasks_to_fail, 0U);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, AStragglerIsNoCrash) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.3);
+  nodes_.alter(3).slow = true;
+  run_to_commit();
+  EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, ANodeThatSpoilsMoreThanTheBoundCanSpareIsDeclaredLost) {
+  constexpr uint64_t kPrefixSum = 100 << 20;
+  const pb::Report over = report_of(kPrefixSum, sort_bound(kPrefixSum, kNodes) + 1);
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.3);
+  EXPECT_TRUE(leader_->machine()->declare_losses(over).empty()) << "nothing excuses this";
+  nodes_.alter(3).tasks_to_fail = 1;
+  run_to_share(0.6);
+  EXPECT_TRUE(leader_->machine()->declare_losses(report_of(kPrefixSum, kPrefixSum)).empty());
+  EXPECT_FALSE(leader_->machine()->crashed());
+  EXPECT_EQ(leader_->machine()->declare_losses(over), std::set<NodeId>{3});
+  EXPECT_TRUE(leader_->machine()->crashed());
+}
+
+TEST_F(Recovery, BothEndsOfACutLinkSitOut) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.3);
+  nodes_.cut(2, 5);
+  run_to_commit();
+  const auto ranges_at_the_cut = std::ranges::count_if(commands_, [](const NodeCommand& one) {
+    return one.request.has_run_range() && (one.node == 2 || one.node == 5);
+  });
+  EXPECT_LE(ranges_at_the_cut, 2 * 3);
+  EXPECT_LT(time_.now_ms(), 20'000);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, ALostOwnersRangesAreSortedAfreshWhileOthersAreOpen) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.7);
+  nodes_.kill(3);
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kRebuild), 0U);
+  EXPECT_TRUE(crashed_);
+}
+
+TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.7);
+  nodes_.kill(3);
+  run_until([&] { return commands(pb::Request::kRebuild) > kRanges / kNodes / 2; });
+}
+
+TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.7);
+  nodes_.kill(3);
+  size_t segments = 0;
+  for (NodeId node = 0; node < kNodes; ++node) {
+    for (const auto& [file, holding] : nodes_[node].disk) {
+      segments += node != 3 && holding.name().kind() == pb::KIND_SEGMENT ? 1 : 0;
+    }
+  }
+  ASSERT_GT(segments, 0U);
+  elect();
+  run_to_commit();
+  EXPECT_EQ(kept_ranges_, segments);
+}
+
+}  // namespace
+}  // namespace prefixsort
