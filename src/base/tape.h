@@ -46,10 +46,16 @@ class Tape {
   // Appends one record: the numbers as varints, then the text with its length.
   template <typename... Numbers>
   void add_text(std::string_view text, Numbers... numbers) {
-    char* out = room((kMaxVarintBytes * (sizeof...(numbers) + 1)) + text.size());
+    std::copy(text.begin(), text.end(), add_blank(text.size(), numbers...));
+  }
+  // The same, but the caller writes the text, at the address returned.
+  template <typename... Numbers>
+  char* add_blank(size_t text_bytes, Numbers... numbers) {
+    char* out = room((kMaxVarintBytes * (sizeof...(numbers) + 1)) + text_bytes);
     ((out = put_varint(out, numbers)), ...);
-    out = put_varint(out, text.size());
-    at_ = std::copy(text.begin(), text.end(), out);
+    out = put_varint(out, text_bytes);
+    at_ = out + text_bytes;
+    return out;
   }
   void add_number(uint64_t number) { at_ = put_varint(room(kMaxVarintBytes), number); }
 

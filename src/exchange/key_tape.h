@@ -11,8 +11,35 @@ struct KeyRecord {
   uint64_t count = 0;
   std::string_view suffix;
 
-  static KeyRecord read(ByteReader& fields) { return {fields.varint(), fields.varint(), fields.sized()}; }
+  [[gnu::always_inline]] static KeyRecord read(ByteReader& fields) {
+    return {fields.varint(), fields.varint(), fields.sized()};
+  }
   void write(Tape& tape) const { tape.add_text(suffix, lcp, count); }
+};
+
+// Reads the records as they lie on the tape, without putting the keys together.
+class SuffixTapeCursor {
+ public:
+  static constexpr bool kSuffixesOnly = true;
+  explicit SuffixTapeCursor(const Tape& tape) : reader_(tape) {}
+
+  bool next() {
+    if (!reader_.more()) return false;
+    const KeyRecord record = KeyRecord::read(reader_.fields());
+    if (record.lcp > entry_.lcp + entry_.key.size() || record.lcp + record.suffix.size() > kMaxKeyBytes)
+        [[unlikely]]
+      fail(Fault::kCorrupt, "a key is too long, or shares more than the key before it has");
+    // A wide merge follows more streams than the processor prefetches by itself.
+    __builtin_prefetch(record.suffix.data() + 192);
+    __builtin_prefetch(record.suffix.data() + 256);
+    entry_ = {record.suffix, static_cast<uint32_t>(record.lcp), record.count};
+    return true;
+  }
+  const Entry& entry() const { return entry_; }
+
+ private:
+  Tape::Reader reader_;
+  Entry entry_;
 };
 
 class KeyTapeCursor {

@@ -1,21 +1,10 @@
 #include "exchange/origin_slice.h"
 
+#include "exchange/unsent.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
 namespace {
-
-struct Unsent {
-  uint64_t count = 0;
-  uint64_t sent = 0;
-  uint64_t proven = 0;
-  std::string_view rest;
-
-  static Unsent read(ByteReader& fields) {
-    return {fields.varint(), fields.varint(), fields.varint(), fields.sized()};
-  }
-  void write(Tape& tape) const { tape.add_text(rest, count, sent, proven); }
-};
 
 void end_with_count(PacketWriter& out, uint64_t count) {
   if (count > 1) out.add_number(count);
@@ -107,24 +96,23 @@ void OriginSlice::extend_heads() {
   uint64_t asks_left = 0;
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply(packing_.tails.get());
-  Tape still_unsent(scratch_);
-  Tape::Reader keys(unsent_);
+  Tape grown(scratch_);
+  UnsentReader keys(unsent_, grown_);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
-    for (uint64_t gap = asks.number(); gap > 0 && keys.more(); --gap) {
-      Unsent::read(keys.fields()).write(still_unsent);
-    }
-    const Unsent key = keys.more() ? Unsent::read(keys.fields()) : Unsent{};
+    keys.skip(asks.number(), grown);
+    const uint64_t index = keys.index();
+    const Unsent key = keys.more() ? keys.next() : Unsent{};
     if (key.rest.empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
     const size_t growth =
         ledger_.next_head(key.rest, key.sent, key.proven, asks_left--, spent_bytes_ + out.cost_bytes());
     out.add_text(key.rest.substr(0, growth));
     out.end_record(growth == key.rest.size());
-    Unsent{key.count, key.sent + growth, key.sent + 1, key.rest.substr(growth)}.write(still_unsent);
+    Grown{index, key.sent + growth, key.sent + 1}.write(grown);
   }
-  while (keys.more()) Unsent::read(keys.fields()).write(still_unsent);
-  still_unsent.seal();
-  unsent_ = std::move(still_unsent);
+  keys.keep_grown(UINT64_MAX, grown);
+  grown.seal();
+  grown_ = std::move(grown);
   asks_.clear();
   out.finish();
   spend(out.cost_bytes());
@@ -132,13 +120,14 @@ void OriginSlice::extend_heads() {
 
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply(packing_.tails.get());
-  for (Tape::Reader keys(unsent_); keys.more();) {
-    const Unsent key = Unsent::read(keys.fields());
+  for (UnsentReader keys(unsent_, grown_); keys.more();) {
+    const Unsent key = keys.next();
     if (!key.rest.empty()) out.add_text(key.rest);
     end_with_count(out, key.count);
   }
   out.finish();
   unsent_.clear();
+  grown_.clear();
   last_step_ = true;
 }
 

@@ -52,6 +52,7 @@ class OriginSlice {
   size_t packet_bytes_;
   Scratch scratch_;
   Tape unsent_{scratch_};  // for each key: count, head length, proven prefix, the rest of the key
+  Tape grown_{scratch_};   // for each head that has grown since: its index, length and proven prefix
   Tape asks_{scratch_};
   Tape reply_{scratch_};
   std::optional<Tape::Reader> reply_reader_;

@@ -12,9 +12,9 @@ class GrowthReader {
  public:
   explicit GrowthReader(const Tape& tape) : reader_(tape) { advance(); }
 
-  void apply(HeadTag& head, std::string& suffix) {
+  void apply(HeadTag& head, std::string& growth) {
     if (tag_.index != head.index) return;
-    suffix += reader_.fields().sized();
+    growth += reader_.fields().sized();
     head.whole = tag_.whole;
     advance();
   }
@@ -116,15 +116,19 @@ void OwnerSlice::reopen(PacketReader* growth) {
 
 void OwnerSlice::take_tails(PacketReader tails) {
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
-  std::string suffix;
+  std::string growth;
   for (Tape::Reader heads(heads_); heads.more();) {
     const KeyRecord head = KeyRecord::read(heads.fields());
     HeadTag tag = HeadTag::of(head.count);
-    suffix = head.suffix;
-    for (GrowthReader& round : rounds) round.apply(tag, suffix);
+    growth.clear();
+    for (GrowthReader& round : rounds) round.apply(tag, growth);
     tails.expect_next();
-    if (!tag.whole) suffix += tails.text();
-    KeyRecord{head.lcp, read_count(tails), suffix}.write(keys_);
+    const std::string_view tail = tag.whole ? std::string_view() : tails.text();
+    char* out =
+        keys_.add_blank(head.suffix.size() + growth.size() + tail.size(), head.lcp, read_count(tails));
+    for (const std::string_view piece : {head.suffix, std::string_view(growth), tail}) {
+      out = std::copy(piece.begin(), piece.end(), out);
+    }
   }
   keys_.seal();
   heads_.clear();

@@ -45,10 +45,10 @@ void RangePull::settle_order(const Bounds& bounds) {
 // The heads that start with a tied head form a group. Growth can reorder a group but never moves a head
 // out of it, so all other heads are final, and the next round fills the same places.
 void RangePull::merge_open_heads() {
-  std::vector<KeyTapeCursor> cursors;
+  std::vector<SuffixTapeCursor> cursors;
   cursors.reserve(slices_.size());
   for (const OwnerSlice& slice : slices_) cursors.emplace_back(slice.open_heads());
-  LoserTree<KeyTapeCursor> tree(pointers_to(cursors));
+  LoserTree<SuffixTapeCursor> tree(pointers_to(cursors));
   Tape& order = orders_.emplace_back(scratch_);
 
   constexpr size_t kNoGroup = SIZE_MAX;
@@ -56,8 +56,8 @@ void RangePull::merge_open_heads() {
   bool first = true;
   for (bool more = tree.next(); more; first = false) {
     const size_t position = tree.source();
-    const size_t length = tree.entry().key.size();
     const size_t lcp = tree.entry().lcp;
+    const size_t length = lcp + tree.entry().key.size();
     const HeadTag tag = HeadTag::of(tree.entry().count);
     more = tree.next();
     const bool tied = !tag.whole && ((!first && lcp == length) || (more && tree.entry().lcp == length));
@@ -69,8 +69,8 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
-std::vector<KeyTapeCursor> RangePull::key_cursors() const {
-  std::vector<KeyTapeCursor> keys;
+std::vector<SuffixTapeCursor> RangePull::key_cursors() const {
+  std::vector<SuffixTapeCursor> keys;
   keys.reserve(slices_.size());
   for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
   return keys;
@@ -78,9 +78,9 @@ std::vector<KeyTapeCursor> RangePull::key_cursors() const {
 
 void RangePull::weave(SegmentWriter& out) {
   if (positions_.empty()) {
-    std::vector<KeyTapeCursor> keys = key_cursors();
-    for (LoserTree<KeyTapeCursor> tree(pointers_to(keys)); tree.next();) {
-      out.add(static_cast<uint32_t>(tree.source()), tree.entry().key, tree.entry().count);
+    std::vector<SuffixTapeCursor> keys = key_cursors();
+    for (LoserTree<SuffixTapeCursor> tree(pointers_to(keys)); tree.next();) {
+      out.add_suffix(static_cast<uint32_t>(tree.source()), tree.entry());
     }
     return;
   }
@@ -89,7 +89,7 @@ void RangePull::weave(SegmentWriter& out) {
       {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
          slices_[at].take_tails({reply, packing_.tails.get()});
        }});
-  std::vector<KeyTapeCursor> keys = key_cursors();
+  std::vector<SuffixTapeCursor> keys = key_cursors();
   std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();
@@ -97,9 +97,10 @@ void RangePull::weave(SegmentWriter& out) {
       invariant(round < rounds.size() && rounds[round].more(), "a later round fills each unsettled place");
       place = rounds[round].fields().varint();
     }
-    KeyTapeCursor& next = keys[place >> 1];
+    SuffixTapeCursor& next = keys[place >> 1];
     invariant(next.next(), "each head has a key");
-    out.add(static_cast<uint32_t>(place >> 1), next.entry().key, next.entry().count);
+    // What a key shares with the one before it in its slice, it shares with all keys between them.
+    out.add_suffix(static_cast<uint32_t>(place >> 1), next.entry());
   }
 }
 

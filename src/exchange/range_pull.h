@@ -28,7 +28,7 @@ class RangePull {
 
  private:
   void merge_open_heads();
-  std::vector<KeyTapeCursor> key_cursors() const;
+  std::vector<SuffixTapeCursor> key_cursors() const;
 
   SliceChannel& channel_;
   Scratch scratch_;

@@ -26,20 +26,22 @@ SegmentWriter::SegmentWriter(File file, Options options)
       }),
       parts_(file_, options_.layout.part_bytes()) {}
 
-void SegmentWriter::add(uint32_t position, std::string_view key, uint64_t count) {
-  const std::string_view held = key_.view();
+void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
+  if (entry.lcp > key_.view().size()) fail_on_order();
+  const std::string_view key = entry.key;
+  const std::string_view held = key_.view().substr(entry.lcp);
   const size_t lcp = common_prefix(key, held);
   if (positions_.empty() || lcp < key.size() || lcp < held.size()) {
     if (!positions_.empty()) {
       const bool ascends = lcp < key.size() && (lcp == held.size() || static_cast<uint8_t>(key[lcp]) >
                                                                           static_cast<uint8_t>(held[lcp]));
       if (!ascends) fail_on_order();
-      write_key(lcp);
+      write_key(entry.lcp + lcp);
     }
-    key_.advance(lcp, key.substr(lcp));
-    lcp_ = static_cast<uint32_t>(lcp);
+    lcp_ = static_cast<uint32_t>(entry.lcp + lcp);
+    key_.advance(lcp_, key.substr(lcp));
   }
-  count_ += count;
+  count_ += entry.count;
   positions_.push_back(position);
 }
 

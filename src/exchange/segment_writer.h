@@ -25,7 +25,9 @@ class SegmentWriter {
   };
   SegmentWriter(File file, Options options);
 
-  void add(uint32_t position, std::string_view key, uint64_t count);
+  void add(uint32_t position, std::string_view key, uint64_t count) { add_suffix(position, {key, 0, count}); }
+  // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`.
+  void add_suffix(uint32_t position, const Entry& entry);
   // Completes `note` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentNote finish(pb::SegmentNote note);
 

@@ -11,6 +11,11 @@
 
 namespace prefixsort {
 
+// A cursor whose entries hold only what follows the LCP. A merge never looks before that, so it needs no
+// copy of each input's key. Its own entries are then of the same kind.
+template <typename Cursor>
+concept SuffixCursor = requires { Cursor::kSuffixesOnly; };
+
 // Merges sorted cursors, reading each byte of a shared prefix at most once (Ng and Kakehi's LCP merge, as
 // a loser tree). Equal keys come out one after another, lower source first. The cursor that gave the
 // current entry advances only in the following `next()`. The cursors must outlive the tree.
@@ -30,7 +35,8 @@ class LoserTree {
       winner_ = player;
     }
     if (winner_ == kExhausted) return false;
-    entry_ = {keys_[source()], lcp_of(winner_), cursors_[source()]->entry().count};
+    const uint32_t lcp = lcp_of(winner_);
+    entry_ = {SuffixCursor<Cursor> ? after(source(), lcp) : keys_[source()].text, lcp, keys_[source()].count};
     return true;
   }
 
@@ -41,7 +47,7 @@ class LoserTree {
   bool repeats() const {
     Player best = kExhausted;
     for (size_t node = parent_of_winner(); node > 0; node /= 2) best = std::max(best, losers_[node]);
-    return best >= player_of(UINT32_MAX, entry_.key.size(), -1);
+    return best >= player_of(UINT32_MAX, keys_[source()].start + keys_[source()].text.size(), -1);
   }
 
  private:
@@ -50,6 +56,19 @@ class LoserTree {
   // This is an offset-value code (Conner): of two players seen from the same key, the larger number wins.
   using Player = uint64_t;
   static constexpr Player kExhausted = 0;
+
+  // A cursor's key, from byte `start` on.
+  struct Key {
+    std::string_view text;
+    size_t start = 0;
+    uint64_t count = 0;
+  };
+
+  std::string_view after(size_t source, size_t lcp) const {
+    std::string_view text = keys_[source].text;
+    text.remove_prefix(lcp - keys_[source].start);
+    return text;
+  }
 
   static Player player_of(size_t source, size_t lcp, int next_byte) {
     return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) |
@@ -64,8 +83,9 @@ class LoserTree {
     Cursor& cursor = *cursors_[source];
     if (!cursor.next()) return kExhausted;
     const Entry& entry = cursor.entry();
-    keys_[source] = entry.key;
-    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp));
+    const size_t start = SuffixCursor<Cursor> ? entry.lcp : 0;
+    keys_[source] = {entry.key, start, entry.count};
+    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp - start));
   }
 
   Player build(size_t node) {
@@ -85,17 +105,18 @@ class LoserTree {
       return winner;
     }
     // Otherwise the comparison resumes at the LCP, and the loser's grows.
-    const std::string_view mine = keys_[source_of(player)];
-    const std::string_view theirs = keys_[source_of(rival)];
-    const size_t lcp = common_prefix(mine, theirs, lcp_of(player));
-    const Player my_code = player_of(source_of(player), lcp, byte_or_end(mine, lcp));
-    const Player their_code = player_of(source_of(rival), lcp, byte_or_end(theirs, lcp));
+    const size_t lcp = lcp_of(player);
+    const std::string_view mine = after(source_of(player), lcp);
+    const std::string_view theirs = after(source_of(rival), lcp);
+    const size_t more = common_prefix(mine, theirs);
+    const Player my_code = player_of(source_of(player), lcp + more, byte_or_end(mine, more));
+    const Player their_code = player_of(source_of(rival), lcp + more, byte_or_end(theirs, more));
     stored = std::min(my_code, their_code);
     return (player >> 32 << 32) | static_cast<uint32_t>(std::max(my_code, their_code));
   }
 
   std::vector<Cursor*> cursors_;
-  std::vector<std::string_view> keys_;
+  std::vector<Key> keys_;
   std::vector<Player> losers_;  // node 1 is the root; source s is the leaf at size + s
   Player winner_ = kExhausted;
   Entry entry_;
