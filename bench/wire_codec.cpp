@@ -3,8 +3,11 @@
 //   wire_codec FILE ORIGINS BLOCK_BYTES [CODEC...]
 //
 // Deals the file's lines to origins at random. Models learn from the first origin and are measured on
-// the others. Every block is unpacked and compared. With WHOLE_WORDS set in the environment, a head runs
-// on to the end of its last word.
+// the others. Every block is unpacked and compared. The environment may set:
+//
+//   WHOLE_KEYS=1    keys are not cut into heads and tails
+//   NO_FOLD=1       CDX lines are not folded
+//   MODEL_BYTES=N   the most that a model may take (256 KiB)
 
 #include <zdict.h>
 #include <zstd.h>
@@ -17,6 +20,8 @@
 #include <ranges>
 
 #include "base/file.h"
+#include "exchange/ledger.h"
+#include "format/cdx_fold.h"
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
@@ -24,7 +29,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kSampleBytes = 4 << 20;
-constexpr size_t kModelBytes = 400 << 10;
 constexpr size_t kMeasuredBytes = 24 << 20;
 constexpr size_t kAheadBytes = 4;
 
@@ -36,12 +40,28 @@ struct Pieces {
   size_t input_bytes = 0;
 };
 
+size_t model_bytes() {
+  const char* given = std::getenv("MODEL_BYTES");
+  return given != nullptr ? std::stoul(given) : 256 << 10;
+}
+
 size_t common_prefix(std::string_view one, std::string_view other) {
   return std::ranges::mismatch(one, other).in1 - one.begin();
 }
 
+void add_piece(std::string_view key, size_t known, bool fold, std::string& out) {
+  if (fold) {
+    append_folded(key, known, out);
+  } else {
+    out += key.substr(known);
+  }
+  out += '\n';
+}
+
 // Adds an origin's slices, each of about `block_bytes` of heads and tails.
 void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
+  const bool whole_keys = std::getenv("WHOLE_KEYS") != nullptr;
+  const bool fold = std::getenv("NO_FOLD") == nullptr;
   std::ranges::sort(keys);
   slices.push_back({{""}, {""}, {""}});
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -54,12 +74,13 @@ void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
     while (before > 0 && keys[before] == keys[i]) --before;
     const size_t lcp = keys[before] == keys[i] ? 0 : common_prefix(keys[i], keys[before]);
     const size_t next_lcp = i + 1 < keys.size() ? common_prefix(keys[i], keys[i + 1]) : 0;
-    size_t cut = std::min(keys[i].size(), std::max(lcp, next_lcp) + 1 + kAheadBytes);
-    if (std::getenv("WHOLE_WORDS") != nullptr)
-      while (cut < keys[i].size() && isalnum(keys[i][cut - 1])) ++cut;
+    const size_t size = keys[i].size();
+    const size_t cut =
+        whole_keys ? size
+                   : end_of_word(keys[i], std::min(size, std::max(lcp, next_lcp) + 1 + kAheadBytes), size);
     append_varint(slice.lcps[0], lcp);
-    slice.heads[0].append(keys[i].substr(lcp, cut - lcp)) += '\n';
-    if (cut < keys[i].size()) slice.tails[0].append(keys[i].substr(cut)) += '\n';
+    add_piece(keys[i].substr(0, cut), lcp, fold && whole_keys, slice.heads[0]);
+    if (cut < size) add_piece(keys[i], cut, fold, slice.tails[0]);
   }
 }
 
@@ -100,7 +121,7 @@ Contender built_in(Codec codec, const std::shared_ptr<TextModel>& model = nullpt
 
 Contender with_model(const std::string& sample) {
   std::string stored;
-  const double train_s = cpu_seconds([&] { stored = TextModel::train(sample, kModelBytes); });
+  const double train_s = cpu_seconds([&] { stored = TextModel::train(sample, model_bytes()); });
   if (stored.empty()) return built_in(Codec::kSmall);
   std::shared_ptr<TextModel> model;
   const double load_s = cpu_seconds([&] { model = std::make_shared<TextModel>(stored); });
@@ -114,7 +135,7 @@ Contender with_model(const std::string& sample) {
 // The rival: zstd with a trained dictionary, or with none if the sample is empty.
 Contender with_zstd(int level, const std::string& sample) {
   const std::vector<size_t> sizes(sample.size() / 4096, 4096);
-  std::string words(std::min(kModelBytes, sample.size() / 4), '\0');
+  std::string words(std::min(model_bytes(), sample.size() / 4), '\0');
   const size_t size =
       ZDICT_trainFromBuffer(words.data(), words.size(), sample.data(), sizes.data(), sizes.size());
   words.resize(ZDICT_isError(size) != 0 ? 0 : size);

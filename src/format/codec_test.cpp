@@ -5,7 +5,8 @@
 #include <random>
 
 #include "base/varint.h"
-#include "format/text_model.h"
+#include "format/text_model_tables.h"
+#include "text/cpu.h"
 
 namespace prefixsort {
 namespace {
@@ -123,6 +124,40 @@ TEST(CodecTest, RoundTripsAnyBytesAmongFamiliarText) {
   }
 }
 
+// Without the other methods, which would hide a fault wherever the model packs badly.
+TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
+  Random random(12);
+  std::string unrepeated;
+  while (unrepeated.size() < 100'000) unrepeated += "page-" + std::to_string(random() % 100'000) + ".html\n";
+  const TextModel copying(stored_model());
+  const TextModel plain(TextModel::train(unrepeated, 100'000));
+  ASSERT_TRUE(copying.tables().model.lexicon.has_copies);
+  ASSERT_FALSE(plain.tables().model.lexicon.has_copies);
+  using namespace std::string_view_literals;
+  constexpr std::array kPieces = {"a"sv,    "0"sv,  "a0"sv,     "aB"sv,       "%20"sv,    "%"sv,  "-"sv,
+                                  "-.\n"sv, "\n"sv, "\0\xff"sv, "0123abcd"sv, "ab/0\n"sv, kBase64};
+  for (int round = 0; round < 600; ++round) {
+    std::string text;
+    for (size_t parts = 1 + random() % 12; parts > 0; --parts) {
+      const size_t size = 1 + random() % (round % 60 == 0 ? 150'000 : random() % 4 == 0 ? 200 : 20);
+      const std::string part =
+          random() % 4 == 0 ? lines(random, size) : draw(random, kPieces[random() % kPieces.size()], size);
+      for (size_t times = 1 + random() % 2; times > 0; --times) text += part;
+    }
+    const text::Model& model = (round % 7 < 4 ? copying : plain).tables().model;
+    std::string first;
+    for (const auto level : {text::CpuLevel::kBase, text::CpuLevel::kAvx2, text::CpuLevel::kAvx512}) {
+      text::cpu_level = std::min(level, text::best_cpu_level());
+      std::string packed(20 * text.size() + 100, '\0');
+      packed.resize(text::pack_text(model, text, packed));
+      std::string raw(text.size(), '\0');
+      ASSERT_TRUE(text::unpack_text(model, packed, raw) && raw == text) << "round " << round;
+      if (first.empty()) first = packed;
+      ASSERT_TRUE(packed == first) << "round " << round;
+    }
+  }
+}
+
 TEST(CodecTest, AModelBeatsZstdOnTextLikeItsSample) {
   Random random(4);
   const TextModel model(stored_model());
@@ -231,6 +266,13 @@ TEST(TextModelTest, StaysWithinItsSizeAndIsRepeatable) {
     EXPECT_EQ(stored.empty(), max_bytes < 1000);
     EXPECT_TRUE(stored == TextModel::train(sample, max_bytes));
   }
+}
+
+TEST(TextModelTest, PaysEvenWhenSmall) {
+  Random random(13);
+  const TextModel model(TextModel::train(lines(random, 200'000), 2000));
+  const std::string text = lines(random, 16'000);
+  EXPECT_LT(expect_round_trip(text, Codec::kSmall, &model) * 10, expect_round_trip(text, Codec::kSmall) * 9);
 }
 
 TEST(TextModelTest, IsEmptyWhereItWouldNotHelp) {

@@ -10,9 +10,10 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;
 constexpr size_t kLeastSampleBytes = 4 << 10;
 constexpr size_t kMostSampleBytes = 8 << 20;
+constexpr size_t kLeastModelBytes = 512;
 constexpr size_t kMostModelBytes = 2 << 20;  // before packing; the limits on its tables keep it far smaller
 
 struct Sample {
@@ -53,14 +54,16 @@ std::string store_if_useful(std::string_view plain, std::string_view unseen) {
 }  // namespace
 
 std::string TextModel::train(std::string_view sample, size_t max_bytes) {
-  // A model takes about a twentieth of its sample, or less.
-  size_t sample_bytes =
-      std::min({sample.size(), kMostSampleBytes, std::min(max_bytes, kMostModelBytes) * 32});
-  while (sample_bytes >= kLeastSampleBytes) {
-    const Sample divided = divide(sample, sample_bytes);
-    std::string stored = store_if_useful(text::train_model(divided.learnt, max_bytes / 5), divided.unseen);
+  max_bytes = std::min(max_bytes, kMostModelBytes / 2);
+  // More text would hardly improve a model of that size.
+  const size_t sample_bytes = std::min({sample.size(), kMostSampleBytes, max_bytes * 128});
+  if (sample_bytes < kLeastSampleBytes) return {};
+  const Sample divided = divide(sample, sample_bytes);
+  // Packing takes about a third off.
+  for (size_t plain_bytes = max_bytes * 3 / 2; plain_bytes >= kLeastModelBytes;) {
+    std::string stored = store_if_useful(text::train_model(divided.learnt, plain_bytes), divided.unseen);
     if (stored.size() <= max_bytes) return stored;
-    sample_bytes = sample_bytes * max_bytes / stored.size() * 2 / 3;
+    plain_bytes = plain_bytes * max_bytes / stored.size() * 9 / 10;
   }
   return {};
 }
@@ -74,7 +77,7 @@ TextModel::TextModel(std::string_view stored) {
   std::string plain;
   unpack(header.rest(), kMostModelBytes, plain);
   ByteReader reader(plain);
-  tables_ = std::make_unique<Tables>(usual_thousandths, text::Model(reader));
+  tables_ = std::make_unique<Tables>(usual_thousandths, reader);
 }
 
 TextModel::~TextModel() = default;

@@ -6,6 +6,8 @@
 namespace prefixsort {
 
 struct TextModel::Tables {
+  Tables(uint64_t thousandths, ByteReader& stored) : usual_thousandths(thousandths), model(stored) {}
+
   // Text like the sample packs to this many thousandths.
   uint64_t usual_thousandths;
   text::Model model;

@@ -32,15 +32,15 @@ struct Radix {
       digits[static_cast<uint8_t>(alphabet[i])] = i;
     }
     for (uint64_t weight = 1; weight * size <= 1U << 30; weight *= size) {
-      weights[group] = weight;
-      bits[++group] = std::bit_width(weight * size - 1);
+      weights[++group] = weight * size;
+      bits[group] = std::bit_width(weight * size - 1);
     }
   }
 
   uint32_t size;
   uint32_t group = 0;
   std::array<uint8_t, 10> bits{};  // by the number of characters in a group
-  std::array<uint32_t, 9> weights{};
+  std::array<uint32_t, 10> weights{1};
   std::array<char, 64> characters{};
   std::array<uint8_t, 256> digits{};
 };

@@ -4,14 +4,22 @@
 
 #include <cstdint>
 #include <cstring>
-#include <string_view>
 
 namespace prefixsort::text {
+
+inline uint64_t low_bits(uint64_t value, unsigned bits) { return value & ((uint64_t{1} << bits) - 1); }
+
+// The 57 or more bits from number `first` on.
+inline uint64_t bits_at(const void* bytes, size_t first) {
+  uint64_t value = 0;
+  std::memcpy(&value, static_cast<const char*>(bytes) + first / 8, sizeof value);
+  return value >> first % 8;
+}
 
 // Writes up to 8 bytes past what it has been given.
 class BitWriter {
  public:
-  explicit BitWriter(char* out) : start_(out), at_(out) {}
+  explicit BitWriter(char* out) : at_(out) {}
 
   void put(uint64_t value, unsigned bits) {
     held_ |= value << held_bits_;
@@ -22,37 +30,29 @@ class BitWriter {
     held_bits_ %= 8;
   }
 
-  size_t size_bytes() const { return at_ - start_ + (held_bits_ + 7) / 8; }
+  const char* end() const { return at_ + (held_bits_ + 7) / 8; }
 
  private:
-  char* start_;
   char* at_;
   uint64_t held_ = 0;
   unsigned held_bits_ = 0;
 };
 
-// Yields zeros past the end.
+// Knows no end: the caller sees to it that there is enough to read, and 8 bytes more.
 class BitReader {
  public:
-  explicit BitReader(std::string_view bytes) : bytes_(bytes) {}
+  explicit BitReader(const char* bytes) : bytes_(bytes) {}
 
   uint64_t take(unsigned bits) {
-    const size_t first = taken_bits_ / 8;
-    uint64_t value = 0;
-    if (first + sizeof value <= bytes_.size()) [[likely]] {
-      std::memcpy(&value, &bytes_[first], sizeof value);
-    } else {
-      for (size_t i = bytes_.size(); i > first; --i) value = value << 8 | static_cast<uint8_t>(bytes_[i - 1]);
-    }
-    value >>= taken_bits_ % 8;
+    const uint64_t value = low_bits(bits_at(bytes_, taken_bits_), bits);
     taken_bits_ += bits;
-    return value & ((uint64_t{1} << bits) - 1);
+    return value;
   }
 
-  bool done() const { return (taken_bits_ + 7) / 8 == bytes_.size(); }
+  size_t taken_bytes() const { return (taken_bits_ + 7) / 8; }
 
  private:
-  std::string_view bytes_;
+  const char* bytes_;
   size_t taken_bits_ = 0;
 };
 

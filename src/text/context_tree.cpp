@@ -1,15 +1,21 @@
 // A stored tree, all in varints:
 //
-//   tree   leaf (the common symbols)   node (the root)
-//   node   0, leaf  |  1 + feature, count, node (for all other values), count x (value, node)
-//   leaf   scale bits, count, count x step from the last symbol, count x width
+//   tree   count, count x step from the last symbol   leaf (the common symbols)   node (the root)
+//   node   0, leaf  |  1 + feature, count, node (for all other values), count x (step to its value, node)
+//   leaf   count, count x step in the tree's list of symbols, (count + 1) x level of its count
 //
-// The slots that a leaf's widths leave over, one at least, are its escape.
+// A leaf's last level is that of its escape.
 
 #include "text/context_tree.h"
 
+#include <numeric>
+
+#include "text/rans.h"
+
 namespace prefixsort::text {
 namespace {
+
+constexpr unsigned kMostLevel = 24 * kLevelsPerBit;
 
 void require(bool holds) {
   if (!holds) fail(Fault::kCorrupt, "a text model's context tree is damaged");
@@ -17,75 +23,130 @@ void require(bool holds) {
 
 }  // namespace
 
-ContextTree::ContextTree(ByteReader& stored) {
-  common_leaf_ = load_leaf(stored);
-  root_ = load_node(stored, 0);
-  index_ = HintTable(entries_.size());
-  for (const bool wide : {true, false})
-    for (size_t i = 0; i < entries_.size(); ++i)
-      if ((entries_[i].width >= 8) == wide) index_.add(hash_of(entries_[i].key), i);
-  children_.shrink_to_fit();
+uint32_t count_of_level(unsigned level) {
+  constexpr std::array<uint64_t, kLevelsPerBit> kRoots = {1000, 1260, 1587};
+  return ((kRoots[level % kLevelsPerBit] << level / kLevelsPerBit) + 500) / 1000;
+}
+
+// Finer tables save nothing, and crowd the cache.
+unsigned scale_bits_for(size_t entries, uint64_t total) {
+  constexpr unsigned kUsualScaleBits = 10;
+  const unsigned entry_bits = std::bit_width(entries);
+  const unsigned wanted =
+      std::min({static_cast<unsigned>(std::bit_width(total / 2)), entry_bits + 7, kUsualScaleBits});
+  return std::clamp(std::max(entry_bits + 2, wanted), ContextTree::kLeastScaleBits, kScaleBits);
+}
+
+class ContextTree::Loader {
+ public:
+  Loader(ByteReader& stored, ContextTree& tree) : stored_(stored), tree_(tree) {}
+
+  void load(const std::function<uint8_t(uint32_t)>& mark_of) {
+    const uint64_t count = stored_.varint();
+    require(count < kMostEntries);
+    for (uint64_t symbol = 0; symbols_.size() < count;) {
+      symbol += stored_.varint();
+      require(symbol < kEscape - 512);  // see key_of
+      symbols_.push_back(uint32_t{mark_of(symbol)} << 24 | symbol);
+    }
+    tree_.common_leaf_ = load_leaf();
+    const uint64_t kind = stored_.varint();
+    if (kind == 0) {
+      tree_.nodes_.fill(only_child(load_leaf()));
+    } else {
+      tree_.root_shift_ = load_children(kind, tree_.nodes_, [&] { return load_inner_node(); });
+    }
+    tree_.index_ = PerfectHash(keys_);
+    tree_.by_key_.assign(tree_.index_.slots(), {UINT32_MAX});
+    for (size_t i = 0; i < keys_.size(); ++i)
+      tree_.by_key_[tree_.view().index.slot(keys_[i])] = {keys_[i], key_slots_[i]};
+  }
+
+ private:
+  Node only_child(uint32_t leaf) {
+    tree_.leaves_.push_back(leaf);
+    return {static_cast<uint32_t>(tree_.leaves_.size() - 1), 56};
+  }
+
+  // Returns the shift of their feature.
+  unsigned load_children(uint64_t kind, auto& children, auto load_child) {
+    require(kind <= kFeatures);
+    const uint64_t count = stored_.varint();
+    require(count <= children.size());
+    children.fill(load_child());
+    for (uint64_t i = 0, value = 0; i < count; ++i) {
+      value += stored_.varint();
+      require(value < children.size());
+      children[value] = load_child();
+    }
+    return (kind - 1) * 8;
+  }
+
+  Node load_inner_node() {
+    const uint64_t kind = stored_.varint();
+    if (kind == 0) return only_child(load_leaf());
+    std::array<uint32_t, 256> row{};
+    const unsigned shift = load_children(kind, row, [&] { return load_leaf(); });
+    tree_.leaves_.insert(tree_.leaves_.end(), row.begin(), row.end());
+    return {static_cast<uint32_t>(tree_.leaves_.size() - row.size()), shift};
+  }
+
+  uint32_t load_leaf() {
+    const uint64_t count = stored_.varint();
+    const size_t first = tree_.entries_.size();
+    require(count <= kMostLeafEntries && first + count < kMostEntries);
+    for (uint64_t i = 0, place = 0; i < count; ++i) {
+      place += stored_.varint();
+      require(place < symbols_.size());
+      tree_.entries_.push_back({symbols_[place]});
+    }
+    tree_.entries_.push_back({kEscape});
+    widths_.clear();
+    while (widths_.size() <= count) {
+      const uint64_t level = stored_.varint();
+      require(level <= kMostLevel);
+      widths_.push_back(count_of_level(level));
+    }
+    const uint64_t total = std::accumulate(widths_.begin(), widths_.end(), uint64_t{0});
+    const unsigned scale_bits = scale_bits_for(count, total);
+    require(tree_.slots_.size() + (1U << scale_bits) <= kMostSlots);
+    scale_to_widths(std::span(widths_).first(count), total, scale_bits);
+    widths_.back() = (1U << scale_bits) - std::accumulate(widths_.begin(), widths_.end() - 1, 0U);
+    return add_slots(first, kScaleBits - scale_bits);
+  }
+
+  uint32_t add_slots(size_t entry, unsigned shift) {
+    const uint32_t leaf = tree_.slots_.size() << 8 | shift;
+    for (uint32_t start = 0; const uint32_t width : widths_) {
+      Entry& one = tree_.entries_[entry];
+      one.slots = {static_cast<uint16_t>(start << shift), static_cast<uint16_t>(width << shift)};
+      tree_.slots_.insert(tree_.slots_.end(), width, entry++);
+      start += width;
+      if (one.key == kEscape) continue;
+      keys_.push_back(View::key_of(leaf, one.key & kEscape));
+      key_slots_.push_back(one.slots);
+    }
+    return leaf;
+  }
+
+  ByteReader& stored_;
+  ContextTree& tree_;
+  std::vector<uint32_t> symbols_;  // with their marks
+  std::vector<uint32_t> widths_;
+  std::vector<uint32_t> keys_;
+  std::vector<Slots> key_slots_;
+};
+
+ContextTree::ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_t)>& mark_of) {
+  Loader(stored, *this).load(mark_of);
+  leaves_.shrink_to_fit();
   slots_.shrink_to_fit();
   entries_.shrink_to_fit();
 }
 
-// NOLINTNEXTLINE(misc-no-recursion): no deeper than kDepth
-uint32_t ContextTree::load_node(ByteReader& stored, unsigned depth) {
-  const uint64_t kind = stored.varint();
-  if (kind == 0) {
-    uint32_t node = load_leaf(stored);
-    for (; depth < kDepth; ++depth) {
-      children_.push_back(node);
-      node = (children_.size() - 1) << 14;
-    }
-    return node;
-  }
-  const size_t row = children_.size();
-  require(kind <= sizeof(Features) && depth < kDepth && row < kMostSplits * 256 + kMostEntries * kDepth);
-  children_.resize(row + 256);
-  const uint64_t count = stored.varint();
-  const uint32_t others = load_node(stored, depth + 1);
-  std::fill_n(&children_[row], 256, others);
-  for (uint64_t i = 0; i < count; ++i) {
-    const uint64_t value = stored.varint();
-    require(value < 256);
-    const uint32_t child = load_node(stored, depth + 1);
-    children_[row + value] = child;
-  }
-  return row << 14 | 0xff << 6 | (kind - 1) * 8;
-}
-
-uint32_t ContextTree::load_leaf(ByteReader& stored) {
-  static_assert(kMostSlots >> kLeastScaleBits < 1U << (32 - kSymbolBits), "leaves can be told apart in keys");
-  const uint64_t scale_bits = stored.varint();
-  const uint64_t count = stored.varint();
-  require(scale_bits >= kLeastScaleBits && scale_bits <= kMostScaleBits);
-  const uint32_t scale = 1U << scale_bits;
-  require(count < scale && entries_.size() + count < kMostEntries && slots_.size() + scale <= kMostSlots);
-  const uint32_t leaf = slots_.size() << 8 | scale_bits;
-  const size_t first = entries_.size();
-  for (uint64_t i = 0, symbol = 0; i < count; ++i) {
-    symbol += stored.varint();
-    require(symbol < kEscape);
-    entries_.push_back({key_of(leaf, symbol), 0, 0});
-  }
-  entries_.push_back({key_of(leaf, kEscape), 0, 0});
-  uint64_t start = 0;
-  for (size_t i = first; i < entries_.size(); ++i) {
-    const bool is_escape = i + 1 == entries_.size();
-    const uint64_t width = is_escape ? scale - start : stored.varint();
-    require(is_escape || (width > 0 && width < scale - start));
-    entries_[i].start = start;
-    entries_[i].width = width;
-    slots_.insert(slots_.end(), width, i);
-    start += width;
-  }
-  return leaf;
-}
-
 size_t ContextTree::memory_bytes() const {
-  return std::span(children_).size_bytes() + std::span(slots_).size_bytes() +
-         std::span(entries_).size_bytes() + index_.memory_bytes();
+  return std::span(leaves_).size_bytes() + std::span(slots_).size_bytes() + std::span(entries_).size_bytes() +
+         index_.memory_bytes() + std::span(by_key_).size_bytes();
 }
 
 }  // namespace prefixsort::text

@@ -1,136 +1,137 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/varint.h"
-#include "text/hint_table.h"
-#include "text/rans.h"
+#include "text/lanes.h"
+#include "text/perfect_hash.h"
 
 namespace prefixsort::text {
 
-// Eight facts, a byte each, that writer and reader both know before a symbol.
+// Up to six facts, a byte each, that writer and reader both know before a symbol.
 using Features = uint64_t;
+constexpr size_t kFeatures = 6;
 
-constexpr unsigned kSymbolBits = 18;
+constexpr unsigned kSymbolBits = 19;
 
-// A fixed distribution of symbols for each context. A decision tree on the features picks a leaf. A
-// symbol that the leaf lacks escapes to the table of all common symbols, and from there to plain bits.
+// A fixed distribution of symbols for each context. A decision tree of depth two on the features picks a
+// leaf. A symbol that the leaf lacks escapes to the table of all common symbols, and from there to plain
+// bits. So a symbol takes up to four steps of its lane.
 class ContextTree {
  public:
   static constexpr uint32_t kEscape = (1U << kSymbolBits) - 1;
+  static constexpr size_t kMostSymbolBytes = 8;
   static constexpr unsigned kLeastScaleBits = 5;
-  static constexpr unsigned kMostScaleBits = 13;
-  static constexpr unsigned kDepth = 2;
-  static constexpr size_t kMostSplits = 250;
+  static constexpr size_t kMostLeafEntries = 1500;
   static constexpr size_t kMostEntries = 30'000;
-  static constexpr size_t kMostSlots = 400'000;
+  static constexpr size_t kMostSlots = 1 << 18;
+
+  struct Node {
+    uint32_t row;    // its first child
+    uint32_t shift;  // of the feature that picks the child; an only child is picked by a byte that is zero
+  };
+  struct Entry {
+    uint32_t key;  // for reading: the symbol's mark << 24 | the symbol
+    Slots slots;
+  };
+
+  // A copy that can live in registers. A leaf is its first slot << 8 | how many bits its slots lack.
+  struct View {
+    // `first` is the feature of the root.
+    uint32_t find_leaf(uint8_t first, Features features) const {
+      const Node node = nodes[first];
+      return leaves[node.row + static_cast<uint8_t>(features >> node.shift)];
+    }
+    // No two leaves start within the same 32 slots.
+    static uint32_t key_of(uint32_t leaf, uint32_t symbol) { return (leaf << (kSymbolBits - 13)) + symbol; }
+    static uint32_t leaf_of(uint32_t key, uint32_t symbol) { return (key - symbol) >> (kSymbolBits - 13); }
+    Entry find(uint32_t key) const { return by_key[index.slot(key)]; }
+    const Entry& at(uint32_t leaf, uint32_t slot) const {
+      return entries[slots[(leaf >> 8) + (slot >> (leaf & 31))]];
+    }
+
+    const Node* nodes;
+    const uint32_t* leaves;
+    const uint16_t* slots;
+    const Entry* entries;
+    const Entry* by_key;
+    PerfectHash::View index;
+  };
 
   ContextTree() = default;
-  // Reads what `train_context_tree` wrote. Throws kCorrupt.
-  explicit ContextTree(ByteReader& stored);
+  // Reads what `train_context_tree` wrote. A symbol's mark is handed to its reader for free. Throws kCorrupt.
+  ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_t symbol)>& mark_of);
 
-  // Writing a symbol takes three steps, each a cache miss. Loops that do one step for many symbols
-  // overlap them.
-  struct Place {
-    uint32_t leaf;
-    uint32_t entry;
-  };
-  Place locate(Features features) const { return {find_leaf(features)}; }
-  void narrow(Place& place, uint32_t symbol) const {
-    place.entry = index_.hint(hash_of(key_of(place.leaf, symbol)));
+  View view() const {
+    return {nodes_.data(), leaves_.data(), slots_.data(), entries_.data(), by_key_.data(), index_.view()};
+  }
+  uint32_t find_leaf(Features features) const { return view().find_leaf(features >> root_shift_, features); }
+
+  // `out` is a LaneWriter, or anything else that takes slots in its order.
+  [[gnu::always_inline]] void put(auto& out, size_t lane, uint32_t leaf, uint32_t symbol) const {
+    const uint32_t key = View::key_of(leaf, symbol);
+    const Entry entry = view().find(key);
+    if (entry.key == key) return out.put(lane, entry.slots);
+    put_escaped(out, lane, leaf, symbol);
   }
 
-  // `out` is a RansWriter, or anything else that takes shares in its order.
-  [[gnu::always_inline]] void put(auto& out, Place place, uint32_t symbol) const {
-    if (put_in(out, place, symbol)) [[likely]]
-      return;
-    Place common{common_leaf_};
-    narrow(common, symbol);
-    if (!put_in(out, common, symbol)) {
-      out.put({symbol, 1, kSymbolBits});
-      put_escape(out, common_leaf_);
+  [[gnu::always_inline]] void put_escaped(auto& out, size_t lane, uint32_t leaf, uint32_t symbol) const {
+    const uint32_t key = View::key_of(common_leaf_, symbol);
+    const Entry entry = view().find(key);
+    if (entry.key == key) {
+      out.put(lane, entry.slots);
+    } else {
+      out.put(lane, {static_cast<uint16_t>(symbol % kScale), 1});
+      out.put(lane, {static_cast<uint16_t>(symbol / kScale * kHighWidth), kHighWidth});
+      out.put(lane, view().at(common_leaf_, kScale - 1).slots);
     }
-    put_escape(out, place.leaf);
+    out.put(lane, view().at(leaf, kScale - 1).slots);
   }
 
-  // All three steps.
-  void put(auto& out, Features features, uint32_t symbol) const {
-    Place place = locate(features);
-    narrow(place, symbol);
-    put(out, place, symbol);
+  [[gnu::always_inline]] uint32_t take(LaneReader& in, size_t lane, uint32_t leaf) const {
+    const uint32_t symbol = take_from(in, lane, leaf);
+    return symbol != kEscape ? symbol : take_escaped(in, lane);
   }
 
-  [[gnu::always_inline]] uint32_t take(RansReader& in, Features features) const {
-    uint32_t symbol = take_from(in, find_leaf(features));
-    if (symbol != kEscape) [[likely]]
-      return symbol;
-    symbol = take_from(in, common_leaf_);
+  [[gnu::always_inline]] uint32_t take_escaped(LaneReader& in, size_t lane) const {
+    const uint32_t symbol = take_from(in, lane, common_leaf_);
     if (symbol != kEscape) return symbol;
-    symbol = in.slot(kSymbolBits);
-    in.take({symbol, 1, kSymbolBits});
-    return symbol;
+    const uint32_t high = in.slot(lane) / kHighWidth;
+    in.take(lane, {static_cast<uint16_t>(high * kHighWidth), kHighWidth});
+    const uint32_t low = in.slot(lane);
+    in.take(lane, {static_cast<uint16_t>(low), 1});
+    return high * kScale + low;
   }
 
   size_t memory_bytes() const;
 
  private:
-  // A node is one word, and every path has the full depth, so that a walk needs no branch.
-  //   inner   first of `children_` << 14 | mask for the feature (255, or 0 for an only child) << 6 | its
-  //   shift leaf    first of `slots_` << 8 | scale bits
-  uint32_t find_leaf(Features features) const {
-    uint32_t node = root_;
-    for (unsigned level = 0; level < kDepth; ++level)
-      node = children_[(node >> 14) + (features >> (node & 63) & node >> 6 & 0xff)];
-    return node;
-  }
+  class Loader;
+  static constexpr uint16_t kHighWidth = kScale >> (kSymbolBits - kScaleBits);
 
-  struct Entry {
-    uint32_t key;  // the leaf's number in the high bits, the symbol in the low
-    uint16_t start;
-    uint16_t width;
-  };
-
-  // No two leaves start within the same 32 slots.
-  static uint32_t key_of(uint32_t leaf, uint32_t symbol) { return leaf >> 13 << kSymbolBits | symbol; }
-  static uint32_t hash_of(uint32_t key) { return key * 0x9e3779b97f4a7c15 >> 32; }
-
-  uint32_t take_from(RansReader& in, uint32_t leaf) const {
-    const Entry entry = entries_[slots_[(leaf >> 8) + in.slot(leaf & 63)]];
-    in.take({entry.start, entry.width, leaf & 63});
+  [[gnu::always_inline]] uint32_t take_from(LaneReader& in, size_t lane, uint32_t leaf) const {
+    const Entry entry = view().at(leaf, in.slot(lane));
+    in.take(lane, entry.slots);
     return entry.key & kEscape;
   }
 
-  bool put_in(auto& out, Place place, uint32_t symbol) const {
-    const Entry entry = entries_[place.entry];
-    if (entry.key != key_of(place.leaf, symbol)) return false;
-    out.put({entry.start, entry.width, place.leaf & 63});
-    return true;
-  }
-
-  void put_escape(auto& out, uint32_t leaf) const {
-    const Entry entry = entries_[slots_[(leaf >> 8) + (1U << (leaf & 63)) - 1]];
-    out.put({entry.start, entry.width, leaf & 63});
-  }
-
-  uint32_t load_node(ByteReader& stored, unsigned depth);
-  uint32_t load_leaf(ByteReader& stored);
-
-  uint32_t root_ = 0;
+  unsigned root_shift_ = 0;
   uint32_t common_leaf_ = 0;
-  std::vector<uint32_t> children_;
-  std::vector<Entry> entries_;
+  std::array<Node, 256> nodes_{};
+  std::vector<uint32_t> leaves_;
   std::vector<uint16_t> slots_;  // for reading: slot -> entry
-  HintTable index_;              // for writing: key -> entry
+  std::vector<Entry> entries_;
+  PerfectHash index_;  // for writing
+  std::vector<Entry> by_key_;
 };
 
-struct Observation {
-  Features features;
-  uint32_t symbol;
-};
-
-// Appends the stored form of the tree that should code text like these observations shortest.
-void train_context_tree(std::vector<Observation> observations, std::string& out);
+// Counts are stored as logarithms, in thirds of a bit.
+constexpr unsigned kLevelsPerBit = 3;
+// How many slots a leaf gets in memory.
+unsigned scale_bits_for(size_t entries, uint64_t total);
+uint32_t count_of_level(unsigned level);
 
 }  // namespace prefixsort::text

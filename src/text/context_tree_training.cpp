@@ -1,27 +1,24 @@
 // Grows a context tree greedily, largest node first. A table's cost is estimated by leaving each
 // observation out in turn, so a split that only fits noise shows no gain.
 
+#include "text/context_tree_training.h"
+
+#include <algorithm>
 #include <array>
 #include <cmath>
-#include <deque>
 #include <numeric>
-#include <queue>
 #include <utility>
 
-#include "text/context_tree.h"
+#include "text/symbol_list.h"
 
 namespace prefixsort::text {
 namespace {
 
-using Observations = std::span<Observation>;
-constexpr size_t kFeatures = sizeof(Features);
+// A symbol's place in the list << 48 | its features. They are kept in order of symbol throughout.
+using Sightings = std::span<uint64_t>;
 
-// What an entry and a leaf must save, in bits of the sample, to be worth their memory.
-constexpr float kEntryBits = 1;
-constexpr float kLeafBits = 25;
-constexpr size_t kMostLeafEntries = 2000;
-// Finer tables save nothing, and crowd the cache.
-constexpr unsigned kUsualScaleBits = 11;
+size_t place_of(uint64_t sighting) { return sighting >> (8 * kFeatures); }
+uint8_t value_of(uint64_t sighting, size_t feature) { return sighting >> (8 * feature); }
 
 float log2_of(uint32_t count) {
   static const auto small = [] {
@@ -32,83 +29,31 @@ float log2_of(uint32_t count) {
   return count < small.size() ? small[count] : std::log2(static_cast<float>(count));
 }
 
-uint8_t value_of(const Observation& observation, size_t feature) {
-  return observation.features >> (8 * feature);
-}
-
-// Calls `visit` with each stretch of one symbol. Observations are kept in order of symbol throughout.
-template <typename Visit>
-void for_each_symbol(Observations all, Visit visit) {
+// Calls `visit` with each stretch of one symbol.
+void for_each_symbol(Sightings all, auto visit) {
   for (size_t first = 0, end = 0; first < all.size(); first = end) {
-    while (end < all.size() && all[end].symbol == all[first].symbol) ++end;
+    while (end < all.size() && place_of(all[end]) == place_of(all[first])) ++end;
     visit(all.subspan(first, end - first));
   }
 }
 
-// A stable counting sort. Returns where each key's observations end.
-template <size_t kKeys, typename Key>
-std::array<uint32_t, kKeys> sort_by(Observations all, std::vector<Observation>& spare, Key key) {
-  std::array<uint32_t, kKeys> places{};
-  for (const Observation& observation : all) ++places[key(observation)];
-  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
-  for (const Observation& observation : all) spare[places[key(observation)]++] = observation;
-  std::copy_n(spare.begin(), all.size(), all.begin());
-  return places;
-}
-
-// The running cost of coding some observations with a table of their own.
+// The running cost of coding some sightings with a table of their own.
 struct Estimate {
-  uint32_t total = 0;
-  uint32_t singles = 0;
-  float partial_bits = 0;
-
-  void add(uint32_t count, float escaped_bits) {
-    total += count;
-    singles += count == 1 ? 1 : 0;
-    partial_bits += count == 1 ? escaped_bits : kEntryBits - static_cast<float>(count) * log2_of(count - 1);
-  }
   float bits() const {
     return partial_bits + static_cast<float>(total) * log2_of(total) -
-           static_cast<float>(singles) * log2_of(singles);
+           static_cast<float>(escapes) * log2_of(escapes);
   }
+
+  uint32_t total = 0;
+  uint32_t escapes = 0;
+  float partial_bits = 0;
+  float parent_bits = 0;  // what they cost in the parent's table
 };
 
 struct Table {
-  unsigned scale_bits = ContextTree::kLeastScaleBits;
-  std::vector<uint32_t> symbols;
-  std::vector<uint32_t> widths;
-};
-
-Table make_table(Observations all) {
-  Table table;
-  size_t kept = 0;
-  for (size_t least = 2; least == 2 || table.symbols.size() > kMostLeafEntries; least += 1 + least / 2) {
-    table = {};
-    kept = 0;
-    for_each_symbol(all, [&](Observations same) {
-      if (same.size() < least) return;
-      table.symbols.push_back(same[0].symbol);
-      table.widths.push_back(same.size());
-      kept += same.size();
-    });
-  }
-  if (kept == 0) return table;
-  const auto entry_bits = static_cast<unsigned>(std::bit_width(table.symbols.size()));
-  const auto count_bits = static_cast<unsigned>(std::bit_width(all.size()));
-  table.scale_bits =
-      std::clamp(std::max(entry_bits + 1, std::min({count_bits - 1, entry_bits + 7, kUsualScaleBits})),
-                 ContextTree::kLeastScaleBits, ContextTree::kMostScaleBits);
-  scale_to_widths(table.widths, all.size(), table.scale_bits);
-  return table;
-}
-
-struct Node {
-  Observations observations;
-  unsigned depth = 0;
-  Table table;
-  size_t feature = 0;
-  Node* others = nullptr;  // set once the node is split
-  std::vector<std::pair<uint8_t, Node*>> children;
+  std::string stored;
+  int64_t slots = 0;
+  int64_t entries = 0;
 };
 
 // The values of one feature that deserve a table of their own.
@@ -118,89 +63,132 @@ struct Split {
   std::array<bool, 256> own{};
 };
 
-void write_table(const Table& table, std::string& out) {
-  append_varint(out, table.scale_bits);
-  append_varint(out, table.symbols.size());
-  uint32_t last = 0;
-  for (const uint32_t symbol : table.symbols) append_varint(out, symbol - std::exchange(last, symbol));
-  for (const uint32_t width : table.widths) append_varint(out, width);
-}
-
-void write_node(const Node& node, std::string& out) {
-  append_varint(out, node.others == nullptr ? 0 : 1 + node.feature);
-  if (node.others == nullptr) return write_table(node.table, out);
-  append_varint(out, node.children.size());
-  write_node(*node.others, out);
-  for (const auto& [value, child] : node.children) {
-    append_varint(out, value);
-    write_node(*child, out);
-  }
-}
+// What a split makes: the sightings of all other values, then those of each value that has its own.
+struct Part {
+  uint8_t value = 0;
+  Sightings sightings;
+  std::string stored;
+};
 
 class Trainer {
  public:
-  explicit Trainer(Observations all) : spare_(all.size()), escaped_bits_(1U << kSymbolBits) {
-    sort_by<512>(all, spare_, [](const Observation& one) { return one.symbol % 512; });
-    sort_by<512>(all, spare_, [](const Observation& one) { return one.symbol / 512; });
-    for_each_symbol(all, [&](Observations same) {
-      const bool common = same.size() > 2;
-      escaped_bits_[same[0].symbol] = common ? log2_of(all.size()) - log2_of(same.size()) : kSymbolBits + 4;
-    });
-    count(add_node(all, 0)->table, 2);  // the root's table also serves as that of the common symbols
-    consider(0);
-    for (size_t splits = 0; !waiting_.empty() && splits < ContextTree::kMostSplits;) {
-      Node& node = nodes_[waiting_.top().second];
-      waiting_.pop();
-      splits += try_split(node) ? 1 : 0;
+  Trainer(const Observations& observations, float price_bits)
+      : entry_bits_(1 + 2 * price_bits),
+        leaf_bits_(25 + 4 * price_bits),
+        least_count_(2 + static_cast<uint32_t>(price_bits / 4)),
+        list_(observations.symbols, least_count_),
+        all_(observations.symbols.size()),
+        spare_(all_.size()) {
+    std::vector<uint32_t> next(list_.counts().size());
+    std::exclusive_scan(list_.counts().begin(), list_.counts().end(), next.begin(), 0U);
+    for (size_t i = 0; i < all_.size(); ++i) {
+      const uint64_t place = list_.place_of(observations.symbols[i]);
+      all_[next[place]++] = place << (8 * kFeatures) | observations.features[i];
     }
+    for (const uint32_t count : list_.counts())
+      escaped_bits_.push_back(log2_of(all_.size()) - log2_of(count));
   }
 
-  void write(std::string& out) const {
-    write_table(nodes_[0].table, out);
-    write_node(nodes_[0], out);
+  void write(Root root, std::string& out) {
+    list_.store(out);
+    const Table common = make_table(all_);
+    out += common.stored;
+    count(common, 1);
+    const Split split = best_split(all_, root == Root::kFirstFeature ? 1 : kFeatures);
+    std::vector<Part> parts = divide(all_, split);
+    std::vector<Table> tables;
+    for (const Part& part : parts) count(tables.emplace_back(make_table(part.sightings)), 1);
+    if (!fits()) {
+      out += '\0' + common.stored;
+      return;
+    }
+    std::vector<size_t> order(parts.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, std::greater(), [&](size_t i) { return parts[i].sightings.size(); });
+    for (const size_t i : order) parts[i].stored = inner_node(parts[i].sightings, tables[i]);
+    out += join(split.feature, parts);
   }
 
  private:
-  Node* add_node(Observations observations, unsigned depth) {
-    return &nodes_.emplace_back(observations, depth, make_table(observations));
-  }
-
   void count(const Table& table, int64_t times) {
-    slots_ += times * (int64_t{1} << table.scale_bits);
-    entries_ += times * (std::ssize(table.symbols) + 1);
+    slots_ += times * table.slots;
+    entries_ += times * table.entries;
+  }
+  bool fits() const {
+    return slots_ <= int64_t{ContextTree::kMostSlots} && entries_ < int64_t{ContextTree::kMostEntries};
   }
 
-  Split best_split(Observations all) const {
+  bool escapes(size_t place, size_t count) const {
+    return count < least_count_ || place == list_.rare_place();
+  }
+
+  Table make_table(Sightings all) const {
+    std::vector<std::pair<uint32_t, uint32_t>> kept;  // place and count
+    for_each_symbol(all, [&](Sightings same) {
+      if (!escapes(place_of(same[0]), same.size())) kept.emplace_back(place_of(same[0]), same.size());
+    });
+    for (size_t least = least_count_; kept.size() > ContextTree::kMostLeafEntries; least += 1 + least / 4)
+      std::erase_if(kept, [&](const auto& entry) { return entry.second < least; });
+    Table table{.entries = std::ssize(kept) + 1};
+    append_varint(table.stored, kept.size());
+    for (uint32_t last = 0; const auto& entry : kept)
+      append_varint(table.stored, entry.first - std::exchange(last, entry.first));
+    uint64_t total = 0;
+    const auto add_count = [&](uint32_t count) {
+      const unsigned level = std::lround(log2_of(count) * kLevelsPerBit);
+      append_varint(table.stored, level);
+      total += count_of_level(level);
+    };
+    size_t escaped = all.size();
+    for (const auto& entry : kept) {
+      add_count(entry.second);
+      escaped -= entry.second;
+    }
+    add_count(std::max<size_t>(escaped, 1));
+    table.slots = int64_t{1} << scale_bits_for(kept.size(), total);
+    return table;
+  }
+
+  // Looks at the first `features` features.
+  Split best_split(Sightings all, size_t features) const {
     std::array<std::array<Estimate, 256>, kFeatures> alone{};
-    std::array<std::array<float, 256>, kFeatures> together_bits{};
-    std::array<std::array<uint32_t, 256>, kFeatures> counts{};
-    uint32_t singles = 0;
-    for_each_symbol(all, [&](Observations same) { singles += same.size() == 1 ? 1 : 0; });
-    for_each_symbol(all, [&](Observations same) {
-      const float escaped_bits = escaped_bits_[same[0].symbol];
-      const float bits = log2_of(all.size()) -
-                         (same.size() == 1 ? log2_of(singles) - escaped_bits : log2_of(same.size() - 1));
-      for (const Observation& one : same)
-        for (size_t feature = 0; feature < kFeatures; ++feature) ++counts[feature][value_of(one, feature)];
-      for (size_t feature = 0; feature < kFeatures; ++feature) {
-        const auto settle = [&](uint8_t value) {
-          const uint32_t count = std::exchange(counts[feature][value], 0);
-          if (count == 0) return;
-          alone[feature][value].add(count, escaped_bits);
-          together_bits[feature][value] += static_cast<float>(count) * bits;
-        };
-        if (same.size() < 256) {
-          for (const Observation& one : same) settle(value_of(one, feature));
-        } else {
-          for (unsigned value = 0; value < 256; ++value) settle(value);
+    std::array<uint32_t, 256> counts{};
+    uint32_t all_escapes = 0;
+    for_each_symbol(all, [&](Sightings same) {
+      all_escapes += escapes(place_of(same[0]), same.size()) ? same.size() : 0;
+    });
+    for_each_symbol(all, [&](Sightings same) {
+      const size_t place = place_of(same[0]);
+      const float escaped_bits = escaped_bits_[place];
+      const float bits =
+          log2_of(all.size()) -
+          (escapes(place, same.size()) ? log2_of(all_escapes) - escaped_bits : log2_of(same.size() - 1));
+      for (size_t feature = 0; feature < features; ++feature) {
+        std::array<uint8_t, 257> seen;
+        size_t distinct = 0;
+        for (const uint64_t one : same) {
+          seen[distinct] = value_of(one, feature);
+          distinct += counts[value_of(one, feature)]++ == 0 ? 1 : 0;
+        }
+        for (const uint8_t value : std::span(seen).first(distinct)) {
+          const uint32_t count = std::exchange(counts[value], 0);
+          const auto weight = static_cast<float>(count);
+          const bool escaped = escapes(place, count);
+          Estimate& estimate = alone[feature][value];
+          estimate.total += count;
+          estimate.escapes += escaped ? count : 0;
+          estimate.partial_bits +=
+              escaped ? weight * escaped_bits : entry_bits_ - weight * log2_of(count - 1);
+          estimate.parent_bits += weight * bits;
         }
       }
     });
-    Split best{.saved_bits = kLeafBits};
-    for (size_t feature = 0; feature < kFeatures; ++feature) {
+    Split best{.saved_bits = leaf_bits_};
+    for (size_t feature = 0; feature < features; ++feature) {
       Split split{feature};
       for (size_t value = 0; value < 256; ++value) {
-        const float saved_bits = together_bits[feature][value] - alone[feature][value].bits() - kLeafBits;
+        const float saved_bits =
+            alone[feature][value].parent_bits - alone[feature][value].bits() - leaf_bits_;
         split.own[value] = saved_bits > 0;
         split.saved_bits += std::max(0.0F, saved_bits);
       }
@@ -209,50 +197,71 @@ class Trainer {
     return best;
   }
 
-  bool try_split(Node& node) {
-    const Split split = best_split(node.observations);
-    if (std::ranges::count(split.own, true) == 0) return false;
-    const auto ends = sort_by<257>(node.observations, spare_, [&](const Observation& one) {
-      const uint8_t value = value_of(one, split.feature);
-      return split.own[value] ? value + 1 : 0;
-    });
-    const size_t first_child = nodes_.size();
-    node.feature = split.feature;
-    node.others = add_node(node.observations.first(ends[0]), node.depth + 1);
+  // A stable counting sort.
+  std::vector<Part> divide(Sightings all, const Split& split) {
+    std::vector<Part> parts(1);
+    std::array<uint16_t, 256> part_of{};
     for (size_t value = 0; value < 256; ++value) {
-      const Observations part = node.observations.subspan(ends[value], ends[value + 1] - ends[value]);
-      if (split.own[value]) node.children.emplace_back(value, add_node(part, node.depth + 1));
+      if (!split.own[value]) continue;
+      part_of[value] = parts.size();
+      parts.push_back({static_cast<uint8_t>(value)});
     }
+    std::array<uint32_t, 257> next{};
+    for (const uint64_t one : all) ++next[part_of[value_of(one, split.feature)]];
+    for (uint32_t i = 0, first = 0; i < parts.size(); ++i) {
+      parts[i].sightings = all.subspan(first, next[i]);
+      first += std::exchange(next[i], first);
+    }
+    for (const uint64_t one : all) spare_[next[part_of[value_of(one, split.feature)]]++] = one;
+    std::copy_n(spare_.begin(), all.size(), all.begin());
+    return parts;
+  }
+
+  static std::string join(size_t feature, std::span<const Part> parts) {
+    std::string out;
+    append_varint(out, 1 + feature);
+    append_varint(out, parts.size() - 1);
+    out += parts[0].stored;
+    for (uint8_t last = 0; const Part& part : parts.subspan(1)) {
+      append_varint(out, part.value - std::exchange(last, part.value));
+      out += part.stored;
+    }
+    return out;
+  }
+
+  std::string inner_node(Sightings all, const Table& whole) {
+    if (all.size() < 64 || whole.entries <= 2) return '\0' + whole.stored;
+    const Split split = best_split(all, kFeatures);
+    if (std::ranges::count(split.own, true) == 0) return '\0' + whole.stored;
+    std::vector<Part> parts = divide(all, split);
     const auto before = std::pair(slots_, entries_);
-    count(node.table, -1);
-    for (size_t i = first_child; i < nodes_.size(); ++i) count(nodes_[i].table, 1);
-    if (slots_ > int64_t{ContextTree::kMostSlots} || entries_ >= int64_t{ContextTree::kMostEntries}) {
-      std::tie(slots_, entries_) = before;
-      node.others = nullptr;
-      return false;
+    count(whole, -1);
+    for (Part& part : parts) {
+      const Table table = make_table(part.sightings);
+      count(table, 1);
+      part.stored = table.stored;
     }
-    for (size_t i = first_child; i < nodes_.size(); ++i) consider(i);
-    return true;
+    if (fits()) return join(split.feature, parts);
+    std::tie(slots_, entries_) = before;
+    return '\0' + whole.stored;
   }
 
-  void consider(size_t number) {
-    const Node& node = nodes_[number];
-    if (node.depth < ContextTree::kDepth && node.observations.size() >= 64 && node.table.symbols.size() > 1)
-      waiting_.emplace(node.observations.size(), number);
-  }
-
-  std::vector<Observation> spare_;
-  std::vector<float> escaped_bits_;
-  std::deque<Node> nodes_;
-  std::priority_queue<std::pair<size_t, size_t>> waiting_;  // size and number of nodes not yet looked at
+  // What an entry and a leaf must save, in bits of the sample, to be worth their place.
+  float entry_bits_;
+  float leaf_bits_;
+  uint32_t least_count_;
+  SymbolList list_;
+  std::vector<uint64_t> all_;
+  std::vector<uint64_t> spare_;
+  std::vector<float> escaped_bits_;  // by place
   int64_t slots_ = 0;
   int64_t entries_ = 0;
 };
 
 }  // namespace
 
-void train_context_tree(std::vector<Observation> observations, std::string& out) {
-  Trainer(observations).write(out);
+void train_context_tree(const Observations& observations, Root root, float price_bits, std::string& out) {
+  Trainer(observations, price_bits).write(root, out);
 }
 
 }  // namespace prefixsort::text

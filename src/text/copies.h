@@ -19,23 +19,17 @@ struct Copy {
 // Finds the repeats that are cheaper to copy than to code again.
 class CopyFinder {
  public:
-  const std::vector<Copy>& find(const Segment& segment, const Separators& separators);
+  const std::vector<Copy>& find(const Segment& segment, const Lexicon& lexicon);
+  // About what the last copies save.
+  size_t saved_bits() const { return saved_bits_; }
 
  private:
-  // A field that seems to have been seen before.
-  struct Repeat {
-    uint16_t first;
-    uint16_t source;
-  };
-
-  std::span<const Repeat> find_repeats(std::span<const Field> fields, const Separators& separators);
-  size_t worthwhile_count(std::span<const Field> fields, size_t first, size_t source) const;
-
   std::vector<Copy> copies_;
-  std::vector<uint16_t> line_of_;      // by field
-  std::vector<uint16_t> line_starts_;  // and one for the end
-  std::vector<uint32_t> latest_;       // by hash: a check << 16 | field
-  std::vector<Repeat> repeats_;
+  size_t saved_bits_ = 0;
+  Room<uint16_t> line_of_;
+  Room<uint16_t> line_starts_;
+  Room<uint32_t> latest_;
+  Room<uint32_t> repeats_;
 };
 
 }  // namespace prefixsort::text

@@ -2,48 +2,40 @@
 
 #include <span>
 #include <string_view>
-#include <vector>
 
+#include "text/boundaries.h"
 #include "text/lexicon.h"
 
 namespace prefixsort::text {
 
-// Text is coded in segments that know nothing of each other, which bounds a thread's memory.
-constexpr size_t kMostSegmentBytes = 128 << 10;
-constexpr size_t kMostSegmentFields = 24 << 10;
-
 struct Field {
-  uint32_t start;
+  uint8_t separator() const { return identity; }
+  uint32_t symbol() const { return body.body_class() << kSeparatorBits | separator(); }
+
   uint32_t identity;  // a hash of the body, with the separator's number as its low bits
-  uint16_t body_class;
-  uint16_t index;  // of a word within its class
-  uint8_t size;    // of the body
-  uint8_t separator;
-  uint16_t cost_bits;  // about what coding it takes, if it is not copied
+  Body body;
 };
 
 // One segment, cut into fields.
 class Segment {
  public:
-  // Takes as much from the front of `text` as fits.
-  void cut(std::string_view text, const Lexicon& lexicon);
+  // Takes as much from the front of `text` as fits, and returns how much.
+  size_t cut(std::string_view text, const Lexicon& lexicon);
 
-  std::span<const Field> fields() const { return {fields_.data(), field_count_}; }
-  // Followed by at least 64 bytes that may be read.
-  const char* text() const { return text_.data(); }
-  size_t size() const { return size_; }
+  std::span<const Field> fields() const { return {fields_.get(), boundaries_.view().count}; }
+  // Followed by at least 64 bytes that may be read. `field` may be one past the last.
+  const char* text_of(size_t field) const {
+    return boundaries_.view().text + boundaries_.view().starts[field];
+  }
+  size_t size() const { return text_of(fields().size()) - text_of(0); }
+  size_t body_size(size_t field, const Separators& separators) const {
+    return boundaries_.view().size(field) - size_of(separators[fields()[field].separator()]);
+  }
 
  private:
-  std::string text_;
-  size_t size_ = 0;
-  std::vector<Field> fields_;
-  size_t field_count_ = 0;
+  Boundaries boundaries_;
+  Room<Field> fields_;
+  Room<uint16_t> unknown_;
 };
-
-// Bodies up to this class would be words, if the lexicon had them.
-constexpr uint16_t kLastWordlikeClass = run_class(kDecimal, kMostWordBytes);
-
-// The longest that the separator at `text` could be, given `most` bytes of text. 0 if a body starts there.
-unsigned separator_size(const char* text, size_t most);
 
 }  // namespace prefixsort::text

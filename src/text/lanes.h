@@ -1,22 +1,83 @@
-// A long sequence of symbols is cut into lanes, each with a rANS stream and a history of its own. The
-// reader takes them in turn, so that one lane's cache misses pass while it works on the others.
+// A long sequence of symbols is cut into lanes, each with a rANS state and a history of its own. They
+// take turns, so that one lane's cache misses and divisions pass while the others work. States have 32
+// bits, as division by 64 is slow on many processors, and all lanes share one stream of 16-bit words:
+//
+//   each lane's state, 4 bytes   words, in reading order
 
 #pragma once
 
-#include <span>
+#include <array>
+#include <cstdint>
+#include <cstring>
+
+#include "text/cpu.h"
 
 namespace prefixsort::text {
 
 constexpr size_t kMostLanes = 4;
+constexpr unsigned kScaleBits = 12;
+constexpr uint32_t kScale = 1U << kScaleBits;
+constexpr uint32_t kLeastState = 1U << 16;
 
-// A lane costs about five bytes.
-inline size_t lanes_for(size_t symbols) { return symbols >= 2048 ? kMostLanes : 1; }
+// A lane costs about three bytes.
+inline size_t lanes_for(size_t symbols) { return symbols >= 512 ? kMostLanes : 1; }
 
-// The last lane also takes what is left over.
-template <typename Symbol>
-std::span<Symbol> lane_of(std::span<Symbol> all, size_t lane, size_t lanes) {
-  const size_t each = all.size() / lanes;
-  return all.subspan(lane * each, lane + 1 < lanes ? each : std::dynamic_extent);
-}
+// A symbol's chance: it owns `width` of kScale slots, from `start`.
+struct Slots {
+  uint16_t start;
+  uint16_t width;
+};
+
+// Takes symbols last first, and writes downwards from `at`, 2 bytes for each at most.
+struct LaneWriter {
+  [[gnu::always_inline]] void put(size_t lane, Slots slots) {
+    uint32_t state = states[lane];
+    const bool full = state >> (32 - kScaleBits) >= slots.width;
+    std::memcpy(at - 2, &state, 2);
+    char* next = computed(at - 2);
+    at = __builtin_unpredictable(full) ? next : at;
+    state = __builtin_unpredictable(full) ? state >> 16 : state;
+    states[lane] = (state / slots.width << kScaleBits) + state % slots.width + slots.start;
+  }
+
+  // Returns the start of the stream.
+  const char* finish(size_t lanes) {
+    return static_cast<char*>(std::memcpy(at - 4 * lanes, states.data(), 4 * lanes));
+  }
+
+  char* at;
+  std::array<uint32_t, kMostLanes> states = {kLeastState, kLeastState, kLeastState, kLeastState};
+};
+
+// Knows no end: the caller sees to it that there are 2 bytes to read for each `take`.
+struct LaneReader {
+  LaneReader(const char* stream, size_t lanes) : at(stream + 4 * lanes) {
+    std::memcpy(states.data(), stream, 4 * lanes);
+  }
+
+  uint32_t slot(size_t lane) const { return states[lane] % kScale; }
+
+  [[gnu::always_inline]] void take(size_t lane, Slots slots) {
+    const uint32_t state = (states[lane] >> kScaleBits) * slots.width + slot(lane) - slots.start;
+    uint16_t word = 0;
+    std::memcpy(&word, at, 2);
+    const uint32_t refilled = computed(state << 16 | word);
+    const char* next = computed(at + 2);
+    const bool low = state < kLeastState;
+    states[lane] = __builtin_unpredictable(low) ? refilled : state;
+    at = __builtin_unpredictable(low) ? next : at;
+  }
+
+  // True once exactly what was written has been read.
+  [[gnu::always_inline]] bool done(const char* end) const {
+    uint32_t differences = 0;
+#pragma unroll
+    for (size_t lane = 0; lane < kMostLanes; ++lane) differences |= states[lane] ^ kLeastState;
+    return at == end && differences == 0;
+  }
+
+  const char* at;
+  std::array<uint32_t, kMostLanes> states = LaneWriter{}.states;
+};
 
 }  // namespace prefixsort::text

@@ -12,20 +12,21 @@
 
 #include "base/varint.h"
 #include "text/alphabets.h"
-#include "text/hint_table.h"
+#include "text/bits.h"
+#include "text/perfect_hash.h"
 
 namespace prefixsort::text {
 
 // Classes. A run's class gives its alphabet and length. A word's class is that word alone, or 2^n
 // words of like frequency, told apart by n plain bits.
-constexpr uint16_t kEmptyClass = 0;
-constexpr uint16_t kSpelledClass = 1;  // a word that the lexicon lacks
-constexpr uint16_t kCopyClass = 2;     // one or more earlier fields of the same segment
-constexpr uint16_t kFirstRunClass = 3;
+constexpr uint16_t kSpelledClass = 0;  // any bytes but LF
+constexpr uint16_t kCopyClass = 1;     // one or more earlier fields of the same segment
+constexpr uint16_t kFirstRunClass = 2;
 constexpr uint16_t kFirstWordClass = kFirstRunClass + kAlphabets * kMostRunBytes;
-constexpr uint16_t kMostClasses = 2047;  // the last symbol of all is the escape
+constexpr unsigned kClassBits = 11;
+constexpr uint16_t kMostClasses = 2040;
 
-constexpr unsigned kSeparatorBits = 7;
+constexpr unsigned kSeparatorBits = 8;
 constexpr unsigned kMostSeparators = 1U << kSeparatorBits;
 constexpr unsigned kMostSeparatorBytes = 7;
 constexpr unsigned kMostWordBytes = 15;
@@ -37,93 +38,119 @@ constexpr uint16_t run_class(unsigned alphabet, unsigned size) {
 }
 
 // Bytes padded with zeros, and their count in the last byte.
-struct Word {
-  uint64_t low = 0;
-  uint64_t high = 0;
+struct alignas(16) Word {
+  using Halves __attribute__((ext_vector_type(2))) = uint64_t;
 
-  // Reads 16 bytes.
-  static Word at(const char* text, unsigned size) {
+  // Reads 16 bytes. A size of 16 to 63 gives a word that is in no lexicon.
+  static Word at(const char* text, size_t size) {
     static constexpr auto kMasks = [] {
-      std::array<uint8_t, 32> masks{};
-      for (size_t i = 0; i < 16; ++i) masks[i] = 0xff;
+      std::array<std::array<Word, 2>, 64> masks{};
+      for (uint64_t count = 0; count < masks.size(); ++count) {
+        for (size_t i = 0; i < count && i < kMostWordBytes; ++i)
+          (i < 8 ? masks[count][0].low : masks[count][0].high) |= uint64_t{0xff} << (i % 8 * 8);
+        masks[count][1].high = count << 56;
+      }
       return masks;
     }();
-    Word word;
-    Word mask;
-    std::memcpy(&word, text, 16);
-    std::memcpy(&mask, &kMasks[16 - size], 16);
-    return {word.low & mask.low, (word.high & mask.high) | uint64_t{size} << 56};
+    Halves bytes;
+    std::memcpy(&bytes, text, sizeof bytes);
+    return std::bit_cast<Word>((bytes & kMasks[size][0].halves()) | kMasks[size][1].halves());
   }
+  Halves halves() const { return std::bit_cast<Halves>(*this); }
   unsigned size() const { return high >> 56; }
   std::string_view text() const { return {reinterpret_cast<const char*>(this), size()}; }
-  uint32_t hash() const {
-    return ((low ^ std::rotl(high * 0xff51afd7ed558ccd, 29)) * 0x9e3779b97f4a7c15) >> 32;
-  }
+  uint32_t hash() const { return (low * 0x9e3779b97f4a7c15 + high * 0xff51afd7ed558ccd) >> 32; }
   bool operator==(const Word& other) const { return ((low ^ other.low) | (high ^ other.high)) == 0; }
+
+  uint64_t low = 0;
+  uint64_t high = 0;
 };
 
 // Bytes padded with zeros, and their count in the last byte. Zero is the empty separator.
 using Separator = uint64_t;
 
-// Reads 8 bytes.
-inline Separator separator_at(const char* text, unsigned size) {
-  uint64_t bytes = 0;
-  std::memcpy(&bytes, text, 8);
-  return (bytes & ((uint64_t{1} << (8 * size)) - 1)) | uint64_t{size} << 56;
+// Reads 8 bytes. A size of 8 gives a separator that has no number.
+inline Separator separator_at(const char* text, size_t size) {
+  return low_bits(bits_at(text, 0), size % 8 * 8) | uint64_t{size} << 56;
 }
 inline unsigned size_of(Separator separator) { return separator >> 56; }
 
-// The separators that have numbers. Number 0 is the empty one.
+// The separators that have numbers. Number 0 is the empty one, and number 1 is LF.
 class Separators {
  public:
+  Separators() { add(uint64_t{1} << 56 | '\n'); }
+
   // Returns false if there is no room for it.
   bool add(Separator separator);
   size_t size() const { return size_; }
   Separator operator[](unsigned number) const { return all_[number]; }
   bool ends_line(unsigned number) const { return ends_line_[number]; }
 
-  // Both return 0 if it has no number.
-  uint8_t of_byte(char byte) const { return of_byte_[static_cast<uint8_t>(byte)]; }
-  uint8_t find(Separator separator) const {
-    const uint8_t number = numbers_[home_of(separator)];
-    return all_[number] == separator ? number : 0;
-  }
+  // Its number, if it has one.
+  uint8_t hint(Separator separator) const { return numbers_[home_of(separator)]; }
+  // 0 if it has no number.
+  uint8_t find(Separator separator) const { return all_[hint(separator)] == separator ? hint(separator) : 0; }
 
  private:
-  static size_t home_of(Separator separator) { return separator * 0x9e3779b97f4a7c15 >> 52; }
+  static size_t home_of(Separator separator) { return separator * 0x9e3779b97f4a7c15 >> 51; }
 
   size_t size_ = 1;
   std::array<Separator, kMostSeparators> all_{};
   std::array<bool, kMostSeparators> ends_line_{};
-  std::array<uint8_t, 256> of_byte_{};
-  std::array<uint8_t, 4096> numbers_{};
+  std::array<uint8_t, 8192> numbers_{};
 };
 
-struct alignas(8) Class {
+struct Class {
   uint16_t first_word = 0;
   uint8_t index_bits = 0;
-  uint8_t tag = 0;        // stands for the class in contexts
   uint8_t cost_bits = 0;  // of a field's symbol and index on average: what a copy would save
 };
 
-// Word 0 is the empty one, of kEmptyClass.
+// A body as it will be coded.
+class Body {
+ public:
+  Body() = default;
+  // `number` is a word's number, or else the size.
+  Body(uint32_t body_class, uint32_t number, uint32_t index_bits = 0)
+      : packed_(index_bits << (16 + kClassBits) | body_class << 16 | number) {}
+
+  uint32_t body_class() const { return low_bits(packed_ >> 16, kClassBits); }
+  uint16_t number() const { return packed_; }
+  unsigned index_bits() const { return packed_ >> (16 + kClassBits); }
+  // Classes are in order of size, largest first, so each starts at a multiple of its size.
+  uint32_t index() const { return low_bits(packed_, index_bits()); }
+  bool operator==(const Body&) const = default;
+
+ private:
+  uint32_t packed_;
+};
+
 struct Lexicon {
   Lexicon() = default;
   // Reads what `store` wrote. Throws kCorrupt.
   explicit Lexicon(ByteReader& stored);
   void store(std::string& out) const;
+  size_t memory_bytes() const;
 
-  // Takes 2^n words.
+  // Takes 2^n words, and no more than the last time.
   void add_class(std::span<const Word> members);
-  // Makes the words added so far findable.
+  // Makes the words findable. There must be one at least.
   void index_words();
 
   Separators separators;
-  std::array<Class, kMostClasses + 1> classes{};  // for any symbol, even a damaged one
+  // For any symbol, even a damaged one.
+  std::array<Class, 1U << kClassBits> classes{};
+  std::array<uint8_t, 1U << kClassBits> tags = fixed_tags();  // classes of one tag make the same context
   size_t class_count = kFirstWordClass;
-  std::vector<Word> words = {Word()};
-  std::vector<uint16_t> class_of_word = {kEmptyClass};
-  HintTable index;
+  bool has_copies = false;  // whether looking for them is worth the time
+  std::vector<Word> words;
+  PerfectHash index;
+  std::vector<Body> bodies;  // by slot of the index
+
+  static constexpr unsigned kFirstFreeTag = kFirstRunClass + 9 + 2 * (kAlphabets - 1);
+
+ private:
+  static std::array<uint8_t, 1U << kClassBits> fixed_tags();
 };
 
 }  // namespace prefixsort::text

@@ -2,18 +2,19 @@
 
 #include <algorithm>
 #include <map>
-#include <unordered_map>
 #include <utility>
+
+#include "text/boundaries.h"
 
 namespace prefixsort::text {
 namespace {
 
-// Tags: 0 to 2 for the special classes, then runs, then groups of words, then single words.
-constexpr unsigned kFirstRunTag = 3;
-constexpr unsigned kFirstGroupTag = kFirstRunTag + 9 + 2 * kAlphabets;
+// After the fixed tags come those of groups of words, then those of single words.
 constexpr unsigned kGroups = 2 * 12;
-constexpr unsigned kFirstWordTag = kFirstGroupTag + kGroups;
+constexpr unsigned kFirstWordTag = Lexicon::kFirstFreeTag + kGroups;
+constexpr unsigned kWordTags = 255 - kFirstWordTag;
 constexpr size_t kMostSingleWords = 800;
+constexpr uint32_t kVeryCommonCount = 500;
 constexpr uint32_t kBurstFields = 100;
 
 struct Tally {
@@ -23,9 +24,9 @@ struct Tally {
   uint32_t foreseen = 0;  // those after the same field as the last time
   uint32_t leading = 0;   // sightings at the start of a line
   uint32_t last_position = 0;
-  uint32_t last_before = 0;
+  uint16_t last_before = 0;
 
-  void add(uint32_t position, uint32_t before, bool starts_line) {
+  void add(uint32_t position, uint16_t before, bool starts_line) {
     bursts += count == 0 || position - last_position > kBurstFields ? 1 : 0;
     foreseen += last_before == before ? 1 : 0;
     leading += starts_line ? 1 : 0;
@@ -34,7 +35,7 @@ struct Tally {
     ++count;
   }
 
-  double weight() const { return bursts + (count - bursts) * 0.5; }
+  uint32_t weight() const { return bursts + count; }  // a sighting within a burst counts half
   bool is_number() const { return word.text()[0] >= '0' && word.text()[0] <= '9'; }
 
   // Words of one group turn up in the same contexts, more or less.
@@ -47,34 +48,69 @@ struct Tally {
   }
 };
 
-std::vector<Tally> count_words(std::span<const Segment> segments, const Separators& separators) {
-  size_t fields = 0;
-  for (const Segment& segment : segments) fields += segment.fields().size();
-  const size_t most_tallies = std::min<size_t>(fields + 1, 1 << 18);
-  std::vector<uint32_t> numbers(std::bit_ceil(most_tallies * 2));
-  std::vector<Tally> tallies(1);  // the first takes whatever finds no room
-  const auto tally_of = [&](const Word& word) -> Tally& {
-    size_t at = word.hash() & (numbers.size() - 1);
-    while (numbers[at] != 0 && tallies[numbers[at]].word != word) at = (at + 1) & (numbers.size() - 1);
-    if (numbers[at] == 0 && tallies.size() < most_tallies) {
-      numbers[at] = tallies.size();
-      tallies.push_back({word});
-    }
-    return tallies[numbers[at]];
-  };
-  uint32_t position = 0;
-  Field before{};
-  for (const Segment& segment : segments) {
-    for (const Field& field : segment.fields()) {
-      if (field.size > 0 && field.body_class <= kLastWordlikeClass)
-        tally_of(Word::at(segment.text() + field.start, field.size))
-            .add(position, before.identity, separators.ends_line(before.separator));
-      ++position;
-      before = field;
+// Counts the words and separators of a sample.
+class Census {
+ public:
+  explicit Census(size_t sample_bytes)
+      : most_tallies_(std::min<size_t>(sample_bytes / 4 + 16, 1 << 17)),
+        numbers_(std::bit_ceil(most_tallies_ * 2)) {
+    tallies.reserve(most_tallies_);
+  }
+
+  void add(const Boundaries::View cut) {
+    uint16_t before = 0;
+    bool starts_line = true;
+    for (size_t i = 0; i < cut.count; ++i) {
+      const char* text = cut.text + cut.starts[i];
+      const unsigned size = cut.body_size(i);
+      const Separator separator =
+          separator_at(text + size, std::min(cut.size(i) - size, kMostSeparatorBytes + 1));
+      const Word word = Word::at(text, std::min(size, kMostWordBytes + 1));
+      if (size <= kMostWordBytes) tally_of(word).add(++position_, before, starts_line);
+      if (size < Boundaries::kLongBodyBytes) count_separator(separator);
+      before = (word.hash() + separator) * 0x9e3779b97f4a7c15 >> 48;
+      starts_line = text[cut.size(i) - 1] == '\n';
     }
   }
-  tallies.erase(tallies.begin());
-  return tallies;
+
+  std::vector<Tally> tallies = std::vector<Tally>(1);  // the first takes whatever finds no room
+  std::vector<std::pair<Separator, int32_t>> separators = decltype(separators)(1 << 12);
+
+ private:
+  Tally& tally_of(const Word& word) {
+    size_t at = word.hash() & (numbers_.size() - 1);
+    while (numbers_[at] != 0 && tallies[numbers_[at]].word != word) at = (at + 1) & (numbers_.size() - 1);
+    if (numbers_[at] == 0 && tallies.size() < most_tallies_) {
+      numbers_[at] = tallies.size();
+      tallies.push_back({word});
+    }
+    return tallies[numbers_[at]];
+  }
+
+  // Of those that share a place, the commonest keeps it.
+  void count_separator(Separator separator) {
+    auto& [held, count] = separators[separator * 0xd1342543de82ef95 >> 52];
+    if (count == 0) held = separator;
+    count += held == separator ? 1 : -1;
+  }
+
+  size_t most_tallies_;
+  std::vector<uint32_t> numbers_;
+  uint32_t position_ = 0;
+};
+
+Separators choose_separators(const Census& census, uint32_t least_count) {
+  std::map<Separator, uint64_t> weights;
+  for (const auto& [separator, count] : census.separators) {
+    if (count == 0 || size_of(separator) == 0 || size_of(separator) > kMostSeparatorBytes) continue;
+    weights[separator] += size_of(separator) == 1 ? count * 2 : count;
+  }
+  std::vector<std::pair<Separator, uint64_t>> ranked(weights.begin(), weights.end());
+  std::ranges::sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
+  Separators separators;
+  for (const auto& [separator, weight] : ranked)
+    if (weight >= least_count) separators.add(separator);
+  return separators;
 }
 
 // Keeps what was seen in two places, but no number that chance alone would have repeated as often.
@@ -91,85 +127,79 @@ void drop_rare_words(std::vector<Tally>& tallies) {
   });
 }
 
-void add_class(Lexicon& lexicon, std::span<Tally> members, unsigned tag) {
-  std::ranges::sort(members, {}, [](const Tally& tally) { return tally.word.text(); });  // for front coding
-  std::vector<Word> words;
-  for (const Tally& tally : members) words.push_back(tally.word);
-  lexicon.classes[lexicon.class_count].tag = tag;
-  lexicon.add_class(words);
+// Keeps the commonest words that about fit.
+void keep_commonest(std::vector<Tally>& tallies, size_t most_bytes) {
+  std::vector<uint64_t> ranks;  // sorting these is faster than sorting tallies
+  for (const Tally& tally : tallies) ranks.push_back(uint64_t{~tally.weight()} << 32 | ranks.size());
+  std::ranges::sort(ranks);
+  std::vector<Tally> kept;
+  for (size_t bytes = 0; const uint32_t number : ranks) {
+    bytes += tallies[number].word.size();
+    if (bytes > most_bytes || kept.size() + 1 == kMostWords) break;
+    kept.push_back(tallies[number]);
+  }
+  tallies = std::move(kept);
 }
 
+struct WordClass {
+  std::vector<Word> words;
+  unsigned tag;
+};
+
 // Cuts words, commonest first, into classes of 2^n that are about equally common.
-void add_group(Lexicon& lexicon, std::span<Tally> members, unsigned tag) {
-  while (!members.empty() && lexicon.class_count < kMostClasses) {
-    const bool crowded = lexicon.class_count + kGroups * kMostIndexBits / 2 > kMostClasses;
+void add_group(std::span<const Tally> members, unsigned tag, double spread, std::vector<WordClass>& classes) {
+  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses) {
+    const bool crowded = kFirstWordClass + classes.size() + kGroups * kMostIndexBits / 2 > kMostClasses;
     size_t size = 1;
     while (size * 2 <= std::min<size_t>(members.size(), 1U << kMostIndexBits) &&
-           (crowded || members[size * 2 - 1].weight() * 1.3 >= members[0].weight()))
+           (crowded || members[size * 2 - 1].weight() * spread >= members[0].weight()))
       size *= 2;
-    add_class(lexicon, members.first(size), tag);
+    std::vector<Word>& words = classes.emplace_back(std::vector<Word>(size), tag).words;
+    std::ranges::transform(members.first(size), words.begin(), &Tally::word);
+    // For front coding.
+    std::ranges::sort(words, {},
+                      [](const Word& word) { return std::pair(__builtin_bswap64(word.low), word.high); });
     members = members.subspan(size);
   }
 }
 
-void tag_fixed_classes(Lexicon& lexicon) {
-  for (unsigned number = 0; number < kFirstRunClass; ++number) lexicon.classes[number].tag = number;
-  for (unsigned alphabet = 0; alphabet < kAlphabets; ++alphabet) {
-    for (unsigned size = 1; size <= kMostRunBytes; ++size) {
-      const unsigned shape =
-          alphabet == kDecimal ? std::min(size, 9U) : 8 + 2 * alphabet + (size >= 32 ? 1 : 0);
-      lexicon.classes[run_class(alphabet, size)].tag = kFirstRunTag + shape;
-    }
-  }
-}
-
-}  // namespace
-
-Separators choose_separators(std::string_view sample) {
-  constexpr size_t kStrideBytes = 4096;
-  std::unordered_map<Separator, uint32_t> counts;
-  // A quarter of a large sample is plenty.
-  const size_t step = sample.size() > (1U << 20) ? 4 * kStrideBytes : kStrideBytes;
-  for (size_t first = 0; first < sample.size(); first += step) {
-    for (size_t at = first; at < first + kStrideBytes && at + sizeof(Separator) <= sample.size();) {
-      const unsigned size = separator_size(&sample[at], kMostSeparatorBytes);
-      if (size > 0) ++counts[separator_at(&sample[at], size)];
-      at += std::max(size, 1U);
-    }
-  }
-  // Single bytes stand in for longer separators that have no number, so they come first.
-  std::map<Separator, uint32_t> weights = {{separator_at("\n-------", 1), 1U << 30}};
-  for (const auto& [separator, count] : counts) {
-    if (count >= 8) weights[separator] += count;
-    weights[separator_at(reinterpret_cast<const char*>(&separator), 1)] += count * 8;
-  }
-  std::vector<std::pair<Separator, uint32_t>> ranked(weights.begin(), weights.end());
-  std::ranges::sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
-  Separators separators;
-  for (const auto& [separator, weight] : ranked) separators.add(separator);
-  return separators;
-}
-
-Lexicon choose_words(std::span<const Segment> segments, const Separators& separators, size_t most_words) {
-  std::vector<Tally> tallies = count_words(segments, separators);
-  drop_rare_words(tallies);
-  std::ranges::sort(tallies, std::greater(), &Tally::weight);
-  tallies.resize(std::min({tallies.size(), most_words, kMostWords}));
-  Lexicon lexicon;
-  lexicon.separators = separators;
-  tag_fixed_classes(lexicon);
-  // A word that its context foretells gets a class to itself, so that the context can say so.
+std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t least_count) {
+  std::vector<WordClass> classes = {{{Word()}, kFirstWordTag}};
+  // A word that is very common, or that its context foretells, gets a class to itself.
   std::array<std::vector<Tally>, kGroups> groups;
-  size_t singles = 0;
-  for (Tally& tally : tallies) {
-    if (singles < kMostSingleWords && tally.count >= 16 && tally.foreseen * 7 > tally.count) {
-      add_class(lexicon, {&tally, 1}, kFirstWordTag + singles++ % (256 - kFirstWordTag));
+  for (const Tally& tally : tallies) {
+    const bool foretold = tally.count >= 24 + 8 * least_count && tally.foreseen * 2 > tally.count;
+    if (classes.size() < kMostSingleWords && (foretold || tally.count > kVeryCommonCount)) {
+      classes.push_back({{tally.word}, static_cast<unsigned>(kFirstWordTag + classes.size() % kWordTags)});
     } else {
       groups[tally.group()].push_back(tally);
     }
   }
+  // A model that has had to drop words can afford few classes too.
+  const double spread = std::clamp(0.5 + 0.5 * least_count, 1.5, 4.0);
   for (unsigned group = 0; group < kGroups; ++group)
-    add_group(lexicon, groups[group], kFirstGroupTag + group);
+    add_group(groups[group], Lexicon::kFirstFreeTag + group, spread, classes);
+  std::ranges::sort(classes, std::greater(), [](const WordClass& one) { return one.words.size(); });
+  return classes;
+}
+
+}  // namespace
+
+Lexicon train_lexicon(std::string_view sample, size_t most_word_bytes) {
+  Census census(sample.size());
+  for (Boundaries boundaries; !sample.empty(); census.add(boundaries.view()))
+    sample.remove_prefix(boundaries.find(sample.substr(0, 32 << 10)));
+  std::vector<Tally>& tallies = census.tallies;
+  std::erase_if(tallies, [](const Tally& tally) { return tally.word.size() == 0; });
+  drop_rare_words(tallies);
+  keep_commonest(tallies, most_word_bytes);
+  const uint32_t least_count = tallies.empty() ? 2 : tallies.back().weight() / 2;
+  Lexicon lexicon;
+  lexicon.separators = choose_separators(census, std::max(2U, least_count / 4));
+  for (const WordClass& one : make_classes(tallies, least_count)) {
+    lexicon.tags[lexicon.class_count] = one.tag;
+    lexicon.add_class(one.words);
+  }
   lexicon.index_words();
   return lexicon;
 }

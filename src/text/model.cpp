@@ -1,105 +1,164 @@
-// A stored model is a lexicon, then a context tree for each stream.
+// A stored model is a lexicon, its marks, and a context tree for each stream.
 
 #include "text/model.h"
 
 #include <cmath>
 
+#include "text/context_tree_training.h"
 #include "text/lexicon_training.h"
 
 namespace prefixsort::text {
 namespace {
 
-using Observations = std::vector<Observation>;
+// The trees learn from less text than the lexicon needs.
+std::vector<Segment> cut_some(std::string_view sample, const Lexicon& lexicon) {
+  constexpr size_t kMostBytes = 1 << 20;
+  constexpr size_t kTypicalBlockBytes = 32 << 10;
+  std::vector<Segment> segments;
+  for (size_t at = 0, taken = 0; at < sample.size(); at = std::max(taken, taken * sample.size() / kMostBytes))
+    taken += segments.emplace_back().cut(sample.substr(at, kTypicalBlockBytes), lexicon);
+  return segments;
+}
 
 template <typename History>
-void observe(auto symbols, const Lexicon& lexicon, Observations& out) {
+void observe(std::span<const typename History::Symbol> symbols, const Marks& marks, Observations& out) {
   History history;
-  for (const auto symbol : symbols) {
-    out.push_back({history.features(), symbol});
-    history.add(symbol, lexicon);
+  for (const uint32_t symbol : symbols) {
+    out.add(history.features(), symbol);
+    history.add(History::mark_of(symbol, marks), marks.line_ends());
   }
-}
-
-// Calls `visit` with segments of the sample, and passes over `skipped` segments' worth after each.
-void for_each_segment(std::string_view sample, const Lexicon& lexicon, auto visit, size_t skipped = 0) {
-  constexpr size_t kTypicalBlockBytes = 32 << 10;
-  for (Segment segment; !sample.empty();) {
-    segment.cut(sample.substr(0, kTypicalBlockBytes), lexicon);
-    visit(segment);
-    sample.remove_prefix(std::min(sample.size(), segment.size() * (1 + skipped)));
-  }
-}
-
-Lexicon train_lexicon(std::string_view sample, size_t most_words) {
-  Lexicon wordless;
-  wordless.separators = choose_separators(sample);
-  std::vector<Segment> segments;
-  for_each_segment(sample, wordless, [&](const Segment& segment) { segments.push_back(segment); });
-  return choose_words(segments, wordless.separators, most_words);
 }
 
 struct BitCounter {
-  void put(Share share) { bits += share.scale_bits - std::log2(share.width); }
-  double bits = 14;  // one imagined field, for classes never seen
-  double fields = 1;
+  void put(size_t /*lane*/, Slots slots) { bits += kScaleBits - std::log2(static_cast<float>(slots.width)); }
+  float bits = 14;  // one imagined field, for classes never seen
+  float fields = 1;
 };
 
-// Sets each class's cost from a trial tree that codes every field and copies none.
-void measure_costs(std::string_view sample, Lexicon& lexicon) {
-  constexpr size_t kTrialBytes = 768 << 10;
-  Observations all;
-  Symbols symbols;
-  for_each_segment(
-      sample, lexicon,
-      [&](const Segment& segment) {
-        symbols.assign(segment, {}, lexicon);
-        observe<FieldHistory>(symbols.fields(), lexicon, all);
-      },
-      sample.size() / kTrialBytes);
-  std::string stored;
-  train_context_tree(all, stored);
-  ByteReader reader(stored);
-  const ContextTree tree(reader);
-  std::vector<BitCounter> counters(lexicon.class_count);
-  for (const auto& [features, symbol] : all) {
-    tree.put(counters[symbol >> kSeparatorBits], features, symbol);
-    ++counters[symbol >> kSeparatorBits].fields;
+class Trainer {
+ public:
+  Trainer(std::string_view sample, size_t most_bytes)
+      : most_bytes_(most_bytes),
+        lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
+        segments_(cut_some(sample, lexicon_)) {
+    for (const Segment& segment : segments_) fields_ += segment.fields().size();
+    price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
-  for (size_t i = 0; i < counters.size(); ++i)
-    lexicon.classes[i].cost_bits =
-        std::lround(counters[i].bits / counters[i].fields) + lexicon.classes[i].index_bits;
-}
+
+  std::string train() {
+    choose_marks();
+    measure_costs();
+    decide_on_copies();
+    if (lexicon_.has_copies) choose_marks();
+    std::string stored;
+    lexicon_.store(stored);
+    stored += stored_marks_;
+    return stored + train_trees(std::max(most_bytes_, stored.size() + 1) - stored.size());
+  }
+
+ private:
+  const Symbols& symbols_of(const Segment& segment) {
+    symbols_.assign(segment, finder_.find(segment, lexicon_), lexicon_, marks_);
+    return symbols_;
+  }
+
+  void choose_marks() {
+    std::vector<uint32_t> all;
+    all.reserve(fields_);
+    for (const Segment& segment : segments_) {
+      const std::span<const uint32_t> some = symbols_of(segment).fields;
+      all.insert(all.end(), some.begin(), some.end());
+    }
+    stored_marks_.clear();
+    Marks::train(all, lexicon_, static_cast<uint32_t>(150 + 40 * price_bits_), stored_marks_);
+    ByteReader reader(stored_marks_);
+    marks_ = Marks(reader, lexicon_);
+  }
+
+  // Sets each class's cost from a trial tree that codes every field and copies none.
+  void measure_costs() {
+    Observations all;
+    for (size_t i = 0; i < segments_.size(); i += 1 + segments_.size() / 10)
+      observe<FieldHistory>(symbols_of(segments_[i]).fields, marks_, all);
+    std::string stored;
+    train_context_tree(all, Root::kFirstFeature, price_bits_ / 2, stored);
+    ByteReader reader(stored);
+    const ContextTree tree(reader, [](uint32_t /*symbol*/) { return 0; });
+    std::vector<BitCounter> counters(lexicon_.class_count);
+    for (size_t i = 0; i < all.symbols.size(); ++i) {
+      BitCounter& counter = counters[all.symbols[i] >> kSeparatorBits];
+      tree.put(counter, 0, tree.find_leaf(all.features[i]), all.symbols[i]);
+      ++counter.fields;
+    }
+    for (size_t i = 0; i < counters.size(); ++i)
+      lexicon_.classes[i].cost_bits =
+          std::lround(counters[i].bits / counters[i].fields) + lexicon_.classes[i].index_bits;
+  }
+
+  // Copies take a fifth of the time, so they must save a bit on 25 bytes.
+  void decide_on_copies() {
+    lexicon_.has_copies = true;
+    size_t saved_bits = 0;
+    size_t bytes = 0;
+    for (const Segment& segment : segments_) {
+      finder_.find(segment, lexicon_);
+      saved_bits += finder_.saved_bits();
+      bytes += segment.size();
+    }
+    lexicon_.has_copies = saved_bits * 25 > bytes;
+  }
+
+  // Raises the price until they fit, or gives up.
+  std::string train_trees(size_t most_bytes) {
+    std::array<Observations, kStreams> all;
+    all[kFieldStream].features.reserve(fields_);
+    all[kFieldStream].symbols.reserve(fields_);
+    for (const Segment& segment : segments_) {
+      const Symbols& symbols = symbols_of(segment);
+      observe<FieldHistory>(symbols.fields, marks_, all[kFieldStream]);
+      observe<SpellingHistory>(symbols.spelling, marks_, all[kSpellingStream]);
+      for (const auto& [features, symbol, stream] : symbols.copy_numbers) all[stream].add(features, symbol);
+    }
+    for (int tries = 1;; ++tries) {
+      std::string stored;
+      for (size_t stream = 0; stream < kStreams; ++stream)
+        train_context_tree(all[stream], stream <= kSpellingStream ? Root::kFirstFeature : Root::kAnyFeature,
+                           price_bits_, stored);
+      if (stored.size() <= most_bytes || tries == 4) return stored;
+      const float excess = static_cast<float>(stored.size()) / static_cast<float>(most_bytes);
+      price_bits_ = (price_bits_ + 2) * std::min(std::pow(1.1F * excess, 1.2F), 8.0F);
+    }
+  }
+
+  size_t most_bytes_;
+  Lexicon lexicon_;
+  std::vector<Segment> segments_;
+  size_t fields_ = 0;
+  float price_bits_;  // what a byte of the model must save on the segments
+  std::string stored_marks_;
+  Marks marks_;
+  CopyFinder finder_;
+  Symbols symbols_;
+};
 
 }  // namespace
 
-Model::Model(ByteReader& stored) : lexicon(stored) {
-  for (ContextTree& tree : trees) tree = ContextTree(stored);
+Model::Model(ByteReader& stored) : lexicon(stored), marks(stored, lexicon) {
+  for (size_t stream = 0; stream < kStreams; ++stream)
+    trees[stream] = ContextTree(stored, [&](uint32_t symbol) {
+      return stream == kFieldStream ? FieldHistory::mark_of(symbol, marks)
+                                    : SpellingHistory::mark_of(symbol, marks);
+    });
 }
 
 size_t Model::memory_bytes() const {
-  size_t bytes = sizeof(Model) + lexicon.index.memory_bytes() + std::span(lexicon.words).size_bytes() +
-                 std::span(lexicon.class_of_word).size_bytes();
+  size_t bytes = sizeof(Model) + lexicon.memory_bytes();
   for (const ContextTree& tree : trees) bytes += tree.memory_bytes();
   return bytes;
 }
 
-std::string train_model(std::string_view sample, size_t most_words) {
-  Lexicon lexicon = train_lexicon(sample, most_words);
-  measure_costs(sample, lexicon);
-  std::array<Observations, kStreams> observations;
-  CopyFinder finder;
-  Symbols symbols;
-  for_each_segment(sample, lexicon, [&](const Segment& segment) {
-    symbols.assign(segment, finder.find(segment, lexicon.separators), lexicon);
-    observe<FieldHistory>(symbols.fields(), lexicon, observations[kFieldStream]);
-    observe<SpellingHistory>(symbols.spelling(), lexicon, observations[kSpellingStream]);
-    for (const auto& [features, symbol, stream] : symbols.copy_numbers())
-      observations[stream].push_back({features, symbol});
-  });
-  std::string stored;
-  lexicon.store(stored);
-  for (Observations& some : observations) train_context_tree(std::move(some), stored);
-  return stored;
+std::string train_model(std::string_view sample, size_t most_bytes) {
+  return std::make_unique<Trainer>(sample, most_bytes)->train();
 }
 
 }  // namespace prefixsort::text

@@ -17,11 +17,12 @@ struct Model {
   size_t memory_bytes() const;
 
   Lexicon lexicon;
+  Marks marks;
   std::array<ContextTree, kStreams> trees;
 };
 
-// Returns the stored form of a model with at most `most_words` words.
-std::string train_model(std::string_view sample, size_t most_words);
+// Returns the stored form of a model of about `most_bytes` or less.
+std::string train_model(std::string_view sample, size_t most_bytes);
 
 // Returns the packed length, or 0 if it does not fit.
 size_t pack_text(const Model& model, std::string_view raw, std::span<char> room);

@@ -1,32 +1,119 @@
 // Packed text is a series of segments. Numbers are varints, and `sized` is a length and that many bytes.
 //
-//   segment   field symbols * 2 + (1 if another segment follows), bytes of spelling, sized plain bits,
-//             a sized rANS stream for each lane (the very last has no length)
-//   lane      its part of the field symbols, its part of the spelling; in the first, all copies' numbers
+//   segment   field symbols * 2 + (1 if another segment follows), bytes of spelling, sized index bits,
+//             sized digit bits, sized lanes (the last segment's have no length)
+//   lanes     the field symbols, then the spelling, then in the first lane all copies' numbers
+//
+// Each lane has an equal stretch of the field symbols and of the spelling, and the last also what is left.
 
-#include "text/lanes.h"
+#include "text/cpu.h"
 #include "text/model.h"
 
 namespace prefixsort::text {
 namespace {
 
+constexpr uint32_t kEscaped = 1U << 31;
+
 struct Workspace {
   Segment segment;
   CopyFinder finder;
   Symbols symbols;
-  std::vector<ContextTree::Place> places;
+  Room<uint32_t> steps;  // for each symbol its Slots, or kEscaped | half its key
+  Room<char> lanes;
 };
+
+// Two short loops overlap more cache misses than one long one.
+template <typename History>
+[[gnu::always_inline]] inline void find_steps(std::span<const typename History::Symbol> symbols,
+                                              ContextTree::View tree, const Marks& marks, uint32_t* steps) {
+  const uint32_t line_ends = marks.line_ends();
+  History history;
+  for (size_t i = 0; i < symbols.size(); ++i) {
+    const uint32_t symbol = symbols[i];
+    steps[i] = ContextTree::View::key_of(tree.find_leaf(history.last(), history.features()), symbol);
+    history.add(History::mark_of(symbol, marks), line_ends);
+  }
+  for (uint32_t& step : std::span(steps, symbols.size())) {
+    const ContextTree::Entry entry = tree.find(step);
+    const uint32_t slots = computed(std::bit_cast<uint32_t>(entry.slots));
+    step = __builtin_unpredictable(entry.key == step) ? slots : kEscaped | step >> 1;
+  }
+}
+
+template <typename History>
+[[gnu::always_inline]] inline void put_stream(std::span<const typename History::Symbol> symbols, size_t lanes,
+                                              const ContextTree& tree, const Marks& marks, Workspace& space,
+                                              LaneWriter& shared_writer) {
+  uint32_t* steps = space.steps.make(symbols.size());
+  const size_t each = symbols.size() / lanes;
+  for (size_t lane = 0; lane < lanes; ++lane)
+    find_steps<History>(symbols.subspan(lane * each, lane + 1 < lanes ? each : std::dynamic_extent),
+                        tree.view(), marks, steps + lane * each);
+  LaneWriter writer = shared_writer;  // a copy that can live in registers
+  const auto put = [&](size_t lane, size_t place) __attribute__((always_inline)) {
+    const uint32_t step = steps[place];
+    if (step < kEscaped) [[likely]]
+      return writer.put(lane, std::bit_cast<Slots>(step));
+    tree.put_escaped(writer, lane,
+                     ContextTree::View::leaf_of(step << 1 | (symbols[place] & 1), symbols[place]),
+                     symbols[place]);
+  };
+  if (lanes == 1) {
+    for (size_t i = symbols.size(); i-- > 0;) put(0, i);
+  } else {
+    for (size_t i = symbols.size(); i-- > each * kMostLanes;) put(kMostLanes - 1, i);
+    for (size_t i = each; i-- > 0;) {
+#pragma unroll
+      for (size_t lane = kMostLanes; lane-- > 0;) put(lane, lane * each + i);
+    }
+  }
+  shared_writer = writer;
+}
+
+[[gnu::always_inline]] inline void put_fields(const Model& model, size_t lanes, Workspace& space,
+                                              LaneWriter& writer) {
+  put_stream<FieldHistory>(space.symbols.fields, lanes, model.trees[kFieldStream], model.marks, space,
+                           writer);
+}
+
+[[gnu::always_inline]] inline void put_spelling(const Model& model, size_t lanes, Workspace& space,
+                                                LaneWriter& writer) {
+  put_stream<SpellingHistory>(space.symbols.spelling, lanes, model.trees[kSpellingStream], model.marks, space,
+                              writer);
+}
+
+[[gnu::always_inline]] inline void put_numbers(const Model& model, const Symbols& symbols,
+                                               LaneWriter& shared_writer) {
+  LaneWriter writer = shared_writer;
+  for (size_t i = symbols.copy_numbers.size(); i-- > 0;) {
+    const auto& [features, symbol, stream] = symbols.copy_numbers[i];
+    model.trees[stream].put(writer, 0, model.trees[stream].find_leaf(features), symbol);
+  }
+  shared_writer = writer;
+}
+
+std::string_view write_lanes(const Model& model, Workspace& space) {
+  const Symbols& symbols = space.symbols;
+  const size_t count = symbols.fields.size() + symbols.spelling.size();
+  const size_t most_bytes =
+      (count + symbols.copy_numbers.size() + kMostLanes) * ContextTree::kMostSymbolBytes;
+  char* end = space.lanes.make(most_bytes) + most_bytes;
+  LaneWriter writer{end};
+  run_fastest<put_numbers>(model, symbols, writer);
+  run_fastest<put_spelling>(model, lanes_for(count), space, writer);
+  run_fastest<put_fields>(model, lanes_for(count), space, writer);
+  return {writer.finish(lanes_for(count)), end};
+}
 
 // The room that is left for packed text.
 class Output {
  public:
   explicit Output(std::span<char> room) : room_(room) {}
-  std::span<char> room() const { return room_; }
+  size_t left_bytes() const { return room_.size(); }
 
-  // `bytes` may lie further on in the room.
   bool add(std::string_view bytes) {
     if (bytes.size() > room_.size()) return false;
-    std::memmove(room_.data(), bytes.data(), bytes.size());
+    std::ranges::copy(bytes, room_.begin());
     room_ = room_.subspan(bytes.size());
     return true;
   }
@@ -36,72 +123,30 @@ class Output {
     return add(std::string_view(bytes.data(), put_varint(bytes.data(), number)));
   }
 
+  bool add_sized(std::string_view bytes) { return add(bytes.size()) && add(bytes); }
+
  private:
   std::span<char> room_;
 };
-
-template <typename History, typename Symbol>
-[[gnu::noinline]] RansWriter put_symbols(const RansWriter& before, std::span<const Symbol> symbols,
-                                         const ContextTree& tree, const Lexicon& lexicon,
-                                         std::vector<ContextTree::Place>& buffer) {
-  if (buffer.size() < symbols.size()) buffer.resize(symbols.size());
-  ContextTree::Place* places = buffer.data();
-  History history;
-  for (size_t i = 0; i < symbols.size(); ++i) {
-    places[i] = tree.locate(history.features());
-    history.add(symbols[i], lexicon);
-  }
-  for (size_t i = 0; i < symbols.size(); ++i) tree.narrow(places[i], symbols[i]);
-  RansWriter writer = before;  // a copy that can live in registers
-  for (size_t i = symbols.size(); i-- > 0;) tree.put(writer, places[i], symbols[i]);
-  return RansWriter(writer);
-}
-
-// Returns the lane's stream, at the end of `room`, or nothing if it does not fit.
-std::string_view write_lane(const Model& model, size_t lane, size_t lanes, std::span<char> room,
-                            Workspace& space) {
-  if (room.size() < kMaxVarintBytes + RansWriter::kLeastRoomBytes) return {};
-  RansWriter writer(room.subspan(kMaxVarintBytes));
-  const Symbols& symbols = space.symbols;
-  for (size_t i = lane == 0 ? symbols.copy_numbers().size() : 0; i-- > 0;) {
-    const auto& [features, symbol, stream] = symbols.copy_numbers()[i];
-    model.trees[stream].put(writer, features, symbol);
-  }
-  writer = put_symbols<SpellingHistory>(writer, lane_of(symbols.spelling(), lane, lanes),
-                                        model.trees[kSpellingStream], model.lexicon, space.places);
-  writer = put_symbols<FieldHistory>(writer, lane_of(symbols.fields(), lane, lanes),
-                                     model.trees[kFieldStream], model.lexicon, space.places);
-  return writer.finish();
-}
-
-bool write_segment(const Model& model, bool more, Workspace& space, Output& out) {
-  const Symbols& symbols = space.symbols;
-  if (!out.add(symbols.fields().size() * 2 + (more ? 1 : 0)) || !out.add(symbols.spelling().size()) ||
-      !out.add(symbols.plain_bits().size()) || !out.add(symbols.plain_bits()))
-    return false;
-  const size_t lanes = lanes_for(symbols.fields().size() + symbols.spelling().size());
-  for (size_t lane = 0; lane < lanes; ++lane) {
-    const std::string_view stream = write_lane(model, lane, lanes, out.room(), space);
-    if (stream.empty()) return false;
-    if (more || lane + 1 < lanes) out.add(stream.size());
-    out.add(stream);
-  }
-  return true;
-}
 
 }  // namespace
 
 size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
   thread_local Workspace space;
+  const Symbols& symbols = space.symbols;
   Output out(room);
   while (!raw.empty()) {
-    space.segment.cut(raw, model.lexicon);
-    raw.remove_prefix(space.segment.size());
-    space.symbols.assign(space.segment, space.finder.find(space.segment, model.lexicon.separators),
-                         model.lexicon);
-    if (!write_segment(model, !raw.empty(), space, out)) return 0;
+    raw.remove_prefix(space.segment.cut(raw, model.lexicon));
+    space.symbols.assign(space.segment, space.finder.find(space.segment, model.lexicon), model.lexicon,
+                         model.marks);
+    const std::string_view lanes = write_lanes(model, space);
+    const bool more = !raw.empty();
+    if (!out.add(symbols.fields.size() * 2 + (more ? 1 : 0)) || !out.add(symbols.spelling.size()) ||
+        !out.add_sized(symbols.index_bits) || !out.add_sized(symbols.digit_bits) ||
+        !(more ? out.add_sized(lanes) : out.add(lanes)))
+      return 0;
   }
-  return room.size() - out.room().size();
+  return room.size() - out.left_bytes();
 }
 
 }  // namespace prefixsort::text

@@ -9,10 +9,12 @@ namespace prefixsort::text {
 template <typename Mask, typename Element = uint8_t>
 class Window {
  public:
-  explicit Window(const void* elements) { std::memcpy(&elements_, elements, sizeof elements_); }
+  [[gnu::always_inline]] explicit Window(const void* elements) {
+    std::memcpy(&elements_, elements, sizeof elements_);
+  }
 
-  Mask equal(Element value) const { return mask_of(elements_ == value); }
-  Mask within(Element first, Element last) const {
+  [[gnu::always_inline]] Mask equal(Element value) const { return mask_of(elements_ == value); }
+  [[gnu::always_inline]] Mask within(Element first, Element last) const {
     return mask_of(elements_ - first <= static_cast<Element>(last - first));
   }
 

@@ -1,0 +1,99 @@
+// Only the first mark after a line's timestamp counts. If the line has such a byte of its own before any
+// fold, kEscapeMark goes before it.
+
+#include "format/cdx_fold.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace prefixsort {
+namespace {
+
+// Bytes that UTF-8 never uses, and that the text model takes for letters.
+constexpr char kEscapeMark = '\xfd';
+constexpr char kHostMark = '\xfe';
+constexpr char kUrlMark = '\xff';  // host and path
+
+constexpr size_t kTimestampBytes = 14;
+constexpr size_t kReachBytes = 48;  // from the timestamp to the host, at most
+
+struct Line {
+  std::string_view host;  // as in a SURT: "org,example"
+  std::string_view path;
+  size_t after_timestamp;
+};
+
+std::optional<Line> parse(std::string_view key) {
+  const size_t space = key.find(' ');
+  if (space == std::string_view::npos) return {};
+  const size_t last = space + 1 + kTimestampBytes;
+  if (last >= key.size() || key[last] != ' ') return {};
+  const size_t bracket = key.substr(0, space).find(')');
+  if (bracket == std::string_view::npos) return {};
+  return Line{key.substr(0, bracket), key.substr(bracket + 1, space - bracket - 1), last + 1};
+}
+
+// The place of the first mark that counts, or else the key's size.
+size_t find_mark(std::string_view key, const Line& line, size_t known) {
+  const size_t end = std::min(key.size(), line.after_timestamp + kReachBytes);
+  for (size_t at = std::max(known, line.after_timestamp); at < end; ++at)
+    if (static_cast<uint8_t>(key[at]) >= static_cast<uint8_t>(kEscapeMark)) return at;
+  return key.size();
+}
+
+void append_host(std::string_view surt_host, std::string& out) {
+  for (size_t comma = 0; (comma = surt_host.rfind(',')) != std::string_view::npos;
+       surt_host = surt_host.substr(0, comma))
+    out.append(surt_host.substr(comma + 1)) += '.';
+  out += surt_host;
+}
+
+// Where the URL's host starts, after any "www." that the SURT has dropped. 0 if it is not found.
+size_t find_host(std::string_view key, const Line& line, std::string_view host) {
+  const std::string_view near = key.substr(0, line.after_timestamp + kReachBytes - 1);
+  const size_t slash = near.find("//", line.after_timestamp);
+  if (slash == std::string_view::npos) return 0;
+  if (key.substr(slash + 2).starts_with(host)) return slash + 2;
+  const size_t dot = near.find('.', slash);
+  return dot != std::string_view::npos && key.substr(dot + 1).starts_with(host) ? dot + 1 : 0;
+}
+
+}  // namespace
+
+void append_folded(std::string_view key, size_t known, std::string& out) {
+  const std::optional<Line> line = parse(key);
+  if (!line) {
+    out += key.substr(known);
+    return;
+  }
+  const size_t start = out.size();
+  append_host(line->host, out);
+  const size_t at = find_host(key, *line, std::string_view(out).substr(start));
+  out.resize(start);
+  const size_t own_mark = find_mark(key.substr(0, at > known ? at : key.size()), *line, known);
+  if (at > known && own_mark == at) {
+    const std::string_view rest = key.substr(at + line->host.size());
+    const bool same_path = rest.starts_with(line->path);
+    out.append(key.substr(known, at - known)) += same_path ? kUrlMark : kHostMark;
+    out += rest.substr(same_path ? line->path.size() : 0);
+    return;
+  }
+  out += key.substr(known, own_mark - known);
+  if (own_mark < key.size()) out.append(1, kEscapeMark) += key.substr(own_mark);
+}
+
+void append_unfolded(std::string_view folded, std::string& key) {
+  const size_t known = key.size();
+  key.reserve(2 * (known + folded.size()));  // so that views of it stay valid
+  key += folded;
+  const std::optional<Line> line = parse(key);
+  const size_t at = line ? find_mark(key, *line, known) : key.size();
+  if (!line || at == key.size()) return;
+  const char mark = key[at];
+  key.resize(at);
+  if (mark != kEscapeMark) append_host(line->host, key);
+  if (mark == kUrlMark) key += line->path;
+  key += folded.substr(at + 1 - known);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+namespace prefixsort::text {
+
+// Space for the worst case. It is not initialised, so only the part that is used takes memory.
+template <typename Element>
+class Room {
+ public:
+  // Forgets the content.
+  Element* make(size_t count) {
+    if (count > count_) {
+      count_ = count + count / 4;
+      elements_ = std::make_unique_for_overwrite<Element[]>(count_);
+    }
+    return get();
+  }
+  Element* get() const { return elements_.get(); }
+
+ private:
+  std::unique_ptr<Element[]> elements_;
+  size_t count_ = 0;
+};
+
+}  // namespace prefixsort::text
