@@ -23,7 +23,7 @@ Sizing size_for(uint32_t nodes, uint64_t node_bytes) {
   Lineup lineup{.sources = Ids(nodes),
                 .front_coded_bytes = nodes * node_bytes / 3 * 2,
                 .prefix_credit = nodes * node_bytes / 3};
-  return size_job(lineup, nodes, kMemoryBytes);
+  return size_job(lineup, {nodes, 5, kMemoryBytes});
 }
 
 // A node's three ranges share its link, and so do its two copies.

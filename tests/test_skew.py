@@ -35,7 +35,22 @@ def one_node_has_tenfold(keys):
     return [[key for share in shares[:10] for key in share], *shares[10:]]
 
 
+def huge_keys_side_by_side():
+    """Half of the bytes, in a thirtieth of the runs' blocks."""
+    rng = random.Random(1)
+    huge = [b"org,host2500)" + random_bytes(rng, 500_000) for _ in range(64)]
+    return deal(keys_under(any_host, 70_000) + huge, NODES)
+
+
+def most_keys_pack_to_nothing():
+    rng = random.Random(1)
+    padded = [b"pad,%x" % rng.getrandbits(40) + b"." * 2000 for _ in range(50_000)]
+    return deal(keys_under(any_host, 40_000) + padded, NODES)
+
+
 CASES = {
+    "huge_keys_side_by_side": huge_keys_side_by_side,
+    "most_keys_pack_to_nothing": most_keys_pack_to_nothing,
     "hot_key": lambda: deal(keys_under(any_host) + [b"org,host2500)" + b"x" * 187] * 200_000, NODES),
     "tenth_under_one_host": lambda: deal(
         keys_under(lambda rng: b"com,big)" if rng.random() < 0.1 else any_host(rng)), NODES
@@ -58,10 +73,15 @@ def test_nodes_and_parts_get_even_shares_and_keys_travel_once(eight_nodes, case)
 
     received = [node["received"] for node in report["per_node"]]
     ratio = max(received) * NODES / sum(received)
-    # A faster node is handed more ranges, which shows when short prefixes pay for only three a node.
-    if report["ranges"] < 4 * NODES and 1.5 < ratio < 2.5:
-        pytest.xfail(f"a node received {ratio:.2f} x the mean, a known miss: see docs/promises.md")
     assert ratio <= 1.5
+
+
+def test_sorted_input_crosses_once_and_owners_ask_only_its_origins(eight_nodes):
+    keys = sorted(keys_under(any_host))
+    shuffled = sort_placed(eight_nodes, "dealt", deal(keys, NODES), "--optimize", "cpu")
+    report = sort_placed(eight_nodes, "sorted", in_stretches(keys), "--optimize", "cpu")
+    assert report["total_bytes"] <= report["input_bytes"]
+    assert report["ranges"] > shuffled["ranges"]
 
 
 def test_more_jobs_than_run_at_once_all_finish(eight_nodes):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <filesystem>
 
 #include "base/duration.h"
@@ -40,6 +41,9 @@ pb::JobSpec JobRequest::to_spec() const {
   if ((input_kind == pb::INPUT_SHARED || input_kind == pb::INPUT_LOCAL) && !input.starts_with('/')) {
     fail(Fault::kUsage, "the pattern '{}' must be an absolute path", input);
   }
+  // It is sent to every node, within the bound on sorting bytes.
+  if (input.size() > PATH_MAX)
+    fail(Fault::kUsage, "the pattern is longer than {} bytes; shorten it", PATH_MAX);
   if (optimize != "bytes" && optimize != "cpu") {
     fail(Fault::kUsage, "--optimize: '{}' is neither bytes nor cpu", optimize);
   }

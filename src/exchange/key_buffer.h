@@ -13,6 +13,7 @@ namespace prefixsort {
 class KeyBuffer {
  public:
   std::string_view view() const { return {bytes_.data(), size_}; }
+  size_t longest_bytes() const { return bytes_.size(); }  // so far, or a little more
 
   // Keeps `lcp` bytes and puts `suffix` after them.
   void advance(size_t lcp, std::string_view suffix) {
@@ -27,6 +28,7 @@ class KeyBuffer {
  private:
   void grow() {
     if (size_ > kMaxKeyBytes) fail(Fault::kCorrupt, "a key is longer than the limit");
+    if (size_ > kMaxKeyBytes / 2) bytes_.reserve(kMaxKeyBytes + 64);  // not twice the limit
     bytes_.resize(size_ + 64);
   }
 

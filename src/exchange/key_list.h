@@ -20,6 +20,7 @@ class KeyList {
   size_t size() const { return items_.size(); }
   size_t bytes() const;  // no less than `stored().size()`
   uint64_t total_count() const;
+  size_t longest_key_bytes() const { return last_.longest_bytes(); }
   std::string key(size_t index) const;
   size_t lcp(size_t index) const { return items_[index].lcp; }
 

@@ -4,27 +4,26 @@
 #include <cstdint>
 #include <string_view>
 
+#include "exchange/packets.h"
+
 namespace prefixsort {
 
 // How the promise of 2 D + 256 KiB a node is shared out. docs/byte-bound.md has the argument.
 
-// The most that one slice costs beyond what its own keys earn: a handshake, and the framing of rounds
-// in which the tied heads are still too short to pay for it.
-constexpr uint64_t kSliceCostBytes = 4500;
-// A range's command, result and entries in the catalogue.
-constexpr uint64_t kRangeCostBytes = 1500;
+// The least that a tied head grows by.
+constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }
 
-// What the planner may spend: a part of each node's fixed allowance, and an eighth of the prefix credit,
-// which the slices' ledgers leave untouched.
-struct PlanBudget {
-  uint64_t nodes = 0;
-  uint64_t prefix_credit = 0;
+constexpr uint64_t kHandshakeBytes = 500;
+constexpr uint64_t kLedgerStartBytes = 300;  // so that a slice of a few keys can send ahead too
 
-  uint64_t range_bytes() const { return (nodes * (112 << 10)) + (prefix_credit / 16); }
-  uint64_t sample_bytes() const { return (nodes * (16 << 10)) + (prefix_credit / 64); }
-  uint64_t splitter_bytes() const { return (nodes * (8 << 10)) + (prefix_credit / 64); }
-  uint64_t model_bytes() const { return prefix_credit / 32; }
-};
+// The most that one slice costs beyond what its own keys earn: its opening, and the framing of rounds in
+// which the tied heads are still too short to pay for it. The shortest grows at least every second round.
+constexpr uint64_t kSliceCostBytes = [] {
+  uint64_t bytes = call_cost_bytes(0) + 50 + kLedgerStartBytes;
+  for (uint64_t head = 3; head / 8 < call_cost_bytes(0) + 3; head += least_growth_bytes(head))
+    bytes += 2 * (call_cost_bytes(0) + 3 - (head / 8));
+  return bytes;
+}();
 
 // Where a head should end, between `wanted` and `most` bytes: after punctuation if there is some nearby,
 // because whole words pack better than their halves.
@@ -61,7 +60,7 @@ class Ledger {
   // a round and packs worse, so it takes all of its key if its share among the `asks_left` nearly allows.
   size_t next_head(std::string_view unsent, size_t sent, size_t proven, uint64_t asks_left, uint64_t spent) {
     earned_ += (sent + 1 - proven) * 15 / 8;
-    const size_t least = 2 + (sent / 4);
+    const size_t least = least_growth_bytes(sent);
     const uint64_t all = spare(least, spent);
     const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (sent * sent / 4));
     return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
@@ -84,7 +83,7 @@ class Ledger {
     return end_of_word(unsent, std::min(least + wish, most), most);
   }
 
-  uint64_t earned_ = 300;  // out of kSliceCostBytes, so that a slice of a few keys can send ahead too
+  uint64_t earned_ = kLedgerStartBytes;
 };
 
 }  // namespace prefixsort

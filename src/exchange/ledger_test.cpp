@@ -10,14 +10,6 @@ using Random = std::mt19937_64;
 // 65,536 of them, and what the planner leaves of the smallest cluster's allowance pays for those.
 constexpr uint64_t kShortPrefixDebtBytes = 2;
 
-TEST(Ledger, ThreeNodesCanPayForAllShortPrefixes) {
-  const PlanBudget budget{.nodes = 3};
-  constexpr uint64_t kCommandBytes = 54 << 10;  // for each node, as docs/byte-bound.md sets aside
-  EXPECT_LT(budget.range_bytes() + budget.sample_bytes() + budget.splitter_bytes() + (3 * kCommandBytes) +
-                (65'536 * kShortPrefixDebtBytes),
-            3 * (256U << 10));
-}
-
 // A byte or two tells the keys apart, so nearly nothing may be sent ahead.
 void add_short_prefixes(Origins& origins, Random& random) {
   for (uint64_t left = 1 + (random() % 4000); left > 0; --left) {
@@ -69,8 +61,7 @@ double expect_slices_within_ledger(const Origins& origins, uint64_t seed, bool w
   expect_entries(KeyFileCursor(*exchange.pull(channel).segment),
                  keys_within(origins, exchange.options.bounds));
 
-  constexpr uint64_t kHandshakeBytes = 500;
-  std::vector<uint64_t> spent(origins.size(), kHandshakeBytes);
+  std::vector<uint64_t> spent(origins.size());
   for (const auto& call : channel.calls)
     spent[call.position] += call.counter == Counter::kSort ? call.wire_bytes : 0;
   const KeyCounts prefixes = naive_prefixes(keys_within(origins));

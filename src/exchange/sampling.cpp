@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <random>
+#include <utility>
 
 #include "strings/lcp.h"
 
@@ -18,45 +19,88 @@ double random_phase(uint64_t seed) {
   return std::uniform_real_distribution<double>()(random);
 }
 
-// A cursor over the first keys of evenly spaced blocks. Each counts `weight`.
-class BlockSampler {
+// What a block costs the network, as far as its stored size tells. All full blocks of ordinary keys weigh the
+// same, packed or not. One with a huge key weighs more. One that packs very well weighs less if it will be
+// packed for the wire too, but still something, for its CPU time.
+uint64_t weight_of_block(BlockSize size, bool wire_is_packed) {
+  constexpr uint64_t kFullBytes = 32 << 10;
+  const uint64_t whole_bytes =
+      size.rest_bytes + (size.first_key_bytes > kFullBytes / 2 ? size.first_key_bytes : 0);
+  return std::max(whole_bytes,
+                  std::clamp(2 * whole_bytes, wire_is_packed ? kFullBytes / 64 : kFullBytes, kFullBytes));
+}
+
+class BlockWeights {
  public:
-  BlockSampler(const KeyFile& run, double stride, double phase, uint64_t weight)
-      : run_(&run), stride_(stride), at_(phase * stride), entry_{.count = weight} {}
+  BlockWeights(const KeyFile& run, bool wire_is_packed) : run_(&run), wire_is_packed_(wire_is_packed) {}
 
   bool next() {
-    // Rounding, not truncation: a first key lies at its block's edge, and truncating would shift all
-    // weight towards the start of the key space.
-    const auto block = static_cast<uint64_t>(std::llround(at_));
-    if (at_ >= static_cast<double>(run_->blocks())) return false;
-    at_ += stride_;
-    const std::string key = run_->first_key(std::min(block, run_->blocks() - 1));
-    entry_.lcp = static_cast<uint32_t>(common_prefix(key, key_.view()));
-    key_.advance(0, key);
-    entry_.key = key_.view();
+    if (blocks_ == run_->blocks()) return false;
+    if (blocks_ == first_ + sizes_.size()) sizes_ = run_->block_sizes(first_ = blocks_);
+    ++blocks_;
     return true;
+  }
+  uint64_t block() const { return blocks_ - 1; }
+  uint64_t weight() const { return weight_of_block(sizes_[block() - first_], wire_is_packed_); }
+
+ private:
+  const KeyFile* run_;
+  bool wire_is_packed_;
+  std::vector<BlockSize> sizes_;
+  uint64_t first_ = 0;  // the block that `sizes_` starts at
+  uint64_t blocks_ = 0;
+};
+
+// A cursor over the first keys of the blocks at each multiple of `stride` in weight.
+class BlockSampler {
+ public:
+  BlockSampler(const KeyFile& run, bool wire_is_packed, uint64_t stride, double phase)
+      : run_(&run),
+        blocks_(run, wire_is_packed),
+        stride_(stride),
+        passed_(static_cast<uint64_t>(phase * static_cast<double>(stride))) {}
+
+  bool next() {
+    while (blocks_.next()) {
+      // A first key stands for half of the block on each side, or all weight would shift to smaller keys.
+      const uint64_t weight = blocks_.weight();
+      const bool last = blocks_.block() + 1 == run_->blocks();
+      passed_ += std::exchange(half_, weight / 2) + (last ? weight : weight - (weight / 2));
+      entry_.count = passed_ - (passed_ % stride_);
+      passed_ -= entry_.count;
+      if (entry_.count == 0) continue;
+      const std::string key = run_->first_key(blocks_.block());
+      entry_.lcp = static_cast<uint32_t>(common_prefix(key, key_.view()));
+      key_.advance(0, key);
+      entry_.key = key_.view();
+      return true;
+    }
+    return false;
   }
   const Entry& entry() const { return entry_; }
 
  private:
   const KeyFile* run_;
-  double stride_;
-  double at_;
+  BlockWeights blocks_;
+  uint64_t stride_;
+  uint64_t passed_;
+  uint64_t half_ = 0;
   KeyBuffer key_;
   Entry entry_;
 };
 
 // Picks a key at each multiple of `stride` in weight, from a random phase so that no stretch is favoured,
-// and cuts it. Gives up if the result grows past `max_bytes`.
+// and cuts it, to `key_bytes` at most. Gives up if the result grows past its limit.
 template <typename Cursor>
-std::optional<KeyList> thin(std::vector<Cursor> cursors, uint64_t stride, SampleLimits limits) {
+std::optional<KeyList> thin(std::vector<Cursor> cursors, uint64_t stride, size_t key_bytes,
+                            SampleLimits limits) {
   LoserTree<Cursor> merged(pointers_to(cursors));
   KeyList sample;
   std::string held;
   size_t held_lcp = 0;
   uint64_t held_weight = 0;
   const auto add_held = [&](size_t next_lcp) {
-    const size_t length = std::max(held_lcp, next_lcp) + 1 + kSampleSlackBytes;
+    const size_t length = std::min(std::max(held_lcp, next_lcp) + 1 + kSampleSlackBytes, key_bytes);
     if (held_weight > 0) sample.add(std::string_view(held).substr(0, length), held_weight);
     return sample.bytes() <= limits.bytes;
   };
@@ -79,20 +123,29 @@ std::optional<KeyList> thin(std::vector<Cursor> cursors, uint64_t stride, Sample
   return add_held(0) ? std::optional(std::move(sample)) : std::nullopt;
 }
 
-// Halves the number of keys until they fit.
-template <typename MakeCursors>
-KeyList thin_to_fit(MakeCursors make_cursors, uint64_t weight, SampleLimits limits) {
-  for (uint64_t keys = limits.keys; keys > 0; keys /= 2) {
-    auto sample = thin(make_cursors(keys), std::max<uint64_t>(1, weight / keys), limits);
-    if (sample) return std::move(*sample);
-  }
-  return {};
+uint64_t heaviest(const KeyList& sample) {
+  uint64_t weight = sample.size() == 0 ? UINT64_MAX : 0;
+  for (KeyList::Cursor cursor(sample); cursor.next();) weight = std::max(weight, cursor.entry().count);
+  return weight;
 }
 
-uint64_t count_blocks(const SourceRuns& runs) {
-  uint64_t blocks = 0;
-  for (const auto& run : runs) blocks += run->blocks();
-  return blocks;
+// Halves the number of keys until they fit. If long shared prefixes are what does not fit, it may be better
+// to keep many keys and cut them short. The sample that leaves the smaller lump wins.
+template <typename MakeCursors>
+KeyList thin_to_fit(MakeCursors make_cursors, uint64_t weight, SampleLimits limits) {
+  constexpr size_t kShortKeyBytes = 256;
+  KeyList best;
+  for (const size_t key_bytes : {kMaxKeyBytes, kShortKeyBytes}) {
+    for (uint64_t keys = limits.keys; keys > 0; keys /= 2) {
+      const uint64_t stride = std::max<uint64_t>(1, weight / keys);
+      auto sample = thin(make_cursors(stride), stride, key_bytes, limits);
+      if (!sample) continue;
+      if (heaviest(*sample) < heaviest(best)) best = std::move(*sample);
+      if (keys == limits.keys) return best;
+      break;
+    }
+  }
+  return best;
 }
 
 // Relative sizes, in key order. Ranges go out largest first, so the small ones come last; they are
@@ -134,18 +187,33 @@ std::optional<pb::Plan> try_splitters(const KeyList& sample, uint64_t ranges, ui
 
 }  // namespace
 
-KeyList sample_runs(const SourceRuns& runs, uint64_t weight, SampleLimits limits) {
-  const auto blocks = static_cast<double>(count_blocks(runs));
-  if (blocks == 0) return {};
-  const auto make_cursors = [&](uint64_t keys) {
-    const double stride = std::max(1.0, blocks / static_cast<double>(keys));
-    const auto each = static_cast<uint64_t>(static_cast<double>(weight) * stride / blocks) + 1;
+KeyList sample_runs(const SourceRuns& runs, bool wire_is_packed, SampleLimits limits) {
+  uint64_t weight = 0;
+  for (const auto& run : runs) {
+    for (BlockWeights blocks(*run, wire_is_packed); blocks.next();) weight += blocks.weight();
+  }
+  const auto make_cursors = [&](uint64_t stride) {
     std::vector<BlockSampler> cursors;
     for (const auto& run : runs)
-      cursors.emplace_back(*run, stride, random_phase(limits.seed + cursors.size()), each);
+      cursors.emplace_back(*run, wire_is_packed, stride, random_phase(limits.seed + 1 + cursors.size()));
     return cursors;
   };
   return thin_to_fit(make_cursors, weight, limits);
+}
+
+uint64_t prove_credit(const SourceRuns& runs, const std::function<bool()>& go_on) {
+  constexpr uint64_t kBytesPerCheck = 1 << 20;
+  uint64_t credit = 0;
+  uint64_t unchecked_bytes = 0;
+  SliceCursor keys(runs, {});
+  for_each_with_prefix(keys, [&](const Entry& entry, size_t prefix) {
+    credit += prefix_credit_of(entry, prefix);
+    unchecked_bytes += entry.key.size() + 1;
+    if (unchecked_bytes < kBytesPerCheck) return true;
+    unchecked_bytes = 0;
+    return go_on();
+  });
+  return credit;
 }
 
 KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "exchange/key_list.h"
@@ -7,16 +8,19 @@
 
 namespace prefixsort {
 
-// A sample is a list of key prefixes, each counting the front-coded bytes that it stands for. Those are
-// what crosses the network, so a key that repeats a million times weighs no more than any other.
+// A sample is a list of key prefixes, each counting about the bytes that cross the network for the keys that
+// it stands for. So a key that repeats a million times weighs no more than any other.
 struct SampleLimits {
   uint64_t keys = 0;
   uint64_t bytes = 0;
   uint64_t seed = 0;
 };
 
-// Draws from the first keys of the runs' blocks, which lie evenly over `weight`.
-KeyList sample_runs(const SourceRuns& runs, uint64_t weight, SampleLimits limits);
+// Draws from the first keys of the runs' blocks.
+KeyList sample_runs(const SourceRuns& runs, bool wire_is_packed, SampleLimits limits);
+
+// The prefix credit of the merged runs, or of their keys up to where `go_on` says no.
+uint64_t prove_credit(const SourceRuns& runs, const std::function<bool()>& go_on);
 
 KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits);
 

@@ -37,7 +37,7 @@ pb::Plan plan_for(const Origins& origins, uint64_t seed, SampleLimits limits, ui
   std::vector<KeyList> samples;
   for (size_t at = 0; at < origins.size(); ++at) {
     limits.seed = seed + (10 * at);
-    samples.push_back(sample_runs(exchange.sources[at], front_coded_bytes(origins[at]), limits));
+    samples.push_back(sample_runs(exchange.sources[at], true, limits));
     EXPECT_LE(samples.back().stored().size(), limits.bytes);
   }
   const KeyList merged = merge_samples(samples, limits);
@@ -94,6 +94,25 @@ TEST(Sampling, BalancesBytesWhenLengthsAreUneven) {
 
 TEST(Sampling, BalancesKeysThatDifferOnlyAfter4Kilobytes) {
   expect_balance([](auto& random) { return std::string(4096, 'p') + random_text(random, 40); }, false);
+}
+
+TEST(Sampling, ManyLongStemsDoNotThinOutTheOtherKeys) {
+  std::mt19937_64 random(7);
+  KeyCounts keys;
+  for (int stem = 0; stem < 200; ++stem) {
+    const std::string start = random_text(random, 20'000);
+    for (int left = 20; left > 0; --left) keys[start + random_text(random, 3)] = 1;
+  }
+  KeyList all;
+  for (const auto& [key, count] : keys) all.add(key, count);
+  EXPECT_EQ(merge_samples({all}, {.keys = 4000, .bytes = 100'000}).size(), 200U);
+  EXPECT_GT(merge_samples({all}, {.keys = 4000, .bytes = 100'000}).total_count(), 3990U);
+}
+
+TEST(Sampling, MergedRunsProveWhatNoRunDoes) {
+  const Origins origins = {{{"ab1", 1}, {"ab2tail", 1}, {"b", 1}, {"twice", 2}}};
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_EQ(prove_credit(TestExchange(origins, seed).sources[0], [] { return true; }), 3U + 5U);
 }
 
 }  // namespace

@@ -80,11 +80,17 @@ struct KeyFile::State {
   const Medium& file = *medium;
   Contents contents;
 
-  Slot slot(size_t list, uint64_t number) const {
+  uint64_t slot_offset(size_t list, uint64_t number) const {
     if (number >= contents.footer.slots[list])
       fail(Fault::kCorrupt, "{} has no block or record {}", file.path().string(), number);
-    const uint64_t page_offset = contents.page_offsets[list][number / kSlotsPerPage];
-    const auto slot = read_record<Slot>(file, page_offset + (number % kSlotsPerPage * sizeof(Slot)));
+    return contents.page_offsets[list][number / kSlotsPerPage] + (number % kSlotsPerPage * sizeof(Slot));
+  }
+
+  Slot slot(size_t list, uint64_t number) const {
+    return checked(read_record<Slot>(file, slot_offset(list, number)), list, number);
+  }
+
+  Slot checked(Slot slot, size_t list, uint64_t number) const {
     if (slot.checksum != checksum_of(slot, list, number) || slot.bytes > kMaxStoredBlockBytes ||
         slot.first_key_bytes > kMaxKeyBytes) {
       fail_damaged(file, "its index fails its checksum");
@@ -115,6 +121,18 @@ uint64_t KeyFile::blocks() const { return state_->contents.footer.slots[kBlockLi
 std::string KeyFile::first_key(uint64_t block) const {
   const Slot slot = state_->slot(kBlockList, block);
   return state_->content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+}
+
+std::vector<BlockSize> KeyFile::block_sizes(uint64_t first) const {
+  const uint64_t offset = state_->slot_offset(kBlockList, first);
+  const uint64_t count = std::min(blocks() - first, kSlotsPerPage - (first % kSlotsPerPage));
+  const std::string page = read_bytes(state_->file, offset, count * sizeof(Slot));
+  std::vector<BlockSize> sizes;
+  for (ByteReader slots(page); !slots.done();) {
+    const Slot slot = state_->checked(take_record<Slot>(slots), kBlockList, first + sizes.size());
+    sizes.push_back({slot.first_key_bytes, slot.bytes - slot.first_key_bytes});
+  }
+  return sizes;
 }
 
 uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {

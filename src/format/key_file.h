@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file.h"
 #include "format/codec.h"
@@ -51,6 +52,11 @@ struct BlockSpan {
   uint64_t end = UINT64_MAX;
 };
 
+struct BlockSize {
+  uint32_t first_key_bytes = 0;  // which is never packed
+  uint32_t rest_bytes = 0;
+};
+
 // An open key file. Thread-safe. It holds only 8 bytes for each 1,024 blocks. Damage throws kCorrupt.
 class KeyFile {
  public:
@@ -62,6 +68,8 @@ class KeyFile {
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
+  // The stored sizes of some blocks from `first` on: at least one.
+  std::vector<BlockSize> block_sizes(uint64_t first) const;
   // The last block whose first key is not above `key`, or 0.
   uint64_t block_of_key(std::string_view key, BlockSpan among = {}) const;
   // The block that holds the ordinal, or `blocks()` if it is past the end.

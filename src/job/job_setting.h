@@ -28,6 +28,9 @@ struct JobSetting {
   std::string failure;        // once set, the job has failed
   std::string blocked;        // why it cannot go on just now
 
+  // Whether a fault has had work done again, which no plan allows for.
+  bool disturbed() const { return crashed || !spoilers.empty(); }
+
   uint64_t issue(NodeCommand command) {
     command.task = ++last_task;
     commands.push_back(std::move(command));

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "exchange/ledger.h"
+#include "job/plan_budget.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -18,6 +19,7 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
   for (size_t number = 0; number < ranges_.size(); ++number) {
     total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));
   }
+  intake_.emplace(job, splitters_, total_weight_);
   // Equals in random order, or sorted input would send all owners to the same origin.
   std::iota(queue_.begin(), queue_.end(), 0);
   std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
@@ -50,6 +52,7 @@ void Scheduler::advance(const Lineup* lineup) {
   }
   recover(lineup != nullptr);
   if (lineup == nullptr) return;
+  intake_->update(*lineup);
   hand_out(*lineup);
   if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
 }
@@ -142,12 +145,15 @@ void Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
 }
 
 void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes) {
-  NodeCommand command{.node = owner, .target = mirror_first_ ? kNoNode : job_.picker.spare_target(owner)};
+  const uint64_t weight = ranges_[number].weight;
+  NodeCommand command{.node = owner,
+                      .target = mirror_first_ ? kNoNode : intake_->spare_target(owner, number, weight)};
+  intake_->add(owner, command.target, number, weight);
   const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
-  *run.mutable_lineup() = lineup.set;
+  *run.mutable_lineup() = intake_->spread().sources_to_ask(number);
   *run.mutable_input() = lineup.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_spare_target(command.target);
@@ -180,6 +186,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
   for (unsigned level = 0; level < job_.range_slots; ++level) {
     for (const NodeId node : nodes) {
       if (load_[node] > level || pending_.empty()) continue;
+      if (!intake_->may_own(node, ranges_[queue_[*pending_.begin()]].weight)) continue;
       start_attempt(queue_[pending_.extract(pending_.begin()).value()], node, lineup, 0);
     }
   }
@@ -216,7 +223,8 @@ void Scheduler::race(const Lineup& lineup) {
     const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
     const uint64_t cap_bytes =
         (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
-    const uint64_t cost_bytes = ((cap_bytes + kSliceCostBytes) * sources) + kRangeCostBytes;
+    const uint64_t cost_bytes =
+        ((cap_bytes + kSliceCostBytes + kHandshakeBytes) * sources) + range_cost_bytes(lineup);
     // A straggler is not waited for, whatever that costs.
     const bool capped = !job_.crashed && !job_.picker.slow(latest.node);
     if (capped && cost_bytes > unspent_bytes_) continue;

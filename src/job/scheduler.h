@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "job/intake.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
 
@@ -62,6 +63,7 @@ class Scheduler {
   JobSetting& job_;
   SafetyJudge judge_;
   KeyList splitters_;
+  std::optional<Intake> intake_;
   bool mirror_first_;
   std::vector<Range> ranges_;
   std::vector<uint32_t> queue_;  // ranges, largest first

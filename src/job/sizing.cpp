@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "exchange/ledger.h"
+#include "exchange/sampling.h"
+#include "job/spread.h"
 
 namespace prefixsort {
 namespace {
@@ -19,25 +20,32 @@ uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_
   return std::max({uint64_t{1}, with_good_slices, to_use_every_link});
 }
 
+// What is left for splitters and ranges.
+uint64_t bytes_left(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
+  const uint64_t spent_bytes =
+      (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
+  return budget.bytes() - std::min(budget.bytes(), spent_bytes);
+}
+
 }  // namespace
 
-Sizing size_job(const Lineup& lineup, uint64_t nodes, uint64_t memory_bytes) {
+Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
+  const auto [nodes, keepers, memory_bytes] = cluster;
   const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
   const uint64_t bytes = lineup.front_coded_bytes;
-  const PlanBudget budget{nodes, lineup.prefix_credit};
+  const PlanBudget budget(lineup, cluster);
   Sizing sizing;
   // Each range costs the leader some hundred bytes of memory.
-  sizing.ranges = std::min({wanted_ranges(bytes, sources, nodes, memory_bytes), memory_bytes >> 13,
-                            budget.range_bytes() / ((sources * kSliceCostBytes) + kRangeCostBytes)});
+  sizing.ranges = std::min(wanted_ranges(bytes, sources, nodes, memory_bytes), memory_bytes >> 13);
 
-  // A node may have to fetch the plan twice, and the catalogue holds several copies of the splitters.
-  constexpr uint64_t kCatalogCopies = 8;
+  // Enough for keys that part only near the end of the longest allowed.
+  constexpr uint64_t kListBytes = kMaxKeyBytes + (64 << 10);
   sizing.splitter_bytes =
-      std::min(memory_bytes / 64, budget.splitter_bytes() / ((2 * nodes) + kCatalogCopies));
+      std::min(std::max(memory_bytes / 64, kListBytes), budget.bytes() / 2 / budget.splitter_copies());
   // A model saves about a tenth of the bytes, and delays the start by its own trip down the tree.
   constexpr uint64_t kLeastModelBytes = 24 << 10;
-  const uint64_t model_bytes =
-      std::min({budget.model_bytes() / (4 * nodes + 2), bytes / nodes / 1024, uint64_t{256} << 10});
+  const uint64_t model_bytes = std::min(
+      {budget.bytes() / 4 / (2 * (budget.plan_copies() + 1)), bytes / nodes / 1024, uint64_t{256} << 10});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
@@ -49,9 +57,31 @@ Sizing size_job(const Lineup& lineup, uint64_t nodes, uint64_t memory_bytes) {
   sizing.sampling.set_root(true);
   sizing.sampling.set_max_keys(4 * sizing.ranges + 1024);
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
-  sizing.sampling.set_max_bytes(
-      std::min({budget.sample_bytes() / sources, memory_bytes / 128, uint64_t{960} << 10}));
+  sizing.sampling.set_max_bytes(std::min(budget.bytes() / 8 / sources, kListBytes));
+
+  // A source's runs prove more together than apart, but that takes a pass over them.
+  const uint64_t needed_ranges = std::min(sizing.ranges, 4 * nodes);
+  if (budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) >
+      bytes_left(budget, sizing, sources)) {
+    constexpr uint64_t kMergedBytesPerMs = 200'000;
+    sizing.sampling.set_proof_ms(1000 + (bytes / sources / kMergedBytesPerMs));
+  }
   return sizing;
+}
+
+pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing, const KeyList& sample) {
+  const PlanBudget budget(lineup, cluster);
+  const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
+  for (uint64_t wanted = sizing.ranges;;) {
+    pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes);
+    const KeyList splitters(plan.splitters());
+    const uint64_t ranges = splitters.size() + 1;
+    const uint64_t cost_bytes = budget.ranges_cost_bytes(ranges, Spread(lineup, splitters).slices()) +
+                                (plan.splitters().size() * budget.splitter_copies());
+    if (cost_bytes <= most_bytes || ranges == 1) return plan;
+    const double affordable = static_cast<double>(most_bytes) / static_cast<double>(cost_bytes);
+    wanted = std::min(ranges - 1, static_cast<uint64_t>(static_cast<double>(ranges) * affordable));
+  }
 }
 
 }  // namespace prefixsort

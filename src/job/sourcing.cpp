@@ -61,7 +61,10 @@ void Sourcing::adopt(Ids sources) {
     fingerprints.insert(note.listing_fingerprint());
     lineup.front_coded_bytes += note.front_coded_bytes();
     lineup.prefix_credit += note.prefix_credit();
-    if (note.input().totals().keys() > 0) lineup.sources.push_back(source);
+    lineup.split_list_bytes += note.splits().ByteSizeLong();
+    if (note.input().totals().keys() == 0) continue;
+    lineup.sources.push_back(source);
+    lineup.extents.push_back({note.first_key(), note.last_key(), note.front_coded_bytes()});
   }
   const std::string& pattern = job_.record.spec().input();
   if (splits_.shared() && fingerprints.size() > 1) {
@@ -127,6 +130,9 @@ void Sourcing::assign(std::vector<bool> covered) {
 // When few sorts are left and they take far longer than the rest did, others race them.
 void Sourcing::mark_overdue() {
   if (splits_.local() || ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return;
+  constexpr uint64_t kMostGenerations =
+      3;  // the bound on sorting bytes has room for this many commands a node
+  if (!job_.disturbed() && generation_ >= kMostGenerations) return;
   const auto middle = ms_per_weight_.begin() + (std::ssize(ms_per_weight_) / 2);
   std::ranges::nth_element(ms_per_weight_, middle);
   // One race at a time: if the racers are as slow, the input is to blame.

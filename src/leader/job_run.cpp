@@ -3,7 +3,6 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/usage.h"
-#include "exchange/sampling.h"
 #include "job/tally.h"
 #include "leader/counting.h"
 #include "protocol/timing.h"
@@ -38,6 +37,11 @@ JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
 
 int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms(); }
 
+ClusterShape JobRun::shape() const {
+  const auto cluster = office_.host.cluster.get();
+  return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes};
+}
+
 void JobRun::advance(int64_t now_ms) {
   if (phase_ >= Phase::kReporting) return;
   if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
@@ -69,8 +73,7 @@ void JobRun::advance(int64_t now_ms) {
 void JobRun::start_planning(const Lineup& lineup) {
   report_.set_sorted_ms(age_ms());
   *report_.mutable_input() = lineup.input;
-  Planning& planning =
-      planning_.emplace(size_job(lineup, record_.nodes(), office_.host.cluster.get()->memory_bytes));
+  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape()));
   // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
   const auto ask = [&](NodeId node, const pb::Request& request, int64_t timeout_ms, auto take) {
     ++planning.calls_left;
@@ -84,8 +87,11 @@ void JobRun::start_planning(const Lineup& lineup) {
   pb::Request request;
   if (!plan_ && planning.sizing.ranges > 1) {
     *request.mutable_take_sample() = planning.sizing.sampling;
+    request.mutable_take_sample()->set_optimize_cpu(record_.spec().optimize_cpu());
     ask(office_.host.self, request, 0, [](Planning& state, const std::string& body) {
-      state.sample = KeyList(parse<pb::Sample>(body).keys());
+      const auto sample = parse<pb::Sample>(body);
+      state.sample = KeyList(sample.keys());
+      state.lineup.prefix_credit += sample.added_credit();
     });
   }
   pb::TrainModels& training = *request.mutable_train_models();
@@ -107,7 +113,7 @@ void JobRun::finish_planning() {
   if (!planning_ || --planning_->calls_left > 0 || phase_ >= Phase::kReporting) return;
   if (!plan_) {
     // Stored before any range starts, so every segment on any disk belongs to this plan.
-    plan_ = choose_splitters(planning_->sample, planning_->sizing.ranges, planning_->sizing.splitter_bytes);
+    plan_ = make_plan(planning_->lineup, shape(), planning_->sizing, planning_->sample);
     report_.set_etcd_bytes(
         office_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
     machine_.set_plan(*plan_);

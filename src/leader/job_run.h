@@ -25,6 +25,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
  private:
   enum class Phase : uint8_t { kRunning, kConfirming, kConfirmed, kReporting, kOver };
   struct Planning {
+    Lineup lineup;
     Sizing sizing;
     KeyList sample;
     pb::Models models;
@@ -38,6 +39,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void end(pb::JobState state, const std::string& error, Records::Change change);
   void report_crash();
   int64_t age_ms() const;
+  ClusterShape shape() const;
   Charge charge() const { return {record_.id(), Counter::kSort}; }
 
   Office& office_;

@@ -14,6 +14,56 @@ constexpr size_t kChildren = 8;
 // A parent waits longer than its children do.
 int64_t timeout_ms(size_t sources) { return 3000 + (1000 * static_cast<int64_t>(std::bit_width(sources))); }
 
+// The samples that one node has gathered, merged whenever they outgrow its memory for them.
+class Gathered {
+ public:
+  Gathered(const pb::TakeSample& request, uint64_t memory_bytes)
+      : request_(request), memory_bytes_(memory_bytes) {}
+
+  SampleLimits limits_for(uint64_t weight, uint64_t least_keys = 0) const {
+    const uint64_t keys =
+        std::max(least_keys, 16 + (weight / std::max<uint64_t>(1, request_.bytes_per_key())));
+    const uint64_t scale = request_.root() ? 4 : 1;  // the root's result is never sent
+    return {std::min(keys, scale * request_.max_keys()),
+            std::min(scale * request_.max_bytes(), memory_bytes_ / 2), random_id()};
+  }
+
+  void add(KeyList sample, uint64_t added_credit) {
+    added_credit_ += added_credit;
+    samples_.push_back(std::move(sample));
+    // Each list holds its last key whole, and so does its cursor.
+    uint64_t held_bytes = 0;
+    for (const KeyList& held : samples_) held_bytes += held.bytes() + (2 * held.longest_key_bytes());
+    if (held_bytes > memory_bytes_) merge();
+  }
+
+  pb::Sample finish() {
+    if (samples_.size() != 1) merge();
+    pb::Sample result;
+    result.set_keys(samples_[0].stored());
+    result.set_added_credit(added_credit_);
+    return result;
+  }
+
+ private:
+  void merge() {
+    uint64_t weight = 0;
+    uint64_t keys = 0;
+    for (const KeyList& sample : samples_) {
+      weight += sample.total_count();
+      keys += sample.size();
+    }
+    KeyList merged = merge_samples(samples_, limits_for(weight, keys));
+    samples_.clear();
+    samples_.push_back(std::move(merged));
+  }
+
+  const pb::TakeSample& request_;
+  uint64_t memory_bytes_;
+  std::vector<KeyList> samples_;
+  uint64_t added_credit_ = 0;
+};
+
 }  // namespace
 
 pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& request) {
@@ -22,6 +72,8 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   for (const uint64_t source : to_ids(request.sources())) {
     (origin_of(source) == node.self.node ? own : others).push_back(source);
   }
+  const auto proof_ms = static_cast<int64_t>(request.proof_ms());
+  const int64_t deadline_ms = steady_ms() + proof_ms;
   Calls calls(node.network, [] {});
   const size_t children = std::min(kChildren, others.size());
   for (size_t child = 0; child < children; ++child) {
@@ -34,20 +86,19 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
     *take.mutable_sources() = to_id_set(share);
     take.set_root(false);
     calls.start(child, origin_of(share.front()), forwarded,
-                {{job, Counter::kSort}, timeout_ms(share.size())});
+                {{job, Counter::kSort}, timeout_ms(share.size()) + proof_ms});
   }
 
-  const auto limits_for = [&](uint64_t weight) {
-    const uint64_t keys = 16 + (weight / std::max<uint64_t>(1, request.bytes_per_key()));
-    const uint64_t scale = request.root() ? 4 : 1;  // the root's result is never sent
-    return SampleLimits{std::min(keys, scale * request.max_keys()), scale * request.max_bytes(), random_id()};
-  };
-  std::vector<KeyList> samples;
+  Gathered gathered(request, node.limits.sample_bytes);
   for (const uint64_t source : own) {
     const pb::FileName name = file_name(job, pb::KIND_SOURCE, source);
     node.store.guard(name, [&] {
-      const uint64_t weight = node.store.holding(name).source().front_coded_bytes();
-      samples.push_back(sample_runs(node.store.open_runs(name), weight, limits_for(weight)));
+      const pb::SourceNote note = node.store.holding(name).source();
+      const SourceRuns runs = node.store.open_runs(name);
+      const bool merges = proof_ms > 0 && runs.size() > 1;
+      const uint64_t credit = merges ? prove_credit(runs, [&] { return steady_ms() < deadline_ms; }) : 0;
+      gathered.add(sample_runs(runs, !request.optimize_cpu(), gathered.limits_for(note.front_coded_bytes())),
+                   credit - std::min(credit, note.prefix_credit()));
     });
   }
   while (calls.in_flight() > 0) {
@@ -57,14 +108,10 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
       continue;
     }
     node.accounts.count_samples(job, reply.body.size());
-    samples.emplace_back(parse<pb::Sample>(reply.body).keys());
+    const auto sample = parse<pb::Sample>(reply.body);
+    gathered.add(KeyList(sample.keys()), sample.added_credit());
   }
-  uint64_t weight = 0;
-  for (const KeyList& sample : samples) weight += sample.total_count();
-  pb::Sample result;
-  result.set_keys(samples.size() == 1 ? samples[0].stored()
-                                      : merge_samples(samples, limits_for(weight)).stored());
-  return result;
+  return gathered.finish();
 }
 
 }  // namespace prefixsort

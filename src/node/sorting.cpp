@@ -1,11 +1,29 @@
 #include "node/sorting.h"
 
 #include <deque>
+#include <set>
 
 #include "sorter/runs.h"
 
 namespace prefixsort {
 namespace {
+
+void note_extent(const std::vector<Path>& runs, pb::SourceNote& note) {
+  constexpr size_t kNotedBytes = 200;
+  std::set<std::string> edges;
+  for (const Path& path : runs) {
+    const KeyFile run(File::open(path));
+    if (run.blocks() == 0) continue;
+    edges.insert(run.first_key(0).substr(0, kNotedBytes));
+    std::string last;
+    for (KeyFileCursor keys(run, run.first_key(run.blocks() - 1)); keys.next();)
+      last = keys.entry().key.substr(0, kNotedBytes);
+    edges.insert(last);
+  }
+  if (edges.empty()) return;
+  note.set_first_key(*edges.begin());
+  note.set_last_key(*edges.rbegin());
+}
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceNote note,
@@ -37,7 +55,16 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   *summary.mutable_totals() = to_message(runs.totals);
   note.set_prefix_credit(runs.prefix_credit);
   note.set_front_coded_bytes(runs.front_coded_bytes);
+  note_extent(runs.paths, note);
   node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), note, runs.paths);
+}
+
+// Notes count as sorting bytes. The cut falls between two characters.
+std::string shortened(std::string names) {
+  size_t end = 1000;
+  if (names.size() <= end) return names;
+  while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
+  return names.substr(0, end) + "...";
 }
 
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
@@ -52,7 +79,7 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
   pb::SourceNote note;
   note.set_listed_files(files.files());
   note.set_listing_fingerprint(files.fingerprint());
-  if (local && files.files() > 0) note.set_listed_names(files.describe());
+  if (local && files.files() > 0) note.set_listed_names(shortened(files.describe()));
   sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
               note, [&](const Totals&) { files.check_unchanged(shares, count); });
 }

@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kPreferredRuns = 6;
 constexpr uint64_t kLeastGoalBytes = 8 << 20;
 constexpr uint64_t kUnknownSizeGoalBytes = 64 << 20;
-constexpr size_t kUncreditedBytes = 4;
 
 // Runs in named files. Those that are not kept are removed at the end.
 class NamedRuns : public RunStore {
@@ -85,7 +84,7 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
     uint64_t credit = 0;
     const Run run = store.write(keys, [&](const Entry& entry) {
       totals.add(entry.key, entry.count);
-      credit += (std::max(keys.distinguishing_bytes(), kUncreditedBytes) - kUncreditedBytes) * entry.count;
+      credit += prefix_credit_of(entry, keys.distinguishing_bytes());
     });
     merging.progress(totals.bytes);
     const std::scoped_lock lock(mutex);

@@ -24,9 +24,7 @@ struct RunOptions {
 struct Runs {
   std::vector<Path> paths;  // key files, not yet synced
   Totals totals;
-  // The sum over keys of max(0, b - 4), where b is the distinguishing prefix that the key has within its
-  // own run or chunk. It is a lower bound on D that short keys do not contribute to.
-  uint64_t prefix_credit = 0;
+  uint64_t prefix_credit = 0;      // as far as each key's own run or chunk proves it
   uint64_t front_coded_bytes = 0;  // of all runs, before packing
   size_t longest_key_bytes = 0;
 };

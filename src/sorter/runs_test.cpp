@@ -64,9 +64,9 @@ TEST_F(RunsTest, MatchesTheModel) {
   }
 }
 
-TEST_F(RunsTest, CreditsDistinguishingPrefixesBeyondFourBytes) {
-  // 0 + (7 - 4) x 2 + (6 - 4) x 2 + 0
-  EXPECT_EQ(sort("ab\nprefix1tail\nprefix2\nrepeat\nrepeat\nzzzzzzzzzz\n").prefix_credit, 10U);
+TEST_F(RunsTest, CreditsRepeatsAndKeysThatShareTwoBytesWithTheOneBefore) {
+  // 7 for prefix2, and 6 for the second repeat
+  EXPECT_EQ(sort("ab\nprefix1tail\nprefix2\nrepeat\nrepeat\nzzzzzzzzzz\n").prefix_credit, 13U);
 }
 
 TEST_F(RunsTest, SpillsAndMergesOnAnyNumberOfThreads) {

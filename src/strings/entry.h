@@ -22,6 +22,13 @@ inline size_t distinguishing_prefix(size_t length, uint64_t count, size_t lcp) {
   return count > 1 || lcp >= length ? length : lcp + 1;
 }
 
+// What a key adds to the *prefix credit*, a lower bound on D of which the plan may spend an eighth. A key
+// that shares little with the one before it needs all that it earns for its own head. Its repeats are not
+// sent.
+inline uint64_t prefix_credit_of(const Entry& entry, size_t distinguishing_bytes) {
+  return distinguishing_bytes * (entry.lcp >= 2 ? entry.count : entry.count - 1);
+}
+
 // What a multiset of keys adds up to, in any order and however it is divided.
 struct Totals {
   uint64_t keys = 0;

@@ -1,0 +1,71 @@
+#include "job/intake.h"
+
+#include <algorithm>
+
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+// The goal is 1.5, and weights are estimates.
+constexpr double kMostOverMean = 1.3;
+
+}  // namespace
+
+void Intake::update(const Lineup& lineup) {
+  if (std::string stored = lineup.set.SerializeAsString(); !spread_ || stored != lineup_) {
+    lineup_ = std::move(stored);
+    spread_.emplace(lineup, splitters_);
+    positions_.clear();
+    for (size_t at = 0; at < lineup.sources.size(); ++at)
+      positions_[job_.world.machine(origin_of(lineup.sources[at]))].push_back(at);
+  }
+  received_.resize(job_.world.nodes.size());
+  double sum = 0;
+  double usable = 0;
+  for (NodeId node = 0; node < received_.size(); ++node) {
+    if (!job_.picker.usable(node)) continue;
+    sum += received_[node];
+    ++usable;
+  }
+  mean_ = sum / std::max(1.0, usable);
+  limit_ = kMostOverMean * total_weight_ / std::max(1.0, usable);
+}
+
+bool Intake::has_room(NodeId node, double weight) const {
+  return received_[node] + weight <= limit_ || received_[node] <= mean_;
+}
+
+bool Intake::may_own(NodeId node, uint64_t weight) const {
+  // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
+  return has_room(node, static_cast<double>(weight)) || job_.disturbed() ||
+         job_.now_ms - last_in_limit_ms_ > silence_limit_ms(received_.size()) / 4;
+}
+
+double Intake::spare_weight(NodeId owner, uint32_t range, uint64_t weight) const {
+  const auto local = positions_.find(job_.world.machine(owner));
+  if (local == positions_.end()) return 0;
+  double share = 0;
+  for (const uint64_t position : local->second) share += spread_->share(position, range);
+  return share * static_cast<double>(weight);
+}
+
+NodeId Intake::spare_target(NodeId owner, uint32_t range, uint64_t weight) {
+  constexpr unsigned kMostTries = 16;
+  const double spare = spare_weight(owner, range, weight);
+  NodeId best = job_.picker.spare_target(owner);
+  for (unsigned tries = 1; tries < kMostTries && best != kNoNode && !has_room(best, spare); ++tries) {
+    const NodeId next = job_.picker.spare_target(owner);
+    if (received_[next] < received_[best]) best = next;
+  }
+  return best;
+}
+
+void Intake::add(NodeId owner, NodeId spare_target, uint32_t range, uint64_t weight) {
+  if (has_room(owner, static_cast<double>(weight))) last_in_limit_ms_ = job_.now_ms;
+  const double spare = spare_weight(owner, range, weight);
+  received_[owner] += static_cast<double>(weight) - spare;
+  if (spare_target != kNoNode) received_[spare_target] += spare;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,47 @@
+#include "job/plan_budget.h"
+
+#include <algorithm>
+
+#include "exchange/ledger.h"
+
+namespace prefixsort {
+namespace {
+
+// etcd takes its copy in base64, and over HTTP.
+constexpr uint64_t kEtcdCopies = 2;
+constexpr uint64_t kManifestLineBytes = 64;  // and the range's weight in the plan
+
+}  // namespace
+
+uint64_t range_cost_bytes(const Lineup& lineup) {
+  constexpr uint64_t kCallsBytes = 1000;
+  constexpr uint64_t kCoveredSourceBytes = 4;
+  return kCallsBytes + (3 * lineup.set.ByteSizeLong()) + (kCoveredSourceBytes * lineup.sources.size());
+}
+
+PlanBudget::PlanBudget(const Lineup& lineup, ClusterShape cluster)
+    : nodes_(cluster.nodes),
+      sources_(lineup.sources.size()),
+      catalog_copies_(cluster.keepers + kEtcdCopies),
+      range_cost_bytes_(range_cost_bytes(lineup) + (kManifestLineBytes * catalog_copies_)) {
+  constexpr uint64_t kAllowanceBytes = 256 << 10;
+  constexpr uint64_t kReportLineBytes = 128;
+  // A list of splits is in a command, with its chunks, and in two notes; and a sort may be raced twice.
+  constexpr uint64_t kSplitListCopies = 15;
+  const uint64_t keys = lineup.input.totals().keys();
+  const uint64_t debt_bytes =
+      std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * sources_, 4 * keys);
+  const uint64_t cost_bytes = debt_bytes + (kNodeCostBytes * nodes_) +
+                              ((kCatalogCopyCostBytes + (kReportLineBytes * nodes_)) * catalog_copies_) +
+                              (kSplitListCopies * lineup.split_list_bytes);
+  const uint64_t income_bytes = (kAllowanceBytes * nodes_) + (lineup.prefix_credit / 8);
+  bytes_ = income_bytes - std::min(income_bytes, cost_bytes);
+}
+
+uint64_t PlanBudget::ranges_cost_bytes(uint64_t ranges, uint64_t slices) const {
+  // Connections stay open, so an owner dials an origin once.
+  const uint64_t handshakes = std::min(slices, nodes_ * std::min(nodes_, sources_));
+  return (ranges * range_cost_bytes_) + (slices * kSliceCostBytes) + (handshakes * kHandshakeBytes);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "job/sourcing.h"
+
+namespace prefixsort {
+
+struct ClusterShape {
+  uint64_t nodes = 0;
+  uint64_t keepers = 0;
+  uint64_t memory_bytes = 0;
+};
+
+// What a job's plan may cost in sorting bytes, and the most that each of its parts can cost. The keys' own
+// heads are paid for by their slices' ledgers. docs/byte-bound.md derives every number.
+class PlanBudget {
+ public:
+  // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.
+  static constexpr uint64_t kNodeCostBytes = 32 << 10;
+  static constexpr uint64_t kCatalogCopyCostBytes = 16 << 10;
+  // A key that shares under two bytes with the one before it can cost half a byte more than it earns.
+  static constexpr uint64_t kSourceDebtBytes = 33 << 10;
+  // A key that two bytes tell from all others can cost two bytes more.
+  static constexpr uint64_t kJobDebtBytes = 128 << 10;
+
+  PlanBudget(const Lineup& lineup, ClusterShape cluster);
+
+  // The nodes' fixed allowances and an eighth of the prefix credit, less all of the above.
+  uint64_t bytes() const { return bytes_; }
+  // A node may have to fetch the plan twice.
+  uint64_t plan_copies() const { return 2 * nodes_; }
+  uint64_t splitter_copies() const { return plan_copies() + catalog_copies_; }
+  // `slices` counts those that are asked for, over all ranges.
+  uint64_t ranges_cost_bytes(uint64_t ranges, uint64_t slices) const;
+
+ private:
+  uint64_t nodes_;
+  uint64_t sources_;
+  uint64_t catalog_copies_;
+  uint64_t range_cost_bytes_;
+  uint64_t bytes_;
+};
+
+// The most that one attempt's command and its two files' notes cost.
+uint64_t range_cost_bytes(const Lineup& lineup);
+
+}  // namespace prefixsort
