@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -17,12 +18,14 @@ struct TapeBudget {
   std::atomic<int64_t> free_bytes;
   size_t chunk_bytes = 64 << 10;  // held by each tape that is being written, or read back from disk
   Path folder;
+  uint64_t merge_bytes = UINT64_MAX;  // for the oversized records that one merge holds
 };
 
 // The spill file of one task's tapes. It is made on first need and gone with the task.
 class Scratch {
  public:
   explicit Scratch(TapeBudget& budget) : budget_(budget) {}
+  const TapeBudget& budget() const { return budget_; }
 
  private:
   friend class Tape;
@@ -35,6 +38,8 @@ class Scratch {
 // An algorithm on tapes therefore has one code path, and a large input costs it time but not memory.
 class Tape {
  public:
+  using Bytes = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
+
   explicit Tape(Scratch& scratch) : scratch_(&scratch) {}
   Tape(Tape&& other) noexcept : scratch_(other.scratch_) { swap(other); }
   Tape& operator=(Tape&& other) noexcept {
@@ -55,6 +60,7 @@ class Tape {
     ((out = put_varint(out, numbers)), ...);
     out = put_varint(out, text_bytes);
     at_ = out + text_bytes;
+    if (oversized_) end_ = at_;  // it keeps its chunk to itself, so a reader can drop that
     return out;
   }
   void add_number(uint64_t number) { at_ = put_varint(room(kMaxVarintBytes), number); }
@@ -62,7 +68,17 @@ class Tape {
   // Ends the writing. Must come before any reading.
   void seal();
   void clear();
+  // The longest record on disk that is too long for a usual chunk. A reader holds it whole.
+  size_t oversized_bytes() const { return oversized_bytes_; }
   bool empty() const { return chunks_.empty() && at_ == open_.get(); }
+
+  // Where a spilled chunk is. Each is followed in the file by the link to the next of its chain, so the
+  // memory that a tape takes does not grow with what it spills.
+  struct Link {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+  };
 
   // The tape must stay where it is while this lives.
   class Reader {
@@ -71,23 +87,31 @@ class Tape {
     // Whether another record follows. Its fields are then in `fields()` until the next call.
     bool more() { return !fields_.done() || load(); }
     ByteReader& fields() { return fields_; }
+    // The opposite of `more`, without reading anything.
+    bool at_end() const { return fields_.done() && links_left_ == 0 && next_chunk_ == tape_->chunks_.size(); }
+    // Frees a chunk from disk once all of it has been read. That ends the views of its records.
+    void drop_used_chunk() {
+      if (fields_.done()) loaded_ = nullptr;
+    }
 
    private:
     bool load();
+    void load_link();
 
     const Tape* tape_;
     size_t next_chunk_ = 0;
-    std::vector<char> loaded_;
+    uint64_t links_left_ = 0;
+    Link link_;
+    Bytes loaded_;
     ByteReader fields_;
   };
 
  private:
-  using Bytes = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
+  // One chunk in memory, or a chain of spilled ones.
   struct Chunk {
-    Bytes bytes;  // null if spilled
-    size_t size = 0;
-    uint64_t offset = 0;
-    uint64_t checksum = 0;
+    Bytes bytes;
+    Link first;  // in memory, only its size
+    uint64_t links = 0;
   };
 
   char* room(size_t bytes) {
@@ -96,11 +120,16 @@ class Tape {
     return at_;
   }
   void open_chunk(size_t bytes);
+  void spill(std::string_view content);
   void swap(Tape& other) noexcept;
 
   Scratch* scratch_;
   std::vector<Chunk> chunks_;
   int64_t reserved_bytes_ = 0;
+  size_t oversized_bytes_ = 0;
+  uint64_t last_link_offset_ = 0;  // where the link to the next spilled chunk goes
+  size_t chunks_opened_ = 0;
+  bool oversized_ = false;
   Bytes open_;
   char* at_ = nullptr;
   char* end_ = nullptr;

@@ -1,6 +1,7 @@
 #include "base/tape.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <random>
 
@@ -74,6 +75,19 @@ TEST(Tape, DamageToTheSpillFileIsFound) {
   tape.seal();
   File::open_for_writing(spill_files(folder.path()).at(0)).write_at(3, "X");
   EXPECT_THROW(read_records(tape), Error);
+}
+
+TEST(Tape, WhatItSpillsTakesNoMemory) {
+  const TestFolder folder;
+  TapeBudget budget{0, 64, folder.path()};
+  Scratch scratch(budget);
+  Tape tape(scratch);
+  const auto heap_bytes = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  const size_t bytes_before = heap_bytes();
+  for (uint64_t number = 0; number < 20'000; ++number) tape.add_text(std::string(40, 't'), number);
+  tape.seal();
+  EXPECT_LT(heap_bytes(), bytes_before + 10'000);
+  EXPECT_EQ(read_records(tape).size(), 20'000U);
 }
 
 }  // namespace

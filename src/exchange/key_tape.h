@@ -36,6 +36,8 @@ class SuffixTapeCursor {
     return true;
   }
   const Entry& entry() const { return entry_; }
+  // Ends the entry's text, so that many cursors that wait their turn do not each hold a long one.
+  void release() { reader_.drop_used_chunk(); }
 
  private:
   Tape::Reader reader_;

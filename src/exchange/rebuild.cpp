@@ -41,24 +41,29 @@ void rebuild_range(const std::vector<const KeyFile*>& spares, SliceChannel& chan
   step.take = [&](size_t at, const Tape& reply) { slices[at].take_whole({reply, nullptr}); };
   run_step(channel, scratch, step);
 
-  std::vector<KeyTapeCursor> slice_keys;
+  std::vector<SuffixTapeCursor> slice_keys;
   slice_keys.reserve(slices.size());
   for (const OwnerSlice& slice : slices) slice_keys.emplace_back(slice.keys());
   OrderReader order(*spares.front());
+  // What a key shares with the one before it in its slice, it shares with all keys between them.
+  KeyBuffer key;
   for (auto positions = order.next(); !positions.empty(); positions = order.next()) {
-    Entry key{.count = 0};
+    uint64_t count = 0;
     for (const uint32_t at : positions) {
       if (!fetched.at(at)) continue;
       const Entry& entry = take(slice_keys[at]);
-      key = {entry.key, 0, key.count + entry.count};
+      key.advance(entry.lcp, entry.key);
+      count += entry.count;
+      slice_keys[at].release();
     }
     // A spare has the count of the whole range, which replaces the sources' own.
     for (size_t spare = 0; spare < spares.size(); ++spare) {
-      if (std::ranges::any_of(positions, [&](uint32_t at) { return covered[spare][at]; })) {
-        key = take(spare_keys[spare]);
-      }
+      if (std::ranges::none_of(positions, [&](uint32_t at) { return covered[spare][at]; })) continue;
+      const Entry& entry = take(spare_keys[spare]);
+      key.advance(0, entry.key);
+      count = entry.count;
     }
-    for (const uint32_t at : positions) out.add(at, key.key, std::exchange(key.count, 0));
+    for (const uint32_t at : positions) out.add(at, key.view(), std::exchange(count, 0));
   }
 }
 

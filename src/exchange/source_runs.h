@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "exchange/key_tape.h"
@@ -18,21 +20,39 @@ using SourceRuns = std::vector<std::unique_ptr<KeyFile>>;
 class SliceCursor {
  public:
   SliceCursor(const SourceRuns& runs, const Bounds& bounds)
-      : cursors_(open(runs, bounds)), merged_(pointers_to(cursors_)) {}
+      : cursors_(open(runs, bounds.from)), merged_(pointers_to(cursors_)) {
+    if (bounds.to) to_.emplace(*bounds.to);
+  }
 
-  bool next() { return merged_.next(); }
+  // Must not be called again once it has said no.
+  bool next() { return merged_.next() && !(to_ && to_->is_reached_by(merged_.entry())); }
   const Entry& entry() const { return merged_.entry(); }
 
  private:
-  static std::vector<KeyFileCursor> open(const SourceRuns& runs, const Bounds& bounds) {
-    std::vector<KeyFileCursor> cursors;
+  // A bound may be as long as a key, so no run's cursor keeps a copy: each seeks at once, and none has an
+  // end.
+  class RunCursor {
+   public:
+    RunCursor(const KeyFile& run, std::string_view from) : keys_(run, from), found_(keys_.next()) {}
+    [[gnu::always_inline]] bool next() { return std::exchange(started_, true) ? keys_.next() : found_; }
+    const Entry& entry() const { return keys_.entry(); }
+
+   private:
+    KeyFileCursor keys_;
+    bool found_;
+    bool started_ = false;
+  };
+
+  static std::vector<RunCursor> open(const SourceRuns& runs, std::string_view from) {
+    std::vector<RunCursor> cursors;
     cursors.reserve(runs.size());
-    for (const auto& run : runs) cursors.emplace_back(*run, bounds.from, bounds.to);
+    for (const auto& run : runs) cursors.emplace_back(*run, from);
     return cursors;
   }
 
-  std::vector<KeyFileCursor> cursors_;
-  MergedCursor<KeyFileCursor> merged_;
+  std::vector<RunCursor> cursors_;
+  MergedCursor<RunCursor> merged_;
+  std::optional<KeyBound> to_;
 };
 
 // Calls `visit(entry, prefix)` until it returns false, with the distinguishing prefix that each entry has

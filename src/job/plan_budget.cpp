@@ -25,7 +25,7 @@ PlanBudget::PlanBudget(const Lineup& lineup, ClusterShape cluster)
       catalog_copies_(cluster.keepers + kEtcdCopies),
       range_cost_bytes_(range_cost_bytes(lineup) + (kManifestLineBytes * catalog_copies_)) {
   constexpr uint64_t kAllowanceBytes = 256 << 10;
-  constexpr uint64_t kReportLineBytes = 128;
+  constexpr uint64_t kReportLineBytes = 256;  // it is stored twice
   // A list of splits is in a command, with its chunks, and in two notes; and a sort may be raced twice.
   constexpr uint64_t kSplitListCopies = 15;
   const uint64_t keys = lineup.input.totals().keys();

@@ -8,7 +8,7 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
       name(file.nodes[id].name),
       limits(file),
       store(file.nodes[id].dir, name),
-      tapes{static_cast<int64_t>(limits.tape_bytes), limits.chunk_bytes, store.scratch()},
+      tapes{static_cast<int64_t>(limits.tape_bytes), limits.chunk_bytes, store.scratch(), limits.merge_bytes},
       network({.self = self,
                .listen = file.nodes[id].address,
                .secret = file.token(),

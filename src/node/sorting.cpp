@@ -42,6 +42,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       write_runs(input, {.memory_bytes = node.limits.sort_bytes,
                          .threads = node.limits.threads,
                          .expected_bytes = expected_bytes,
+                         .cursors_bytes = node.limits.merge_bytes,
                          .file = {.codec = Codec::kFast, .block_bytes = 32 << 10, .start_sync = true},
                          .new_path = [&] { return node.store.draft_path(); },
                          .progress =

@@ -67,6 +67,20 @@ ChunkPlan plan_for(const RunOptions& options, uint64_t memory_bytes, const RunSt
   return plan;
 }
 
+// A cursor holds its key, and the block that the key came in.
+void merge_long_keys_down(std::vector<Run>& runs, RunStore& store, MergeOptions merging,
+                          uint64_t cursors_bytes) {
+  const uint64_t keys_bytes = cursors_bytes / 3;
+  const auto others = std::ranges::partition(
+      runs, [&](const Run& run) { return run.longest_key_bytes <= keys_bytes / merging.max_runs; });
+  std::vector<Run> with_long_keys(others.begin(), others.end());
+  if (with_long_keys.empty()) return;
+  runs.erase(others.begin(), others.end());
+  merging.max_runs = keys_bytes / longest_key_bytes(with_long_keys);
+  merge_down(with_long_keys, store, merging);
+  runs.insert(runs.end(), with_long_keys.begin(), with_long_keys.end());
+}
+
 }  // namespace
 
 Runs write_runs(LineReader& input, const RunOptions& options) {
@@ -94,6 +108,7 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
   };
   std::vector<Run> runs = sort_chunks(readers, plan_for(options, merging.memory_bytes, store), write);
   merge_down(runs, store, merging);
+  merge_long_keys_down(runs, store, merging, options.cursors_bytes);
 
   result.longest_key_bytes = longest_key_bytes(runs);
   for (const Run& run : runs) {

@@ -16,6 +16,8 @@ struct RunOptions {
   unsigned threads = 1;
   uint64_t expected_bytes = 0;  // a hint of the input's size; 0 if unknown
   size_t max_runs = 16;         // more are merged down, in several passes if need be
+  uint64_t cursors_bytes =
+      UINT64_MAX;  // and runs with long keys, until a merge of all needs only this for keys
   KeyFileOptions file;
   std::function<Path()> new_path;          // a fresh name for a run; called from any thread
   std::function<void(uint64_t)> progress;  // bytes just handled; may throw to stop; called from any thread

@@ -98,6 +98,22 @@ TEST_F(RunsTest, TakesTheLongestKeysInSeveralPasses) {
   expect_runs(sort(as_lines(keys)), count_keys(keys));
 }
 
+TEST_F(RunsTest, LeavesFewRunsWithLongKeys) {
+  std::vector<std::string> keys;
+  for (char byte = 'A'; byte <= 'z'; ++byte) keys.emplace_back(500'000, byte);
+  EXPECT_GT(sort(as_lines(keys)).paths.size(), 2U);
+  options_.cursors_bytes = 3 << 20;
+  const Runs runs = sort(as_lines(keys));
+  EXPECT_EQ(runs.paths.size(), 2U);
+  KeyCounts merged;
+  for (const Path& path : runs.paths) {
+    const KeyFile run(File::open(path));
+    for (KeyFileCursor cursor(run); cursor.next();)
+      merged[std::string(cursor.entry().key)] += cursor.entry().count;
+  }
+  EXPECT_TRUE(merged == count_keys(keys));
+}
+
 TEST_F(RunsTest, RemovesItsFilesOnFailure) {
   options_.progress = [this](uint64_t) {
     if (made_ == 3) fail(Fault::kCancelled, "stop");
