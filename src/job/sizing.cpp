@@ -42,10 +42,12 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
   constexpr uint64_t kListBytes = kMaxKeyBytes + (64 << 10);
   sizing.splitter_bytes =
       std::min(std::max(memory_bytes / 64, kListBytes), budget.bytes() / 2 / budget.splitter_copies());
-  // A model saves about a tenth of the bytes, and delays the start by its own trip down the tree.
-  constexpr uint64_t kLeastModelBytes = 24 << 10;
-  const uint64_t model_bytes = std::min(
-      {budget.bytes() / 4 / (2 * (budget.plan_copies() + 1)), bytes / nodes / 1024, uint64_t{256} << 10});
+  // A model delays the start by its own trip down the tree. Its first kilobytes save the most.
+  constexpr uint64_t kLeastModelBytes = 2 << 10;
+  const uint64_t node_bytes = bytes / nodes;
+  const uint64_t useful_bytes = std::max(std::min(node_bytes / 64, uint64_t{32} << 10), node_bytes / 1024);
+  const uint64_t model_bytes =
+      std::min({budget.bytes() / 4 / (2 * (budget.plan_copies() + 1)), useful_bytes, uint64_t{256} << 10});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
