@@ -77,11 +77,12 @@ class Packer {
 
  private:
   // Other methods can win only on text that the model packs much worse than its sample, or so much
-  // better that the text must repeat itself across many lines.
+  // better that the text must repeat itself across many lines. A model with copies can cope with more.
   bool is_like_sample() const {
     const size_t thousandths = packed_bytes() * 1000 / raw_.size();
     const uint64_t usual = model_->tables().usual_thousandths;
-    return thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * 5;
+    const bool has_copies = model_->tables().model.lexicon.has_copies;
+    return thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * (has_copies ? 7 : 5);
   }
 
   // Returns the length of the body, or 0 if it does not fit.

@@ -30,11 +30,11 @@ uint32_t count_of_level(unsigned level) {
 
 // Finer tables save nothing, and crowd the cache.
 unsigned scale_bits_for(size_t entries, uint64_t total) {
-  constexpr unsigned kUsualScaleBits = 10;
+  constexpr unsigned kUsualScaleBits = 9;
   const unsigned entry_bits = std::bit_width(entries);
   const unsigned wanted =
       std::min({static_cast<unsigned>(std::bit_width(total / 2)), entry_bits + 7, kUsualScaleBits});
-  return std::clamp(std::max(entry_bits + 2, wanted), ContextTree::kLeastScaleBits, kScaleBits);
+  return std::clamp(std::max(entry_bits + 1, wanted), ContextTree::kLeastScaleBits, kScaleBits);
 }
 
 class ContextTree::Loader {
