@@ -11,6 +11,11 @@ namespace {
 constexpr uint32_t kFirstBatchBytes = 16 << 10;
 // On a thin link batches stay small enough for a stall to be told from slowness.
 constexpr int64_t kGrowBelowWaitMs = 250;
+constexpr int64_t kSpreadOverdueMs = 1'000;
+constexpr int64_t kSpreadRetryMs = 500;
+
+// A segment has answered while the spread copy was awaited.
+struct Overtaken : std::exception {};
 
 // Checks all blocks, and returns the last.
 std::string_view check_blocks(std::string_view blocks) {
@@ -20,59 +25,125 @@ std::string_view check_blocks(std::string_view blocks) {
   return blocks;
 }
 
+std::string key_after(std::string_view key) { return std::string(key) + '\0'; }
+
 }  // namespace
 
 BlockStream::BlockStream(OpenTable& table, ReadOptions options)
-    : table_(table),
-      options_(std::move(options)),
-      seeks_key_(!options_.bounds.from.empty()),
-      batch_bytes_(kFirstBatchBytes) {
-  if (!options_.slices.empty() && !options_.bounds.is_empty()) request();
+    : table_(table), options_(std::move(options)), batch_bytes_(kFirstBatchBytes) {
+  if (options_.slices.empty() || options_.bounds.is_empty()) return;
+  place_ = {bounds().from, bounds().from.empty() ? std::optional<uint64_t>(0) : std::nullopt};
+  request();
 }
 
 void BlockStream::request() {
-  const Slice& slice = options_.slices[slice_];
   pb::Request request;
   pb::ReadBlocks& read = *request.mutable_read_blocks();
   read.set_max_bytes(batch_bytes_);
-  if (seeks_key_) {
-    read.set_key(options_.bounds.from);
+  if (place_.ordinal) {
+    read.set_ordinal(slice().begin);
   } else {
-    read.set_ordinal(slice.begin);
+    read.set_key(place_.from);
   }
-  call_.emplace(table_, slice.range, std::move(request), options_.only_holder);
+  call_.emplace(table_, slice().range, std::move(request), options_.only_holder);
 }
 
 bool BlockStream::next(Batch& batch) {
-  if (!call_) return false;
-  const int64_t start_ms = steady_ms();
-  const int64_t hedge_ms = std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, 2'000);
-  call_->finish([&](const std::string& reply) { accept(reply, batch); }, hedge_ms);
+  if (!call_ && !spread_) return false;
+  started_ms_ = steady_ms();
+  if (call_) call_->start_waiting(std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, 2'000));
+  while (!try_spread_copy() && !poll_segments(CopyCall::kLeastHedgeMs)) continue;
   call_.reset();
-  last_wait_ms_ = steady_ms() - start_ms;
-  if (last_wait_ms_ < kGrowBelowWaitMs) batch_bytes_ = std::min(2 * batch_bytes_, options_.max_batch_bytes);
+  last_wait_ms_ = steady_ms() - started_ms_;
+  if (!spread_ && last_wait_ms_ < kGrowBelowWaitMs)
+    batch_bytes_ = std::min(2 * batch_bytes_, options_.max_batch_bytes);
 
-  seeks_key_ = false;
-  Slice& slice = options_.slices[slice_];
-  slice.begin = batch.slice.end;
-  if (slice.begin == slice.end) ++slice_;
-  if (slice_ < options_.slices.size() && !batch.reaches_bound) request();
+  batch = std::exchange(batch_, {});
+  if (place_.ordinal) slice().begin = std::clamp(*place_.ordinal, slice().begin, slice().end);
+  if (slice().begin == slice().end) {
+    ++slice_;
+    place_ = {"", 0};
+    spread_.reset();
+  }
+  if (slice_ < options_.slices.size() && !batch.reaches_bound && !spread_) request();
   return true;
 }
 
+bool BlockStream::poll_segments(int64_t wait_ms) {
+  if (!call_) {
+    request();
+    call_->start_waiting();
+  }
+  return call_->poll([this](const std::string& reply) { accept(reply); }, wait_ms);
+}
+
 // The last block is decoded here, because it tells where the next batch starts.
-void BlockStream::accept(const std::string& reply, Batch& batch) const {
-  batch.blocks = std::move(*parse<pb::Blocks>(reply).mutable_blocks());
-  if (batch.blocks.empty()) fail(Fault::kCorrupt, "its copy ends too early");
-  BlockCursor last(check_blocks(batch.blocks));
+void BlockStream::accept(const std::string& reply) {
+  std::string blocks = std::move(*parse<pb::Blocks>(reply).mutable_blocks());
+  if (blocks.empty()) fail(Fault::kCorrupt, "its copy ends too early");
+  BlockCursor last(check_blocks(blocks));
   uint64_t end = 0;
   while (last.next()) end = last.ordinal() + last.entry().count;
-  const Slice& slice = options_.slices[slice_];
-  if (!seeks_key_ && (first_ordinal_of(batch.blocks) > slice.begin || end <= slice.begin)) {
+  if (place_.ordinal && (first_ordinal_of(blocks) > slice().begin || end <= slice().begin)) {
     fail(Fault::kCorrupt, "it sent other keys than were asked for");
   }
-  batch.slice = {slice.range, slice.begin, std::clamp(end, slice.begin, slice.end)};
-  batch.reaches_bound = options_.bounds.to && last.entry().key >= *options_.bounds.to;
+  batch_ = {std::move(blocks),
+            {slice().range, slice().begin, std::clamp(end, slice().begin, slice().end)},
+            place_.ordinal ? bounds().from : place_.from,
+            bounds().to && last.entry().key >= *bounds().to};
+  place_ = {key_after(last.entry().key), end};
+}
+
+// True if there is a batch, from either copy.
+bool BlockStream::try_spread_copy() {
+  if (!spread_ && (!call_ || steady_ms() < next_spread_ms_ || !call_->wants_spread_copy())) return false;
+  try {
+    merge_batch();
+    if (call_) call_->concede();
+    return true;
+  } catch (const Overtaken&) {
+    spread_.reset();
+    return true;
+  } catch (const Error&) {
+    // If the segments are out of reach too, their call will say so.
+    spread_.reset();
+    next_spread_ms_ = steady_ms() + kSpreadRetryMs;
+    return false;
+  }
+}
+
+void BlockStream::race_segments() {
+  if ((call_ || steady_ms() - started_ms_ > kSpreadOverdueMs) && poll_segments(0)) throw Overtaken();
+}
+
+void BlockStream::merge_batch() {
+  const Slice wanted = slice();
+  // The spread copy has no index of ordinals, so a piece of a range is found by counting from its start.
+  const bool is_piece = wanted.end - wanted.begin < table_.whole(wanted.range).end;
+  const Place start = !place_.ordinal && is_piece ? Place{"", 0} : place_;
+  if (!spread_) {
+    spread_.emplace(table_, SpreadCursor::Options{wanted.range,
+                                                  {start.from, bounds().to},
+                                                  size_t{4} * options_.max_batch_bytes,
+                                                  [this] { race_segments(); }});
+  }
+  BlockEncoder block(kFirstBatchBytes);
+  while (!block.is_full() && spread_->next()) block.add(spread_->entry());
+
+  const uint64_t base = start.ordinal.value_or(0);
+  const bool ended = !block.is_full();
+  if (!ended) {
+    place_ = {key_after(spread_->entry().key),
+              start.ordinal ? std::optional(base + block.keys()) : std::nullopt};
+  } else if (start.ordinal && !spread_->ends_at_bound() && base + block.keys() < wanted.end) {
+    fail(Fault::kCorrupt, "the spread copy ends too early");
+  } else {
+    place_.ordinal = wanted.end;
+  }
+  batch_ = {.slice = {wanted.range, wanted.begin - std::min(base, wanted.begin), wanted.end - base},
+            .from = bounds().from,
+            .reaches_bound = ended && spread_->ends_at_bound()};
+  if (!block.is_empty()) block.finish_block(Codec::kNone, batch_.blocks);
 }
 
 }  // namespace prefixsort

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/copy_call.h"
+#include "client/spread_cursor.h"
 
 namespace prefixsort {
 
@@ -11,15 +12,17 @@ struct ReadOptions {
   uint32_t max_batch_bytes = 2 << 20;
 };
 
-// Stored blocks that have passed their checksums. They may start before the slice, and end after it.
+// Stored blocks that have passed their checksums. They may start before the wanted keys, and end after them.
 struct Batch {
   std::string blocks;
-  Slice slice;  // the ordinals that are wanted from it
+  Slice slice;       // the ordinals that are wanted, as the blocks count them
+  std::string from;  // keys below this are not
   bool reaches_bound = false;
 };
 
 // Fetches the blocks of some slices, one batch ahead of its caller. Batches start at one block, so that
-// a look-up is quick, and then double.
+// a look-up is quick, and then double. While no segment of a range answers, they are made from its spread
+// copy. Whenever the one keeps the reader waiting, it is raced by the other.
 class BlockStream {
  public:
   BlockStream(OpenTable& table, ReadOptions options);
@@ -29,16 +32,32 @@ class BlockStream {
   bool next(Batch& batch);
 
  private:
+  // Where the last batch ended: before the first key from `from` on. A read that began at a key learns
+  // that key's ordinal only from a segment.
+  struct Place {
+    std::string from;
+    std::optional<uint64_t> ordinal;
+  };
+
+  Slice& slice() { return options_.slices[slice_]; }
   void request();
-  void accept(const std::string& reply, Batch& batch) const;
+  bool poll_segments(int64_t wait_ms);
+  void accept(const std::string& reply);
+  bool try_spread_copy();
+  void race_segments();
+  void merge_batch();
 
   OpenTable& table_;
   ReadOptions options_;
   size_t slice_ = 0;  // whose `begin` moves on as it is fetched
-  bool seeks_key_;
+  Place place_;
+  Batch batch_;
   uint32_t batch_bytes_;
+  int64_t started_ms_ = 0;  // to wait for this batch
   int64_t last_wait_ms_ = 0;
+  int64_t next_spread_ms_ = 0;
   std::optional<CopyCall> call_;
+  std::optional<SpreadCursor> spread_;
 };
 
 }  // namespace prefixsort

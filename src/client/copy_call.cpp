@@ -1,6 +1,6 @@
 #include "client/copy_call.h"
 
-#include <limits>
+#include <algorithm>
 
 #include "base/clock.h"
 
@@ -12,7 +12,7 @@ constexpr int64_t kLocateEveryMs = 250;
 constexpr int64_t kUnreadableLimitMs = 15'000;
 constexpr int64_t kSilenceLimitMs = 60'000;
 constexpr int64_t kRebuildLimitMs = 1'800'000;
-constexpr double kWorstDelay = std::numeric_limits<double>::max();
+constexpr int64_t kLeastOverdueMs = 400;
 
 }  // namespace
 
@@ -29,21 +29,40 @@ CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId o
   }
 }
 
-void CopyCall::finish(const std::function<void(const std::string&)>& accept, int64_t hedge_ms) {
-  if (only_holder_ != kNoNode) return accept(calls_.next_success().reply.body);
-  // Time that the caller spent elsewhere is not held against the node.
+void CopyCall::start_waiting(int64_t hedge_ms) {
   started_ms_ = last_rebuilding_ms_ = last_readable_ms_ = steady_ms();
   for (auto& [holder, since_ms] : asked_ms_) since_ms = started_ms_;
-  int64_t wait_ms = asked_ms_.empty() ? 0 : hedge_ms;
-  for (;;) {
-    if (const auto finished = calls_.next_within(wait_ms)) {
-      if (take(*finished, accept)) return;
-      ask_another();
-    } else if (!ask_another()) {
-      look_for_copies();
-    }
-    wait_ms = kLocateEveryMs;
+  next_try_ms_ = started_ms_ + (asked_ms_.empty() ? 0 : hedge_ms);
+  overdue_ms_ = started_ms_ + std::max(hedge_ms, kLeastOverdueMs);
+}
+
+bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
+  if (only_holder_ != kNoNode) {
+    accept(calls_.next_success().reply.body);
+    return true;
   }
+  if (const auto finished = calls_.next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
+    if (take(*finished, accept)) return true;
+    ask_another();
+  } else if (steady_ms() < next_try_ms_) {
+    return false;
+  } else if (!ask_another()) {
+    look_for_copies();
+  }
+  next_try_ms_ = steady_ms() + kLocateEveryMs;
+  return false;
+}
+
+bool CopyCall::wants_spread_copy() const {
+  const auto is_overdue = [&](const auto& asked) {
+    return steady_ms() >= overdue_ms_ || table_.delay_of(asked.first) == OpenTable::kNoAnswer;
+  };
+  return only_holder_ == kNoNode && std::ranges::all_of(asked_ms_, is_overdue) &&
+         !table_.range(range_).spare_holders().empty();
+}
+
+void CopyCall::concede() {
+  for (const auto& [holder, since_ms] : asked_ms_) table_.record_delay(holder, OpenTable::kNoAnswer);
 }
 
 void CopyCall::ask(NodeId holder) {
@@ -65,7 +84,7 @@ bool CopyCall::ask_another() {
   return best != kNoNode;
 }
 
-bool CopyCall::take(const Calls::Finished& finished, const std::function<void(const std::string&)>& accept) {
+bool CopyCall::take(const Calls::Finished& finished, const Accept& accept) {
   const auto holder = static_cast<NodeId>(finished.tag);
   const int64_t now_ms = steady_ms();
   try {
@@ -87,7 +106,7 @@ bool CopyCall::take(const Calls::Finished& finished, const std::function<void(co
 void CopyCall::note_failure(NodeId holder, const Error& error) {
   asked_ms_.erase(holder);
   failed_.insert(holder);
-  table_.record_delay(holder, kWorstDelay);
+  table_.record_delay(holder, OpenTable::kNoAnswer);
   trouble_ = error.what();
   if (error.fault() != Fault::kCorrupt) return;
   // If the node finds its file damaged, it drops it, and the leader has it rebuilt.

@@ -15,13 +15,21 @@ class CopyCall {
   // Sends the request at once. If `only_holder` is a node, no other is asked, and its failure is final.
   CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder = kNoNode);
 
-  // Hands replies to `accept` until it takes one without throwing.
-  void finish(const std::function<void(const std::string&)>& accept, int64_t hedge_ms = kLeastHedgeMs);
+  using Accept = std::function<void(const std::string&)>;
+  // Starts the clocks: time that the caller spent elsewhere is not held against a node.
+  void start_waiting(int64_t hedge_ms = kLeastHedgeMs);
+  // Hands replies to `accept` until it takes one without throwing. False if none came within about
+  // `wait_ms`. Throws when there is no hope left.
+  bool poll(const Accept& accept, int64_t wait_ms = kLeastHedgeMs);
+  // Whether the range may have a spread copy, and every holder has failed or is overdue.
+  bool wants_spread_copy() const;
+  // The spread copy was quicker, so the next call to these holders will be overdue from the start.
+  void concede();
 
  private:
   void ask(NodeId holder);
   bool ask_another();
-  bool take(const Calls::Finished& finished, const std::function<void(const std::string&)>& accept);
+  bool take(const Calls::Finished& finished, const Accept& accept);
   void note_failure(NodeId holder, const Error& error);
   void look_for_copies();
 
@@ -33,6 +41,8 @@ class CopyCall {
   std::map<NodeId, int64_t> asked_ms_;  // the calls in flight, and since when they are waited for
   std::set<NodeId> failed_;             // since the range was last located
   int64_t started_ms_ = 0;
+  int64_t next_try_ms_ = 0;
+  int64_t overdue_ms_ = 0;
   int64_t last_rebuilding_ms_ = 0;
   int64_t last_readable_ms_ = 0;
   std::string trouble_ = "no copy answers";

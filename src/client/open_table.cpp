@@ -21,6 +21,13 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
   return client.ask<pb::TableView>(request);
 }
 
+pb::Locate identify(const OpenTable& table, size_t range) {
+  pb::Locate message;
+  message.set_job(table.summary().job());
+  message.set_range(table.range(range).range());
+  return message;
+}
+
 }  // namespace
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
@@ -50,8 +57,7 @@ std::string OpenTable::describe(size_t range) const {
 
 bool OpenTable::locate(size_t range) {
   pb::Request request;
-  request.mutable_locate()->set_job(summary().job());
-  request.mutable_locate()->set_range(this->range(range).range());
+  *request.mutable_locate() = identify(*this, range);
   pb::RangeView found;
   try {
     found = client_.ask<pb::RangeView>(request, {.patience_ms = kLocatePatienceMs});
@@ -63,9 +69,16 @@ bool OpenTable::locate(size_t range) {
   pb::RangeView& view = *view_.mutable_ranges(static_cast<int>(range));
   *view.mutable_segment() = found.segment();
   *view.mutable_holders() = found.holders();
+  *view.mutable_spare_holders() = found.spare_holders();
   view.set_unreadable(found.unreadable());
   view.set_at_risk(found.at_risk());
   return true;
+}
+
+pb::SpreadView OpenTable::locate_spread(size_t range, const std::function<void()>& check) {
+  pb::Request request;
+  *request.mutable_locate_spread() = identify(*this, range);
+  return client_.ask<pb::SpreadView>(request, {.patience_ms = kLocatePatienceMs, .check = check});
 }
 
 double OpenTable::delay_of(NodeId node) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <mutex>
 
@@ -27,6 +28,7 @@ class OpenTable {
 
   ClusterClient& client() const { return client_; }
   const pb::TableSummary& summary() const { return view_.summary(); }
+  const pb::Layout& layout() const { return view_.layout(); }
   const auto& spread_copy() const { return view_.spread_copy(); }
   size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
   pb::RangeView range(size_t range) const;
@@ -36,8 +38,11 @@ class OpenTable {
 
   // Asks the leader where the range is now. False if no leader answers at once.
   bool locate(size_t range);
+  // Asks where its spread copy is. Throws if no leader answers at once, or if that copy cannot be read.
+  pb::SpreadView locate_spread(size_t range, const std::function<void()>& check);
 
   // How long a reader last had to wait for this node, for each byte. 0 if it has not been tried.
+  static constexpr double kNoAnswer = std::numeric_limits<double>::max();
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
 

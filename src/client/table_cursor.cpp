@@ -5,7 +5,7 @@
 namespace prefixsort {
 
 TableCursor::TableCursor(OpenTable& table, ReadOptions options)
-    : table_(table), stream_(table, std::move(options)), before_from_(!stream_.bounds().from.empty()) {}
+    : table_(table), stream_(table, std::move(options)) {}
 
 bool TableCursor::next() {
   for (;;) {
@@ -16,7 +16,7 @@ bool TableCursor::next() {
     const Entry& stored = blocks_.entry();
     const uint64_t begin = std::max(blocks_.ordinal(), batch_.slice.begin);
     const uint64_t end = std::min(blocks_.ordinal() + stored.count, batch_.slice.end);
-    if (begin >= end || (before_from_ && stored.key < stream_.bounds().from)) continue;
+    if (begin >= end || (before_from_ && stored.key < batch_.from)) continue;
     before_from_ = false;
     if (batch_.reaches_bound && stored.key >= stream_.bounds().to) return false;
     // In this order, the key's two words are not reloaded as one vector just after they were stored.
@@ -31,6 +31,7 @@ bool TableCursor::next_batch() {
   const size_t range = batch_.slice.range;
   const bool more = stream_.next(batch_);
   if (batch_.slice.range != range) range_totals_ = {};
+  before_from_ = true;
   blocks_ = BlockCursor(more ? std::string_view(batch_.blocks) : std::string_view());
   return more;
 }

@@ -23,7 +23,7 @@ class TableCursor {
   Batch batch_;
   BlockCursor blocks_{{}};
   Entry entry_;
-  bool before_from_;
+  bool before_from_ = false;
   Totals range_totals_;
 };
 

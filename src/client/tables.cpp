@@ -2,8 +2,9 @@
 
 #include <set>
 
-#include "client/copy_call.h"
 #include "client/job_spec.h"
+#include "client/table_cursor.h"
+#include "exchange/parts.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
 
@@ -46,6 +47,36 @@ Json part_json(const OpenTable& table, const Part& part) {
           {"at_risk", range.at_risk()}};
 }
 
+// The sizes of some of a range's parts, from `first` on. Only segments list them, so if none answers, the
+// keys are read from the spread copy and cut again.
+pb::PartSizes fetch_part_sizes(OpenTable& table, size_t range, uint64_t first, NodeId holder) {
+  constexpr uint64_t kKeysPerPoll = 4096;
+  pb::PartSizes sizes;
+  const auto accept = [&](const std::string& body) {
+    sizes = parse<pb::PartSizes>(body);
+    if (sizes.keys().empty() || sizes.keys_size() != sizes.bytes_size())
+      fail(Fault::kCorrupt, "its list of parts is cut short");
+  };
+  pb::Request request;
+  request.mutable_read_parts()->set_first(first);
+  CopyCall call(table, range, request, holder);
+  for (call.start_waiting(); !call.wants_spread_copy();) {
+    if (call.poll(accept)) return sizes;
+  }
+
+  pb::PartSizes cut;
+  PartCutter cutter([&](const pb::PartSizes& some) { cut.MergeFrom(some); }, table.layout().part_bytes());
+  TableCursor cursor(table, {.slices = {table.whole(range)}});
+  for (uint64_t keys = 1; cursor.next(); ++keys) {
+    cutter.add(cursor.entry().key.size() + 1, cursor.entry().count);
+    if (keys % kKeysPerPoll == 0 && call.poll(accept, 0)) return sizes;
+  }
+  if (cutter.finish() <= first) fail(Fault::kCorrupt, "{} has too few keys", table.describe(range));
+  cut.mutable_keys()->ExtractSubrange(0, static_cast<int>(first), nullptr);
+  cut.mutable_bytes()->ExtractSubrange(0, static_cast<int>(first), nullptr);
+  return cut;
+}
+
 }  // namespace
 
 pb::TableList list_tables(ClusterClient& client) {
@@ -65,19 +96,14 @@ void remove_table(ClusterClient& client, const std::string& name, bool is_datase
 
 std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder) {
   const pb::RangeView view = table.range(range);
+  // The manifest says all about a range of one part, even if no copy can be read.
+  if (view.parts() == 1 && holder == kNoNode)
+    return {{view.first_part(), table.whole(range), view.totals().bytes()}};
   std::vector<Part> parts;
   uint64_t keys = 0;
   uint64_t bytes = 0;
   while (parts.size() < view.parts()) {
-    pb::Request request;
-    request.mutable_read_parts()->set_first(parts.size());
-    pb::PartSizes sizes;
-    CopyCall(table, range, request, holder).finish([&](const std::string& body) {
-      sizes = parse<pb::PartSizes>(body);
-      if (sizes.keys().empty() || sizes.keys_size() != sizes.bytes_size()) {
-        fail(Fault::kCorrupt, "its list of parts is cut short");
-      }
-    });
+    const pb::PartSizes sizes = fetch_part_sizes(table, range, parts.size(), holder);
     for (int at = 0; at < sizes.keys_size(); ++at) {
       parts.push_back(
           {view.first_part() + parts.size(), {range, keys, keys + sizes.keys(at)}, sizes.bytes(at)});
@@ -93,13 +119,8 @@ std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder) {
 
 std::vector<Part> read_parts(OpenTable& table) {
   std::vector<std::vector<Part>> by_range(table.ranges());
-  Crew().share(table.ranges(), kListingThreads, [&](size_t range) {
-    const pb::RangeView view = table.range(range);
-    // The manifest says all about a range of one part, even if no copy can be read.
-    by_range[range] = view.parts() == 1
-                          ? std::vector<Part>{{view.first_part(), table.whole(range), view.totals().bytes()}}
-                          : read_parts(table, range);
-  });
+  Crew().share(table.ranges(), kListingThreads,
+               [&](size_t range) { by_range[range] = read_parts(table, range); });
   std::vector<Part> parts;
   for (const std::vector<Part>& some : by_range) parts.insert(parts.end(), some.begin(), some.end());
   return parts;

@@ -79,7 +79,7 @@ class Verifier {
     }
     if (edges_[range]) return;
     try {
-      edges_[range] = read_copy(range, kNoNode);  // waits for a rebuilt copy
+      edges_[range] = read_copy(range, kNoNode);  // the spread copy, or a rebuilt one
       const std::lock_guard lock(mutex_);
       ++verdict_.good_copies;
     } catch (const Error& error) {

@@ -9,6 +9,10 @@ constexpr int kPartsPerRecord = 4096;
 
 }  // namespace
 
+PartCutter::PartCutter(KeyFileWriter& file, uint64_t part_bytes)
+    : PartCutter([&file](const auto& sizes) { file.add_record(Section::kParts, sizes.SerializeAsString()); },
+                 part_bytes) {}
+
 void PartCutter::add_across_parts(uint64_t line_bytes, uint64_t count) {
   while (count > 0) {
     if (keys_ > 0 && bytes_ + line_bytes > part_bytes_) end_part();
@@ -26,7 +30,7 @@ void PartCutter::end_part() {
 }
 
 void PartCutter::store_sizes() {
-  if (sizes_.keys_size() > 0) file_.add_record(Section::kParts, sizes_.SerializeAsString());
+  if (sizes_.keys_size() > 0) store_(sizes_);
   sizes_.Clear();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "format/key_file.h"
 #include "protocol/messages.pb.h"
 
@@ -9,7 +11,9 @@ namespace prefixsort {
 // that is itself larger makes a larger part. The sizes go to the file as PartSizes records.
 class PartCutter {
  public:
-  PartCutter(KeyFileWriter& file, uint64_t part_bytes) : file_(file), part_bytes_(part_bytes) {}
+  using Store = std::function<void(const pb::PartSizes&)>;
+  PartCutter(Store store, uint64_t part_bytes) : store_(std::move(store)), part_bytes_(part_bytes) {}
+  PartCutter(KeyFileWriter& file, uint64_t part_bytes);
 
   void add(uint64_t line_bytes, uint64_t count) {
     if (count == 1 && bytes_ + line_bytes <= part_bytes_) [[likely]] {
@@ -27,7 +31,7 @@ class PartCutter {
   void end_part();
   void store_sizes();
 
-  KeyFileWriter& file_;
+  Store store_;
   uint64_t part_bytes_;
   uint64_t keys_ = 0;
   uint64_t bytes_ = 0;

@@ -66,7 +66,8 @@ void Custodian::enqueue(size_t item) {
   const Assessment state = assess(item);
   if (in_work_[item] || !needs_work(state)) return;
   std::deque<size_t>& queue = queues_[state.node];
-  // Readers wait for rebuilds, so those go first, in key order. Then comes what has only one copy.
+  // A range without a segment needs every origin, so rebuilds go first, in key order. Then comes what has
+  // only one copy.
   const auto place =
       state.safety == Safety::kSpread ? queue.end() : std::ranges::find_if(queue, [&](size_t other) {
         return assess(other).safety != Safety::kRebuildable;
@@ -94,7 +95,7 @@ std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& stat
 
 std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
   picker_.update(now_ms);
-  // Rebuilds get the links to themselves, since readers may be waiting for them.
+  // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
   if (rebuilds_ > 0) effort = Effort::kReadable;
   const Versions now(world_.version, files_.version);
   const bool new_effort = std::exchange(effort_, effort) != effort;

@@ -18,7 +18,7 @@ class Custodian {
     pb::Dataset dataset;  // or of a dataset
   };
   enum class Effort : uint8_t {
-    kReadable,  // only rebuild what readers lack
+    kReadable,  // only rebuild ranges that have no segment
     kSafe,      // also make second copies where one more failure would lose keys
     kFull,      // also mirror, if the table asks for it
   };

@@ -125,6 +125,8 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return answer([&] { pin(request.pin()); });
     case pb::Request::kLocate:
       return answer([&] { return locate_range(office_, shelf_, request.locate()); });
+    case pb::Request::kLocateSpread:
+      return answer([&] { return locate_spread_copy(office_, shelf_, request.locate_spread()); });
     case pb::Request::kRemove:
       return answer([&] { remove(request.remove()); });
     default:

@@ -1,5 +1,7 @@
 #include "leader/table_views.h"
 
+#include "exchange/plan.h"
+
 namespace prefixsort {
 namespace {
 
@@ -23,9 +25,15 @@ pb::TableSummary summarize(Office& office, Custodian& custodian, const std::stri
   return summary;
 }
 
+const pb::Manifest::Range& range_of(const Custodian::Subject& table, uint32_t number) {
+  if (number >= static_cast<uint32_t>(table.manifest.ranges_size()))
+    fail(Fault::kUsage, "the table has no such range");
+  return table.manifest.ranges(static_cast<int>(number));
+}
+
 pb::RangeView view_range(Office& office, Custodian& custodian, uint32_t number, uint64_t first_part) {
   const uint64_t job = custodian.subject().record.id();
-  const pb::Manifest::Range& range = custodian.subject().manifest.ranges(static_cast<int>(number));
+  const pb::Manifest::Range& range = range_of(custodian.subject(), number);
   pb::RangeView view;
   view.set_range(number);
   *view.mutable_segment() = file_name(job, pb::KIND_SEGMENT, range.attempt());
@@ -87,6 +95,7 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
 
   pb::TableView view;
   *view.mutable_summary() = summarize(office, custodian, request.name());
+  *view.mutable_layout() = table.record.spec().layout();
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
@@ -108,13 +117,39 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
 
 pb::RangeView locate_range(Office& office, Shelf& shelf, const pb::Locate& request) {
   Custodian& custodian = shelf.custodian(request.job());
-  const auto& ranges = custodian.subject().manifest.ranges();
-  if (request.range() >= static_cast<uint32_t>(ranges.size()))
-    fail(Fault::kUsage, "the table has no such range");
   uint64_t first_part = 0;
   for (uint32_t number = 0; number < request.range(); ++number)
-    first_part += ranges[static_cast<int>(number)].parts();
+    first_part += range_of(custodian.subject(), number).parts();
   return view_range(office, custodian, request.range(), first_part);
+}
+
+// Readers ask before the leader knows of a loss, so spares stand in for every source that they can.
+pb::SpreadView locate_spread_copy(Office& office, Shelf& shelf, const pb::Locate& request) {
+  const Custodian::Subject& table = shelf.custodian(request.job()).subject();
+  const uint64_t attempt = range_of(table, request.range()).attempt();
+  const World& world = office.roster.world();
+  const JobFiles& files = office.roster.holdings().of_job(request.job());
+  const auto found = files.attempts.find(attempt);
+  if (found == files.attempts.end()) fail(Fault::kMissing, "no node has a file of that range");
+
+  pb::SpreadView view;
+  Ids sources = to_ids(found->second.note.lineup());
+  for (const JobFiles::Spare& spare : found->second.spares) {
+    const auto is_beside = [&](NodeId holder) { return world.machine(holder) == world.machine(spare.node); };
+    const auto is_covered = [&](uint64_t source) { return std::ranges::binary_search(spare.covers, source); };
+    if (!world.up(spare.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
+    if (std::erase_if(sources, is_covered) == 0) continue;
+    pb::TableView::Placed& placed = *view.add_spares();
+    placed.set_node(spare.node);
+    *placed.mutable_name() = file_name(request.job(), pb::KIND_SPARE, attempt, spare.serial);
+  }
+  for (const uint64_t source : sources) {
+    if (!world.up(origin_of(source)) || !files.sources.contains(source))
+      fail(Fault::kMissing, "some of that range's runs are away");
+  }
+  *view.mutable_sources() = to_id_set(sources);
+  *view.mutable_bounds() = Bounds::of_range(table.splitters, request.range()).to_message();
+  return view;
 }
 
 }  // namespace prefixsort

@@ -9,5 +9,6 @@ namespace prefixsort {
 pb::TableList list_tables(Office& office, Shelf& shelf);
 pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& request);
 pb::RangeView locate_range(Office& office, Shelf& shelf, const pb::Locate& request);
+pb::SpreadView locate_spread_copy(Office& office, Shelf& shelf, const pb::Locate& request);
 
 }  // namespace prefixsort

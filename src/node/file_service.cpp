@@ -1,6 +1,5 @@
 #include "node/file_service.h"
 
-#include "exchange/parts.h"
 #include "protocol/send_file.h"
 
 namespace prefixsort {
@@ -48,31 +47,6 @@ void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& comm
     if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
     throw;
   }
-}
-
-pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
-  if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
-  return node.store.guard(request.name(), [&] {
-    const KeyFile file(node.store.open(request.name()));
-    const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
-    pb::Blocks reply;
-    std::string& blocks = *reply.mutable_blocks();
-    uint64_t block =
-        request.has_key() ? file.block_of_key(request.key()) : file.block_of_ordinal(request.ordinal());
-    for (; block < file.blocks() && (blocks.empty() || blocks.size() < max_bytes); ++block) {
-      file.read_block(block, blocks);
-    }
-    return reply;
-  });
-}
-
-pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
-  if (request.first() >= node.store.holding(request.name()).segment().parts()) {
-    fail(Fault::kUsage, "the segment has no part {}", request.first());
-  }
-  return node.store.guard(request.name(), [&] {
-    return read_part_sizes(KeyFile(node.store.open(request.name())), request.first());
-  });
 }
 
 void check_stored_file(NodeContext& node, const pb::FileName& name) {

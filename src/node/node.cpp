@@ -5,8 +5,10 @@
 #include "base/log.h"
 #include "exchange/training.h"
 #include "load/load_local.h"
+#include "load/load_watch.h"
 #include "node/file_service.h"
 #include "node/owning.h"
+#include "node/reading.h"
 #include "node/repairing.h"
 #include "node/sample_tree.h"
 #include "node/scrubber.h"
@@ -212,6 +214,9 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       return true;
     case pb::Request::kReadParts:
       answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });
+      return true;
+    case pb::Request::kReadKeys:
+      answer_on(files_, call, [=, this] { return read_keys(context_, request->read_keys()); });
       return true;
     case pb::Request::kCheckFile:
       answer_on(copies_, call, [=, this] { check_stored_file(context_, request->check_file()); });

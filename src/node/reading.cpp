@@ -1,0 +1,59 @@
+#include "node/reading.h"
+
+#include "exchange/parts.h"
+
+namespace prefixsort {
+namespace {
+
+template <typename Cursor>
+pb::KeyPage fill_page(Cursor keys, size_t max_bytes) {
+  BlockEncoder block(max_bytes);
+  bool more = keys.next();
+  for (; more && (block.is_empty() || !block.is_full()); more = keys.next()) block.add(keys.entry());
+  pb::KeyPage page;
+  if (more) page.set_next(std::string(keys.entry().key));
+  if (!block.is_empty()) block.finish_block(Codec::kBalanced, *page.mutable_block());
+  return page;
+}
+
+}  // namespace
+
+pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
+  if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
+  return node.store.guard(request.name(), [&] {
+    const KeyFile file(node.store.open(request.name()));
+    const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
+    pb::Blocks reply;
+    std::string& blocks = *reply.mutable_blocks();
+    uint64_t block =
+        request.has_key() ? file.block_of_key(request.key()) : file.block_of_ordinal(request.ordinal());
+    for (; block < file.blocks() && (blocks.empty() || blocks.size() < max_bytes); ++block) {
+      file.read_block(block, blocks);
+    }
+    return reply;
+  });
+}
+
+pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
+  if (request.first() >= node.store.holding(request.name()).segment().parts()) {
+    fail(Fault::kUsage, "the segment has no part {}", request.first());
+  }
+  return node.store.guard(request.name(), [&] {
+    return read_part_sizes(KeyFile(node.store.open(request.name())), request.first());
+  });
+}
+
+pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
+  const pb::FileName& name = request.name();
+  if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_SPARE)
+    fail(Fault::kUsage, "only sources and spares are read by key");
+  const Bounds bounds = Bounds::of_message(request.bounds());
+  const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
+  return node.store.guard(name, [&] {
+    if (name.kind() == pb::KIND_SOURCE)
+      return fill_page(SliceCursor(node.store.open_runs(name), bounds), max_bytes);
+    return fill_page(KeyFileCursor(KeyFile(node.store.open(name)), bounds.from, bounds.to), max_bytes);
+  });
+}
+
+}  // namespace prefixsort
