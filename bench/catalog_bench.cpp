@@ -43,7 +43,6 @@ void run() {
     measure(fmt::format("write {} bytes", size), size > 1'000'000 ? 5 : 200,
             [&] { return term->write(change, {1, Counter::kSort}); });
   }
-  measure("confirm", 200, metered([&] { term->confirm(); }));
   measure("leader", 200, metered([&] { cluster.node(1).leader(); }));
   measure("lost campaign", 200, metered([&] { invariant(!cluster.node(1).campaign(), "node 0 leads"); }));
   measure("resign, elect, read 3 MB", 5, metered([&] {

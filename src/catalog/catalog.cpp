@@ -35,8 +35,7 @@ class LeaderTerm final : public Catalog::Term {
       : shared_(std::move(shared)),
         lease_(std::move(lease)),
         keepers_(shared_->options, *lease_),
-        store_(shared_->etcd(), *lease_),
-        confirmer_(shared_->etcd()) {
+        store_(shared_->etcd(), *lease_) {
     ++shared_->terms;
   }
   ~LeaderTerm() override {
@@ -52,17 +51,13 @@ class LeaderTerm final : public Catalog::Term {
     // What was found may never have reached a majority. It must, under this epoch, before it is served.
     feed_ = std::make_unique<KeeperFeed>(keepers_, shared_->etcd(), *lease_, recovered.previous, head_);
     feed_->await_majority();
-    lease_->announce(confirmer_, epoch_);
+    EtcdClient etcd(shared_->etcd());
+    lease_->announce(etcd, epoch_);
   }
 
   uint64_t epoch() const override { return epoch_; }
   Catalog::Records take_records() override { return std::move(records_); }
   bool holds() const override { return lease_->holds(); }
-
-  void confirm() override {
-    const std::scoped_lock lock(confirm_mutex_);
-    or_end_term([&] { lease_->confirm(confirmer_); });
-  }
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {
     const std::scoped_lock lock(write_mutex_);
@@ -96,8 +91,6 @@ class LeaderTerm final : public Catalog::Term {
   std::mutex write_mutex_;
   EtcdStore store_;
   Stamp head_;
-  std::mutex confirm_mutex_;
-  EtcdClient confirmer_;
   std::unique_ptr<KeeperFeed> feed_;
 };
 
@@ -113,9 +106,10 @@ struct Catalog::State {
   }
 
   // Returns whether that is news.
-  bool note_obstacle(const std::string& obstacle) {
+  bool note_obstacle(const std::optional<Error>& obstacle) {
     const std::scoped_lock lock(obstacle_mutex);
-    return std::exchange(last_obstacle, obstacle) != obstacle;
+    const std::optional<Error> last = std::exchange(last_obstacle, obstacle);
+    return obstacle && (!last || std::string_view(last->what()) != obstacle->what());
   }
 
   Keeper keeper;
@@ -123,7 +117,7 @@ struct Catalog::State {
   std::mutex campaign_mutex;
   int64_t rest_until_ms = 0;
   std::mutex obstacle_mutex;
-  std::string last_obstacle;
+  std::optional<Error> last_obstacle;
 };
 
 Catalog::Catalog(Options options) : state_(std::make_unique<State>(std::move(options))) {}
@@ -157,12 +151,14 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
   } catch (const Error& error) {
     // A node that reaches etcd but not the keepers must leave the key to others half of the time.
     if (won_ms) state.rest_until_ms = 2 * steady_ms() - *won_ms;
-    if (state.note_obstacle(error.what())) log("cannot_lead", "{}", error.what());
+    if (state.note_obstacle(error)) log("cannot_lead", "{}", error.what());
     return nullptr;
   }
 }
 
-std::string Catalog::obstacle() const {
+uint64_t Catalog::scrub() { return state_->keeper.scrub(); }
+
+std::optional<Error> Catalog::obstacle() const {
   const std::scoped_lock lock(state_->obstacle_mutex);
   return state_->last_obstacle;
 }

@@ -40,8 +40,6 @@ class Catalog {
     virtual Records take_records() = 0;
     // False for good once the lease may have run out.
     virtual bool holds() const = 0;
-    // Proves, by asking etcd, that no later leader exists. Throws kStale.
-    virtual void confirm() = 0;
     // Writes all or nothing, values of any size; an empty value removes its key. Returns once that is
     // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.
     // Returns the bytes exchanged with etcd, which it has also put on the meter.
@@ -56,7 +54,9 @@ class Catalog {
   // Tries once to become leader. Returns null if another node leads or it is not yet safe.
   std::unique_ptr<Term> campaign();
   // Why the last campaign failed, if no leader has been seen since.
-  std::string obstacle() const;
+  std::optional<Error> obstacle() const;
+  // Reads this node's copy against its checksums, and returns its size. The leader replaces a damaged one.
+  uint64_t scrub();
   // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
   std::string serve_peer(std::string_view request);
 

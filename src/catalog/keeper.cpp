@@ -1,4 +1,4 @@
-// The folder holds `records` (see record_log.cpp) and `promise`, one line of text:
+// The folder holds `records` (see record_log.cpp), `reserve` (see reserve.h) and `promise`, one line of text:
 //
 //   promise = "1 " | the highest epoch that fenced this keeper | " " | checksum of that number | LF
 #include "catalog/keeper.h"
@@ -40,7 +40,24 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);
   set_stamp(answer.mutable_stamp(), stamp());
+  // Enough to write the whole log afresh, and to go on appending.
+  reserve_.refill((log_ ? log_->size_bytes() : 0) + kSlackBytes);
   return answer;
+}
+
+uint64_t Keeper::scrub() {
+  const std::scoped_lock lock(mutex_);
+  if (!log_ || standing_ != keeper::SOUND) return 0;
+  try {
+    log_->check();
+    const std::optional<uint64_t> promise = read_promise(folder_ / kPromiseName);
+    if (!promise || *promise < fenced_epoch_)
+      fail(Fault::kCorrupt, "{} is damaged", (folder_ / kPromiseName).string());
+  } catch (const Error& error) {
+    standing_ = keeper::DOUBTFUL;
+    log("keeper_doubtful", "{}, so it counts only once it has caught up", error.what());
+  }
+  return log_->size_bytes();
 }
 
 void Keeper::load() {
@@ -70,16 +87,20 @@ bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
 bool Keeper::fence(uint64_t epoch) {
   // An epoch is granted once, so that two leaders never share one.
   if (epoch == promised_epoch()) return false;
-  write_file(folder_ / kPromiseName, promise_text(epoch));
-  fenced_epoch_ = epoch;
+  write_promise(epoch);
   return true;
+}
+
+void Keeper::write_promise(uint64_t epoch) {
+  reserve_.draw_for([&] { write_file(folder_ / kPromiseName, promise_text(epoch)); });
+  fenced_epoch_ = epoch;
 }
 
 bool Keeper::append(const keeper::Request::Append& request) {
   if (!log_ || standing_ != keeper::SOUND || to_stamp(request.previous()) != stamp()) return false;
   // After a failed write or sync the file cannot be trusted, until a leader has replaced it.
   standing_ = keeper::DOUBTFUL;
-  log_->append(request.entry());
+  reserve_.draw_for([&] { log_->append(request.entry()); });
   log_->sync();
   if (log_->size_bytes() > 2 * compact_bytes_ + kSlackBytes) compact();
   standing_ = keeper::SOUND;
@@ -91,15 +112,15 @@ bool Keeper::install(const keeper::Request::Install& request) {
   if (offered < stamp()) return false;
   if (request.page() == 0) {
     make_folder(folder_);
-    draft_ = RecordLog::create(folder_ / kDraftName);
+    reserve_.draw_for([&] { draft_ = RecordLog::create(folder_ / kDraftName); });
     draft_pages_ = 0;
   } else if (!draft_ || draft_->stamp() != offered || request.page() != draft_pages_) {
     return false;
   }
-  draft_->append(request.entry());
+  reserve_.draw_for([&] { draft_->append(request.entry()); });
   ++draft_pages_;
   if (!request.last()) return true;
-  write_file(folder_ / kPromiseName, promise_text(promised_epoch()));
+  write_promise(promised_epoch());
   adopt_draft();
   standing_ = keeper::SOUND;
   return true;
@@ -107,8 +128,10 @@ bool Keeper::install(const keeper::Request::Install& request) {
 
 void Keeper::compact() {
   invariant(log_.has_value(), "only a keeper with a log compacts");
-  draft_ = RecordLog::create(folder_ / kDraftName);
-  log_->copy_live_records(*draft_);
+  reserve_.draw_for([&] {
+    draft_ = RecordLog::create(folder_ / kDraftName);
+    log_->copy_live_records(*draft_);
+  });
   adopt_draft();
 }
 

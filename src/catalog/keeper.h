@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "catalog/record_log.h"
+#include "catalog/reserve.h"
 
 namespace prefixsort {
 
@@ -15,6 +16,8 @@ class Keeper {
 
   // Whatever it accepts is synced before it returns. Thread-safe.
   keeper::Answer serve(const keeper::Request& request);
+  // Reads its files back, and returns their size. If they are damaged it becomes doubtful. Thread-safe.
+  uint64_t scrub();
 
  private:
   void load();
@@ -22,12 +25,14 @@ class Keeper {
   bool fence(uint64_t epoch);
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
+  void write_promise(uint64_t epoch);
   void compact();
   void adopt_draft();
   Stamp stamp() const { return log_ ? log_->stamp() : Stamp{}; }
   uint64_t promised_epoch() const { return std::max(fenced_epoch_, stamp().epoch); }
 
   Path folder_;
+  Reserve reserve_{folder_ / "reserve"};
   std::mutex mutex_;
   bool loaded_ = false;
   keeper::Standing standing_ = keeper::EMPTY;

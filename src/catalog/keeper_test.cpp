@@ -20,6 +20,7 @@ class KeeperTest : public testing::Test {
 
   void restart() { keeper_.emplace(folder_); }
   keeper::Answer inspect() { return keeper_->serve({}); }
+  void scrub() { keeper_->scrub(); }
   Stamp stamp() { return to_stamp(inspect().stamp()); }
 
   bool fence(uint64_t epoch) {
@@ -118,6 +119,26 @@ TEST_F(KeeperTest, AFlippedBitAnywhereMakesItDoubtful) {
   }
   ASSERT_TRUE(install({1, 3}, {{"a", "1"}}));
   EXPECT_EQ(inspect().standing(), keeper::SOUND);
+}
+
+TEST_F(KeeperTest, TheScrubFindsAFlippedBitOrAMissingFile) {
+  for (const Path& path : {log_file(), log_file().replace_filename("promise")}) {
+    ASSERT_TRUE(install({1, 1}, {{"a", "1"}}));
+    for (size_t at = 0, size = file_size(path); at <= size; ++at) {
+      scrub();
+      ASSERT_EQ(inspect().standing(), keeper::SOUND);
+      std::string damaged = read_file(path);
+      if (at == size) {
+        remove(path);
+      } else {
+        damaged[at] ^= 4;
+        File::create(path).write_at(0, damaged);
+      }
+      scrub();
+      EXPECT_EQ(inspect().standing(), keeper::DOUBTFUL) << path << at;
+      ASSERT_TRUE(install({1, 1}, {{"a", "1"}}));
+    }
+  }
 }
 
 TEST_F(KeeperTest, TheLogStaysSmallAndMatchesAModel) {

@@ -98,8 +98,6 @@ void Lease::announce(EtcdClient& etcd, uint64_t epoch) const {
   run_guarded(etcd, Json::array({put_leader(self_, epoch, id_)}));
 }
 
-void Lease::confirm(EtcdClient& etcd) const { run_guarded(etcd, Json::array()); }
-
 void Lease::run_guarded(EtcdClient& etcd, const Json& operations) const {
   const Json request = {{"compare", Json::array({guard()})}, {"success", operations}};
   if (!holds() || !etcd.call("kv/txn", request, while_held()).value("succeeded", false))

@@ -37,9 +37,8 @@ class Lease {
   void end(std::string_view reason);
   // The comparison that makes a transaction conditional on this lease.
   nlohmann::json guard() const;
-  // These throw kStale if the key is no longer ours.
+  // Throws kStale if the key is no longer ours.
   void announce(EtcdClient& etcd, uint64_t epoch) const;
-  void confirm(EtcdClient& etcd) const;
 
  private:
   void renew_until_ended(EtcdAccess& access, size_t member);

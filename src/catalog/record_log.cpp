@@ -117,6 +117,13 @@ RecordMap RecordLog::replay(std::string_view bytes, Stamp expected) {
   return records;
 }
 
+void RecordLog::check() const {
+  const File file = File::open(file_.path());
+  if (file.read_at(0, kHeadBytes) != head_for(file) ||
+      scan_file(file, size_bytes_, [](keeper::Entry&) {}).offset != size_bytes_)
+    fail(Fault::kCorrupt, "{} is damaged", file.path().string());
+}
+
 void RecordLog::append(const keeper::Entry& entry) {
   const std::string bytes = entry.SerializeAsString();
   const auto size = static_cast<uint32_t>(bytes.size());

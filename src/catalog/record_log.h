@@ -21,6 +21,8 @@ class RecordLog {
   // False if the file is a copy, or is damaged anywhere but in a last, unfinished append.
   bool is_intact() const { return intact_; }
 
+  // Reads the file that now has its path through. Throws unless that is this log, whole.
+  void check() const;
   void append(const keeper::Entry& entry);
   void sync() const { file_.sync(); }
   std::string read(uint64_t offset, size_t most_bytes) const;

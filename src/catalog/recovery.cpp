@@ -66,7 +66,10 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store) {
   fence.set_epoch(epoch);
   fence.set_fence(true);
   const Answers fenced = ask_enough(keepers, fence);
-  const auto newest = std::ranges::max_element(fenced, {}, stamp_of);
+  // A keeper that has found rot still names its last write, but could not hand it over.
+  const auto newest = std::ranges::max_element(fenced, {}, [](const auto& answer) {
+    return std::pair(stamp_of(answer), answer && answer->standing() == keeper::SOUND);
+  });
 
   Recovered result{.previous = std::max(stamp_of(*newest), in_etcd.head)};
   result.head = {epoch, result.previous.sequence + 1};

@@ -16,6 +16,8 @@ constexpr int64_t kDoubtAfterMs = 1'000;
 constexpr int64_t kRepeatAfterMs = 20'000;
 // A cluster that has never answered at all is down, not changing its leader.
 constexpr int64_t kFirstContactMs = 10'000;
+// If disks have kept every node from leading for this long, the user has to act.
+constexpr int64_t kDiskObstacleMs = 5'000;
 
 NetworkOptions client_options(const ClusterFile& cluster) {
   const auto address_of = [&cluster](NodeId node) {
@@ -55,6 +57,8 @@ class ClusterClient::LeaderCall {
  private:
   int64_t deadline_ms() const {
     if (!client_.ever_answered_) return started_ms_ + std::min(options_.patience_ms, kFirstContactMs);
+    if (candidates_.empty() && disk_blamed_last_ms_ - disk_blamed_first_ms_ > kDiskObstacleMs)
+      return started_ms_;
     return started_ms_ + options_.hold_ms + options_.patience_ms;
   }
 
@@ -81,9 +85,18 @@ class ClusterClient::LeaderCall {
     }
     client_.ever_answered_ = true;
     const auto hint = parse<pb::LeaderHint>(reply.body);
-    if (!hint.obstacle().empty()) obstacle_ = hint.obstacle();
+    if (!hint.obstacle().empty()) note_obstacle(hint);
     if (hint.has_node()) return send_to(hint.node());
     trouble_ = "the nodes have no leader, which needs most etcd members to be up";
+  }
+
+  void note_obstacle(const pb::LeaderHint& hint) {
+    const int64_t now_ms = steady_ms();
+    const bool disk_was_blamed = now_ms - disk_blamed_last_ms_ < kDiskObstacleMs / 2;
+    if (hint.disk_obstacle() || !disk_was_blamed) obstacle_ = hint.obstacle();
+    if (!hint.disk_obstacle()) return;
+    if (!disk_was_blamed) disk_blamed_first_ms_ = now_ms;
+    disk_blamed_last_ms_ = now_ms;
   }
 
   bool is_answer(NodeId candidate, const Reply& reply) {
@@ -107,6 +120,8 @@ class ClusterClient::LeaderCall {
   int64_t next_search_ms_ = 0;
   std::string trouble_ = "no reply";
   std::string obstacle_;
+  int64_t disk_blamed_first_ms_ = 0;  // the latest unbroken spell
+  int64_t disk_blamed_last_ms_ = 0;
 };
 
 ClusterClient::ClusterClient(ClusterFile cluster)

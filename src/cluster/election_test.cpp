@@ -57,7 +57,7 @@ TEST(Election, OneOfManyWinsAndItsSuccessorFindsEveryWrite) {
   EXPECT_EQ(traffic.sent[0] + traffic.received[0], bytes);
   EXPECT_GT(bytes, 500);
   EXPECT_LT(bytes, 2000);
-  term->confirm();
+  EXPECT_TRUE(term->holds());
 
   term.reset();
   EXPECT_FALSE(cluster.node(7).leader());
@@ -67,21 +67,16 @@ TEST(Election, OneOfManyWinsAndItsSuccessorFindsEveryWrite) {
   EXPECT_TRUE(term->take_records() == expected);
 }
 
-TEST(Election, ADeposedLeaderCanNeitherWriteNorConfirm) {
+TEST(Election, ADeposedLeaderCannotWrite) {
   TestCluster cluster;
   EtcdAccess access(cluster.file, nullptr);
   EtcdClient etcd(access);
-  for (const bool writes : {true, false}) {
-    const auto deposed = cluster.elect(0);
-    deposed->write({{"table", "first"}}, {});
-    etcd.call("lease/revoke", {{"ID", std::to_string(read_leader_key(etcd)->lease_id)}}, for_ms(5000));
-    EXPECT_EQ(fault_of([&] {
-                writes ? static_cast<void>(deposed->write({{"table", "late"}}, {})) : deposed->confirm();
-              }),
-              Fault::kStale);
-    EXPECT_FALSE(deposed->holds());
-    EXPECT_EQ(cluster.elect(1)->take_records(), (Records{{"table", "first"}}));
-  }
+  const auto deposed = cluster.elect(0);
+  deposed->write({{"table", "first"}}, {});
+  etcd.call("lease/revoke", {{"ID", std::to_string(read_leader_key(etcd)->lease_id)}}, for_ms(5000));
+  EXPECT_EQ(fault_of([&] { deposed->write({{"table", "late"}}, {}); }), Fault::kStale);
+  EXPECT_FALSE(deposed->holds());
+  EXPECT_EQ(cluster.elect(1)->take_records(), (Records{{"table", "first"}}));
 }
 
 TEST(Election, ATermOutlastsAPausedOrKilledMemberButNotALostQuorum) {
@@ -95,11 +90,11 @@ TEST(Election, ATermOutlastsAPausedOrKilledMemberButNotALostQuorum) {
   const size_t killed = cluster.etcd_leader();
   cluster.stop_etcd(killed);
   term->write({{"b", "2"}}, {});
-  term->confirm();
+  EXPECT_TRUE(term->holds());
 
   cluster.stop_etcd((killed + 1) % 3);
   EXPECT_EQ(fault_of([&] { cluster.node(1).leader(); }), Fault::kUnreachable);
-  EXPECT_EQ(fault_of([&] { term->confirm(); }), Fault::kStale);
+  EXPECT_EQ(fault_of([&] { term->write({{"c", "3"}}, {}); }), Fault::kStale);
   EXPECT_FALSE(term->holds());
 }
 

@@ -132,6 +132,7 @@ class EtcdMember::Supervisor {
         setup_.mark_disk_as_own();
         beacon_.reset();
       }
+      if (has_served) setup_.reserve_space();
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();
       if (steady_ms() - hopeful_ms < kAbandonAfterMs) continue;
       child.send(SIGKILL);

@@ -1,6 +1,7 @@
 // A member's folder holds etcd's own `member/` and a mark, `joined`: "1 " | that file's identity | LF.
 #include "cluster/etcd_setup.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 
 #include "catalog/file_identity.h"
@@ -57,6 +58,17 @@ void EtcdSetup::empty_disk() const {
   remove(config().dir / kMarkName);
   sync_folder(config().dir);
   remove_all(config().dir / kDataName);
+}
+
+void EtcdSetup::reserve_space() {
+  constexpr uint64_t kAheadBytes = 4 << 20;
+  const Path path = config().dir / kDataName / "snap" / "db";
+  const File file(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
+  if (!file.is_open()) return;
+  const std::pair state(file_identity(file), file.size());
+  if (state != reserved_for_ && ::fallocate(file.descriptor(), FALLOC_FL_KEEP_SIZE, 0,
+                                            static_cast<off_t>(state.second + kAheadBytes)) == 0)
+    reserved_for_ = state;
 }
 
 bool EtcdSetup::serves() { return etcd_.member_serves(index_, kProbeMs); }

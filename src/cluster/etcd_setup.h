@@ -21,6 +21,8 @@ class EtcdSetup {
   void mark_disk_as_own() const;
   void empty_disk() const;
 
+  // Claims disk space ahead of etcd's database, since etcd dies if it cannot grow that.
+  void reserve_space();
   bool serves();
   // Another member through which a quorum answers.
   std::optional<size_t> find_serving_peer();
@@ -38,6 +40,7 @@ class EtcdSetup {
   size_t index_;
   EtcdAccess access_;
   EtcdClient etcd_;
+  std::pair<uint64_t, uint64_t> reserved_for_;  // the database's identity and size
 };
 
 }  // namespace prefixsort

@@ -61,9 +61,12 @@ class AcceptedConnection final : public Connection {
   Charge charge_of(const Frame& header) override { return header.charge; }
 
   void on_frame(Frame frame) override {
-    serve_request(context(), peer(), std::move(frame), [weak = weak_from_this()](Frame reply) {
-      if (const auto connection = weak.lock()) connection->send(std::move(reply));
-    });
+    serve_request(
+        context(), peer(), std::move(frame),
+        [weak = weak_from_this()](Frame reply) {
+          if (const auto connection = weak.lock()) connection->send(std::move(reply));
+        },
+        weak_from_this());
   }
 
   // Strangers are not logged: they could fill the disk.
@@ -79,9 +82,11 @@ void serve_connection(NetworkContext& context, Socket socket) {
   std::make_shared<AcceptedConnection>(context, std::move(socket))->start();
 }
 
-void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver) {
+void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver,
+                   std::weak_ptr<const void> connection) {
   const auto incoming =
       std::make_shared<ServedRequest>(context, from, std::move(request), std::move(deliver));
+  incoming->connection = std::move(connection);
   try {
     if (!context.handler) fail(Fault::kUnreachable, "the node is not serving yet");
     context.handler(incoming);

@@ -8,6 +8,7 @@ namespace prefixsort {
 void serve_connection(NetworkContext& context, Socket socket);
 
 // Hands a request to the node's handler. `deliver` gets the reply once, on the network's thread.
-void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver);
+void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver,
+                   std::weak_ptr<const void> connection = {});
 
 }  // namespace prefixsort

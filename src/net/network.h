@@ -44,6 +44,7 @@ class Incoming {
   Peer from;
   Charge charge;
   std::string body;
+  std::weak_ptr<const void> connection;  // expires when it closes; none in a call to the node itself
 };
 
 struct CallOptions {

@@ -59,16 +59,9 @@ void check_stored_file(NodeContext& node, const pb::FileName& name) {
   });
 }
 
-void drop_stale_uploads(NodeContext& node) {
-  namespace fs = std::filesystem;
-  const auto limit =
-      fs::file_time_type::clock::now() - std::chrono::seconds(node.tasks.count() == 0 ? 60 : 600);
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(node.store.scratch(), ignored)) {
-    if (entry.path().extension() == kUploadSuffix && entry.last_write_time(ignored) < limit) {
-      fs::remove(entry.path(), ignored);
-    }
-  }
+void drop_upload(NodeContext& node, uint64_t upload) {
+  node.abandoned_uploads.add(upload);
+  const Draft discarded(upload_path(node, upload));
 }
 
 }  // namespace prefixsort

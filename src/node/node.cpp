@@ -56,10 +56,10 @@ void Node::run() {
       membership_.follow_election();
     });
   });
-  Scrubber scrubber(context_);
+  Scrubber scrubber(context_, catalog_);
   repeat(1s, [&] {
     slices_.close_idle();
-    drop_stale_uploads(context_);
+    uploads_.sweep();
     scrubber.step();
   });
 }
@@ -105,9 +105,11 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       });
       return true;
     case pb::Request::kWriteFile:
+      uploads_.note_page(request->write_file().upload(), *call);
       answer_on(files_, call, [=, this] { write_upload(context_, request->write_file()); });
       return true;
     case pb::Request::kSealFile:
+      uploads_.forget(request->seal_file().upload());
       answer_on(syncing_, call, [=, this] { seal_upload(context_, request->seal_file()); });
       return true;
     case pb::Request::kGetPlan:
@@ -205,7 +207,10 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer(call, [&] {
         pb::LeaderHint hint;
         if (const NodeId leader = membership_.leader(); leader != kNoNode) hint.set_node(leader);
-        hint.set_obstacle(catalog_.obstacle());
+        if (const std::optional<Error> obstacle = catalog_.obstacle()) {
+          hint.set_obstacle(obstacle->what());
+          hint.set_disk_obstacle(obstacle->fault() == Fault::kDisk);
+        }
         return hint;
       });
       return true;
@@ -222,12 +227,15 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer_on(copies_, call, [=, this] { check_stored_file(context_, request->check_file()); });
       return true;
     case pb::Request::kLoadLocal:
-      // It takes a sort's turn, and so its memory. The leader knows nothing of it, and so cannot call it off.
+      // It takes a sort's turn, and so its memory.
       answer_on(sorting_, call, [=, this] {
         const pb::LoadLocal& load = request->load_local();
+        LoadWatch watch(
+            context_.network, load.job(), [this] { return membership_.leader(); },
+            2 * heartbeat_ms(context_.cluster.get()->nodes.size()));
         return load_local(
             context_.network, context_.self.node, list_own_files(context_, load.pattern()), load,
-            context_.store.scratch(), [] {}, context_.limits.window_bytes);
+            context_.store.scratch(), [&] { watch.check(); }, context_.limits.window_bytes);
       });
       return true;
     default:

@@ -3,6 +3,7 @@
 #include "base/workers.h"
 #include "node/membership.h"
 #include "node/slice_server.h"
+#include "node/upload_watch.h"
 
 namespace prefixsort {
 
@@ -30,6 +31,7 @@ class Node {
   Catalog catalog_;
   Membership membership_{context_, catalog_};
   SliceServer slices_{context_};
+  UploadWatch uploads_{context_};
   uint64_t epoch_ = 0;  // only the network's thread uses it
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/catalog.h"
 #include "node/context.h"
 
 namespace prefixsort {
@@ -7,13 +8,15 @@ namespace prefixsort {
 // Reads the node's files over and over at a gentle pace, so that rot is found while another copy is good.
 class Scrubber {
  public:
-  explicit Scrubber(NodeContext& node) : node_(node) {}
+  Scrubber(NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
 
   // Checks some files, if they are due and the node has nothing else to do.
   void step();
 
  private:
   NodeContext& node_;
+  Catalog& catalog_;
+  int64_t catalog_due_ms_ = steady_ms();
   std::vector<pb::FileName> unchecked_;
   int64_t due_ms_ = steady_ms();
   int64_t round_started_ms_ = steady_ms();

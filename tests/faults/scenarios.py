@@ -144,6 +144,7 @@ def all_disks_full(bed: Testbed, client: Client) -> None:
         node.disk.order("full")
     failed = client.submit("t", FIRST, "shared", must_succeed=False)
     expect(failed["code"] == 1 and "No space left" in failed["errors"], f"unclear: {failed['errors']}")
+    expect(failed["end"] - failed["start"] < 40, "the error was slow to come")
     for node in bed.nodes:
         node.disk.revoke("full")
     client.await_everyone()
@@ -173,6 +174,70 @@ def job_too_large_for_the_disks(bed: Testbed, client: Client) -> None:
     # Well before a partial upload would be dropped as stale.
     await_true(space_is_free, "free space", limit_s=20)
     expect_table(client, "u", client.submit("u", small, "upload")["job"])
+
+
+@scenario
+def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
+    """All nodes and etcd members share one real file system, which another program keeps full."""
+    bed.kill(bed.nodes)
+    disks = bed.root / "disks"
+    tool("mount", "-t", "tmpfs", "-o", "size=500m", "small", disks)
+    client.await_everyone()
+    for table in ("t", "u"):
+        client.submit(table, FIRST, "shared", "--mirror", "before-commit")
+    kept = client.ls("u")["json"]["job"]
+
+    def fill() -> None:
+        with contextlib.suppress(OSError), (disks / "filler").open("ab", buffering=0) as filler:
+            while filler.write(bytes(1 << 20)):
+                pass
+
+    bed.record.add("fault", name="fill_disk", machines=bed.machines)
+    # Records of some kilobytes, so that the keepers' files and etcd's must grow.
+    for _ in range(20):
+        fill()
+        client.run(
+            "filling",
+            "submit",
+            "v",
+            "--shared",
+            bed.inputs / ("x/" * 1500),
+            must_succeed=False,
+            kill_after_s=5,
+        )
+    client.rm("t")
+    await_true(lambda: {p.parent.name for n in bed.nodes for p in n.disk.files()} == {kept}, "free space")
+    fill()
+    bed.kill([bed.leader()])
+    fill()
+    client.rm("u")
+    client.cat("u")
+
+
+@scenario
+def a_cancelled_local_load_stops(bed: Testbed, client: Client) -> None:
+    """No chunk can be synced, so the load would hold each node's turn to sort for minutes."""
+    with held(bed.nodes, ".upload"), ThreadPoolExecutor(1) as pool:
+        pending = pool.submit(client.load, FIRST, local=True, must_succeed=False)
+        await_true(lambda: all(node.disk.sprung() for node in bed.nodes), "the load to start")
+        client.run("cancel_load", "job", "cancel", client.poll("job", "list")["jobs"][0]["job"])
+        expect("cancelled" in pending.result()["errors"], f"unclear: {pending.result()['errors']}")
+        words = ["load", "next", "--local", bed.inputs / "absent"]
+        following = client.run("next_load", *words, must_succeed=False, kill_after_s=15)
+        expect("matches no file" in following["errors"], "the next load had to wait")
+    await_no_files(bed)
+
+
+@scenario
+def scrub_finds_rot_in_the_catalogue(bed: Testbed, client: Client) -> None:
+    job = client.submit("t", ("url", 4, 1000), "shared")["job"]
+    await_keepers(bed, client)
+    records = bed.keepers[0].disk.folder / "catalog" / "records"
+    inode = records.stat().st_ino
+    bed.record.add("fault", name="rot_catalogue", machines=[bed.keepers[0].machine])
+    bed.keepers[0].disk.flip_bit(records, Random(0))
+    await_true(lambda: records.stat().st_ino != inode, "the copy to be replaced", limit_s=30)
+    expect_table(client, "t", job)
 
 
 @scenario

@@ -1,0 +1,43 @@
+#include "catalog/reserve.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace prefixsort {
+
+namespace fs = std::filesystem;
+
+void Reserve::refill(uint64_t bytes) const {
+  std::error_code error;
+  const fs::space_info disk = fs::space(path_.parent_path(), error);
+  if (error || disk.available == 0) return;
+  try {
+    const File file = File::open_for_writing(path_);
+    const uint64_t held_bytes = file.size();
+    bytes = std::min({bytes, disk.capacity / 16, held_bytes + disk.available});
+    if (bytes > held_bytes) ::posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
+  } catch (const Error&) {
+    // The next refill tries again.
+  }
+}
+
+// It is released in small steps, since whatever filled the disk would take the rest.
+void Reserve::draw_for(const std::function<void()>& write) const {
+  for (uint64_t step_bytes = 8 << 10;; step_bytes *= 2) {
+    try {
+      write();
+      return;
+    } catch (const Error& refusal) {
+      std::error_code error;
+      const uint64_t held_bytes = fs::file_size(path_, error);
+      if (refusal.fault() != Fault::kDisk || error || held_bytes == 0) throw;
+      fs::resize_file(path_, held_bytes - std::min(held_bytes, step_bytes), error);
+      if (error) throw;
+    }
+  }
+}
+
+}  // namespace prefixsort

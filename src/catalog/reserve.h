@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+// Disk space set aside in a file without content, for writes that must work on a full disk. Removing a
+// table is such a write.
+class Reserve {
+ public:
+  explicit Reserve(Path path) : path_(std::move(path)) {}
+
+  // Grows it towards `bytes`, as far as the disk has room, and to a sixteenth of the disk at most.
+  void refill(uint64_t bytes) const;
+  // Runs `write`, and again with more of the space released for as long as the disk refuses it.
+  void draw_for(const std::function<void()>& write) const;
+
+ private:
+  Path path_;
+};
+
+}  // namespace prefixsort
