@@ -82,6 +82,15 @@ def test_order_is_bytewise_in_any_locale(threads):
     assert output_of("--parallel", threads, "-u", **options) == lines(sorted(set(keys)))
 
 
+@pytest.mark.parametrize("size, width", [(2 * MIB - 64, 64), (2 * MIB, 64), (3 * MIB + 64, 64), (MIB, 2)])
+def test_input_near_the_size_that_is_sorted_in_one_piece(tmp_path, size, width):
+    keys = [b"%d" % (at * 7 % 10) * (width - 1) for at in range(size // width)]
+    for memory in ["1G", "1M"]:
+        assert output_of("-S", memory, input=lines(keys)) == lines(sorted(keys))
+    packed = write(tmp_path / "keys.gz", gzip.compress(lines(keys), 1))
+    assert output_of(packed, "-u") == lines(sorted(set(keys)))
+
+
 def test_files_standard_input_and_gzip_stay_apart(tmp_path):
     plain = write(tmp_path / "plain", b"d\nb")
     packed = write(tmp_path / "packed.gz", gzip.compress(b"e\na"))

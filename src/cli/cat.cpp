@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -10,6 +12,15 @@ struct CatOptions {
   std::string table;
   Selection selection;
 };
+
+// Replies are freed as fast as they come, and giving that memory back would cost a fault for each page.
+void keep_freed_memory() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no threads yet
+  ::mallopt(M_ARENA_MAX, 1);
+  ::mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
 
 void define_cat(CLI::App& program) {
   auto options = std::make_shared<CatOptions>();
@@ -25,12 +36,13 @@ void define_cat(CLI::App& program) {
   const auto take_to = [&selection](const std::string& key) { selection.bounds.to = key; };
   command.add_option_function<std::string>("--to", take_to, "Only keys below this one")->type_name("KEY");
   command.callback([options, load_cluster = add_cluster_option(command)] {
+    keep_freed_memory();
     ClusterClient client(load_cluster());
     TableRead(client, options->table, options->selection).write_lines(write_to_output);
   });
 }
 
-const Command cat_command(define_cat);
+const Command cat_command(define_cat, "cat");
 
 }  // namespace
 }  // namespace prefixsort

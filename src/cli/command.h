@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <string_view>
 
 namespace prefixsort {
 
@@ -8,7 +9,8 @@ namespace prefixsort {
 // work and reports failure by throwing an Error: kUsage exits with 2, any other with 1.
 struct Command {
   using Define = void (*)(CLI::App& program);
-  explicit Command(Define define) noexcept;
+  // Defining all commands takes as long as a small sort. One that gives its `name` starts without the others.
+  explicit Command(Define define, std::string_view name = {}) noexcept;
 };
 
 }  // namespace prefixsort

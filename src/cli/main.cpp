@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <csignal>
 #include <vector>
 
@@ -7,8 +8,13 @@
 namespace prefixsort {
 namespace {
 
-std::vector<Command::Define>& definitions() {
-  static std::vector<Command::Define> all;
+struct Definition {
+  Command::Define define;
+  std::string_view name;
+};
+
+std::vector<Definition>& definitions() {
+  static std::vector<Definition> all;
   return all;
 }
 
@@ -16,7 +22,13 @@ int run(int argc, char** argv) {
   CLI::App program("Sorts newline-delimited keys, on one machine or a cluster.", "prefixsort");
   program.set_version_flag("--version", PREFIXSORT_VERSION);
   program.require_subcommand(1);
-  for (const Command::Define define : definitions()) define(program);
+  const auto is_named = [&](const Definition& one) {
+    return argc > 1 && !one.name.empty() && one.name == argv[1];
+  };
+  const bool alone = std::ranges::any_of(definitions(), is_named);
+  for (const Definition& one : definitions()) {
+    if (!alone || is_named(one)) one.define(program);
+  }
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -27,7 +39,7 @@ int run(int argc, char** argv) {
 
 }  // namespace
 
-Command::Command(Define define) noexcept { definitions().push_back(define); }
+Command::Command(Define define, std::string_view name) noexcept { definitions().push_back({define, name}); }
 
 }  // namespace prefixsort
 

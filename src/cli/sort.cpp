@@ -68,7 +68,7 @@ void run(Arguments& arguments) {
   }
 }
 
-const Command kSort([](CLI::App& program) {
+void define_sort(CLI::App& program) {
   auto arguments = std::make_shared<Arguments>();
   SortOptions& options = arguments->options;
   options.threads = std::min(usable_cores(), kMostDefaultThreads);
@@ -103,7 +103,9 @@ const Command kSort([](CLI::App& program) {
   command->add_flag("--skip-cdx-header", options.skip_header,
                     "Drop \" CDX\" and \"!\" lines that start a file");
   command->callback([arguments] { run(*arguments); });
-});
+}
+
+const Command sort_command(define_sort, "sort");
 
 }  // namespace
 }  // namespace prefixsort

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kInformants = 3;
 constexpr size_t kHintTag = SIZE_MAX;
 constexpr int64_t kHintTimeoutMs = 3'000;
+constexpr int64_t kFirstSearchMs = 20;
 constexpr int64_t kSearchEveryMs = 150;
 constexpr int64_t kDoubtAfterMs = 1'000;
 constexpr int64_t kRepeatAfterMs = 20'000;
@@ -71,11 +72,14 @@ class ClusterClient::LeaderCall {
   void search() {
     pb::Request request;
     request.mutable_find_leader();
-    for (size_t asked = 0; asked < kInformants; ++asked) {
+    // Each informant costs a handshake, and one is nearly always enough.
+    const bool is_first = next_search_ms_ == 0;
+    for (size_t asked = 0; asked < (is_first ? 1 : kInformants); ++asked) {
       const auto node = static_cast<NodeId>(client_.next_informant_++ % client_.cluster_.nodes.size());
       calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs});
     }
-    next_search_ms_ = steady_ms() + (candidates_.empty() ? kSearchEveryMs : kDoubtAfterMs / 2);
+    const int64_t pause_ms = is_first ? kFirstSearchMs : kSearchEveryMs;
+    next_search_ms_ = steady_ms() + (candidates_.empty() ? pause_ms : kDoubtAfterMs / 2);
   }
 
   void take_hint(const Reply& reply) {

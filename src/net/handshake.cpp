@@ -13,15 +13,14 @@
 #include "net/handshake.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
-#include <openssl/sha.h>
+#include <unistd.h>
 
 #include <bit>
 #include <cstring>
 
 #include "base/varint.h"
 #include "net/frame.h"
+#include "net/hmac.h"
 
 namespace prefixsort {
 namespace {
@@ -73,8 +72,7 @@ uint64_t decode_word(std::string_view bytes) {
 
 std::string make_nonce() {
   std::string nonce(kWordBytes, '\0');
-  invariant(RAND_bytes(reinterpret_cast<unsigned char*>(nonce.data()), kWordBytes) == 1,
-            "the system gives random bytes");
+  invariant(::getentropy(nonce.data(), kWordBytes) == 0, "the system gives random bytes");
   return nonce;
 }
 
@@ -187,13 +185,7 @@ bool Handshake::await_proof(std::string_view& input) {
 }
 
 std::string Handshake::sign(char purpose, std::string_view bytes) const {
-  const std::string message = purpose + std::string(bytes);
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  invariant(HMAC(EVP_sha256(), options_.secret.data(), static_cast<int>(options_.secret.size()),
-                 reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                 reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr,
-            "OpenSSL offers HMAC-SHA-256");
-  return digest;
+  return hmac_sha256(options_.secret, purpose + std::string(bytes));
 }
 
 std::string Handshake::prove(char purpose, std::string_view bytes) const {

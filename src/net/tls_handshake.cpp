@@ -85,8 +85,8 @@ struct TlsHandshake::Hooks {
 
   // One choice of everything, because each one offered is bytes in every handshake.
   static SSL_CTX* make_context() {
-    // The host's configuration has no say, and threads may outlive main.
-    OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+    // Threads may outlive main. The host's configuration is loaded, since HTTPS and etcd's TLS follow it.
+    OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
     SSL_CTX* context = SSL_CTX_new(TLS_method());
     invariant(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&

@@ -31,7 +31,8 @@ bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
   ReaderPool::Loan input(readers);
   while (read_bytes_ < goal_bytes && free_bytes() >= kReadBytes) {
     const size_t got = input.read(pages_.data() + read_bytes_, kReadBytes);
-    if (got == 0) break;
+    input_ended_ = got == 0;
+    if (input_ended_) break;
     read_bytes_ += got;
     index_lines();
   }

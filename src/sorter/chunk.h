@@ -24,6 +24,8 @@ class Chunk {
   size_t bytes() const { return indexed_bytes_; }
   // Whether lines were read that the next `fill` will take first.
   bool has_leftover() const { return indexed_bytes_ < read_bytes_; }
+  // Whether it holds the last lines of the input.
+  bool is_last() const { return input_ended_ && !has_leftover(); }
   // The result is valid until the next `fill`.
   SortedKeyCursor sort();
 
@@ -35,6 +37,7 @@ class Chunk {
   Pages pages_;
   size_t read_bytes_ = 0;
   size_t indexed_bytes_ = 0;
+  bool input_ended_ = false;
   KeyRef* keys_;
 };
 

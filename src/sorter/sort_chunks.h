@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
+#include "sorter/chunk.h"
 #include "sorter/reader_pool.h"
 #include "sorter/run_store.h"
 #include "strings/sort_keys.h"
@@ -23,7 +25,9 @@ struct ChunkPlan {
 ChunkPlan plan_chunks(uint64_t memory_bytes, size_t most_threads, uint64_t own_bytes);
 
 // Sorts the input in chunks, and has `write` turn each into a run on the thread that sorted it.
+// `first`, if given, has been filled already.
 std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
-                             const std::function<Run(SortedKeyCursor&)>& write);
+                             const std::function<Run(SortedKeyCursor&)>& write,
+                             std::unique_ptr<Chunk> first = nullptr);
 
 }  // namespace prefixsort

@@ -18,6 +18,8 @@ namespace {
 
 constexpr uint64_t kProgramBytes = 6 << 20;  // code, stacks and the allocator's slack
 constexpr uint64_t kLeastShareBytes = 256 << 10;
+// Up to this size, threads and runs cost more than they save.
+constexpr uint64_t kSmallInputBytes = 2 << 20;
 // A chunk of this size mostly stays in the cache. They grow beyond it only to keep the merge narrow.
 constexpr uint64_t kWantedChunkBytes = 24 << 20;
 constexpr uint64_t kWantedRuns = 256;
@@ -88,11 +90,20 @@ void sort_files(const SortOptions& options) {
   std::deque<LineReader> readers;
   while (readers.size() < plan.threads) readers.emplace_back(input.pieces(), reading);
   ReaderPool pool(pointers_to(readers));
-  std::vector<Run> runs =
-      sort_chunks(pool, plan, [&](SortedKeyCursor& keys) { return store.write(keys, [](const Entry&) {}); });
-  readers.clear();
-
-  print_runs(std::move(runs), store, output, {memory_bytes, options.threads, options.unique});
+  std::unique_ptr<Chunk> first;
+  if (expected_bytes < kSmallInputBytes) {
+    first = std::make_unique<Chunk>(plan.chunk_memory_bytes);
+    first->fill(pool, kSmallInputBytes);
+  }
+  if (first && first->is_last()) {
+    Turns turns;
+    LineWriter(output, turns, 0, options.unique).write_stretch(0, first->sort());
+  } else {
+    const auto write = [&](SortedKeyCursor& keys) { return store.write(keys, [](const Entry&) {}); };
+    std::vector<Run> runs = sort_chunks(pool, plan, write, std::move(first));
+    readers.clear();
+    print_runs(std::move(runs), store, output, {memory_bytes, options.threads, options.unique});
+  }
   output.commit(options.inputs);
 }
 
