@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -29,6 +30,7 @@ from .rig.workload import Workload, deal_shards
 
 Figures = dict[str, Any]
 LIMIT_S = 1800
+MIRROR_MODES = ("never", "after-commit", "before-commit")
 REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes")
 
 
@@ -193,30 +195,40 @@ def _commit_and_settle(mirror: str, case: Case) -> list[Figures]:
     return list(table["parts"])
 
 
-def _destroy(case: Case, victim: int) -> None:
+def _destroy(case: Case, victim: int, silently: bool = False) -> None:
+    """A machine that is gone for real does not even refuse connections."""
     folder = case.folders()[victim]
+    if silently:
+        case.testbed.cut_off(victim)
     FAULTS["kill"](case.testbed, victim)
     case.start_s = time.monotonic()
     shutil.rmtree(folder)
 
 
-def _repair(mirror: str, case: Case) -> None:
+def _repair(mirror: str, silently: bool, case: Case) -> None:
     """Times count from the loss. The last part that the machine held is the last to be rebuilt."""
     parts = _commit_and_settle(mirror, case)
     victim = case.pick(leader=False)
     held = [part["part"] for part in parts if f"n{victim}" in part["nodes"]]
     other = next(part["part"] for part in parts if part["part"] not in held)
-    _destroy(case, victim)
+    _destroy(case, victim, silently)
 
     def read(name: str, part: int) -> None:
-        run(["sh", "-c", '"$@" >/dev/null', "sh", *case.product.command("cat", TABLE, "--part", str(part))])
-        case.note_time(name)
+        command = case.product.command("cat", TABLE, "--part", str(part))
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as reader:
+            assert reader.stdout
+            reader.stdout.read(1)
+            case.note_time(f"begin_{name}")
+            reader.stdout.read()
+        if reader.returncode != 0:
+            raise BenchError(f"part {part} could not be read")
+        case.note_time(f"read_{name}")
 
     def at_risk() -> bool:
         return bool(case.product.ask("ls", "--json")["tables"][0]["at_risk"])
 
     with ThreadPoolExecutor() as pool:
-        probes = {"read_other_s": other, "read_first_lost_s": held[0], "read_last_lost_s": held[-1]}
+        probes = {"other_s": other, "first_lost_s": held[0], "last_lost_s": held[-1]}
         reads = pool.map(read, probes, probes.values())
         wait_until(at_risk, "the loss to be seen")
         wait_until(lambda: not at_risk(), "the repair", LIMIT_S)
@@ -238,8 +250,9 @@ CASES: dict[str, Callable[[Case], None]] = {
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
     "restart-all": _restart_all,
-    **{f"repair-{mode}": partial(_repair, mode) for mode in ("never", "after-commit", "before-commit")},
-    **{f"read-{mode}": partial(_degraded_read, mode) for mode in ("never", "after-commit", "before-commit")},
+    **{f"repair-{mode}": partial(_repair, mode, False) for mode in MIRROR_MODES},
+    **{f"repair-silent-{mode}": partial(_repair, mode, True) for mode in MIRROR_MODES},
+    **{f"read-{mode}": partial(_degraded_read, mode) for mode in MIRROR_MODES},
 }
 
 

@@ -233,9 +233,12 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
         LoadWatch watch(
             context_.network, load.job(), [this] { return membership_.leader(); },
             2 * heartbeat_ms(context_.cluster.get()->nodes.size()));
-        return load_local(
-            context_.network, context_.self.node, list_own_files(context_, load.pattern()), load,
-            context_.store.scratch(), [&] { watch.check(); }, context_.limits.window_bytes);
+        const auto check = [&] {
+          if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
+          watch.check();
+        };
+        return load_local(context_.network, context_.self.node, list_own_files(context_, load.pattern()),
+                          load, context_.store.scratch(), check, context_.limits.window_bytes);
       });
       return true;
     default:

@@ -217,15 +217,22 @@ def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
 @scenario
 def a_cancelled_local_load_stops(bed: Testbed, client: Client) -> None:
     """No chunk can be synced, so the load would hold each node's turn to sort for minutes."""
+
+    def expect_free_nodes() -> None:
+        words = ["load", "next", "--local", bed.inputs / "absent"]
+        following = client.run("next_load", *words, must_succeed=False, kill_after_s=15)
+        expect("matches no file" in following["errors"], "the next load had to wait")
+
     with held(bed.nodes, ".upload"), ThreadPoolExecutor(1) as pool:
         pending = pool.submit(client.load, FIRST, local=True, must_succeed=False)
         await_true(lambda: all(node.disk.sprung() for node in bed.nodes), "the load to start")
         client.run("cancel_load", "job", "cancel", client.poll("job", "list")["jobs"][0]["job"])
         expect("cancelled" in pending.result()["errors"], f"unclear: {pending.result()['errors']}")
-        words = ["load", "next", "--local", bed.inputs / "absent"]
-        following = client.run("next_load", *words, must_succeed=False, kill_after_s=15)
-        expect("matches no file" in following["errors"], "the next load had to wait")
+        expect_free_nodes()
     await_no_files(bed)
+    with held(bed.nodes, ".upload"):
+        client.load(FIRST, local=True, kill_after_s=2)
+        expect_free_nodes()
 
 
 @scenario
