@@ -33,7 +33,7 @@ def payload_bytes(testbed: Testbed) -> int:
     """TCP payload sent from node to node since the reset, on every port, retransmissions included."""
     total = 0
     for node in testbed.nodes:
-        listing = json.loads(run(node.wrap(["nft", "-j", "list", "ruleset"])))["nftables"]
+        listing = json.loads(run(node.wrap(["nft", "-j", "list", "table", "ip", "bench"])))["nftables"]
         counters = [entry["rule"]["expr"][-1]["counter"] for entry in listing if "rule" in entry]
         for words, counter in zip(TCP_HEADER_WORDS, counters, strict=True):
             total += counter["bytes"] - counter["packets"] * (IP_HEADER_BYTES + 4 * words)

@@ -23,20 +23,20 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   job_.picker.update(now_ms);
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
+    count_votes();
     find_straggler();
+    if (scheduler_) scheduler_->note_holdup(suspect_);
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_lineup());
   if (scheduler_ && job_.failure.empty())
-    scheduler_->advance(plan_shared_ && lineup() ? &*lineup() : nullptr);
+    scheduler_->advance(job_.plan_epoch != 0 && lineup() ? &*lineup() : nullptr);
   return std::exchange(job_.commands, {});
 }
 
-// One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
-void JobMachine::find_straggler() {
-  const size_t nodes = job_.world.nodes.size();
-  const auto& current = lineup();
-  if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
+// The suspect is the origin that half of the owners wait on.
+void JobMachine::count_votes() {
+  const size_t nodes = scheduler_ ? job_.world.nodes.size() : 0;
   std::map<NodeId, size_t> votes;
   size_t voters = 0;
   for (NodeId node = 0; node < nodes; ++node) {
@@ -48,6 +48,14 @@ void JobMachine::find_straggler() {
   const NodeId named =
       most != votes.end() && most->second >= std::max<size_t>(2, voters / 2) ? most->first : kNoNode;
   if (std::exchange(suspect_, named) != named) suspect_since_ms_ = job_.now_ms;
+}
+
+// One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
+void JobMachine::find_straggler() {
+  const size_t nodes = job_.world.nodes.size();
+  const auto& current = lineup();
+  const NodeId named = suspect_;
+  if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
   if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
 
   // An origin with far more than its share is busy, not slow.

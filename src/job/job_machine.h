@@ -14,7 +14,7 @@ class JobMachine {
 
   // Events. Changes to the world and to the files need none: `advance` sees them.
   void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
-  void plan_is_shared() { plan_shared_ = true; }
+  void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
   void note_crash() { job_.crashed = true; }
   // At the verdict: returns the nodes that have spoilt more work than the bound has room for, if any. They
   // count as lost.
@@ -26,7 +26,9 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   const std::string& failure() const { return job_.failure; }
-  bool wants_plan() const { return !plan_shared_ && lineup() && (!scheduler_ || scheduler_->needs_lineup()); }
+  bool wants_plan() const {
+    return job_.plan_epoch == 0 && lineup() && (!scheduler_ || scheduler_->needs_lineup());
+  }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;
 
@@ -37,13 +39,13 @@ class JobMachine {
   void describe_progress(pb::JobView& view) const;
 
  private:
+  void count_votes();
   void find_straggler();
   void watch_patience();
 
   JobSetting job_;
   Sourcing sourcing_;
   std::optional<Scheduler> scheduler_;
-  bool plan_shared_ = false;
   std::string waiting_for_;
   int64_t waiting_since_ms_ = 0;
   std::vector<NodeId> stragglers_;

@@ -21,6 +21,7 @@ struct JobSetting {
 
   NodePicker picker{world};
   int64_t now_ms = 0;
+  uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;
   bool crashed = false;  // a node died or was declared lost, so the bound on sorting bytes no longer holds

@@ -1,7 +1,7 @@
 #include "job/node_picker.h"
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 namespace prefixsort {
 namespace {
@@ -12,7 +12,25 @@ constexpr uint32_t kGroupMachines = 4;
 
 void NodePicker::update(int64_t now_ms) {
   now_ms_ = now_ms;
-  if (standing_.size() == world_.nodes.size()) return;
+  if (standing_.size() != world_.nodes.size()) form_groups();
+  if (std::exchange(seen_version_, world_.version) != world_.version) note_returns();
+}
+
+// A node that was lost for being slow comes back as soon as it is left alone, and would then hold up the last
+// ranges. Where the rest can easily do its share, it sits out for a while.
+void NodePicker::note_returns() {
+  constexpr int64_t kProbationMs = 20'000;
+  const size_t doubtful = std::ranges::count_if(standing_, [&](const Standing& standing) {
+    return standing.away || standing.probation_until_ms > now_ms_;
+  });
+  for (NodeId node = 0; node < standing_.size(); ++node) {
+    const bool returned = std::exchange(standing_[node].away, !world_.up(node)) && world_.up(node);
+    if (returned && 8 * doubtful <= standing_.size())
+      standing_[node].probation_until_ms = now_ms_ + kProbationMs;
+  }
+}
+
+void NodePicker::form_groups() {
   standing_.resize(world_.nodes.size());
   const uint32_t machines = std::ranges::max(world_.nodes, {}, &NodeView::machine).machine + 1;
   groups_.assign(std::max(1U, machines / kGroupMachines) + 1, {});

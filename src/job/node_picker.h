@@ -15,7 +15,11 @@ class NodePicker {
   // Call before the rest, whenever time has passed or the world has changed.
   void update(int64_t now_ms);
 
-  bool usable(NodeId node) const { return world_.keeps(node) && !standing_[node].slow && rested(node); }
+  // Whether the node should get new work, once it is rested.
+  bool trusted(NodeId node) const {
+    return world_.keeps(node) && !slow(node) && standing_[node].probation_until_ms <= now_ms_;
+  }
+  bool usable(NodeId node) const { return trusted(node) && rested(node); }
   bool rested(NodeId node) const {
     return node >= standing_.size() || standing_[node].rest_until_ms <= now_ms_;
   }
@@ -41,15 +45,20 @@ class NodePicker {
     unsigned failures = 0;
     int64_t rest_until_ms = 0;
     bool slow = false;
+    bool away = false;
+    int64_t probation_until_ms = 0;
     size_t turn = 0;
     std::map<NodeId, int64_t> cut_until_ms;  // by peer
     unsigned cuts = 0;
   };
+  void form_groups();
+  void note_returns();
   template <typename Nodes>
   NodeId next_of(const Nodes& nodes, NodeId from, size_t& turn) const;
 
   const World& world_;
   int64_t now_ms_ = 0;
+  uint64_t seen_version_ = 0;
   std::vector<Standing> standing_;
   std::vector<std::vector<NodeId>> groups_;
 };

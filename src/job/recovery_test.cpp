@@ -132,6 +132,36 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
   run_until([&] { return commands(pb::Request::kRebuild) > kRanges / kNodes / 2; });
 }
 
+TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.7);
+  nodes_.alter(3).paused = true;
+  run_until([&] { return commands(pb::Request::kProtect) > 0; });
+  EXPECT_TRUE(leader_->world().up(3));
+  for (const NodeCommand& command : commands_) {
+    if (!command.request.has_protect()) continue;
+    EXPECT_EQ(command.counter, Counter::kSort);
+    EXPECT_GT(command.request.protect().cap_bytes(), 0U);
+    EXPECT_TRUE(command.request.protect().parcel().without_order());
+  }
+  nodes_.alter(3).paused = false;
+  run_to_commit();
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, ANodeThatReturnsGetsNoRangesAtFirst) {
+  start(pb::INPUT_SHARED);
+  run_to_share(0.3);
+  nodes_.alter(3).paused = true;
+  run_until([&] { return !leader_->world().up(3); });
+  nodes_.alter(3).paused = false;
+  commands_.clear();
+  run_to_commit();
+  EXPECT_TRUE(leader_->world().up(3));
+  for (const NodeCommand& command : commands_)
+    EXPECT_FALSE(command.request.has_run_range() && command.node == 3);
+}
+
 TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
   start(pb::INPUT_SHARED);
   run_to_share(0.7);

@@ -3,10 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "exchange/ledger.h"
-#include "job/plan_budget.h"
-#include "protocol/timing.h"
-
 namespace prefixsort {
 
 Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
@@ -46,9 +42,9 @@ void Scheduler::advance(const Lineup* lineup) {
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
-    for (uint32_t number = 0; number < ranges_.size(); ++number) review(number);
+    for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {
-    for (const uint32_t number : numbers) review(number);
+    for (const uint32_t number : numbers) review(number, false);
   }
   recover(lineup != nullptr);
   if (lineup == nullptr) return;
@@ -57,7 +53,7 @@ void Scheduler::advance(const Lineup* lineup) {
   if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
 }
 
-void Scheduler::review(uint32_t number) {
+void Scheduler::review(uint32_t number, bool new_world) {
   Range& range = ranges_.at(number);
   uint64_t best = 0;
   Assessment state;
@@ -74,7 +70,8 @@ void Scheduler::review(uint32_t number) {
   if (state.safety <= Safety::kExposed) range.holder = state.node;
   for (const uint64_t task : safe ? range.tasks : Ids()) {
     Work& work = work_.at(task);
-    if (work.attempt != best && !std::exchange(work.called_off, true)) job_.call_off(work.node, work.attempt);
+    // A node that is back can make a spare needless.
+    if (work.attempt != best || (new_world && work.protects)) call_off(work);
   }
   if (safe || !range.tasks.empty()) return;
   // A range that will not rebuild can still be done afresh.
@@ -136,12 +133,18 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
   return command.has_value();
 }
 
-void Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
-  const Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
+void Scheduler::call_off(Work& work) {
+  if (!std::exchange(work.called_off, true)) job_.call_off(work.node, work.attempt);
+}
+
+Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
+  Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
+  work.protects = command.request.has_protect();
+  if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
   if (work.holds_slot) ++load_[work.node];
   const uint64_t task = job_.issue(std::move(command));
-  work_[task] = work;
   ranges_[number].tasks.push_back(task);
+  return work_[task] = work;
 }
 
 void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes) {
@@ -153,6 +156,7 @@ void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineu
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
+  run.set_plan_epoch(job_.plan_epoch);
   *run.mutable_lineup() = intake_->spread().sources_to_ask(number);
   *run.mutable_input() = lineup.input;
   *run.mutable_layout() = job_.record.spec().layout();
@@ -169,7 +173,7 @@ std::vector<NodeId> Scheduler::owners() const {
   size_t whole = 0;
   for (size_t step = 0; step < load_.size(); ++step) {
     const auto node = static_cast<NodeId>((job_.record.id() + step) % load_.size());
-    if (!job_.world.keeps(node) || job_.picker.slow(node)) continue;
+    if (!job_.picker.trusted(node)) continue;
     ++keeping;
     whole += job_.picker.reaches_all(node) ? 1 : 0;
     if (load_[node] < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
@@ -192,68 +196,9 @@ void Scheduler::hand_out(const Lineup& lineup) {
   }
 }
 
-bool Scheduler::mostly_idle() const {
-  std::vector<bool> working(load_.size());
-  for (const auto& [task, work] : work_) working[work.node] = true;
-  return std::ranges::count(working, true) <= std::max<ptrdiff_t>(1, std::ssize(working) / 4);
-}
-
-void Scheduler::race(const Lineup& lineup) {
-  next_race_ms_ = job_.now_ms + survey_ms(load_.size());
-  if (measured_weight_ == 0) return;
-  constexpr unsigned kMostRaces = 2;
-  const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
-  // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
-  const bool quiet = mostly_idle();
-  const uint64_t slack = quiet ? 1 : 2;
-  std::vector<NodeId> idle = owners();
-  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0; });
-  for (uint32_t number = 0; number < ranges_.size(); ++number) {
-    Range& range = ranges_[number];
-    if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
-    const Work& latest = work_.at(range.tasks.back());
-    // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
-    if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
-    const uint64_t usual_ms =
-        std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);
-    if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
-
-    // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
-    const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
-    const uint64_t cap_bytes =
-        (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
-    const uint64_t cost_bytes =
-        ((cap_bytes + kSliceCostBytes + kHandshakeBytes) * sources) + range_cost_bytes(lineup);
-    // A straggler is not waited for, whatever that costs.
-    const bool capped = !job_.crashed && !job_.picker.slow(latest.node);
-    if (capped && cost_bytes > unspent_bytes_) continue;
-    const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
-    if (racer == idle.end()) return;
-    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
-    ++range.races;
-    ++races_;
-    start_attempt(number, *racer, lineup, capped ? cap_bytes : 0);
-    idle.erase(racer);
-  }
-}
-
 void Scheduler::free_slot(uint64_t task) {
   const auto found = work_.find(task);
   if (found != work_.end() && std::exchange(found->second.holds_slot, false)) --load_[found->second.node];
-}
-
-void Scheduler::measure(const Work& work) {
-  Range& range = ranges_[work.range];
-  const auto attempt = job_.files.attempts.find(work.attempt);
-  if (range.races > 0 || attempt == job_.files.attempts.end() || std::exchange(range.measured, true)) return;
-  const pb::SegmentNote& note = attempt->second.note;
-  ++measured_ranges_;
-  measured_weight_ += range.weight;
-  measured_ms_ += static_cast<uint64_t>(job_.now_ms - work.started_ms);
-  measured_sort_bytes_ += note.sort_bytes();
-  const uint64_t earned = note.prefix_sum() / 8 * 15;  // the last eighth is the planner's
-  unspent_bytes_ += earned - std::min(earned, note.sort_bytes());
 }
 
 void Scheduler::settle(const Outcome& outcome) {
@@ -266,7 +211,7 @@ void Scheduler::settle(const Outcome& outcome) {
   to_review_.insert(work.range);
   if (!outcome.error) {
     job_.picker.note_success(work.node);
-    measure(work);
+    if (!work.protects) measure(work);
   } else if (!work.called_off) {
     job_.note_failure(outcome, work.node, range.failures);
   }

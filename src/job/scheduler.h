@@ -16,6 +16,8 @@ class Scheduler {
 
   // Without a lineup, only what is finished already is seen to.
   void advance(const Lineup* lineup);
+  // Names the origin that holds up most owners, or kNoNode.
+  void note_holdup(NodeId origin);
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
@@ -46,19 +48,23 @@ class Scheduler {
     int64_t started_ms = 0;
     bool holds_slot = false;
     bool called_off = false;
+    bool precaution = false;
+    bool protects = false;
   };
 
-  void review(uint32_t number);
+  void review(uint32_t number, bool new_world);
   void recover(bool has_lineup);
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
-  void start(NodeCommand command, uint32_t number, uint64_t attempt);
+  void call_off(Work& work);
+  Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
   void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
   void hand_out(const Lineup& lineup);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const Lineup& lineup);
   void measure(const Work& work);
+  void take_precautions(NodeId node);
 
   JobSetting& job_;
   SafetyJudge judge_;
@@ -85,6 +91,7 @@ class Scheduler {
   uint64_t measured_sort_bytes_ = 0;
   uint64_t unspent_bytes_ = 0;  // of what they earned: all that races may cost
   uint32_t races_ = 0;
+  NodeId doubted_ = kNoNode;
   int64_t next_race_ms_ = 0;
 };
 

@@ -107,6 +107,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
 
   void hear(NodeId node) {
     Member& member = members_[node];
+    world_.nodes[node].overdue = time_.now_ms() - member.heard_ms > 3 * heartbeat_ms(nodes_.size());
     if (!nodes_[node].answers()) {
       if (time_.now_ms() - member.heard_ms > silence_limit_ms(nodes_.size())) lose(node);
       return;
@@ -215,7 +216,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     if (machine_->wants_plan() && !std::exchange(planning_, true)) {
       if (!catalog_.plan) machine_->set_plan(catalog_.plan.emplace(hooks_.make_plan(*machine_->lineup())));
       time_.after(30, in_term([this] {
-                    if (machine_) machine_->plan_is_shared();
+                    if (machine_) machine_->plan_is_shared(catalog_.epoch);
                   }));
     }
     if (machine_->can_commit() && !std::exchange(confirming_, true)) {

@@ -18,7 +18,9 @@ struct NodeView {
   uint32_t machine = 0;  // numbered from 0
   bool up = false;
   bool drained = false;
-  NodeId waiting_on = kNoNode;  // changes without a new version
+  // These change without a new version.
+  NodeId waiting_on = kNoNode;
+  bool overdue = false;  // it has missed some heartbeats
 
   // Whether a file here counts as a copy, and new work may go here.
   bool keeps() const { return up && !drained; }

@@ -50,6 +50,16 @@ JobDesk::JobDesk(Office& office, Shelf& shelf) : office_(office), shelf_(shelf) 
     if (record->state() == pb::JOB_LOADING) loading_.insert(record->id());
     if (record->state() == pb::JOB_QUEUED) open_.push_back({record->id(), true});
   }
+  inform_roster();
+}
+
+void JobDesk::inform_roster() {
+  Ids jobs;
+  for (const Open& open : open_) {
+    if (open.run || open.inherited) jobs.push_back(open.job);
+  }
+  office_.roster.set_open_jobs(std::move(jobs));
+  office_.roster.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
 }
 
 void JobDesk::advance(int64_t now_ms) {
@@ -62,7 +72,7 @@ void JobDesk::advance(int64_t now_ms) {
     }
     if (open.run) open.run->advance(now_ms);
   }
-  office_.roster.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
+  inform_roster();
   for (const uint64_t job : std::set(loading_)) {
     if (!shelf_.pinned(job, now_ms))
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");

@@ -42,6 +42,7 @@ class JobDesk {
     int64_t deadline_ms = 0;
   };
 
+  void inform_roster();
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);

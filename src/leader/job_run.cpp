@@ -32,6 +32,9 @@ JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
       losses_at_start_(office.roster.losses()),
       cpu_at_start_ms_(thread_cpu_ms()) {
   if (plan_) machine_.set_plan(*plan_);
+  // The nodes still have the last leader's text models, so none need be trained and sent anew.
+  if (const uint64_t epoch = office.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
+    machine_.plan_is_shared(epoch);
   if (inherited) machine_.note_crash();
 }
 
@@ -124,7 +127,7 @@ void JobRun::finish_planning() {
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
   planning_.reset();
   office_.host.share_plan(record_.id(), office_.records.term().epoch(), shared.SerializeAsString());
-  machine_.plan_is_shared();
+  machine_.plan_is_shared(office_.records.term().epoch());
   report_.set_planned_ms(age_ms());
   advance(steady_ms());
 }

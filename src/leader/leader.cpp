@@ -13,7 +13,9 @@ Office open_office(LeaderHost host, std::unique_ptr<Catalog::Term> term, std::sh
   const uint64_t epoch = term->epoch();
   Network& network = host.network;
   network.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
-  return {std::move(host), Records(std::move(term)), Roster(network, std::move(mailbox), epoch, steady_ms())};
+  const NodeId silent_leader = host.silent_leader;
+  return {std::move(host), Records(std::move(term)),
+          Roster(network, std::move(mailbox), epoch, silent_leader, steady_ms())};
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ struct LeaderHost {
   Network& network;
   ClusterWatch& cluster;
   std::function<void(uint64_t job, uint64_t epoch, const std::string& plan)> share_plan;
+  std::function<uint64_t(uint64_t job)> held_plan_epoch;  // 0 if this node has no plan for the job
+  NodeId silent_leader = kNoNode;  // the last one, if it has not been heard from for seconds
 };
 
 // What the parts of a leader share. Only the leader's thread uses it.

@@ -9,10 +9,12 @@
 
 namespace prefixsort {
 
-Roster::Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, int64_t now_ms)
+Roster::Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, NodeId silent_leader,
+               int64_t now_ms)
     : network_(network),
       mailbox_(std::move(mailbox)),
       epoch_(epoch),
+      silent_leader_(silent_leader),
       elected_ms_(now_ms),
       expired_ms_(now_ms),
       last_loss_ms_(now_ms) {}
@@ -57,12 +59,14 @@ void Roster::expire(int64_t now_ms) {
     Member& member = members_[node];
     member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
     if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
+    world_.nodes[node].overdue = now_ms - member.heard_ms > 3 * heartbeat_ms(members_.size());
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }
   // One absent machine is to be expected: it is why there is a new leader.
   const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;
   complete_ = absent_machines.empty();
-  assembled_ = assembled_ || complete_ || now_ms - elected_ms_ > wait_ms;
+  const bool as_expected = absent_machines == std::set{world_.machine(silent_leader_)};
+  assembled_ = assembled_ || complete_ || as_expected || now_ms - elected_ms_ > wait_ms;
 }
 
 bool Roster::hears_no_other_machine(int64_t now_ms) const {
@@ -134,6 +138,8 @@ void Roster::ask_inventory(NodeId node) {
   member.asked = std::exchange(member.waiting, {});
   pb::Request request;
   request.mutable_get_inventory()->set_since(member.version);
+  if (member.version == 0)
+    request.mutable_get_inventory()->mutable_open_jobs()->Assign(open_jobs_.begin(), open_jobs_.end());
   call(node, request, member.next_charge, 0, [this, node, spell = member.spell](const Reply& reply) {
     Member& answering = members_[node];
     if (answering.spell != spell) return;

@@ -19,7 +19,8 @@ class Roster {
  public:
   using Done = std::function<void()>;
 
-  Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, int64_t now_ms);
+  Roster(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, NodeId silent_leader,
+         int64_t now_ms);
 
   void follow(const ClusterFile& cluster);
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
@@ -52,6 +53,8 @@ class Roster {
   void after_deletions(uint64_t job, Done done);
   // Files that turn up unasked are this load's, and it pays for listing them. 0 for none.
   void expect_uploads(uint64_t job) { loading_job_ = job; }
+  // Nodes that report in keep these jobs' plans.
+  void set_open_jobs(Ids jobs) { open_jobs_ = std::move(jobs); }
 
  private:
   struct Member {
@@ -83,6 +86,7 @@ class Roster {
   Network& network_;
   std::shared_ptr<Mailbox> mailbox_;
   uint64_t epoch_;
+  NodeId silent_leader_;
   World world_;
   std::vector<Member> members_;
   Holdings holdings_;
@@ -92,6 +96,7 @@ class Roster {
   bool complete_ = false;
   std::map<uint64_t, Deletions> deletions_;  // by job
   uint64_t loading_job_ = 0;
+  Ids open_jobs_;
   uint64_t losses_ = 0;
   int64_t last_loss_ms_;
 };

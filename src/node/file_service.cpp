@@ -1,5 +1,6 @@
 #include "node/file_service.h"
 
+#include "node/repairing.h"
 #include "protocol/send_file.h"
 
 namespace prefixsort {
@@ -32,6 +33,7 @@ void seal_upload(NodeContext& node, const pb::SealFile& request) {
   File file = File::open(draft.path());
   if (file.size() != request.bytes()) fail(Fault::kCorrupt, "{} arrived cut short", draft.path().string());
   if (request.name().kind() == pb::KIND_SOURCE) fail(Fault::kUsage, "a source cannot be uploaded");
+  if (request.has_parcel()) return store_parcel(node, KeyFile(std::move(file)), request);
   file.start_sync();
   check_file(std::move(file), request.name().kind());
   node.store.publish(draft.path(), request.name());

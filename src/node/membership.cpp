@@ -50,7 +50,10 @@ void Membership::send_heartbeat() {
   beat.set_received(std::reduce(traffic.received.begin(), traffic.received.end()));
   node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kHeartbeat},
                      [this, leader](const Reply& reply) {
-                       if (leader == leader_) answered_ms_ = reply.error ? 0 : steady_ms();
+                       if (leader != leader_) return;
+                       answered_ms_ = reply.error ? 0 : steady_ms();
+                       if (!reply.error || reply.error->fault() != Fault::kUnreachable)
+                         heard_ms_ = steady_ms();
                      });
 }
 
@@ -64,6 +67,7 @@ void Membership::follow_election() {
   if (steady_ms() - answered_ms_ < 1000 + (2 * period_ms) || steady_ms() < next_election_ms_) return;
   next_election_ms_ =
       steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
+  if (leader_ != kNoNode) last_leader_ = leader_;
   try {
     if (!may_call_etcd(*cluster, node_.self.node)) {
       const NodeId named = ask_a_keeper(node_.network, *cluster, period_ms).value_or(leader_);
@@ -72,21 +76,39 @@ void Membership::follow_election() {
     }
     const std::optional<Catalog::Leader> found = catalog_.leader();
     NodeId leader = found ? found->node : kNoNode;
-    if (!found && steady_ms() >= next_campaign_ms_ && !cluster->nodes[node_.self.node].drained) {
-      if (auto term = catalog_.campaign()) {
-        log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
-        const auto share_plan = [this](uint64_t job, uint64_t epoch, const std::string& plan) {
-          node_.plans.put(job, epoch, plan);
-        };
-        replace_own_leader(std::make_unique<Leader>(
-            LeaderHost{node_.self.node, node_.network, node_.cluster, share_plan}, std::move(term)));
-        leader = node_.self.node;
-      }
-    }
+    if (found || leader_ != kNoNode) vacant_since_ms_ = steady_ms();
+    if (!found && may_campaign(*cluster) && campaign(silence_limit_ms(cluster->nodes.size()) / 2))
+      leader = node_.self.node;
     if (leader_.exchange(leader) != leader) next_heartbeat_ms_ = 0;
   } catch (const Error& error) {
     log("no_leader", "{}", error.what());
   }
+}
+
+// If etcd's own leader dies with ours, its successor renews every lease, and the cluster waits that much
+// longer. So where there are plenty of nodes, those beside a member of etcd let the others go first.
+bool Membership::may_campaign(const ClusterFile& cluster) const {
+  constexpr size_t kPlentyOfNodes = 8;
+  const NodeConfig& self = cluster.nodes[node_.self.node];
+  const bool defers = cluster.nodes.size() >= kPlentyOfNodes &&
+                      std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
+  return !self.drained && steady_ms() >= next_campaign_ms_ &&
+         (!defers || steady_ms() - vacant_since_ms_ > heartbeat_ms(cluster.nodes.size()));
+}
+
+bool Membership::campaign(int64_t silence_ms) {
+  std::unique_ptr<Catalog::Term> term = catalog_.campaign();
+  if (!term) return false;
+  log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
+  const bool silent = last_leader_ != node_.self.node && steady_ms() - heard_ms_ > silence_ms;
+  LeaderHost host{.self = node_.self.node,
+                  .network = node_.network,
+                  .cluster = node_.cluster,
+                  .share_plan = std::bind_front(&Plans::put, &node_.plans),
+                  .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
+                  .silent_leader = silent ? last_leader_ : kNoNode};
+  replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
+  return true;
 }
 
 void Membership::replace_own_leader(std::unique_ptr<Leader> leader) {

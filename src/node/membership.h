@@ -24,12 +24,17 @@ class Membership {
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
 
  private:
+  bool may_campaign(const ClusterFile& cluster) const;
+  bool campaign(int64_t silence_ms);
   void replace_own_leader(std::unique_ptr<Leader> leader);
 
   NodeContext& node_;
   Catalog& catalog_;
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<int64_t> answered_ms_ = 0;
+  std::atomic<int64_t> heard_ms_ = 0;  // a refusal counts too
+  NodeId last_leader_ = kNoNode;
+  int64_t vacant_since_ms_ = steady_ms();
   std::atomic<int64_t> next_heartbeat_ms_ = 0;
   int64_t next_election_ms_ = 0;
   int64_t next_campaign_ms_ = 0;

@@ -136,8 +136,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         pb::Inventory inventory = context_.store.inventory(request->get_inventory().since());
         if (request->get_inventory().since() == 0) {
           context_.tasks.cancel_all();
-          // The leader's own plans exist nowhere else.
-          if (call->from.node != context_.self.node) context_.plans.forget_all();
+          const auto& open_jobs = request->get_inventory().open_jobs();
+          context_.plans.forget_all_but({open_jobs.data(), static_cast<size_t>(open_jobs.size())});
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
         }
         return inventory;
@@ -153,7 +153,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       return true;
     case pb::Request::kRunRange:
       answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->run_range().attempt())] {
-        return run_range(context_, job, request->epoch(), request->run_range(), *task);
+        return run_range(context_, job, request->run_range().plan_epoch(), request->run_range(), *task);
       });
       return true;
     case pb::Request::kProtect:

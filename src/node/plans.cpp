@@ -1,5 +1,6 @@
 #include "node/plans.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace prefixsort {
@@ -55,9 +56,21 @@ void Plans::forget(uint64_t job) {
   slots_.erase(slots_.lower_bound({job, 0}), slots_.upper_bound({job, UINT64_MAX}));
 }
 
-void Plans::forget_all() {
+void Plans::forget_all_but(std::span<const uint64_t> jobs) {
   const std::lock_guard lock(mutex_);
-  slots_.clear();
+  std::erase_if(slots_, [&](const auto& slot) { return std::ranges::count(jobs, slot.first.first) == 0; });
+}
+
+uint64_t Plans::latest_epoch(uint64_t job) {
+  const std::lock_guard lock(mutex_);
+  uint64_t epoch = 0;
+  for (const auto& [key, slot] : slots_) {
+    if (key.first != job) continue;
+    // One that is locked is being fetched, perhaps from a leader that is gone.
+    const std::unique_lock held(slot->mutex, std::try_to_lock);
+    if (held && slot->loaded) epoch = key.second;
+  }
+  return epoch;
 }
 
 }  // namespace prefixsort

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 
 #include "exchange/plan.h"
 #include "protocol/rpc.h"
@@ -29,7 +30,9 @@ class Plans {
   // Waits for the network if need be.
   std::shared_ptr<const Loaded> get(uint64_t job, uint64_t epoch, Tree tree);
   void forget(uint64_t job);
-  void forget_all();
+  void forget_all_but(std::span<const uint64_t> jobs);
+  // The epoch of the latest plan that is here for the job, or 0.
+  uint64_t latest_epoch(uint64_t job);
 
  private:
   struct Slot {

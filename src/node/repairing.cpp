@@ -1,14 +1,26 @@
 #include "node/repairing.h"
 
 #include "exchange/rebuild.h"
+#include "exchange/spare_parcel.h"
 #include "node/remote_slices.h"
 #include "protocol/send_file.h"
 
 namespace prefixsort {
+namespace {
+
+pb::FileName new_spare_name(uint64_t job, uint64_t attempt) {
+  return file_name(job, pb::KIND_SPARE, attempt, random_id() >> 36);
+}
+
+std::shared_ptr<const TextModel> model_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
+  return parcel.plan_epoch() == 0 ? nullptr : node.plan(job, parcel.plan_epoch())->plan.packing.tails;
+}
+
+}  // namespace
 
 void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
                 const Task& task) {
-  const auto name = file_name(charge.job, pb::KIND_SPARE, attempt, random_id() >> 36);
+  const auto name = new_spare_name(charge.job, attempt);
   send_file(node.network, File::open(spare.path()), target, name, charge, [&] { task.check(target); });
 }
 
@@ -21,7 +33,31 @@ void protect_range(NodeContext& node, Charge charge, const pb::Protect& command,
     extract_spare(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
                   [&] { task.check(); });
   });
-  send_spare(node, spare, command.attempt(), command.target(), charge, task);
+  const Draft packed(node.store.draft_path());
+  const auto model = model_of(node, charge.job, command.parcel());
+  pack_parcel(KeyFile(File::open(spare.path())), !command.parcel().without_order(), {node.tapes, model.get()},
+              File::create(packed.path()));
+  const File parcel = File::open(packed.path());
+  if (command.cap_bytes() != 0 && parcel.size() > command.cap_bytes()) {
+    fail(Fault::kCancelled, "the spare would cost more sorting bytes than the job can spare");
+  }
+  send_file(
+      node.network, parcel, command.target(), new_spare_name(charge.job, command.attempt()), charge,
+      [&] { task.check(command.target()); }, &command.parcel());
+}
+
+void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {
+  const pb::FileName& name = request.name();
+  std::optional<KeyFile> earlier;
+  if (request.parcel().without_order()) {
+    const auto names = node.store.names(name.job(), pb::KIND_SPARE, name.id());
+    if (names.empty()) fail(Fault::kMissing, "there is no earlier spare to take the order from");
+    node.store.guard(names.front(), [&] { earlier.emplace(node.store.open(names.front())).check(); });
+  }
+  const Draft spare(node.store.draft_path());
+  const auto model = model_of(node, name.job(), request.parcel());
+  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.tapes, model.get()}, File::create(spare.path()));
+  node.store.publish(spare.path(), name);
 }
 
 void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {

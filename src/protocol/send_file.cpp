@@ -6,7 +6,7 @@
 namespace prefixsort {
 
 void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
-               const std::function<void()>& check) {
+               const std::function<void()>& check, const pb::Parcel* parcel) {
   constexpr uint64_t kPageBytes = 40 << 10;
   constexpr size_t kPagesInFlight = 4;
   const uint64_t upload = random_id();
@@ -33,6 +33,7 @@ void send_file(Network& network, const File& file, NodeId target, const pb::File
   seal.set_upload(upload);
   *seal.mutable_name() = name;
   seal.set_bytes(size);
+  if (parcel != nullptr) *seal.mutable_parcel() = *parcel;
   calls.start(0, target, request, {charge});
   calls.next_success();
 }

@@ -10,6 +10,6 @@ namespace prefixsort {
 // Copies a file to a node, and returns once it is checked and durable there under `name`.
 // `check` is called often, and may throw to stop.
 void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
-               const std::function<void()>& check);
+               const std::function<void()>& check, const pb::Parcel* parcel = nullptr);
 
 }  // namespace prefixsort

@@ -1,0 +1,81 @@
+// A parcel is a key file without blocks.
+//
+//   notes   the spare's note, then the digest of its keys as a varint
+//   order   the spare's, or none
+//   parts   packets (packets.h), in which a key is its LCP, the rest of it, and its count if flagged
+#include "exchange/spare_parcel.h"
+
+#include "exchange/key_buffer.h"
+#include "exchange/packets.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kPacketBytes = 256 << 10;
+
+void copy_order(const KeyFile& from, KeyFileWriter& to) {
+  for (uint64_t record = 0; record < from.records(Section::kOrder); ++record) {
+    to.add_record(Section::kOrder, from.record(Section::kOrder, record));
+  }
+}
+
+std::string digest_record(const Totals& totals) {
+  std::string record;
+  append_varint(record, totals.digest);
+  return record;
+}
+
+}  // namespace
+
+void pack_parcel(const KeyFile& spare, bool with_order, ParcelPacking packing, File out) {
+  Scratch scratch(packing.budget);
+  Tape packets(scratch);
+  PacketWriter keys(packets, kPacketBytes, Codec::kSmall, packing.model);
+  Totals totals;
+  for (KeyFileCursor cursor(spare); cursor.next();) {
+    const Entry& entry = cursor.entry();
+    totals.add(entry.key, entry.count);
+    keys.add_number(entry.lcp);
+    keys.add_text(entry.key.substr(entry.lcp));
+    if (entry.count > 1) keys.add_number(entry.count);
+    keys.end_record(entry.count > 1);
+  }
+  keys.finish();
+
+  KeyFileWriter parcel(std::move(out), {});
+  for (Tape::Reader packet(packets); packet.more();)
+    parcel.add_record(Section::kParts, packet.fields().sized());
+  if (with_order) copy_order(spare, parcel);
+  parcel.add_record(Section::kNote, spare.record(Section::kNote, 0));
+  parcel.add_record(Section::kNote, digest_record(totals));
+  parcel.finish();
+}
+
+void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking packing, File out) {
+  if (parcel.records(Section::kNote) != 2) fail(Fault::kCorrupt, "a spare arrived without its notes");
+  Scratch scratch(packing.budget);
+  Tape packets(scratch);
+  for (uint64_t record = 0; record < parcel.records(Section::kParts); ++record) {
+    packets.add_text(parcel.record(Section::kParts, record));
+  }
+  packets.seal();
+
+  KeyFileWriter spare(std::move(out), {});
+  Totals totals;
+  KeyBuffer key;
+  for (PacketReader keys(packets, packing.model); keys.next();) {
+    const uint64_t lcp = keys.number();
+    key.advance(lcp, keys.text());
+    const uint64_t count = keys.flag() ? keys.number() : 1;
+    totals.add(key.view(), count);
+    spare.add({key.view(), static_cast<uint32_t>(lcp), count});
+  }
+  if (parcel.record(Section::kNote, 1) != digest_record(totals)) {
+    fail(Fault::kCorrupt, "a spare's keys changed on the way");
+  }
+  copy_order(order, spare);
+  spare.add_record(Section::kNote, parcel.record(Section::kNote, 0));
+  spare.finish();
+}
+
+}  // namespace prefixsort

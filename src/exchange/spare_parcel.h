@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/tape.h"
+#include "format/key_file.h"
+
+namespace prefixsort {
+
+// A *parcel* is a spare on its way to another node, and is never stored. Its keys are packed with the job's
+// text model, which a stored file cannot count on, and it leaves the order out if the receiver has that.
+struct ParcelPacking {
+  TapeBudget& budget;
+  const TextModel* model = nullptr;
+};
+
+void pack_parcel(const KeyFile& spare, bool with_order, ParcelPacking packing, File out);
+
+// Writes the spare again. `order` is the parcel itself, or another spare of the same attempt.
+// Throws kCorrupt unless the keys are those that were packed.
+void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking packing, File out);
+
+}  // namespace prefixsort

@@ -1,0 +1,46 @@
+#include "exchange/spare_parcel.h"
+
+#include "exchange/test_exchange.h"
+
+namespace prefixsort {
+namespace {
+
+TEST(SpareParcel, GivesTheSameSpareWithTheOrderFromEitherEnd) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const Origins origins = awkward_origins(seed);
+    TestExchange exchange(origins, seed);
+    const auto pulled = exchange.pull(exchange.lineup);
+    const bool with_order = seed % 2 == 0;
+    const Path packed = exchange.folder.new_path();
+    const Path unpacked = exchange.folder.new_path();
+    pack_parcel(*pulled.spare, with_order, {exchange.budget}, File::create(packed));
+    const auto parcel = TestExchange::open(packed);
+    EXPECT_EQ(parcel->records(Section::kOrder), with_order ? pulled.spare->records(Section::kOrder) : 0);
+    unpack_parcel(*parcel, with_order ? *parcel : *pulled.spare, {exchange.budget}, File::create(unpacked));
+
+    const auto spare = TestExchange::open(unpacked);
+    expect_entries(KeyFileCursor(*spare), keys_within(origins));
+    EXPECT_EQ(read_order(*spare), read_order(*pulled.segment));
+    EXPECT_EQ(read_note(*spare).SerializeAsString(), read_note(*pulled.spare).SerializeAsString());
+  }
+}
+
+TEST(SpareParcel, OneThatLacksKeysIsRefused) {
+  TestExchange exchange({{{"a", 1}, {"c", 1}}, {{"b", 1}}}, 0);
+  const auto pulled = exchange.pull(exchange.lineup);
+  const Path whole = exchange.folder.new_path();
+  pack_parcel(*pulled.spare, false, {exchange.budget}, File::create(whole));
+  const Path empty = exchange.folder.new_path();
+  KeyFileWriter writer(File::create(empty), {});
+  for (const uint64_t note : {0, 1}) {
+    writer.add_record(Section::kNote, TestExchange::open(whole)->record(Section::kNote, note));
+  }
+  writer.finish();
+  EXPECT_THROW(unpack_parcel(*TestExchange::open(empty), *pulled.spare, {exchange.budget},
+                             File::create(exchange.folder.new_path())),
+               Error);
+}
+
+}  // namespace
+}  // namespace prefixsort

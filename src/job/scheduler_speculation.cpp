@@ -1,0 +1,109 @@
+// Work that may prove needless: races, and spares for a node that is not lost yet. It all counts as sorting,
+// and is paid from what finished ranges earned and did not spend.
+#include <algorithm>
+
+#include "exchange/ledger.h"
+#include "job/plan_budget.h"
+#include "job/scheduler.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+bool Scheduler::mostly_idle() const {
+  std::vector<bool> working(load_.size());
+  for (const auto& [task, work] : work_) working[work.node] = true;
+  return std::ranges::count(working, true) <= std::max<ptrdiff_t>(1, std::ssize(working) / 4);
+}
+
+void Scheduler::race(const Lineup& lineup) {
+  next_race_ms_ = job_.now_ms + survey_ms(load_.size());
+  if (measured_weight_ == 0) return;
+  constexpr unsigned kMostRaces = 2;
+  const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
+  // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
+  const bool quiet = mostly_idle();
+  const uint64_t slack = quiet ? 1 : 2;
+  std::vector<NodeId> idle = owners();
+  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0; });
+  for (uint32_t number = 0; number < ranges_.size(); ++number) {
+    Range& range = ranges_[number];
+    if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
+    const Work& latest = work_.at(range.tasks.back());
+    // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
+    if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
+    const uint64_t usual_ms =
+        std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
+    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);
+    if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
+
+    // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
+    const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
+    const uint64_t cap_bytes =
+        (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
+    const uint64_t cost_bytes =
+        ((cap_bytes + kSliceCostBytes + kHandshakeBytes) * sources) + range_cost_bytes(lineup);
+    // A straggler is not waited for, whatever that costs.
+    const bool capped = !job_.crashed && !job_.picker.slow(latest.node);
+    if (capped && cost_bytes > unspent_bytes_) continue;
+    const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
+    if (racer == idle.end()) return;
+    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
+    ++range.races;
+    ++races_;
+    start_attempt(number, *racer, lineup, capped ? cap_bytes : 0);
+    idle.erase(racer);
+  }
+}
+
+void Scheduler::measure(const Work& work) {
+  Range& range = ranges_[work.range];
+  const auto attempt = job_.files.attempts.find(work.attempt);
+  if (range.races > 0 || attempt == job_.files.attempts.end() || std::exchange(range.measured, true)) return;
+  const pb::SegmentNote& note = attempt->second.note;
+  ++measured_ranges_;
+  measured_weight_ += range.weight;
+  measured_ms_ += static_cast<uint64_t>(job_.now_ms - work.started_ms);
+  measured_sort_bytes_ += note.sort_bytes();
+  const uint64_t earned = note.prefix_sum() / 8 * 15;  // the last eighth is the planner's
+  unspent_bytes_ += earned - std::min(earned, note.sort_bytes());
+}
+
+void Scheduler::note_holdup(NodeId origin) {
+  const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
+  if (silent(doubted_)) return;
+  if (job_.world.up(doubted_)) {
+    for (auto& [task, work] : work_) {
+      if (work.precaution) call_off(work);
+    }
+  }
+  doubted_ = silent(origin) ? origin : kNoNode;
+  if (doubted_ != kNoNode) take_precautions(doubted_);
+}
+
+// Every range waits for a silent origin, so the links are idle until it is declared lost. They can carry
+// the spares that would then be needed.
+void Scheduler::take_precautions(NodeId node) {
+  uint64_t its_bytes = 0;
+  for (const auto& [source, note] : job_.files.sources) {
+    if (origin_of(source) == node) its_bytes += note.front_coded_bytes();
+  }
+  World without = job_.world;
+  without.nodes[node].up = false;
+  SafetyJudge judge(without, job_.files);
+  for (uint32_t number = 0; number < ranges_.size(); ++number) {
+    const Range& range = ranges_[number];
+    if (range.winner == 0 || !range.tasks.empty()) continue;
+    const Assessment state = judge.assess(range.winner);
+    if (mirror_first_ || state.safety != Safety::kExposed || state.spare_holder == kNoNode) continue;
+    const uint64_t cap_bytes = (2 * ((its_bytes / total_weight_) + 1) * range.weight) + kSliceCostBytes;
+    const uint64_t cost_bytes = cap_bytes + (cap_bytes / 64) + kSliceCostBytes + kHandshakeBytes;
+    if (!job_.crashed && cost_bytes > unspent_bytes_) continue;
+    std::optional<NodeCommand> command = protect_command(range.winner, state, job_.picker, Counter::kSort);
+    if (!command || command->target != state.spare_holder) continue;
+    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
+    command->request.mutable_protect()->set_cap_bytes(cap_bytes);
+    start(std::move(*command), number, range.winner).precaution = true;
+  }
+}
+
+}  // namespace prefixsort
