@@ -43,7 +43,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                          .threads = node.limits.threads,
                          .expected_bytes = expected_bytes,
                          .cursors_bytes = node.limits.merge_bytes,
-                         .file = {.codec = Codec::kFast, .block_bytes = 32 << 10, .start_sync = true},
+                         .file = kSourceRunOptions,
                          .new_path = [&] { return node.store.draft_path(); },
                          .progress =
                              [&](uint64_t bytes) {

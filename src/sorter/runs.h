@@ -11,6 +11,9 @@
 
 namespace prefixsort {
 
+// How a node stores the runs of a job's input.
+constexpr KeyFileOptions kSourceRunOptions{.codec = Codec::kFast, .block_bytes = 32 << 10, .start_sync = true};
+
 struct RunOptions {
   uint64_t memory_bytes = 0;  // all that may be resident at once, for all threads; 16 MiB at least
   unsigned threads = 1;
