@@ -62,8 +62,8 @@ void measure(const Path& input, const Path& scratch) {
 
   const std::vector<Bounds> slices = cut_into_slices(*runs.front(), 1 + (bytes / kSliceBytes));
   uint64_t keys = 0;
-  const double read_ns =
-      ns_per_byte(bytes, [&] { read_slices(runs, slices, [&](const Entry& entry) { keys += entry.count; }); });
+  const double read_ns = ns_per_byte(
+      bytes, [&] { read_slices(runs, slices, [&](const Entry& entry) { keys += entry.count; }); });
   invariant(keys == written.totals.keys, "the slices hold every key");
 
   const double write_ns = ns_per_byte(bytes, [&] {
@@ -71,8 +71,9 @@ void measure(const Path& input, const Path& scratch) {
     read_slices(runs, {{}}, [&](const Entry& entry) { segment.add(entry); });
     segment.finish();
   });
-  fmt::print("sort {:.2f}, into {} runs of {:.3f} N; read slices {:.2f}; merge into a segment {:.2f}\n", sort_ns,
-             runs.size(), static_cast<double>(stored_bytes) / static_cast<double>(bytes), read_ns, write_ns);
+  fmt::print("sort {:.2f}, into {} runs of {:.3f} N; read slices {:.2f}; merge into a segment {:.2f}\n",
+             sort_ns, runs.size(), static_cast<double>(stored_bytes) / static_cast<double>(bytes), read_ns,
+             write_ns);
 }
 
 }  // namespace
@@ -83,5 +84,6 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: runs_bench SCRATCH_FOLDER FILE [ROUNDS]\n");
     return 2;
   }
-  for (int round = argc > 3 ? std::stoi(argv[3]) : 3; round > 0; --round) prefixsort::measure(argv[2], argv[1]);
+  for (int round = argc > 3 ? std::stoi(argv[3]) : 3; round > 0; --round)
+    prefixsort::measure(argv[2], argv[1]);
 }

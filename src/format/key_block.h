@@ -22,7 +22,7 @@ class BlockEncoder {
  public:
   explicit BlockEncoder(size_t block_bytes);
 
-  void add(const Entry& entry) {
+  [[gnu::always_inline]] void add(const Entry& entry) {
     if (whole_bytes_ == 0) [[unlikely]] {
       add_first(entry);
       return;
@@ -57,7 +57,7 @@ class BlockEncoder {
   }
 
   void add_first(const Entry& entry);
-  void add_numbers(const Entry& entry, size_t lcp, size_t suffix_bytes) {
+  [[gnu::always_inline]] void add_numbers(const Entry& entry, size_t lcp, size_t suffix_bytes) {
     char* out = put_length(numbers_.data() + number_bytes_, lcp);
     out = put_length(out, (2 * suffix_bytes) + (entry.count == 1 ? 0 : 1));
     if (entry.count != 1) out = put_varint(out, entry.count);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "format/key_file_landmarks.h"
 #include "format/key_file_layout.h"
 
 namespace prefixsort {
@@ -79,6 +80,7 @@ struct KeyFile::State {
   std::unique_ptr<Medium> medium;
   const Medium& file = *medium;
   Contents contents;
+  Landmarks landmarks;
 
   uint64_t slot_offset(size_t list, uint64_t number) const {
     if (number >= contents.footer.slots[list])
@@ -137,6 +139,8 @@ std::vector<BlockSize> KeyFile::block_sizes(uint64_t first) const {
 
 uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {
   if (key.empty()) return 0;
+  if (among.begin == 0 && among.end >= blocks())
+    among = state_->landmarks.narrow(key, blocks(), [&](uint64_t block) { return first_key(block); });
   return last_not_past(among.begin, std::min(among.end, blocks()),
                        [&](uint64_t block) { return first_key(block) > key; });
 }
@@ -147,12 +151,11 @@ uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
       0, blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
 }
 
-void KeyFile::read_block(uint64_t block, std::string& out) const {
+std::string_view KeyFile::view_block(uint64_t block, std::string& buffer, size_t at) const {
   const Slot slot = state_->slot(kBlockList, block);
-  const size_t start = out.size();
-  out.resize(start + slot.bytes);
-  state_->file.read_at(slot.offset, out.data() + start, slot.bytes);
-  const std::string_view stored = std::string_view(out).substr(start);
+  if (buffer.size() < at + slot.bytes) buffer.resize(at + slot.bytes);
+  state_->file.read_at(slot.offset, buffer.data() + at, slot.bytes);
+  const std::string_view stored = std::string_view(buffer).substr(at, slot.bytes);
   try {
     // The first key ties the block to its slot, in case a write went to the wrong place.
     if (check_block(stored) != slot.bytes ||
@@ -160,10 +163,13 @@ void KeyFile::read_block(uint64_t block, std::string& out) const {
       fail(Fault::kCorrupt, "it is not the one in the index");
     }
   } catch (const Error& error) {
-    out.resize(start);
+    buffer.resize(at);
     fail_damaged(state_->file, fmt::format("block {}: {}", block, error.what()));
   }
+  return stored;
 }
+
+void KeyFile::read_block(uint64_t block, std::string& out) const { view_block(block, out, out.size()); }
 
 uint64_t KeyFile::records(Section section) const { return state_->contents.footer.slots[list_of(section)]; }
 
@@ -178,11 +184,8 @@ void KeyFile::check() const {
     fail_damaged(state_->file, "it has changed since it was opened");
   uint64_t checked_bytes = 0;
   std::string stored;
-  for (uint64_t block = 0; block < blocks(); ++block) {
-    stored.clear();
-    read_block(block, stored);
-    checked_bytes += sizeof(Slot) + stored.size();
-  }
+  for (uint64_t block = 0; block < blocks(); ++block)
+    checked_bytes += sizeof(Slot) + view_block(block, stored).size();
   for (const Section section : {Section::kNote, Section::kOrder, Section::kParts}) {
     for (uint64_t number = 0; number < records(section); ++number)
       checked_bytes += sizeof(Slot) + record(section, number).size();
@@ -210,9 +213,7 @@ bool KeyFileCursor::seek() {
 bool KeyFileCursor::load_block() {
   if (next_block_ >= file_->blocks()) return false;
   thread_local std::string stored;  // one for all the cursors of a merge
-  stored.clear();
-  file_->read_block(next_block_++, stored);
-  decoder_.load(stored);
+  decoder_.load(file_->view_block(next_block_++, stored));
   return true;
 }
 

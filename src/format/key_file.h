@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "base/file.h"
 #include "format/codec.h"
 #include "format/key_block.h"
@@ -34,7 +35,11 @@ class KeyFileWriter {
   KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options);
   ~KeyFileWriter();
   // Keys must be strictly increasing, with exact LCPs.
-  void add(const Entry& entry);
+  [[gnu::always_inline]] void add(const Entry& entry) {
+    invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
+    block_.add(entry);
+    if (block_.is_full()) end_block();
+  }
   // Appends a record of at most 4 MiB to a section, at any time before `finish`. Stored as given.
   void add_record(Section section, std::string_view record);
   // Writes the index and footer. Does not sync.
@@ -42,6 +47,9 @@ class KeyFileWriter {
   uint64_t front_coded_bytes() const;  // of the blocks written so far, before packing
 
  private:
+  void end_block();
+
+  BlockEncoder block_;
   struct State;
   std::unique_ptr<State> state_;
 };
@@ -57,7 +65,8 @@ struct BlockSize {
   uint32_t rest_bytes = 0;
 };
 
-// An open key file. Thread-safe. It holds only 8 bytes for each 1,024 blocks. Damage throws kCorrupt.
+// An open key file. Thread-safe. It holds 8 bytes for each 1,024 blocks, and 32 KiB more once it
+// is searched often. Damage throws kCorrupt.
 class KeyFile {
  public:
   explicit KeyFile(File file) : KeyFile(medium_of(std::move(file))) {}
@@ -74,6 +83,8 @@ class KeyFile {
   uint64_t block_of_key(std::string_view key, BlockSpan among = {}) const;
   // The block that holds the ordinal, or `blocks()` if it is past the end.
   uint64_t block_of_ordinal(uint64_t ordinal) const;
+  // Reads the block as stored into `buffer`, which only grows, and checks it.
+  std::string_view view_block(uint64_t block, std::string& buffer, size_t at = 0) const;
   // Appends the block as stored, for a BlockCursor here or on another machine. Checks its checksum.
   void read_block(uint64_t block, std::string& out) const;
   uint64_t records(Section section) const;

@@ -53,6 +53,22 @@ TEST(KeyFile, GivesBackAnyRange) {
   }
 }
 
+TEST(KeyFile, SearchesPastWhatItRemembersOfLongKeys) {
+  for (const size_t stem_bytes : {0, 60, 63, 200}) {
+    KeyCounts counts = {{"", 1}};
+    for (int i = 0; i < 1500; ++i) counts[std::string(stem_bytes, 's') + std::to_string(i * 2)] = 1;
+    const KeyFile file(write_keys(counts, {.block_bytes = 1}));
+    for (int i = 0; i < 3000; ++i) {
+      const std::string key = std::string(stem_bytes, 's') + std::to_string(i);
+      KeyFileCursor cursor(file, key);
+      const auto expected = counts.lower_bound(key);
+      ASSERT_EQ(cursor.next(), expected != counts.end());
+      if (expected != counts.end()) ASSERT_EQ(cursor.entry().key, expected->first);
+      ASSERT_LE(file.first_key(file.block_of_key(key)), key);
+    }
+  }
+}
+
 TEST(KeyFile, BlocksCarryTheirOrdinals) {
   KeyCounts counts = count_keys(awkward_keys(5, 9000));
   counts.begin()->second = uint64_t{5} << 32;

@@ -12,7 +12,8 @@ namespace {
 
 constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint64_t kStartSyncBytes = 4 << 20;
-constexpr size_t kPlainBlocksPerTrial = 15;
+constexpr size_t kLeastPlainBlocks = 15;
+constexpr size_t kMostPlainBlocks = 127;
 
 struct List {
   uint64_t slots = 0;
@@ -25,20 +26,20 @@ struct List {
 struct KeyFileWriter::State {
   std::unique_ptr<Medium> medium;
   KeyFileOptions options;
-  BlockEncoder block;
   std::array<List, kLists> lists;
   std::string pending;
   uint64_t written_bytes = 0;
   uint64_t syncing_bytes = 0;
   uint64_t front_coded_bytes = 0;
+  size_t plain_blocks = 0;  // after the last trial
   size_t plain_blocks_left = 0;
 
   uint64_t offset() const { return written_bytes + pending.size(); }
 
-  void write_pending() {
-    medium->append(pending);
-    written_bytes += pending.size();
-    pending.clear();
+  void write_pending(size_t bytes) {
+    medium->append(std::string_view(pending).substr(0, bytes));
+    written_bytes += bytes;
+    pending.erase(0, bytes);
     if (options.start_sync && written_bytes >= syncing_bytes + kStartSyncBytes) {
       medium->start_sync();
       syncing_bytes = written_bytes;
@@ -56,10 +57,11 @@ struct KeyFileWriter::State {
     slot.checksum = checksum_of(slot, list_number, list.slots++);
     list.page += bytes_of(slot);
     if (list.slots % kSlotsPerPage == 0) end_page(list);
-    if (pending.size() >= kWriteBytes) write_pending();
+    // Aligned writes get large pages in the kernel's cache, which are cheaper to fill and to read.
+    if (pending.size() >= kWriteBytes) write_pending(pending.size() / kWriteBytes * kWriteBytes);
   }
 
-  [[gnu::noinline]] void end_block() {
+  void add_block(BlockEncoder& block) {
     Slot slot{.offset = offset(),
               .first_ordinal = block.first_ordinal(),
               .first_key_bytes = static_cast<uint32_t>(block.first_key().size()),
@@ -71,23 +73,21 @@ struct KeyFileWriter::State {
     // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third.
     if (plain_blocks_left > 0) {
       --plain_blocks_left;
-    } else if (options.codec == Codec::kFast && slot.bytes > raw_bytes * 2 / 3) {
-      plain_blocks_left = kPlainBlocksPerTrial;
+    } else if (options.codec == Codec::kFast) {
+      const bool pays = slot.bytes <= raw_bytes * 2 / 3;
+      plain_blocks = pays ? 0 : std::clamp((2 * plain_blocks) + 1, kLeastPlainBlocks, kMostPlainBlocks);
+      plain_blocks_left = plain_blocks;
     }
     add_slot(kBlockList, slot);
   }
 };
 
 KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options)
-    : state_(new State{std::move(medium), options, BlockEncoder(options.block_bytes)}) {}
+    : block_(options.block_bytes), state_(new State{std::move(medium), options}) {}
 
 KeyFileWriter::~KeyFileWriter() = default;
 
-void KeyFileWriter::add(const Entry& entry) {
-  invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
-  state_->block.add(entry);
-  if (state_->block.is_full()) state_->end_block();
-}
+void KeyFileWriter::end_block() { state_->add_block(block_); }
 
 void KeyFileWriter::add_record(Section section, std::string_view record) {
   invariant(record.size() <= kMaxRecordBytes, "a record fits its format");
@@ -100,8 +100,8 @@ void KeyFileWriter::add_record(Section section, std::string_view record) {
 
 void KeyFileWriter::finish() {
   State& state = *state_;
-  if (!state.block.is_empty()) state.end_block();
-  Footer footer{.keys = state.block.keys(), .version = kVersion, .magic = kMagic};
+  if (!block_.is_empty()) end_block();
+  Footer footer{.keys = block_.keys(), .version = kVersion, .magic = kMagic};
   std::string directory;
   for (size_t number = 0; number < kLists; ++number) {
     List& list = state.lists[number];
@@ -111,7 +111,7 @@ void KeyFileWriter::finish() {
   }
   footer.checksum = checksum_of(footer, directory);
   state.pending.append(directory).append(bytes_of(footer));
-  state.write_pending();
+  state.write_pending(state.pending.size());
 }
 
 uint64_t KeyFileWriter::front_coded_bytes() const { return state_->front_coded_bytes; }

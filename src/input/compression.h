@@ -5,6 +5,8 @@
 
 namespace prefixsort {
 
+constexpr size_t kHeadBytes = 10;  // enough to tell by: a whole gzip header
+
 enum class Compression : uint8_t { kNone, kGzip, kZstd };
 
 // Tells a file's format from its first ten bytes. The name only settles doubt: a nearly right header

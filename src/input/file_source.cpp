@@ -7,17 +7,18 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "input/compression.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr size_t kHeadBytes = 10;  // a whole gzip header
 constexpr size_t kScanBytes = 4096;
 
 }  // namespace
 
-FileSource::FileSource(File file) : file_(std::move(file)) {
+FileSource::FileSource(File file, std::function<void(uint64_t)> note_read)
+    : file_(std::move(file)), note_read_(std::move(note_read)) {
   struct stat status{};
   seekable_ = ::fstat(file_.descriptor(), &status) == 0 && S_ISREG(status.st_mode);
   if (seekable_) origin_ = static_cast<uint64_t>(::lseek(file_.descriptor(), 0, SEEK_CUR));
@@ -41,6 +42,7 @@ size_t FileSource::read(char* out, size_t size) {
       position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size);
   position_ += got;
   if (got == 0) end_ = position_;
+  if (note_read_) note_read_(origin_ + position_);
   return got;
 }
 

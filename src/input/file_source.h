@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -13,7 +14,7 @@ namespace prefixsort {
 // the descriptor stood at first, since a script may have consumed some of its standard input.
 class FileSource final : public Source {
  public:
-  explicit FileSource(File file);
+  explicit FileSource(File file, std::function<void(uint64_t)> note_read = {});
 
   std::string name() const { return file_.path().string(); }
   bool is_seekable() const { return seekable_; }
@@ -35,6 +36,7 @@ class FileSource final : public Source {
   size_t read_once(uint64_t offset, char* out, size_t size) const;
 
   File file_;
+  std::function<void(uint64_t)> note_read_;
   bool seekable_ = false;
   uint64_t origin_ = 0;
   std::string head_;

@@ -37,7 +37,7 @@ struct Buffer {
 class PieceReader {
  public:
   PieceReader(InputPiece piece, const LineReaderOptions& options)
-      : file_(std::move(piece.file)), options_(options) {
+      : file_(std::move(piece.file), std::move(piece.note_read)), options_(options) {
     const Compression compression =
         piece.known_plain ? Compression::kNone : detect_compression(file_.head(), file_.name());
     if (compression == Compression::kNone) {

@@ -17,6 +17,7 @@ struct InputPiece {
   uint64_t begin = 0;
   uint64_t end = UINT64_MAX;
   bool known_plain = false;  // for lines that we stored ourselves, which may start with any bytes
+  std::function<void(uint64_t offset)> note_read;  // if set, told how far the file has been read
 };
 
 // Opens the next piece, or returns nothing at the end.

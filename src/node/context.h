@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/tape.h"
+#include "base/workers.h"
 #include "catalog/cluster_watch.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
@@ -34,6 +35,7 @@ struct NodeContext {
   Network network;
   CallWindow window{network, limits.open_calls};
   Tasks tasks;
+  Workers write_back{1};  // waits for the disk's queue, so that a sort need not
   Plans plans{network};
   Accounts accounts{network, self};
 

@@ -3,6 +3,8 @@
 #include <deque>
 #include <set>
 
+#include "input/read_ahead.h"
+#include "sorter/machine.h"
 #include "sorter/runs.h"
 
 namespace prefixsort {
@@ -25,6 +27,18 @@ void note_extent(const std::vector<Path>& runs, pb::SourceNote& note) {
   note.set_last_key(*edges.rbegin());
 }
 
+// About one chunk ahead. Runs are read again and input is not, so where both do not fit, the input goes.
+ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes) {
+  const uint64_t free_bytes = usable_memory_bytes();
+  return {.distance_bytes = std::min({expected_bytes / 5, limits.sort_bytes, free_bytes / 8}),
+          .drop_behind = 3 * expected_bytes > free_bytes};
+}
+
+// Starts to write a run to the disk, so that the sync before commit is short.
+void write_back(NodeContext& node, const Path& run) {
+  node.write_back.post([file = std::make_shared<File>(File::open(run))] { file->start_sync(); });
+}
+
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceNote note,
                  const std::function<void(const Totals&)>& vouch) {
@@ -37,19 +51,19 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
     };
   }
-  LineReader input(std::move(pieces), reading);
-  const Runs runs =
-      write_runs(input, {.memory_bytes = node.limits.sort_bytes,
-                         .threads = node.limits.threads,
-                         .expected_bytes = expected_bytes,
-                         .cursors_bytes = node.limits.merge_bytes,
-                         .file = kSourceRunOptions,
-                         .new_path = [&] { return node.store.draft_path(); },
-                         .progress =
-                             [&](uint64_t bytes) {
-                               node.input_bytes += bytes;
-                               task.check();
-                             }});
+  LineReader input(read_ahead(std::move(pieces), read_ahead_for(node.limits, expected_bytes)), reading);
+  const Runs runs = write_runs(input, {.memory_bytes = node.limits.sort_bytes,
+                                       .threads = node.limits.threads,
+                                       .expected_bytes = expected_bytes,
+                                       .cursors_bytes = node.limits.merge_bytes,
+                                       .file = kSourceRunOptions,
+                                       .new_path = [&] { return node.store.draft_path(); },
+                                       .progress =
+                                           [&](uint64_t bytes) {
+                                             node.input_bytes += bytes;
+                                             task.check();
+                                           },
+                                       .written = [&](const Path& run) { write_back(node, run); }});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   *note.mutable_splits() = command.splits();

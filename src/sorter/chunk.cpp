@@ -1,7 +1,10 @@
 #include "sorter/chunk.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+
+#include "sorter/line_scan.h"
 
 namespace prefixsort {
 namespace {
@@ -9,11 +12,15 @@ namespace {
 // The least that a reader accepts, so that lines are found while they are still in the cache.
 constexpr size_t kReadBytes = kMaxKeyBytes + 1;
 constexpr size_t kPageBytes = 4096;
+constexpr size_t kScanBytes = 24 << 10;
+static_assert(kScanStepBytes <= kTextPaddingBytes);
 
 }  // namespace
 
-Chunk::Chunk(size_t memory_bytes)
-    : pages_(std::clamp(memory_bytes, kMinBytes, kMaxBytes) / kPageBytes * kPageBytes), keys_(keys_end()) {}
+Chunk::Chunk(size_t memory_bytes, bool adds_up)
+    : pages_(std::clamp(memory_bytes, kMinBytes, kMaxBytes) / kPageBytes * kPageBytes),
+      adds_up_(adds_up),
+      keys_(keys_end()) {}
 
 KeyRef* Chunk::keys_end() const { return reinterpret_cast<KeyRef*>(pages_.data() + pages_.size()); }
 
@@ -26,6 +33,7 @@ bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
   read_bytes_ -= indexed_bytes_;
   std::memmove(pages_.data(), pages_.data() + indexed_bytes_, read_bytes_);
   indexed_bytes_ = 0;
+  totals_ = {};
   keys_ = keys_end();
   index_lines();
   ReaderPool::Loan input(readers);
@@ -41,18 +49,22 @@ bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
 
 void Chunk::index_lines() {
   const char* const text = pages_.data();
-  for (size_t room = free_bytes() / sizeof(KeyRef); room > 0 && has_leftover(); --room) {
-    const char* const line = text + indexed_bytes_;
-    const auto* const end = static_cast<const char*>(std::memchr(line, '\n', read_bytes_ - indexed_bytes_));
-    *--keys_ = {static_cast<uint32_t>(indexed_bytes_), static_cast<uint32_t>(end - line), 0};
-    indexed_bytes_ += keys_->length + 1;
+  std::array<uint16_t, kScanBytes + kScanStepBytes> ends;
+  for (size_t at = indexed_bytes_; at < read_bytes_ && free_bytes() >= sizeof(KeyRef); at += kScanBytes) {
+    const size_t found = find_line_ends({text + at, std::min(kScanBytes, read_bytes_ - at)}, ends.data());
+    const size_t count = std::min(found, free_bytes() / sizeof(KeyRef));
+    KeyRef* keys = keys_;
+    size_t start = indexed_bytes_;
+    for (const uint16_t end : std::span(ends).first(count)) {
+      *--keys = {static_cast<uint32_t>(start), static_cast<uint32_t>(at + end - start), 0};
+      start = at + end + 1;
+    }
+    keys_ = keys;
+    indexed_bytes_ = start;
+    if (adds_up_) totals_ += add_up(text, {keys, count});
   }
 }
 
-SortedKeyCursor Chunk::sort() {
-  const std::span keys(keys_, keys_end());
-  sort_keys(pages_.data(), keys);
-  return {pages_.data(), keys};
-}
+SortedKeyCursor Chunk::sort() { return {pages_.data(), {keys_, keys_end()}}; }
 
 }  // namespace prefixsort

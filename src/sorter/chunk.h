@@ -16,12 +16,14 @@ class Chunk {
   static constexpr size_t kMinBytes = size_t{4} << 20;
   static constexpr size_t kMaxBytes = size_t{2} << 30;  // offsets have 32 bits
 
-  explicit Chunk(size_t memory_bytes);
+  // With `adds_up`, it takes its keys' totals as it reads them, while they are in the cache.
+  explicit Chunk(size_t memory_bytes, bool adds_up = false);
 
   // Drops the keys held and takes new ones, until it has about `goal_bytes` or is full. Returns false
   // if there are none.
   bool fill(ReaderPool& readers, size_t goal_bytes);
   size_t bytes() const { return indexed_bytes_; }
+  const Totals& totals() const { return totals_; }
   // Whether lines were read that the next `fill` will take first.
   bool has_leftover() const { return indexed_bytes_ < read_bytes_; }
   // Whether it holds the last lines of the input.
@@ -35,6 +37,8 @@ class Chunk {
   void index_lines();
 
   Pages pages_;
+  bool adds_up_;
+  Totals totals_;
   size_t read_bytes_ = 0;
   size_t indexed_bytes_ = 0;
   bool input_ended_ = false;

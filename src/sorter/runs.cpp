@@ -26,10 +26,11 @@ class NamedRuns : public RunStore {
     }
   }
 
-  std::unique_ptr<Medium> open(const Run& run) override {
+  Path path(const Run& run) {
     const std::scoped_lock lock(mutex_);
-    return medium_of(File::open(paths_[run.number]));
+    return paths_[run.number];
   }
+  std::unique_ptr<Medium> open(const Run& run) override { return medium_of(File::open(path(run))); }
   void remove(const Run& run) override { std::filesystem::remove(keep(run)); }
   Path keep(const Run& run) {
     const std::scoped_lock lock(mutex_);
@@ -57,6 +58,7 @@ ChunkPlan plan_for(const RunOptions& options, uint64_t memory_bytes, const RunSt
   const uint64_t threads =
       std::min({uint64_t{options.threads}, useful_threads, memory_bytes / own_bytes / 4});
   ChunkPlan plan = plan_chunks(memory_bytes, threads, own_bytes);
+  plan.adds_up = true;
   const size_t preferred_runs = (kPreferredRuns + plan.threads - 1) / plan.threads * plan.threads;
   const size_t runs = std::clamp<size_t>(options.max_runs, 1, preferred_runs);
   // Chunks are even while the hint holds. Past it they grow with what has been read, to keep runs few.
@@ -93,13 +95,12 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
   std::mutex mutex;
   Runs result;
 
-  const auto write = [&](SortedKeyCursor& keys) {
-    Totals totals;
+  const auto write = [&](SortedKeyCursor& keys, const Totals& totals) {
     uint64_t credit = 0;
     const Run run = store.write(keys, [&](const Entry& entry) {
-      totals.add(entry.key, entry.count);
       credit += prefix_credit_of(entry, keys.distinguishing_bytes());
     });
+    if (options.written) options.written(store.path(run));
     merging.progress(totals.bytes);
     const std::scoped_lock lock(mutex);
     result.totals += totals;

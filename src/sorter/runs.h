@@ -12,7 +12,7 @@
 namespace prefixsort {
 
 // How a node stores the runs of a job's input.
-constexpr KeyFileOptions kSourceRunOptions{.codec = Codec::kFast, .block_bytes = 32 << 10, .start_sync = true};
+constexpr KeyFileOptions kSourceRunOptions{.codec = Codec::kFast, .block_bytes = 16 << 10};
 
 struct RunOptions {
   uint64_t memory_bytes = 0;  // all that may be resident at once, for all threads; 16 MiB at least
@@ -22,8 +22,9 @@ struct RunOptions {
   uint64_t cursors_bytes =
       UINT64_MAX;  // and runs with long keys, until a merge of all needs only this for keys
   KeyFileOptions file;
-  std::function<Path()> new_path;          // a fresh name for a run; called from any thread
-  std::function<void(uint64_t)> progress;  // bytes just handled; may throw to stop; called from any thread
+  std::function<Path()> new_path;            // a fresh name for a run; called from any thread
+  std::function<void(uint64_t)> progress;    // bytes just handled; may throw to stop; called from any thread
+  std::function<void(const Path&)> written;  // a chunk has become a run; called from any thread
 };
 
 struct Runs {

@@ -16,7 +16,7 @@ ChunkPlan plan_chunks(uint64_t memory_bytes, size_t most_threads, uint64_t own_b
 }
 
 std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
-                             const std::function<Run(SortedKeyCursor&)>& write,
+                             const std::function<Run(SortedKeyCursor&, const Totals&)>& write,
                              std::unique_ptr<Chunk> first) {
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<bool> first_taken = false;
@@ -26,12 +26,12 @@ std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
   crew.run(plan.threads, [&] {
     std::unique_ptr<Chunk> chunk = first_taken.exchange(true) ? nullptr : std::move(first);
     bool filled = chunk != nullptr;
-    if (!filled) chunk = std::make_unique<Chunk>(plan.chunk_memory_bytes);
+    if (!filled) chunk = std::make_unique<Chunk>(plan.chunk_memory_bytes, plan.adds_up);
     while (!crew.has_failed() &&
            (std::exchange(filled, false) || chunk->fill(readers, plan.goal_bytes(read_bytes)))) {
       read_bytes += chunk->bytes();
       SortedKeyCursor keys = chunk->sort();
-      const Run run = write(keys);
+      const Run run = write(keys, chunk->totals());
       const std::scoped_lock lock(mutex);
       runs.push_back(run);
     }

@@ -19,6 +19,7 @@ struct ChunkPlan {
   size_t threads = 1;
   uint64_t chunk_memory_bytes = 0;                          // for each thread
   std::function<uint64_t(uint64_t read_bytes)> goal_bytes;  // of the next chunk's text
+  bool adds_up = false;                                     // see Chunk
 };
 
 // Divides memory among as many threads as it is enough for, each of which also needs `own_bytes`.
@@ -27,7 +28,7 @@ ChunkPlan plan_chunks(uint64_t memory_bytes, size_t most_threads, uint64_t own_b
 // Sorts the input in chunks, and has `write` turn each into a run on the thread that sorted it.
 // `first`, if given, has been filled already.
 std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
-                             const std::function<Run(SortedKeyCursor&)>& write,
+                             const std::function<Run(SortedKeyCursor&, const Totals&)>& write,
                              std::unique_ptr<Chunk> first = nullptr);
 
 }  // namespace prefixsort

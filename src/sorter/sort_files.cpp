@@ -99,7 +99,9 @@ void sort_files(const SortOptions& options) {
     Turns turns;
     LineWriter(output, turns, 0, options.unique).write_stretch(0, first->sort());
   } else {
-    const auto write = [&](SortedKeyCursor& keys) { return store.write(keys, [](const Entry&) {}); };
+    const auto write = [&](SortedKeyCursor& keys, const Totals&) {
+      return store.write(keys, [](const Entry&) {});
+    };
     std::vector<Run> runs = sort_chunks(pool, plan, write, std::move(first));
     readers.clear();
     print_runs(std::move(runs), store, output, {memory_bytes, options.threads, options.unique});

@@ -19,6 +19,8 @@ namespace {
 constexpr uint64_t kTied = uint64_t{1} << 63;
 constexpr size_t kWordBytes = 8;
 constexpr size_t kAheadKeys = 32;
+constexpr size_t kCachedKeys = 8192;
+constexpr int kIntoSecondCache = 2;  // which can wait for more lines at once than the first
 
 // For each number of bytes, a mask of that many at the top of a word.
 constexpr auto kKeptBits = [] {
@@ -31,11 +33,14 @@ class KeySorter {
  public:
   explicit KeySorter(const char* text) : text_(text), sort_words_(word_sorters().front()) {}
 
-  void sort(std::span<KeyRef> keys) const {
+  void start(std::span<KeyRef> keys) const {
     keys[0].word = 0;
     refine(keys, 0);
-    size_t fetched = 0;
-    for (size_t first = 0; first + 1 < keys.size();) {
+  }
+
+  void advance(std::span<KeyRef> keys, SortProgress& progress, size_t goal) const {
+    auto [first, fetched] = progress;
+    while (first < goal && first + 1 < keys.size()) {
       if (keys[first + 1].word < kTied) {
         ++first;
         continue;
@@ -54,8 +59,10 @@ class KeySorter {
         first = end - 1;
       } else {
         refine(keys.subspan(first, end - first), depth);
+        if (end - first > kAheadKeys) fetched = first;  // its own small groups come next
       }
     }
+    progress = {first + 1 < keys.size() ? first : keys.size(), fetched};
   }
 
  private:
@@ -86,8 +93,12 @@ class KeySorter {
     uint64_t any_bits = 0;
     uint64_t all_bits = UINT64_MAX;
     bool any_ends_in_nul = false;
+    // In a large group, later words would have left the cache by the time they are needed.
+    const size_t reach_bytes = keys.size() > kCachedKeys ? kWordBytes - 1 : 4 * kWordBytes;
     for (size_t i = 0; i < keys.size(); ++i) {
-      fetch(keys[std::min(i + kAheadKeys, keys.size() - 1)].offset + depth);
+      const char* const ahead = text_ + keys[std::min(i + (2 * kAheadKeys), keys.size() - 1)].offset + depth;
+      __builtin_prefetch(ahead, 0, kIntoSecondCache);
+      __builtin_prefetch(ahead + reach_bytes, 0, kIntoSecondCache);
       uint64_t word = 0;
       std::memcpy(&word, text_ + keys[i].offset + depth, sizeof word);
       const uint64_t kept = kKeptBits[std::min<size_t>(keys[i].length - depth, kWordBytes)];
@@ -156,8 +167,16 @@ class KeySorter {
 
 }  // namespace
 
+void sort_more(const char* text, std::span<KeyRef> keys, SortProgress& progress, size_t goal) {
+  if (keys.empty()) return;
+  const KeySorter sorter(text);
+  if (progress.placed == 0) sorter.start(keys);
+  sorter.advance(keys, progress, goal);
+}
+
 void sort_keys(const char* text, std::span<KeyRef> keys) {
-  if (!keys.empty()) KeySorter(text).sort(keys);
+  SortProgress progress;
+  sort_more(text, keys, progress, keys.size());
 }
 
 }  // namespace prefixsort

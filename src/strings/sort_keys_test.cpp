@@ -13,6 +13,7 @@ void expect_sorts(std::vector<std::string> keys) {
     offset += refs.back().length + 1;
   }
   const std::string text = as_lines(keys) + std::string(kTextPaddingBytes, '\xff');
+  std::vector<KeyRef> unsorted = refs;
   sort_keys(text.data(), refs);
 
   std::ranges::sort(keys);
@@ -20,7 +21,7 @@ void expect_sorts(std::vector<std::string> keys) {
     ASSERT_EQ(text.substr(refs[i].offset, refs[i].length), keys[i]);
     ASSERT_EQ(refs[i].word, i == 0 ? 0 : naive_lcp(keys[i - 1], keys[i]));
   }
-  expect_entries(SortedKeyCursor(text.data(), refs), count_keys(keys));
+  expect_entries(SortedKeyCursor(text.data(), unsorted), count_keys(keys));
 }
 
 TEST(SortKeys, MatchesTheModelAtEverySmallSize) {

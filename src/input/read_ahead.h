@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "input/line_reader.h"
+
+namespace prefixsort {
+
+struct ReadAheadOptions {
+  uint64_t distance_bytes = 0;
+  bool drop_behind = false;  // take what has been read out of the page cache, to leave room for other files
+};
+
+// Gives the same pieces, and has the kernel fetch them ahead of their one reader. The disk then works
+// while the reader's thread sorts.
+InputPieces read_ahead(InputPieces pieces, ReadAheadOptions options);
+
+}  // namespace prefixsort
