@@ -18,7 +18,7 @@ class SegmentWriter {
   struct Options {
     Bounds bounds;
     pb::Layout layout;
-    Codec codec = Codec::kBalanced;
+    Codec codec = Codec::kQuick;
     SpareWriter* spare = nullptr;               // written in the same pass
     const pb::SegmentNote* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     std::function<void()> check;                // called often; may throw to stop

@@ -24,6 +24,7 @@ constexpr unsigned kMethodBits = 3;
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
+constexpr int kLz4Acceleration = 4;
 
 bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
   switch (method) {
@@ -67,6 +68,11 @@ class Packer {
     if (better) out_.erase(start_, attempt_start - start_);
   }
 
+  void pack_quickly() {
+    zstd_level_ = -3;
+    attempt(Method::kZstd);
+  }
+
   void pack_smallest() {
     zstd_level_ = 3;
     if (model_ != nullptr) attempt(Method::kModel);
@@ -89,8 +95,8 @@ class Packer {
   size_t pack_body(Method method, std::span<char> room) const {
     switch (method) {
       case Method::kLz4:
-        return LZ4_compress_default(raw_.data(), room.data(), static_cast<int>(raw_.size()),
-                                    static_cast<int>(room.size()));
+        return LZ4_compress_fast(raw_.data(), room.data(), static_cast<int>(raw_.size()),
+                                 static_cast<int>(room.size()), kLz4Acceleration);
       case Method::kZstd:
         return zstd_pack(raw_, zstd_level_, room);
       case Method::kModel:
@@ -115,6 +121,8 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
   Packer packer(raw, model, out);
   if (codec == Codec::kSmall) {
     packer.pack_smallest();
+  } else if (codec == Codec::kQuick) {
+    packer.pack_quickly();
   } else if (codec != Codec::kNone) {
     packer.attempt(codec == Codec::kFast && raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }

@@ -14,6 +14,7 @@ enum class Codec : uint8_t {
   kFast,      // LZ4
   kBalanced,  // zstd level 1
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
+  kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.

@@ -29,6 +29,11 @@ size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
   ZSTD_CCtx* context = thread_packer();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
+  if (level < 0) {  // keys gain more from coding their bytes than from a long search for repeats
+    ZSTD_CCtx_setParameter(context, ZSTD_c_literalCompressionMode, ZSTD_ps_enable);
+    ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 6);
+    ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, 11);
+  }
   ZSTD_CCtx_setParameter(context, ZSTD_c_format, ZSTD_f_zstd1_magicless);
   ZSTD_CCtx_setParameter(context, ZSTD_c_contentSizeFlag, 0);
   ZSTD_CCtx_setParameter(context, ZSTD_c_dictIDFlag, 0);

@@ -24,9 +24,9 @@ namespace prefixsort {
 enum class Section : uint8_t { kNote, kOrder, kParts };
 
 struct KeyFileOptions {
-  Codec codec = Codec::kBalanced;  // kFast leaves blocks plain where it would save under a third
-  size_t block_bytes = 64 << 10;   // front-coded; a block also ends at 16 times this in whole distinct keys
-  bool start_sync = false;         // write back while writing, because a sync will follow
+  Codec codec = Codec::kQuick;    // kFast leaves blocks plain where it would save under a third
+  size_t block_bytes = 64 << 10;  // front-coded; a block also ends at 16 times this in whole distinct keys
+  bool start_sync = false;        // write back while writing, because a sync will follow
 };
 
 class KeyFileWriter {

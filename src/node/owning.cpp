@@ -48,7 +48,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     SegmentWriter writer(File::create(segment.path()),
                          {.bounds = bounds,
                           .layout = command.layout(),
-                          .codec = packing.fast_network ? Codec::kFast : Codec::kBalanced,
+                          .codec = packing.fast_network ? Codec::kFast : Codec::kQuick,
                           .spare = spare_writer ? &*spare_writer : nullptr,
                           .check = [&] { task.check(); }});
     pull.weave(writer);
