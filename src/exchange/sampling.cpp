@@ -5,6 +5,7 @@
 #include <random>
 #include <utility>
 
+#include "sorter/runs.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
@@ -23,7 +24,7 @@ double random_phase(uint64_t seed) {
 // same, packed or not. One with a huge key weighs more. One that packs very well weighs less if it will be
 // packed for the wire too, but still something, for its CPU time.
 uint64_t weight_of_block(BlockSize size, bool wire_is_packed) {
-  constexpr uint64_t kFullBytes = 32 << 10;
+  constexpr uint64_t kFullBytes = kSourceRunOptions.block_bytes;
   const uint64_t whole_bytes =
       size.rest_bytes + (size.first_key_bytes > kFullBytes / 2 ? size.first_key_bytes : 0);
   return std::max(whole_bytes,
