@@ -12,8 +12,7 @@ namespace {
 
 constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint64_t kStartSyncBytes = 4 << 20;
-constexpr size_t kLeastPlainBlocks = 15;
-constexpr size_t kMostPlainBlocks = 127;
+constexpr size_t kPlainBlocksPerTrial = 15;
 
 struct List {
   uint64_t slots = 0;
@@ -31,7 +30,6 @@ struct KeyFileWriter::State {
   uint64_t written_bytes = 0;
   uint64_t syncing_bytes = 0;
   uint64_t front_coded_bytes = 0;
-  size_t plain_blocks = 0;  // after the last trial
   size_t plain_blocks_left = 0;
 
   uint64_t offset() const { return written_bytes + pending.size(); }
@@ -73,10 +71,8 @@ struct KeyFileWriter::State {
     // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third.
     if (plain_blocks_left > 0) {
       --plain_blocks_left;
-    } else if (options.codec == Codec::kFast) {
-      const bool pays = slot.bytes <= raw_bytes * 2 / 3;
-      plain_blocks = pays ? 0 : std::clamp((2 * plain_blocks) + 1, kLeastPlainBlocks, kMostPlainBlocks);
-      plain_blocks_left = plain_blocks;
+    } else if (options.codec == Codec::kFast && slot.bytes > raw_bytes * 2 / 3) {
+      plain_blocks_left = kPlainBlocksPerTrial;
     }
     add_slot(kBlockList, slot);
   }
