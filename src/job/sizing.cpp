@@ -4,6 +4,7 @@
 
 #include "exchange/sampling.h"
 #include "job/spread.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -13,7 +14,9 @@ uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_
   constexpr uint64_t kGoodSliceBytes = 128 << 10;
   constexpr uint64_t kLeastSliceBytes = 16 << 10;
   constexpr uint64_t kLeastRangeBytes = 256 << 10;
-  const uint64_t plenty = std::max(40 * nodes, bytes / (memory_bytes / 32));
+  // Eight turns for each slot, so that little is in flight when a fault strikes.
+  const uint64_t plenty =
+      std::max(8 * nodes * std::max(5U, range_slots(memory_bytes, 1, nodes)), bytes / (memory_bytes / 32));
   const uint64_t with_good_slices = std::min(plenty, bytes / (sources * kGoodSliceBytes));
   const uint64_t to_use_every_link =
       std::min(6 * nodes, bytes / std::max(sources * kLeastSliceBytes, kLeastRangeBytes));

@@ -16,7 +16,7 @@ JobSetting setting_for(Office& office, const pb::JobRecord& record) {
   return {.record = record,
           .dataset = office.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
           .epoch = office.records.term().epoch(),
-          .range_slots = range_slots(cluster->memory_bytes, cluster->threads),
+          .range_slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size()),
           .world = office.roster.world(),
           .files = holdings.of_job(record.id()),
           .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job())};

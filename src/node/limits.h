@@ -13,7 +13,8 @@ namespace prefixsort {
 // all tapes draw on one pool. The rest is for code, codecs, models, connections and packets in flight.
 struct Limits {
   explicit Limits(const ClusterFile& cluster)
-      : threads(cluster.threads), ranges_at_once(range_slots(cluster.memory_bytes, cluster.threads)) {
+      : threads(cluster.threads),
+        ranges_at_once(range_slots(cluster.memory_bytes, cluster.threads, cluster.nodes.size())) {
     constexpr uint64_t kFixedBytes = 38 << 20;
     const uint64_t shared_bytes = cluster.memory_bytes - kFixedBytes;
     const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();

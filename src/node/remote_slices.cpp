@@ -41,7 +41,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   if (peer == node_.self.node) {
     calls_.start(position, peer, wrapped, {{job_, counter}});
   } else {
-    calls_.start(position, peer, wrapped, {{job_, counter}}, node_.window, rank_);
+    calls_.start(position, peer, wrapped, {{job_, counter}}, node_.window, {rank_, wrapped.slice().step()});
   }
 }
 

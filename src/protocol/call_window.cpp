@@ -8,11 +8,11 @@ namespace prefixsort {
 namespace {
 
 // About what a small switch queues for one port.
-constexpr double kQueueBytes = 400 << 10;
-// Small replies say little about the next ones, which may be full packets.
-constexpr double kLeastReplyBytes = 20 << 10;
-// A longer path holds more: this much at 100 Mbit/s.
-constexpr double kPathBytesPerMs = 12'000;
+constexpr double kQueueBytes = 300 << 10;
+// A thinner link has a shorter queue. Its window is what it carries in this time, or a few packets.
+constexpr double kQueueMs = 50;
+constexpr double kLeastQueueBytes = 80 << 10;
+constexpr double kFirstGuessBytes = 24 << 10;
 // A call that has been open for this long is at a stuck node, and no burden to the link.
 constexpr int64_t kLapseMs = 600;
 
@@ -22,11 +22,18 @@ void follow(double& mean, double sample) { mean += (sample - mean) / 32; }
 
 // A call that waits at a busy origin is no burden to the link either, so the window widens by the share of
 // their time that calls spend there.
-size_t CallWindow::width() const {
-  const double path_bytes = kQueueBytes + (kPathBytesPerMs * static_cast<double>(round_trip_ms_));
-  const double on_the_way = path_bytes / std::max(reply_bytes_, kLeastReplyBytes);
+bool CallWindow::has_room() const {
+  constexpr size_t kLeastCalls = 4;
+  if (open_.size() < kLeastCalls) return true;
+  const double rate = peak_bytes_per_ms_;
+  const double path_bytes = std::clamp(rate * kQueueMs, kLeastQueueBytes, kQueueBytes) +
+                            (rate * static_cast<double>(round_trip_ms_));
   const double travelling_share = std::clamp((took_ms_ - held_ms_ + 1) / (took_ms_ + 1), 1.0 / 16, 1.0);
-  return std::clamp<size_t>(static_cast<size_t>(on_the_way / travelling_share), 4, most_calls_);
+  return open_.size() < most_calls_ && open_bytes_ * travelling_share < path_bytes;
+}
+
+double& CallWindow::reply_bytes(int kind) {
+  return reply_bytes_.try_emplace(kind, kFirstGuessBytes).first->second;
 }
 
 void CallWindow::note_held(int64_t held_ms) {
@@ -34,44 +41,79 @@ void CallWindow::note_held(int64_t held_ms) {
   follow(held_ms_, static_cast<double>(std::min(held_ms, kLapseMs)));
 }
 
-void CallWindow::start(uint64_t rank, Call call) {
+void CallWindow::start(Turn turn, Call call) {
   {
     const std::lock_guard lock(mutex_);
-    waiting_.emplace(rank, std::move(call));
+    waiting_.emplace(turn.rank, std::pair(turn.kind, std::move(call)));
   }
   pump();
 }
 
+// Calls that pile up at one origin leave the links of the others idle.
+CallWindow::Waiting::iterator CallWindow::choose() {
+  auto best = waiting_.begin();
+  size_t fewest = SIZE_MAX;
+  for (auto at = waiting_.begin(); at != waiting_.end() && fewest > 0; ++at) {
+    const size_t calls = open_by_peer_[at->second.second.peer];
+    if (calls >= fewest) continue;
+    fewest = calls;
+    best = at;
+  }
+  return best;
+}
+
+void CallWindow::close(uint64_t number) {
+  const auto call = open_.extract(number);
+  if (!call) return;  // it has lapsed
+  open_bytes_ -= call.mapped().expected_bytes;
+  --open_by_peer_[call.mapped().peer];
+}
+
 void CallWindow::pump() {
-  const int64_t now_ms = steady_ms();
   std::vector<Call> starting;
   {
     const std::lock_guard lock(mutex_);
-    open_.erase(open_.begin(), open_.lower_bound(now_ms - kLapseMs));
-    while (!waiting_.empty() && open_.size() < width()) {
-      Call call = std::move(waiting_.extract(waiting_.begin()).mapped());
+    const int64_t now_ms = steady_ms();
+    while (!open_.empty() && now_ms - open_.begin()->second.started_ms > kLapseMs) {
+      close(open_.begin()->first);
+    }
+    while (!waiting_.empty() && has_room()) {
+      auto [kind, call] = std::move(waiting_.extract(choose()).mapped());
       if (call.wanted.expired()) continue;
+      const Open open = open_[++started_calls_] = {now_ms, call.peer, kind, reply_bytes(kind)};
+      ++open_by_peer_[call.peer];
+      open_bytes_ += open.expected_bytes;
+      call.done = [this, number = started_calls_, open, done = std::move(call.done)](Reply reply) {
+        finish(number, open, reply);
+        done(std::move(reply));
+      };
       starting.push_back(std::move(call));
-      open_.insert(now_ms);
     }
   }
-  for (Call& call : starting) {
-    network_.call(call.peer, std::move(call.request), call.options,
-                  [this, now_ms, done = std::move(call.done)](Reply reply) {
-                    finish(now_ms, reply);
-                    done(std::move(reply));
-                  });
-  }
+  for (Call& call : starting)
+    network_.call(call.peer, std::move(call.request), call.options, std::move(call.done));
 }
 
-void CallWindow::finish(int64_t started_ms, const Reply& reply) {
+void CallWindow::measure_rate(size_t reply_bytes) {
+  constexpr int64_t kPeriodMs = 200;
+  constexpr double kFade = 0.95;
+  const int64_t passed_ms = steady_ms() - period_start_ms_;
+  period_bytes_ += static_cast<double>(reply_bytes);
+  if (passed_ms < kPeriodMs) return;
+  peak_bytes_per_ms_ = std::max(kFade * peak_bytes_per_ms_, period_bytes_ / static_cast<double>(passed_ms));
+  period_start_ms_ += passed_ms;
+  period_bytes_ = 0;
+}
+
+void CallWindow::finish(uint64_t number, const Open& call, const Reply& reply) {
   {
     const std::lock_guard lock(mutex_);
-    if (const auto found = open_.find(started_ms); found != open_.end()) open_.erase(found);
-    const int64_t took_ms = steady_ms() - started_ms;
+    close(number);
     if (!reply.error) {
+      const int64_t took_ms = steady_ms() - call.started_ms;
       if (round_trip_ms_ < 0 || took_ms < round_trip_ms_) round_trip_ms_ = took_ms;
-      follow(reply_bytes_, static_cast<double>(reply.body.size()));
+      follow(reply_bytes(call.kind), static_cast<double>(reply.body.size()));
+      measure_rate(reply.body.size());
       follow(took_ms_, static_cast<double>(std::min(took_ms, kLapseMs)));
     }
   }

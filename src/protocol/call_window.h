@@ -3,18 +3,21 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "net/network.h"
 
 namespace prefixsort {
 
-// Limits the calls for packets that one node has open, over all its ranges. Left to TCP, a dozen origins
-// answer at once, overflow the queue in front of the link, and a third of all bytes is sent twice.
+// Limits the bytes of the packets that one node has asked for, over all its ranges. Left to TCP, a dozen
+// origins answer at once, overflow the queue in front of the link, and a third of all bytes is sent twice.
 // The lowest rank goes first, which also keeps ranges from moving in step and leaving the link idle
 // together. Thread-safe, and must outlive its calls.
 class CallWindow {
  public:
+  struct Turn {
+    uint64_t rank = 0;
+    int kind = 0;  // calls of one kind get replies of about one size
+  };
   struct Call {
     NodeId peer = kNoNode;
     std::string request;
@@ -25,24 +28,42 @@ class CallWindow {
 
   CallWindow(Network& network, size_t most_calls) : network_(network), most_calls_(most_calls) {}
 
-  void start(uint64_t rank, Call call);
+  void start(Turn turn, Call call);
   // Starts what there is room for. Call it now and then while waiting, since stuck calls lapse with time.
   void pump();
   // For each reply: how long its request waited, and was worked on, at the other end.
   void note_held(int64_t held_ms);
 
  private:
-  size_t width() const;
-  void finish(int64_t started_ms, const Reply& reply);
+  struct Open {
+    int64_t started_ms = 0;
+    NodeId peer = kNoNode;
+    int kind = 0;
+    double expected_bytes = 0;
+  };
+  using Waiting = std::multimap<uint64_t, std::pair<int, Call>>;  // by rank, with their kinds
+
+  bool has_room() const;
+  Waiting::iterator choose();
+  void close(uint64_t number);
+  double& reply_bytes(int kind);
+  void measure_rate(size_t reply_bytes);
+  void finish(uint64_t number, const Open& call, const Reply& reply);
 
   Network& network_;
   size_t most_calls_;
   std::mutex mutex_;
-  std::multimap<uint64_t, Call> waiting_;
-  std::multiset<int64_t> open_;  // when each started
-  int64_t round_trip_ms_ = -1;   // the shortest seen
+  Waiting waiting_;
+  std::map<uint64_t, Open> open_;  // oldest first
+  std::map<NodeId, size_t> open_by_peer_;
+  uint64_t started_calls_ = 0;
+  double open_bytes_ = 0;
+  int64_t round_trip_ms_ = -1;       // the shortest seen
+  double peak_bytes_per_ms_ = 2500;  // of late; at first 20 Mbit/s
+  int64_t period_start_ms_ = 0;
+  double period_bytes_ = 0;
   // Running means over the last few dozen replies.
-  double reply_bytes_ = 0;
+  std::map<int, double> reply_bytes_;  // by kind
   double took_ms_ = 0;
   double held_ms_ = 0;
 };

@@ -20,8 +20,8 @@ void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptio
 }
 
 void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options,
-                  CallWindow& window, uint64_t rank) {
-  window.start(rank, {peer, request.SerializeAsString(), options, expect(tag), alive_});
+                  CallWindow& window, CallWindow::Turn turn) {
+  window.start(turn, {peer, request.SerializeAsString(), options, expect(tag), alive_});
 }
 
 Calls::Finished Calls::next() {

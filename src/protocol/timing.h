@@ -17,8 +17,10 @@ constexpr int64_t silence_limit_ms(size_t nodes) { return 2400 + (4 * heartbeat_
 constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
 
 // How many ranges a node works on at once: enough that its link is busy while one is being merged.
-constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads) {
-  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + 4));
+// The fewer the nodes, the fewer calls each range has to fill it with.
+constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads, size_t nodes) {
+  const size_t more = std::clamp<size_t>(160 / nodes, 4, 7);
+  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + more));
 }
 
 constexpr unsigned kJobsAtOnce = 3;
