@@ -58,6 +58,7 @@ class LeaderTerm final : public Catalog::Term {
   uint64_t epoch() const override { return epoch_; }
   Catalog::Records take_records() override { return std::move(records_); }
   bool holds() const override { return lease_->holds(); }
+  bool falters() const override { return lease_->falters(); }
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {
     const std::scoped_lock lock(write_mutex_);

@@ -40,6 +40,8 @@ class Catalog {
     virtual Records take_records() = 0;
     // False for good once the lease may have run out.
     virtual bool holds() const = 0;
+    // Whether the lease has gone unrenewed for over half of its time.
+    virtual bool falters() const = 0;
     // Writes all or nothing, values of any size; an empty value removes its key. Returns once that is
     // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.
     // Returns the bytes exchanged with etcd, which it has also put on the meter.

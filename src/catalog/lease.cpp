@@ -70,12 +70,19 @@ Lease::Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms)
     : etcd_(access), self_(self), id_(id), good_until_ms_(asked_ms + kTrustedMs) {
   for (size_t member = 0; member < access.addresses.size(); ++member)
     renewers_.emplace_back([this, &access, member] { renew_until_ended(access, member); });
+  member_ = access.preferred;
+  etcd_.member_serves(member_, kResignMs);
 }
 
 Lease::~Lease() {
   end({});
+  const Json request = {{"ID", std::to_string(id_)}};
   try {
-    etcd_.call("lease/revoke", {{"ID", std::to_string(id_)}}, for_ms(kResignMs));
+    try {
+      etcd_.call_member(member_, "lease/revoke", request, kPatienceMs);
+    } catch (const Error&) {
+      etcd_.call("lease/revoke", request, for_ms(kResignMs));
+    }
   } catch (const Error& error) {
     log("lease_left_to_expire", "{}", error.what());
   }
@@ -84,6 +91,11 @@ Lease::~Lease() {
 bool Lease::holds() const {
   const std::scoped_lock lock(mutex_);
   return steady_ms() < good_until_ms_;
+}
+
+bool Lease::falters() const {
+  const std::scoped_lock lock(mutex_);
+  return good_until_ms_ - steady_ms() < kTrustedMs / 2;
 }
 
 void Lease::end(std::string_view reason) {

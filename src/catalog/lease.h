@@ -30,6 +30,7 @@ class Lease {
   ~Lease();
 
   bool holds() const;
+  bool falters() const;
   EtcdClient::KeepTrying while_held() const {
     return [this] { return holds(); };
   }
@@ -45,7 +46,8 @@ class Lease {
   void renew(EtcdClient& etcd, size_t member);
   void run_guarded(EtcdClient& etcd, const nlohmann::json& operations) const;
 
-  EtcdClient etcd_;
+  EtcdClient etcd_;    // kept connected: a link that is too bad to lead over is too bad for a handshake
+  size_t member_ = 0;  // that it is connected to
   NodeId self_;
   uint64_t id_;
   mutable std::mutex mutex_;

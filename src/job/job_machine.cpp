@@ -21,6 +21,7 @@ void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
 std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   job_.now_ms = now_ms;
   job_.picker.update(now_ms);
+  job_.picker.distrust_absent_nodes();
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
     count_votes();

@@ -13,21 +13,21 @@ constexpr uint32_t kGroupMachines = 4;
 void NodePicker::update(int64_t now_ms) {
   now_ms_ = now_ms;
   if (standing_.size() != world_.nodes.size()) form_groups();
-  if (std::exchange(seen_version_, world_.version) != world_.version) note_returns();
 }
 
 // A node that was lost for being slow comes back as soon as it is left alone, and would then hold up the last
-// ranges. Where the rest can easily do its share, it sits out for a while.
-void NodePicker::note_returns() {
-  constexpr int64_t kProbationMs = 20'000;
-  const size_t doubtful = std::ranges::count_if(standing_, [&](const Standing& standing) {
-    return standing.away || standing.probation_until_ms > now_ms_;
-  });
+// ranges. So it sits out, for as long as the rest can easily do its share.
+void NodePicker::distrust_absent_nodes() {
+  if (std::exchange(seen_version_, world_.version) == world_.version) return;
+  size_t away = 0;
+  size_t others = 0;
   for (NodeId node = 0; node < standing_.size(); ++node) {
-    const bool returned = std::exchange(standing_[node].away, !world_.up(node)) && world_.up(node);
-    if (returned && 8 * doubtful <= standing_.size())
-      standing_[node].probation_until_ms = now_ms_ + kProbationMs;
+    if (world_.nodes[node].drained) continue;
+    standing_[node].was_away |= !world_.up(node);
+    ++(standing_[node].was_away ? away : others);
   }
+  if (7 * away <= others) return;
+  for (Standing& standing : standing_) standing.was_away = false;
 }
 
 void NodePicker::form_groups() {

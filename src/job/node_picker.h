@@ -16,9 +16,7 @@ class NodePicker {
   void update(int64_t now_ms);
 
   // Whether the node should get new work, once it is rested.
-  bool trusted(NodeId node) const {
-    return world_.keeps(node) && !slow(node) && standing_[node].probation_until_ms <= now_ms_;
-  }
+  bool trusted(NodeId node) const { return world_.keeps(node) && !slow(node) && !standing_[node].was_away; }
   bool usable(NodeId node) const { return trusted(node) && rested(node); }
   bool rested(NodeId node) const {
     return node >= standing_.size() || standing_[node].rest_until_ms <= now_ms_;
@@ -27,6 +25,7 @@ class NodePicker {
   // Whether `from` is worth trying with work that calls `to`, and with work that calls every node.
   bool reaches(NodeId from, NodeId to) const;
   bool reaches_all(NodeId from) const;
+  void distrust_absent_nodes();
   void note_failure(NodeId node);
   // A call failed on the way, though both nodes are up. The link is avoided, for longer each time.
   void note_cut(NodeId from, NodeId to);
@@ -45,14 +44,12 @@ class NodePicker {
     unsigned failures = 0;
     int64_t rest_until_ms = 0;
     bool slow = false;
-    bool away = false;
-    int64_t probation_until_ms = 0;
+    bool was_away = false;
     size_t turn = 0;
     std::map<NodeId, int64_t> cut_until_ms;  // by peer
     unsigned cuts = 0;
   };
   void form_groups();
-  void note_returns();
   template <typename Nodes>
   NodeId next_of(const Nodes& nodes, NodeId from, size_t& turn) const;
 

@@ -149,7 +149,7 @@ TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
   EXPECT_FALSE(crashed_);
 }
 
-TEST_F(Recovery, ANodeThatReturnsGetsNoRangesAtFirst) {
+TEST_F(Recovery, ANodeThatReturnsGetsNoMoreRanges) {
   start(pb::INPUT_SHARED);
   run_to_share(0.3);
   nodes_.alter(3).paused = true;

@@ -72,6 +72,10 @@ void Leader::turn(int64_t now_ms) {
     office_.roster.expire(now_ms);
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
     if (office_.roster.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
+    // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.
+    if (desk_.busy() && office_.records.term().falters() && office_.roster.hears_most_late(now_ms)) {
+      fail(Fault::kStale, "both etcd and the nodes are slow to reach it, so its own link is at fault");
+    }
   }
   if (!office_.roster.assembled()) return;
   for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));

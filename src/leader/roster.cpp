@@ -60,6 +60,7 @@ void Roster::expire(int64_t now_ms) {
     member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
     if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
     world_.nodes[node].overdue = now_ms - member.heard_ms > 3 * heartbeat_ms(members_.size());
+    if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }
   // One absent machine is to be expected: it is why there is a new leader.
@@ -77,6 +78,13 @@ bool Roster::hears_no_other_machine(int64_t now_ms) const {
     if (members_[node].heard_ms > since_ms) machines.insert(world_.machine(node));
   }
   return machines.size() < 2;
+}
+
+bool Roster::hears_most_late(int64_t now_ms) const {
+  const int64_t since_ms = now_ms - (silence_limit_ms(members_.size()) / 2);
+  const size_t late =
+      std::ranges::count_if(members_, [&](const Member& one) { return one.overdue_ms > since_ms; });
+  return 2 * late >= members_.size();
 }
 
 void Roster::lose(NodeId node, std::string_view why) {

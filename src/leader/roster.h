@@ -26,6 +26,8 @@ class Roster {
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
   void expire(int64_t now_ms);
   bool hears_no_other_machine(int64_t now_ms) const;
+  // Whether half of the nodes have missed some heartbeats just now.
+  bool hears_most_late(int64_t now_ms) const;
   // False until the nodes have had time to report to this leader.
   bool assembled() const { return assembled_; }
 
@@ -61,6 +63,7 @@ class Roster {
     uint64_t incarnation = 0;
     uint64_t spell = 0;  // rises at each loss, to void the answers of before
     int64_t heard_ms = 0;
+    int64_t overdue_ms = 0;  // when it last was
     int64_t started_ms = 0;
     pb::Heartbeat heartbeat;
     uint64_t version = 0;

@@ -49,11 +49,10 @@ void Membership::send_heartbeat() {
   beat.mutable_sent()->Assign(traffic.sent.begin(), traffic.sent.end());
   beat.set_received(std::reduce(traffic.received.begin(), traffic.received.end()));
   node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kHeartbeat},
-                     [this, leader](const Reply& reply) {
+                     [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;
-                       answered_ms_ = reply.error ? 0 : steady_ms();
-                       if (!reply.error || reply.error->fault() != Fault::kUnreachable)
-                         heard_ms_ = steady_ms();
+                       answered_ms_ = reply.error ? 0 : sent_ms;
+                       if (!reply.error || reply.error->fault() != Fault::kUnreachable) heard_ms_ = sent_ms;
                      });
 }
 
@@ -76,11 +75,12 @@ void Membership::follow_election() {
     }
     const std::optional<Catalog::Leader> found = catalog_.leader();
     NodeId leader = found ? found->node : kNoNode;
-    if (found || leader_ != kNoNode) vacant_since_ms_ = steady_ms();
+    if (!std::exchange(vacant_, !found)) vacant_since_ms_ = steady_ms();
     if (!found && may_campaign(*cluster) && campaign(silence_limit_ms(cluster->nodes.size()) / 2))
       leader = node_.self.node;
     if (leader_.exchange(leader) != leader) next_heartbeat_ms_ = 0;
   } catch (const Error& error) {
+    vacant_ = false;
     log("no_leader", "{}", error.what());
   }
 }
@@ -93,7 +93,7 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const bool defers = cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
   return !self.drained && steady_ms() >= next_campaign_ms_ &&
-         (!defers || steady_ms() - vacant_since_ms_ > heartbeat_ms(cluster.nodes.size()));
+         (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(cluster.nodes.size()));
 }
 
 bool Membership::campaign(int64_t silence_ms) {

@@ -31,10 +31,12 @@ class Membership {
   NodeContext& node_;
   Catalog& catalog_;
   std::atomic<NodeId> leader_ = kNoNode;
+  // When the last heartbeat that got an answer was sent.
   std::atomic<int64_t> answered_ms_ = 0;
   std::atomic<int64_t> heard_ms_ = 0;  // a refusal counts too
   NodeId last_leader_ = kNoNode;
-  int64_t vacant_since_ms_ = steady_ms();
+  bool vacant_ = false;  // as etcd last said
+  int64_t vacant_since_ms_ = 0;
   std::atomic<int64_t> next_heartbeat_ms_ = 0;
   int64_t next_election_ms_ = 0;
   int64_t next_campaign_ms_ = 0;
