@@ -58,4 +58,4 @@ come. So the header has two check bytes of its own, and a connection that stops 
 closed. Under TLS both checks are left out, which saves 12 B a call.
 
 TCP keepalive every 10 s on the million connections of 1,000 nodes on one machine would be 200,000 packets a
-second. A connection is probed that often only while a call is open on it, and otherwise every five minutes.
+second. A connection is probed every second or two only while a call is open on it, and otherwise every five minutes.

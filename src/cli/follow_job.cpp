@@ -50,8 +50,7 @@ void print_summary(const Json& report) {
     tell("  dropped {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
          format_count(report["dropped"]["headers"], "header line"));
   }
-  if (!report["crash_free"].get<bool>())
-    tell("  a node was lost, too slow or failed a task, so the bound does not apply");
+  if (!report["crash_free"].get<bool>()) tell("  a node was lost, so the bound does not apply");
 }
 
 }  // namespace

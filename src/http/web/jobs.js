@@ -75,7 +75,7 @@ function remarks(report) {
       `Their distinguishing prefixes add up to D = ${size(report.distinguishing_prefix_sum)}.`,
       `Sorting sent ${size(report.bytes.sort)}, and its bound is ${size(report.sort_bound)}.`);
   }
-  if (!report.crash_free) lines.push("A node was lost, slow or failing, so the bound does not apply.");
+  if (!report.crash_free) lines.push("A node was lost, so the bound does not apply.");
   if (report.unknown.length > 0) lines.push(`Some bytes of ${someOf(report.unknown)} are unknown.`);
   if (report.races > 0) lines.push(`Slow ranges were raced ${count(report.races)} times.`);
   return note(lines.join(" "));
