@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "net/network.h"
+#include "protocol/window_size.h"
 
 namespace prefixsort {
 
@@ -16,7 +17,7 @@ class CallWindow {
  public:
   struct Turn {
     uint64_t rank = 0;
-    int kind = 0;  // calls of one kind get replies of about one size
+    int kind = 0;  // as for WindowSize
   };
   struct Call {
     NodeId peer = kNoNode;
@@ -31,7 +32,6 @@ class CallWindow {
   void start(Turn turn, Call call);
   // Starts what there is room for. Call it now and then while waiting, since stuck calls lapse with time.
   void pump();
-  // For each reply: how long its request waited, and was worked on, at the other end.
   void note_held(int64_t held_ms);
 
  private:
@@ -46,8 +46,6 @@ class CallWindow {
   bool has_room() const;
   Waiting::iterator choose();
   void close(uint64_t number);
-  double& reply_bytes(int kind);
-  void measure_rate(size_t reply_bytes);
   void finish(uint64_t number, const Open& call, const Reply& reply);
 
   Network& network_;
@@ -58,14 +56,7 @@ class CallWindow {
   std::map<NodeId, size_t> open_by_peer_;
   uint64_t started_calls_ = 0;
   double open_bytes_ = 0;
-  int64_t round_trip_ms_ = -1;       // the shortest seen
-  double peak_bytes_per_ms_ = 2500;  // of late; at first 20 Mbit/s
-  int64_t period_start_ms_ = 0;
-  double period_bytes_ = 0;
-  // Running means over the last few dozen replies.
-  std::map<int, double> reply_bytes_;  // by kind
-  double took_ms_ = 0;
-  double held_ms_ = 0;
+  WindowSize size_;
 };
 
 }  // namespace prefixsort

@@ -1,0 +1,43 @@
+#include "protocol/window_size.h"
+
+#include <gtest/gtest.h>
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kReplyBytes = 24'000;
+
+// After a while of replies that come every `gap_ms`. The first one meets an idle path.
+WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms) {
+  constexpr int64_t kQueuedMs = 20;
+  WindowSize size;
+  size.note_reply(0, kReplyBytes, 0, round_trip_ms);
+  for (int64_t now_ms = 1000; now_ms < 20'000; now_ms += gap_ms) {
+    size.note_reply(0, kReplyBytes, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
+    size.note_held(held_ms);
+  }
+  return size;
+}
+
+TEST(WindowSize, AThinLinkGetsAShortWindow) {
+  EXPECT_NEAR(after_replies(2, 0, 0).bytes(), 300 << 10, 1000);
+  EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 80 << 10, 1000);
+}
+
+TEST(WindowSize, ALongPathAddsWhatItHolds) {
+  EXPECT_NEAR(after_replies(2, 20, 0).bytes() - after_replies(2, 0, 0).bytes(), 20 * 12'000, 10'000);
+}
+
+TEST(WindowSize, BusyOriginsWidenIt) {
+  EXPECT_NEAR(after_replies(2, 0, 63).bytes() / after_replies(2, 0, 0).bytes(), 4, 0.1);
+}
+
+TEST(WindowSize, EachKindOfCallHasItsOwnSize) {
+  WindowSize size = after_replies(2, 0, 0);
+  for (int left = 300; left > 0; --left) size.note_reply(1, 500, 20'000, 20'001);
+  EXPECT_NEAR(size.expected_bytes(0), kReplyBytes, 10);
+  EXPECT_NEAR(size.expected_bytes(1), 500, 10);
+}
+
+}  // namespace
+}  // namespace prefixsort
