@@ -145,4 +145,10 @@ void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const T
   if (!unpack_body(method, reader.rest(), model, raw)) fail(Fault::kCorrupt, "a packed block is damaged");
 }
 
+Codec stored_codec_of(std::string_view packed) {
+  const auto method = static_cast<Method>(ByteReader(packed).varint() % (1U << kMethodBits));
+  if (method == Method::kPlain) return Codec::kNone;
+  return method == Method::kLz4 ? Codec::kFast : Codec::kQuick;
+}
+
 }  // namespace prefixsort

@@ -26,4 +26,7 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
 // `max_bytes`, throws kCorrupt or gives wrong bytes, but never overruns: checksums are the caller's.
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model = nullptr);
 
+// The codec that gave a block of a stored segment, as far as the block tells.
+Codec stored_codec_of(std::string_view packed);
+
 }  // namespace prefixsort

@@ -27,15 +27,14 @@ struct Header {
 };
 static_assert(sizeof(Header) == kBlockHeaderBytes);
 
-constexpr size_t kMaxNumberBytesPerKey = 3 * kMaxVarintBytes;
-
 uint64_t checksum_of(std::string_view block) { return checksum(block.substr(sizeof(Header::checksum))); }
 
 [[noreturn]] void fail_to_parse() { fail(Fault::kCorrupt, "a block of keys does not parse"); }
 
 }  // namespace
 
-BlockEncoder::BlockEncoder(size_t block_bytes) : block_bytes_(block_bytes) {
+BlockEncoder::BlockEncoder(size_t block_bytes, uint64_t keys_before)
+    : block_bytes_(block_bytes), keys_(keys_before) {
   invariant(block_bytes <= kMaxBlockBytes, "a block fits its format");
   suffixes_.resize(block_bytes + 1024);
   numbers_.resize(block_bytes + kMaxNumberBytesPerKey);
@@ -81,6 +80,13 @@ size_t check_block(std::string_view stored_blocks) {
 uint64_t first_ordinal_of(std::string_view stored_blocks) {
   ByteReader reader(stored_blocks);
   return take_record<Header>(reader).first_ordinal;
+}
+
+BlockFacts facts_of(std::string_view stored_block) {
+  ByteReader reader(stored_block);
+  const auto header = take_record<Header>(reader);
+  reader.bytes(header.first_key_bytes);
+  return {header.checksum, header.first_ordinal, stored_codec_of(reader.rest())};
 }
 
 void BlockDecoder::load(std::string_view stored_block) {

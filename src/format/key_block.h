@@ -14,13 +14,14 @@ namespace prefixsort {
 
 constexpr size_t kBlockHeaderBytes = 24;
 constexpr size_t kMaxBlockBytes = size_t{4} << 20;  // the largest `block_bytes`
+constexpr size_t kMaxNumberBytesPerKey = 3 * kMaxVarintBytes;
 // No block is longer than this, stored or unpacked.
 constexpr size_t kMaxStoredBlockBytes = kMaxBlockBytes + kMaxKeyBytes + 1024;
 
 // Front-codes keys into one block at a time. The format is drawn in key_block.cpp.
 class BlockEncoder {
  public:
-  explicit BlockEncoder(size_t block_bytes);
+  explicit BlockEncoder(size_t block_bytes, uint64_t keys_before = 0);
 
   [[gnu::always_inline]] void add(const Entry& entry) {
     if (whole_bytes_ == 0) [[unlikely]] {
@@ -80,6 +81,13 @@ class BlockEncoder {
 // Checks the checksum of the first of some stored blocks, and returns its size. Throws kCorrupt.
 size_t check_block(std::string_view stored_blocks);
 uint64_t first_ordinal_of(std::string_view stored_blocks);
+
+struct BlockFacts {
+  uint64_t checksum = 0;
+  uint64_t first_ordinal = 0;
+  Codec codec = Codec::kNone;
+};
+BlockFacts facts_of(std::string_view stored_block);
 
 // Reads the keys of one block after another, with exact LCPs across them.
 class BlockDecoder {

@@ -137,6 +137,11 @@ std::vector<BlockSize> KeyFile::block_sizes(uint64_t first) const {
   return sizes;
 }
 
+Extent KeyFile::extent(uint64_t block) const {
+  const Slot slot = state_->slot(kBlockList, block);
+  return {slot.offset, slot.offset + slot.bytes};
+}
+
 uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {
   if (key.empty()) return 0;
   if (among.begin == 0 && among.end >= blocks())

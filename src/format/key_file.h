@@ -60,6 +60,12 @@ struct BlockSpan {
   uint64_t end = UINT64_MAX;
 };
 
+// Where a block lies in its file.
+struct Extent {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 struct BlockSize {
   uint32_t first_key_bytes = 0;  // which is never packed
   uint32_t rest_bytes = 0;
@@ -77,6 +83,7 @@ class KeyFile {
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
+  Extent extent(uint64_t block) const;
   // The stored sizes of some blocks from `first` on: at least one.
   std::vector<BlockSize> block_sizes(uint64_t first) const;
   // The last block whose first key is not above `key`, or 0.

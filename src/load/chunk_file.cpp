@@ -7,7 +7,6 @@
 #include "base/error.h"
 
 namespace prefixsort {
-namespace {
 
 std::string_view pack_frame(std::string_view lines) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -21,7 +20,25 @@ std::string_view pack_frame(std::string_view lines) {
   return {frame.data(), size};
 }
 
-}  // namespace
+std::string read_frame(const File& chunk, uint64_t offset) {
+  // A frame's size shows only once all of it is there.
+  for (uint64_t bytes = 640 << 10; bytes < 4 * kMostFrameBytes; bytes *= 2) {
+    std::string frame = chunk.read_at(offset, std::min(bytes, chunk.size() - offset));
+    const size_t size = ZSTD_findFrameCompressedSize(frame.data(), frame.size());
+    if (ZSTD_isError(size) != 0) continue;
+    frame.resize(size);
+    return frame;
+  }
+  fail(Fault::kCorrupt, "{} is damaged at byte {}", chunk.path().string(), offset);
+}
+
+std::string unpack_frame(std::string_view frame) {
+  std::string lines(std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), kMostFrameBytes),
+                    '\0');
+  if (ZSTD_decompress(lines.data(), lines.size(), frame.data(), frame.size()) != lines.size())
+    fail(Fault::kCorrupt, "a frame of a chunk is damaged");
+  return lines;
+}
 
 void ChunkFile::add(std::string_view lines) {
   const std::string_view frame = pack_frame(lines);

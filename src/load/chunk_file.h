@@ -7,6 +7,14 @@
 
 namespace prefixsort {
 
+constexpr size_t kMostFrameBytes = size_t{4} << 20;  // of lines
+
+// The result is valid until this thread's next call.
+std::string_view pack_frame(std::string_view lines);
+// These throw kCorrupt.
+std::string read_frame(const File& chunk, uint64_t offset);
+std::string unpack_frame(std::string_view frame);
+
 // A chunk being built in a nameless file: whole lines, as zstd frames with checksums.
 class ChunkFile {
  public:

@@ -6,10 +6,13 @@
 #include "base/tape.h"
 #include "base/workers.h"
 #include "catalog/cluster_watch.h"
+#include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
+#include "node/copy_models.h"
 #include "node/limits.h"
 #include "node/plans.h"
+#include "node/restorer.h"
 #include "node/store.h"
 #include "node/tasks.h"
 #include "protocol/call_window.h"
@@ -31,6 +34,10 @@ struct NodeContext {
   const int64_t started_ms = steady_ms();
   Store store;
   AbandonedUploads abandoned_uploads;
+  std::mutex sort_memory;  // held by whoever uses it
+  Pace copy_pace;
+  CopyModels copy_models{store, sort_memory, limits.training_bytes};
+  Restorer restorer{store, limits.copy_models};
   TapeBudget tapes;
   Network network;
   CallWindow window{network, limits.open_calls};

@@ -1,7 +1,7 @@
 #include "node/file_service.h"
 
+#include "node/copy_repacker.h"
 #include "node/repairing.h"
-#include "protocol/send_file.h"
 
 namespace prefixsort {
 namespace {
@@ -12,23 +12,37 @@ Path upload_path(const NodeContext& node, uint64_t upload) {
   return node.store.draft_path(upload) += kUploadSuffix;
 }
 
-}  // namespace
-
-void write_upload(NodeContext& node, const pb::WriteFile& request) {
+void write_page(NodeContext& node, const pb::WriteFile& request, std::string_view bytes) {
   const Path path = upload_path(node, request.upload());
-  if (request.data().empty()) node.abandoned_uploads.add(request.upload());
   try {
     const File file = File::open_for_writing(path);
-    file.write_at(request.offset(), request.data());
+    file.write_at(request.offset(), bytes);
     // Only after the write, so that whichever thread ends last removes the file.
     if (node.abandoned_uploads.contains(request.upload())) fail(Fault::kCancelled, "the upload was given up");
   } catch (const Error&) {
     const Draft discarded(path);
+    node.restorer.close(request.upload());
     throw;
   }
 }
 
+}  // namespace
+
+pb::Written write_upload(NodeContext& node, const pb::WriteFile& request) {
+  if (request.data().empty()) node.abandoned_uploads.add(request.upload());
+  pb::Written written;
+  if (!request.repacked()) {
+    write_page(node, request, request.data());
+  } else if (const auto restored = node.restorer.restore(request.upload(), request.data())) {
+    write_page(node, request, *restored);
+  } else {
+    written.set_not_restored(true);
+  }
+  return written;
+}
+
 void seal_upload(NodeContext& node, const pb::SealFile& request) {
+  node.restorer.close(request.upload());
   const Draft draft(upload_path(node, request.upload()));
   File file = File::open(draft.path());
   if (file.size() != request.bytes()) fail(Fault::kCorrupt, "{} arrived cut short", draft.path().string());
@@ -41,9 +55,10 @@ void seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
+  const auto check = [&] { task.check(command.target()); };
+  CopyRepacker repacker(node, command, charge, check);
   try {
-    send_file(node.network, file, command.target(), command.name(), charge,
-              [&] { task.check(command.target()); });
+    send_file(node.network, file, command.target(), command.name(), charge, check, nullptr, &repacker);
   } catch (const Error& error) {
     // The target checks what it gets, so the damage may be here.
     if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
@@ -63,6 +78,7 @@ void check_stored_file(NodeContext& node, const pb::FileName& name) {
 
 void drop_upload(NodeContext& node, uint64_t upload) {
   node.abandoned_uploads.add(upload);
+  node.restorer.close(upload);
   const Draft discarded(upload_path(node, upload));
 }
 

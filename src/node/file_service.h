@@ -7,7 +7,7 @@ namespace prefixsort {
 // Uploads, copies and checks of a node's stored files.
 
 // A page without data gives the upload up.
-void write_upload(NodeContext& node, const pb::WriteFile& request);
+pb::Written write_upload(NodeContext& node, const pb::WriteFile& request);
 void seal_upload(NodeContext& node, const pb::SealFile& request);
 void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task);
 void check_stored_file(NodeContext& node, const pb::FileName& name);

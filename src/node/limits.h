@@ -30,12 +30,14 @@ struct Limits {
     packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 10, 16 << 10, most_packet_bytes);
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
+    copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
   unsigned threads;
   unsigned ranges_at_once;
   unsigned serving_threads;
+  size_t copy_models;  // of other nodes
   uint64_t sort_bytes;
   uint64_t tape_bytes;
   uint64_t window_bytes;    // of zstd input

@@ -59,6 +59,7 @@ void Node::run() {
   Scrubber scrubber(context_, catalog_);
   repeat(1s, [&] {
     slices_.close_idle();
+    context_.restorer.close_idle();
     uploads_.sweep();
     scrubber.step();
   });
@@ -104,9 +105,12 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
         return reply;
       });
       return true;
+    case pb::Request::kOpenCopy:
+      answer_on(files_, call, [=, this] { return context_.restorer.open(request->open_copy()); });
+      return true;
     case pb::Request::kWriteFile:
       uploads_.note_page(request->write_file().upload(), *call);
-      answer_on(files_, call, [=, this] { write_upload(context_, request->write_file()); });
+      answer_on(files_, call, [=, this] { return write_upload(context_, request->write_file()); });
       return true;
     case pb::Request::kSealFile:
       uploads_.forget(request->seal_file().upload());

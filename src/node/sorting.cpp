@@ -136,6 +136,7 @@ Listing list_own_files(NodeContext& node, std::string pattern) {
 
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   task.check();
+  const std::lock_guard memory(node.sort_memory);
   if (command.has_chunks()) {
     sort_chunks(node, job, command, task);
   } else {

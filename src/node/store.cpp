@@ -195,6 +195,15 @@ std::vector<pb::FileName> Store::names(uint64_t job, pb::Kind kind, uint64_t id)
   return names;
 }
 
+std::vector<pb::Holding> Store::holdings(uint64_t job, pb::Kind kind) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pb::Holding> holdings;
+  const auto end = files_.upper_bound({job, kind, UINT64_MAX, UINT64_MAX});
+  for (auto at = files_.lower_bound({job, kind, 0, 0}); at != end; ++at)
+    holdings.push_back(at->second.holding);
+  return holdings;
+}
+
 void Store::set_aside(const pb::FileName& name, std::string_view reason) {
   const std::lock_guard lock(folders_mutex_);
   const auto holding = unlist(name);

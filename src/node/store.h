@@ -54,6 +54,7 @@ class Store {
   SourceRuns open_runs(const pb::FileName& source) const;
   std::vector<pb::FileName> names() const;
   std::vector<pb::FileName> names(uint64_t job, pb::Kind kind, uint64_t id) const;
+  std::vector<pb::Holding> holdings(uint64_t job, pb::Kind kind) const;
 
   // Runs `read`. If the file proves damaged or gone, it is set aside, which has the leader replace it.
   template <typename Read>

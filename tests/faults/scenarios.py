@@ -288,6 +288,67 @@ def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
         expect_table(client, table, job)
 
 
+def commit_on_thin_links(bed: Testbed, client: Client) -> str:
+    """The mirror then takes some seconds, and is repacked however busy the cores are."""
+    for machine in bed.machines:
+        bed.network.cap(machine, 8)
+    job: str = client.submit("thin", ("url", 3, 24 << 20), "local")["job"]
+    return job
+
+
+def await_repacked_pages(client: Client, job: str) -> None:
+    """Each node's first pages go as stored."""
+    await_true(
+        lambda: client.run("poll", "job", "report", job)["json"]["bytes"]["mirror"] > 2 << 20, "pages", 0.05
+    )
+
+
+def expect_mirror_survives(bed: Testbed, client: Client, job: str, machine: int) -> None:
+    expect(client.job("wait", job, "--mirrored")["code"] == 0, "the table was not mirrored")
+    await_intact(client, "thin")
+    bed.destroy(machine)
+    await_true(lambda: client.poll("ls"), "a leader")
+    expect_table(client, "thin", job)
+
+
+@scenario
+def mirror_is_repacked_on_thin_links(bed: Testbed, client: Client) -> None:
+    job = commit_on_thin_links(bed, client)
+    client.job("wait", job, "--mirrored")
+    sent = client.job("report", job)["json"]["bytes"]["mirror"]
+    copies: dict[str, list[bytes]] = {}
+    for path in (path for node in bed.nodes for path in node.disk.files() if path.name.startswith("segment")):
+        copies.setdefault(path.name, []).append(path.read_bytes())
+    expect(all(len(both) == 2 and both[0] == both[1] for both in copies.values()), "two copies differ")
+    stored = sum(len(both[0]) for both in copies.values())
+    expect(sent < 0.8 * stored, f"the mirror sent {sent} bytes for {stored}")
+    expect(not any("copy_not_restored" in bed.log(node) for node in bed.nodes), "a page was refused")
+    expect_mirror_survives(bed, client, job, 3)
+
+
+@scenario
+def mirror_outlives_a_partners_restart(bed: Testbed, client: Client) -> None:
+    job = commit_on_thin_links(bed, client)
+    partner = follower(bed)
+    await_repacked_pages(client, job)
+    bed.record.add("fault", name="kill_node", machines=[partner.machine])
+    bed.kill([partner])
+    client.await_everyone()
+    expect_mirror_survives(bed, client, job, (partner.machine + 1) % 4)
+
+
+@scenario
+def mirror_takes_no_keys_from_rotten_runs(bed: Testbed, client: Client) -> None:
+    job = commit_on_thin_links(bed, client)
+    partner, dice = follower(bed), Random(0)
+    bed.record.add("fault", name="rot_data", machines=[partner.machine])
+    for path in 500 * [path for path in partner.disk.files() if path.name.startswith("run")]:
+        partner.disk.flip_bit(path, dice)
+    expect_mirror_survives(bed, client, job, (partner.machine + 1) % 4)
+    noticed = ("copy_not_restored", "own_keys_not_used", "file_damaged")
+    expect(any(event in bed.log(partner) for event in noticed), "the damage went unnoticed")
+
+
 @scenario
 def add_and_drain(bed: Testbed, client: Client) -> None:
     jobs = {mode: client.submit(mode, FIRST, "local", "--mirror", mode)["job"] for mode in MIRROR_MODES}

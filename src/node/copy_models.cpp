@@ -1,0 +1,79 @@
+#include "node/copy_models.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "mirror/chunk_pager.h"
+#include "mirror/segment_pager.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kKeptModels = 2;
+constexpr uint64_t kStoredBytesPerModelByte = 128;  // it goes to several targets
+constexpr uint64_t kLeastModelBytes = 8 << 10;
+constexpr uint64_t kSampleBytesPerModelByte = 32;
+constexpr size_t kMostSampledFiles = 64;
+
+}  // namespace
+
+std::shared_ptr<const CopyModels::Trained> CopyModels::find(const pb::FileName& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find_if(latest_, [&](const auto& trained) {
+    return trained->job == name.job() && trained->kind == name.kind();
+  });
+  return found == latest_.end() ? nullptr : *found;
+}
+
+std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& name) {
+  const std::unique_lock memory(sort_memory_, std::try_to_lock);
+  auto known = find(name);
+  if (!memory.owns_lock()) return known;
+  const std::vector<pb::Holding> held = store_.holdings(name.job(), name.kind());
+  uint64_t held_bytes = 0;
+  std::vector<pb::FileName> sampled;
+  for (size_t at = 0; at < held.size(); ++at) {
+    held_bytes += held[at].bytes();
+    if (at % (1 + (held.size() / kMostSampledFiles)) == 0) sampled.push_back(held[at].name());
+  }
+  const uint64_t allowed_bytes =
+      std::min(held_bytes / kStoredBytesPerModelByte, most_sample_bytes_ / kSampleBytesPerModelByte);
+  // Files may be copied as they come, and then the first few cannot pay for a good model.
+  if (known && allowed_bytes <= 3 * known->allowed_bytes) return known;
+
+  auto trained = std::make_shared<Trained>(name.job(), name.kind(), allowed_bytes);
+  if (allowed_bytes >= kLeastModelBytes) {
+    trained->stored =
+        TextModel::train(take_sample(sampled, allowed_bytes * kSampleBytesPerModelByte), allowed_bytes);
+    ::malloc_trim(0);
+  }
+  if (!trained->stored.empty()) {
+    trained->id = checksum(trained->stored);
+    trained->model = std::make_unique<TextModel>(trained->stored);
+  }
+  const std::lock_guard lock(mutex_);
+  latest_.remove(known);
+  latest_.push_front(trained);
+  if (latest_.size() > kKeptModels) latest_.pop_back();
+  return trained;
+}
+
+std::string CopyModels::take_sample(const std::vector<pb::FileName>& names, uint64_t bytes) {
+  std::string sample;
+  for (const pb::FileName& name : names) {
+    try {
+      store_.guard(name, [&] {
+        if (name.kind() == pb::KIND_CHUNK) {
+          sample_chunk(store_.open(name), bytes / names.size(), sample);
+        } else {
+          sample_segment(KeyFile(store_.open(name)), bytes / names.size(), sample);
+        }
+      });
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is set aside, and the others will do
+    }
+  }
+  return sample;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,64 @@
+#include "node/copy_repacker.h"
+
+#include "exchange/spare.h"
+#include "mirror/chunk_pager.h"
+#include "mirror/segment_pager.h"
+#include "protocol/calls.h"
+
+namespace prefixsort {
+
+std::optional<Stretch> CopyRepacker::stretch_at(uint64_t upload, uint64_t offset) {
+  // A turn is kept while stored bytes lead up to the next block.
+  has_turn_ = tries_left_ > 0 && (has_turn_ || node_.copy_pace.take_turn());
+  if (has_turn_ && !pager_) open(upload);
+  if (!has_turn_ || !pager_) return std::nullopt;
+  Stretch stretch = pager_->stretch_at(offset);
+  if (stretch.repacked.empty()) return stretch;
+  has_turn_ = false;
+  if (stretch.repacked.size() >= stretch.end - offset) {
+    stretch.repacked.clear();
+    --tries_left_;
+  }
+  return stretch;
+}
+
+void CopyRepacker::note_sent(uint64_t bytes, int64_t waited_us) {
+  const int64_t now_us = steady_us();
+  node_.copy_pace.note_sent(bytes, now_us - std::exchange(noted_us_, now_us), waited_us, now_us);
+}
+
+void CopyRepacker::open(uint64_t upload) {
+  const pb::FileName& name = command_.name();
+  trained_ = node_.copy_models.get(name);
+  if (!trained_) return;
+  pb::Request request;
+  pb::OpenCopy& open = *request.mutable_open_copy();
+  open.set_upload(upload);
+  *open.mutable_name() = name;
+  *open.mutable_lineup() = node_.store.holding(name).segment().lineup();
+  open.set_model_id(trained_->id);
+  pb::CopyTerms terms = offer(request);
+  if (terms.needs_model()) {
+    open.set_model(trained_->stored);
+    terms = offer(request);
+  }
+  noted_us_ = steady_us();  // none of this tells how fast the link is
+
+  const TextModel* const model = trained_->model.get();
+  if (!terms.accepted()) {
+    tries_left_ = 0;
+  } else if (name.kind() == pb::KIND_CHUNK) {
+    pager_ = std::make_unique<ChunkPager>(node_.store.open(name), model);
+  } else {
+    pager_ = std::make_unique<SegmentPager>(
+        node_.store.open(name), positions_of(to_ids(open.lineup()), to_ids(terms.known())), model);
+  }
+}
+
+pb::CopyTerms CopyRepacker::offer(const pb::Request& request) {
+  Calls calls(node_.network, check_);
+  calls.start(0, command_.target(), request, {charge_});
+  return parse<pb::CopyTerms>(calls.next_success().reply.body);
+}
+
+}  // namespace prefixsort
