@@ -149,6 +149,14 @@ TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
   EXPECT_FALSE(crashed_);
 }
 
+TEST_F(Recovery, SparesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) {
+  start(pb::INPUT_SHARED);
+  run_to_share(1);
+  nodes_.alter(3).paused = true;
+  run_until([&] { return commands(pb::Request::kProtect) > 0; });
+  EXPECT_TRUE(leader_->world().up(3));
+}
+
 TEST_F(Recovery, ANodeThatReturnsGetsNoMoreRanges) {
   start(pb::INPUT_SHARED);
   run_to_share(0.3);

@@ -76,6 +76,10 @@ void Scheduler::note_holdup(NodeId origin) {
       if (work.precaution) call_off(work);
     }
   }
+  // At the very end no owner is left to name it.
+  if (origin == kNoNode && mostly_idle()) {
+    for (origin = 0; origin < load_.size() && !silent(origin);) ++origin;
+  }
   doubted_ = silent(origin) ? origin : kNoNode;
   if (doubted_ != kNoNode) take_precautions(doubted_);
 }

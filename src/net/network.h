@@ -19,7 +19,7 @@ struct NetworkOptions {
   std::string secret;  // the cluster's token: proves membership, and is the pre-shared key of TLS
   bool tls = false;
   std::function<std::string(NodeId)> address_of;  // host:port; may throw
-  int64_t dead_path_ms = 4000;  // calls fail once the peer's kernel has not answered for about this long
+  int64_t dead_path_ms = 30'000;  // calls fail once the peer's kernel has not answered for about this long
 };
 
 // Heartbeats have a connection of their own, so that they never queue behind keys.
