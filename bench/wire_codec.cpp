@@ -21,7 +21,7 @@
 
 #include "base/file.h"
 #include "exchange/ledger.h"
-#include "format/cdx_fold.h"
+#include "exchange/packets.h"
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
@@ -49,15 +49,6 @@ size_t common_prefix(std::string_view one, std::string_view other) {
   return std::ranges::mismatch(one, other).in1 - one.begin();
 }
 
-void add_piece(std::string_view key, size_t known, bool fold, std::string& out) {
-  if (fold) {
-    append_folded(key, known, out);
-  } else {
-    out += key.substr(known);
-  }
-  out += '\n';
-}
-
 // Adds an origin's slices, each of about `block_bytes` of heads and tails.
 void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
   const bool whole_keys = std::getenv("WHOLE_KEYS") != nullptr;
@@ -79,8 +70,8 @@ void add_slices(Keys keys, size_t block_bytes, std::vector<Pieces>& slices) {
         whole_keys ? size
                    : end_of_word(keys[i], std::min(size, std::max(lcp, next_lcp) + 1 + kAheadBytes), size);
     append_varint(slice.lcps[0], lcp);
-    add_piece(keys[i].substr(0, cut), lcp, fold && whole_keys, slice.heads[0]);
-    if (cut < size) add_piece(keys[i], cut, fold, slice.tails[0]);
+    append_piece(keys[i].substr(0, cut), lcp, fold && whole_keys, slice.heads[0]);
+    if (cut < size) append_piece(keys[i], cut, fold, slice.tails[0]);
   }
 }
 

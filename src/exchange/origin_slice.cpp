@@ -11,9 +11,9 @@ void end_with_count(PacketWriter& out, uint64_t count) {
   out.end_record(count > 1);
 }
 
-void add_whole_key(PacketWriter& out, const Entry& entry, size_t known) {
+void add_whole_key(PacketWriter& out, const Entry& entry, size_t known, bool fold_cdx = false) {
   out.add_number(known);
-  out.add_text(entry.key.substr(known));
+  out.add_piece(entry.key, known, fold_cdx);
   end_with_count(out, entry.count);
 }
 
@@ -45,7 +45,7 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
-    add_whole_key(out, entry, known);
+    add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
     ledger.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
@@ -73,7 +73,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint6
     out.add_number(known);
     out.add_text(key.substr(known, head - known));
     out.end_record(head == key.size());
-    Unsent{entry.count, head, proven, key.substr(head)}.write(unsent_);
+    Unsent{entry.count, head, proven, key.substr(packing_.fold_cdx ? 0 : head)}.write(unsent_);
     return true;
   });
   last_step_ = first;
@@ -97,7 +97,7 @@ void OriginSlice::extend_heads() {
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply(packing_.tails.get());
   Tape grown(scratch_);
-  UnsentReader keys(unsent_, grown_);
+  UnsentReader keys(unsent_, grown_, packing_.fold_cdx);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
     keys.skip(asks.number(), grown);
@@ -120,9 +120,10 @@ void OriginSlice::extend_heads() {
 
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply(packing_.tails.get());
-  for (UnsentReader keys(unsent_, grown_); keys.more();) {
+  for (UnsentReader keys(unsent_, grown_, packing_.fold_cdx); keys.more();) {
     const Unsent key = keys.next();
-    if (!key.rest.empty()) out.add_text(key.rest);
+    if (!key.rest.empty() && packing_.fold_cdx) out.add_piece(key.key(), key.sent, true);
+    if (!key.rest.empty() && !packing_.fold_cdx) out.add_text(key.rest);
     end_with_count(out, key.count);
   }
   out.finish();

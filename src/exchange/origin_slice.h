@@ -18,6 +18,7 @@ namespace prefixsort {
 //   TAILS  flag: the key repeats             number: its count, if so   text: the rest, if any
 //   WHOLE  flag: the key repeats             numbers: LCP, then count if so   text: the key after the LCP
 //
+// In a job that folds CDX lines, the texts of TAILS are folded, and so are whole keys in reply to HEADS.
 // A slice whose ledger pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
 // The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
 class OriginSlice {

@@ -34,6 +34,24 @@ void write_first(const KeyRecord& record, std::string_view lower_bound, Tape& ta
       tape);
 }
 
+// Unfolding needs all of a key that comes before the text, so this keeps the last one whole.
+class Unfolder {
+ public:
+  explicit Unfolder(std::string_view lower_bound = {}) : key_(lower_bound) {}
+
+  // Returns the key after its LCP.
+  std::string_view next(uint64_t lcp, std::string_view head, std::string_view growth,
+                        std::string_view folded) {
+    if (lcp > key_.size()) fail(Fault::kCorrupt, "an origin sent an LCP longer than the key before");
+    key_.resize(lcp);
+    append_unfolded(folded, key_.append(head).append(growth));
+    return std::string_view(key_).substr(lcp);
+  }
+
+ private:
+  std::string key_;
+};
+
 }  // namespace
 
 void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
@@ -114,7 +132,8 @@ void OwnerSlice::reopen(PacketReader* growth) {
   ++rounds_;
 }
 
-void OwnerSlice::take_tails(PacketReader tails) {
+void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
+  Unfolder unfolder;
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
   std::string growth;
   for (Tape::Reader heads(heads_); heads.more();) {
@@ -124,6 +143,10 @@ void OwnerSlice::take_tails(PacketReader tails) {
     for (GrowthReader& round : rounds) round.apply(tag, growth);
     tails.expect_next();
     const std::string_view tail = tag.whole ? std::string_view() : tails.text();
+    if (fold_cdx) {
+      KeyRecord{head.lcp, read_count(tails), unfolder.next(head.lcp, head.suffix, growth, tail)}.write(keys_);
+      continue;
+    }
     char* out =
         keys_.add_blank(head.suffix.size() + growth.size() + tail.size(), head.lcp, read_count(tails));
     for (const std::string_view piece : {head.suffix, std::string_view(growth), tail}) {
@@ -135,9 +158,15 @@ void OwnerSlice::take_tails(PacketReader tails) {
   growth_.clear();
 }
 
-void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound) {
-  if (keys.next()) write_first({keys.number(), read_count(keys), keys.text()}, lower_bound, keys_);
-  while (keys.next()) KeyRecord{keys.number(), read_count(keys), keys.text()}.write(keys_);
+void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound, bool fold_cdx) {
+  Unfolder unfolder(lower_bound);
+  const auto read = [&] {
+    KeyRecord key{keys.number(), read_count(keys), keys.text()};
+    if (fold_cdx) key.suffix = unfolder.next(key.lcp, {}, {}, key.suffix);
+    return key;
+  };
+  if (keys.next()) write_first(read(), lower_bound, keys_);
+  while (keys.next()) read().write(keys_);
   keys_.seal();
 }
 

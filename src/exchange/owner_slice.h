@@ -46,8 +46,8 @@ class OwnerSlice {
   const Tape& asks() const { return asks_; }
   void take_growth(PacketReader growth);
 
-  void take_tails(PacketReader tails);
-  void take_whole(PacketReader keys, std::string_view lower_bound = {});
+  void take_tails(PacketReader tails, bool fold_cdx);
+  void take_whole(PacketReader keys, std::string_view lower_bound = {}, bool fold_cdx = false);
   const Tape& keys() const { return keys_; }
 
  private:

@@ -3,9 +3,20 @@
 #include <string>
 
 #include "base/tape.h"
+#include "format/cdx_fold.h"
 #include "format/codec.h"
 
 namespace prefixsort {
+
+// Appends `key` from byte `known` on, and an LF.
+inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std::string& out) {
+  if (fold_cdx) {
+    append_folded(key, known, out);
+  } else {
+    out += key.substr(known);
+  }
+  out += '\n';
+}
 
 // Pieces of keys on the wire. Each record is a flag, with any numbers and texts that its step implies.
 // The three kinds are packed apart, because they look nothing alike:
@@ -22,6 +33,9 @@ class PacketWriter {
   void add_text(std::string_view text) {
     texts_ += text;
     texts_ += '\n';
+  }
+  void add_piece(std::string_view key, size_t known, bool fold_cdx) {
+    append_piece(key, known, fold_cdx, texts_);
   }
   void end_record(bool flag) {
     if (records_ % 8 == 0) flags_ += '\0';

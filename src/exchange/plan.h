@@ -28,6 +28,7 @@ struct Packing {
   std::shared_ptr<const TextModel> tails;
   bool fast_network = false;  // CPU is dearer than bytes
   bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
+  bool fold_cdx = false;      // tails and whole keys go folded
 };
 
 // What origins and owners must agree on.

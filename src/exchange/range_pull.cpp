@@ -22,7 +22,7 @@ void RangePull::settle_order(const Bounds& bounds) {
     slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
   };
   heads.take_whole = [&](size_t at, const Tape& reply) {
-    slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from);
+    slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from, packing_.fold_cdx);
   };
   run_step(channel_, scratch_, heads);
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });
@@ -87,7 +87,7 @@ void RangePull::weave(SegmentWriter& out) {
   run_step(
       channel_, scratch_,
       {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
-         slices_[at].take_tails({reply, packing_.tails.get()});
+         slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
        }});
   std::vector<SuffixTapeCursor> keys = key_cursors();
   std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());

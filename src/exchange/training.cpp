@@ -1,6 +1,7 @@
 #include "exchange/training.h"
 
 #include "exchange/ledger.h"
+#include "exchange/packets.h"
 
 namespace prefixsort {
 namespace {
@@ -38,25 +39,49 @@ bool can_pay_for_whole_keys(const SourceRuns& runs) {
   return ledger.covers(packed.size() * 5 / 4);
 }
 
+// Folding takes time, so it must save a fiftieth.
+bool is_worth_folding(const SourceRuns& runs) {
+  uint64_t plain_bytes = 0;
+  std::string folded;
+  visit_places(runs, 32, 1 << 10, [&](const Entry& entry, size_t /*prefix*/) {
+    const std::string_view key = entry.key.substr(0, 16 << 10);
+    plain_bytes += key.size();
+    append_folded(key, 0, folded);
+    return key.size() + 1;
+  });
+  return folded.size() * 50 < plain_bytes * 49;
+}
+
 }  // namespace
 
 pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
   pb::Models models;
   models.set_whole_keys(request.wants_whole_keys() && can_pay_for_whole_keys(runs));
   if (request.max_bytes() == 0) return models;
+  models.set_fold_cdx(is_worth_folding(runs));
 
   constexpr uint64_t kPlaces = 256;
   constexpr size_t kAheadBytes = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
-  const uint64_t place_bytes = std::min(40 * request.max_bytes(), sample_bytes) / kPlaces;
+  constexpr size_t kLongTailBytes = 128;
+  constexpr size_t kGrowthBytes = 20;
+  const uint64_t place_bytes = std::min(128 * request.max_bytes(), sample_bytes) / kPlaces;
   std::string heads;
   std::string tails;
+  size_t long_tails = 0;
   visit_places(runs, kPlaces, place_bytes, [&](const Entry& entry, size_t prefix) {
     const size_t before_bytes = heads.size() + tails.size();
     const size_t size = entry.key.size();
     const size_t head =
         models.whole_keys() ? size : end_of_word(entry.key, std::min(size, prefix + kAheadBytes), size);
-    heads.append(entry.key.substr(entry.lcp, std::min(head - entry.lcp, place_bytes))) += '\n';
-    if (head < size) tails.append(entry.key.substr(head, place_bytes)) += '\n';
+    const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
+      append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
+    };
+    add(entry.lcp, head, models.fold_cdx() && models.whole_keys(), heads);
+    // The tails' model also packs what tied heads grow by, which is only a part of a long tail.
+    const bool grows = size - head > kLongTailBytes && long_tails++ % 4 == 0;
+    const size_t grown = grows ? end_of_word(entry.key, head + kGrowthBytes, size) : head;
+    if (head < grown) add(head, grown, false, tails);
+    if (grown < size) add(grown, size, models.fold_cdx(), tails);
     return heads.size() + tails.size() - before_bytes;
   });
   models.set_heads(TextModel::train(heads, request.max_bytes()));

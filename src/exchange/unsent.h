@@ -15,6 +15,8 @@ struct Unsent {
     return {fields.varint(), fields.varint(), fields.varint(), fields.sized()};
   }
   void write(Tape& tape) const { tape.add_text(rest, count, sent, proven); }
+  // Only from a tape that has the heads too.
+  std::string_view key() const { return {rest.data() - sent, sent + rest.size()}; }
 };
 
 // How far a head has grown since its key was put on the tape.
@@ -31,13 +33,18 @@ struct Grown {
 // The keys as they stand now. Few heads grow in a round, so a round rewrites only the list of those.
 class UnsentReader {
  public:
-  UnsentReader(const Tape& unsent, const Tape& grown) : keys_(unsent), grown_(grown) { read_grown(); }
+  // With `with_heads`, each key was put on the tape whole, in place of its rest.
+  UnsentReader(const Tape& unsent, const Tape& grown, bool with_heads)
+      : keys_(unsent), grown_(grown), with_heads_(with_heads) {
+    read_grown();
+  }
 
   bool more() { return keys_.more(); }
   uint64_t index() const { return index_; }  // of the next key
 
   Unsent next() {
     Unsent key = Unsent::read(keys_.fields());
+    if (with_heads_) key.rest.remove_prefix(key.sent);
     if (index_++ != next_grown_.index) return key;
     key = {key.count, next_grown_.sent, next_grown_.proven, key.rest.substr(next_grown_.sent - key.sent)};
     read_grown();
@@ -61,6 +68,7 @@ class UnsentReader {
 
   Tape::Reader keys_;
   Tape::Reader grown_;
+  bool with_heads_;
   uint64_t index_ = 0;
   Grown next_grown_;
 };
