@@ -82,13 +82,13 @@ class Packer {
   }
 
  private:
-  // Other methods can win only on text that the model packs much worse than its sample, or so much
-  // better that the text must repeat itself across many lines. A model with copies can cope with more.
+  // Other methods can win only on text that the model packs badly, and much worse than its sample, or so
+  // much better that the text must repeat itself across many lines.
   bool is_like_sample() const {
+    constexpr uint64_t kBadThousandths = 400;
     const size_t thousandths = packed_bytes() * 1000 / raw_.size();
     const uint64_t usual = model_->tables().usual_thousandths;
-    const bool has_copies = model_->tables().model.lexicon.has_copies;
-    return thousandths * 5 >= usual * 3 && thousandths * 4 <= usual * (has_copies ? 7 : 5);
+    return thousandths * 5 >= usual * 3 && thousandths <= std::max(usual * 5 / 4, kBadThousandths);
   }
 
   // Returns the length of the body, or 0 if it does not fit.
