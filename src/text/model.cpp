@@ -11,12 +11,11 @@ namespace prefixsort::text {
 namespace {
 
 // The trees learn from less text than the lexicon needs.
-std::vector<Segment> cut_some(std::string_view sample, const Lexicon& lexicon) {
-  constexpr size_t kMostBytes = 1 << 20;
-  constexpr size_t kTypicalBlockBytes = 32 << 10;
+std::vector<Segment> cut_some(std::string_view sample, const Lexicon& lexicon, size_t most_bytes) {
+  const size_t block_bytes = std::clamp<size_t>(most_bytes / 32, 4 << 10, 32 << 10);
   std::vector<Segment> segments;
-  for (size_t at = 0, taken = 0; at < sample.size(); at = std::max(taken, taken * sample.size() / kMostBytes))
-    taken += segments.emplace_back().cut(sample.substr(at, kTypicalBlockBytes), lexicon);
+  for (size_t at = 0, taken = 0; at < sample.size(); at = std::max(taken, taken * sample.size() / most_bytes))
+    taken += segments.emplace_back().cut(sample.substr(at, block_bytes), lexicon);
   return segments;
 }
 
@@ -40,7 +39,7 @@ class Trainer {
   Trainer(std::string_view sample, size_t most_bytes)
       : most_bytes_(most_bytes),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
-        segments_(cut_some(sample, lexicon_)) {
+        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
     for (const Segment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
