@@ -278,3 +278,19 @@ def test_a_waiting_client_learns_the_verdict_after_a_restart_of_the_whole_cluste
     _, messages = client.communicate(timeout=120)
     assert client.returncode == 0 and b"committed t" in messages
     assert read(cluster, "t") == sorted(keys)
+
+
+def test_cdx_lines_arrive_unchanged_though_they_travel_folded(shared_cluster, name):
+    keys = [
+        b"org,example)/%d/page 2024010112000%d https://www.example.org/%d/%s text/html %d"
+        % (
+            number // 3,
+            number % 2,
+            number // 3,
+            [b"page", b"Page", b"\xffpage"][number % 7 % 3],
+            number * 7919,
+        )
+        for number in range(60_000)
+    ]
+    submit(shared_cluster, name, *place(shared_cluster, name, "local", deal(keys)))
+    assert read(shared_cluster, name) == sorted(keys)
