@@ -149,7 +149,9 @@ pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
   if (step == pb::SliceRequest::ASKS || !reply_reader_) return reply;
   if (reply_reader_->more()) reply.set_packet(std::string(reply_reader_->fields().sized()));
   reply.set_whole(whole_keys_);
-  reply.set_more(reply_reader_->more());
+  // An origin may be in mid-reply to every owner at once, so it holds nothing between their calls.
+  reply_reader_->drop_used_chunk();
+  reply.set_more(!reply_reader_->at_end());
   if (!reply.more()) {
     reply_reader_.reset();
     reply_.clear();

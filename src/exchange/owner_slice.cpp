@@ -14,6 +14,7 @@ class GrowthReader {
 
   void apply(HeadTag& head, std::string& growth) {
     if (tag_.index != head.index) return;
+    invariant(reader_.more(), "a text follows each tag");
     growth += reader_.fields().sized();
     head.whole = tag_.whole;
     advance();
@@ -121,7 +122,9 @@ void OwnerSlice::reopen(PacketReader* growth) {
       const std::string_view text = growth->text();
       if (text.empty()) fail(Fault::kCorrupt, "an origin did not extend a tied head");
       tag.whole = growth->flag();
-      growth_.back().add_text(text, tag.to_count());
+      // Two records, so that a reader sees the next tag without loading a long text.
+      growth_.back().add_number(tag.to_count());
+      growth_.back().add_text(text);
       suffix += text;
     }
     KeyRecord{lcp, tag.to_count(), suffix}.write(still_open);

@@ -27,12 +27,26 @@ void PacketWriter::flush() {
   append_packed(flags_, codec_, packet);
   append_packed(numbers_, codec_, packet);
   if (!texts_.empty()) pack(texts_, codec_, packet, model_);
-  packets_.add_text(packet);
-  flushed_cost_bytes_ += call_cost_bytes(packet.size());
+  add_pieces(packet);
   flags_.clear();
   numbers_.clear();
   texts_.clear();
   records_ = 0;
+}
+
+void PacketWriter::add_pieces(std::string_view packet) {
+  const size_t piece_bytes = std::max<size_t>(packet_bytes_, 16 << 10) * 5 / 4;
+  std::string start;
+  if (packet.size() > piece_bytes) {
+    append_varint(start, 0);
+    append_varint(start, packet.size());
+  }
+  for (; !packet.empty(); start.clear()) {
+    const std::string_view piece = packet.substr(0, piece_bytes);
+    std::ranges::copy(piece, std::ranges::copy(start, packets_.add_blank(start.size() + piece.size())).out);
+    flushed_cost_bytes_ += call_cost_bytes(start.size() + piece.size());
+    packet.remove_prefix(piece.size());
+  }
 }
 
 void PacketWriter::finish() {
@@ -40,9 +54,23 @@ void PacketWriter::finish() {
   packets_.seal();
 }
 
+std::string_view PacketReader::join_pieces(std::string& joined) {
+  const std::string_view first = packets_.fields().sized();
+  ByteReader fields(first);
+  if (fields.varint() != 0) return first;
+  const uint64_t bytes = fields.varint();
+  if (bytes > 2 * kMaxStreamBytes) fail(Fault::kCorrupt, "a packet is too long");
+  joined.reserve(bytes);
+  joined = fields.rest();
+  while (joined.size() < bytes && packets_.more()) joined += packets_.fields().sized();
+  if (joined.size() != bytes) fail(Fault::kCorrupt, "a packet's pieces do not add up");
+  return joined;
+}
+
 bool PacketReader::load() {
   if (!packets_.more()) return false;
-  ByteReader packet(packets_.fields().sized());
+  std::string joined;
+  ByteReader packet(join_pieces(joined));
   records_ = packet.varint();
   record_ = 0;
   unpack_stream(packet.sized(), flags_);

@@ -23,7 +23,8 @@ inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std:
 //
 //   packet = records | sized packed flag bits | sized packed varints | packed LF-ended texts
 //
-// A packet is one record of a tape, and one reply.
+// A packet is one record of a tape, and one reply. But one that a long key has swollen goes in pieces, since
+// many replies are in memory at once. The first piece starts with 0 and the packet's size.
 class PacketWriter {
  public:
   PacketWriter(Tape& packets, size_t packet_bytes, Codec codec, const TextModel* model)
@@ -51,6 +52,7 @@ class PacketWriter {
  private:
   size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
   void flush();
+  void add_pieces(std::string_view packet);
 
   Tape& packets_;
   size_t packet_bytes_;
@@ -80,6 +82,7 @@ class PacketReader {
 
  private:
   bool load();
+  std::string_view join_pieces(std::string& joined);
 
   Tape::Reader packets_;
   const TextModel* model_;

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "strings/loser_tree.h"
+#include "exchange/tape_merge.h"
 
 namespace prefixsort {
 
@@ -45,17 +45,14 @@ void RangePull::settle_order(const Bounds& bounds) {
 // The heads that start with a tied head form a group. Growth can reorder a group but never moves a head
 // out of it, so all other heads are final, and the next round fills the same places.
 void RangePull::merge_open_heads() {
-  std::vector<SuffixTapeCursor> cursors;
-  cursors.reserve(slices_.size());
-  for (const OwnerSlice& slice : slices_) cursors.emplace_back(slice.open_heads());
-  LoserTree<SuffixTapeCursor> tree(pointers_to(cursors));
+  TapeMerge tree(tapes_of(&OwnerSlice::open_heads), scratch_);
   Tape& order = orders_.emplace_back(scratch_);
 
   constexpr size_t kNoGroup = SIZE_MAX;
   size_t group_bytes = kNoGroup;
   bool first = true;
   for (bool more = tree.next(); more; first = false) {
-    const size_t position = tree.source();
+    const size_t position = tree.position();
     const size_t lcp = tree.entry().lcp;
     const size_t length = lcp + tree.entry().key.size();
     const HeadTag tag = HeadTag::of(tree.entry().count);
@@ -69,18 +66,17 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
-std::vector<SuffixTapeCursor> RangePull::key_cursors() const {
-  std::vector<SuffixTapeCursor> keys;
-  keys.reserve(slices_.size());
-  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
-  return keys;
+std::vector<const Tape*> RangePull::tapes_of(const Tape& (OwnerSlice::*tape)() const) const {
+  std::vector<const Tape*> tapes;
+  tapes.reserve(slices_.size());
+  for (const OwnerSlice& slice : slices_) tapes.push_back(&(slice.*tape)());
+  return tapes;
 }
 
 void RangePull::weave(SegmentWriter& out) {
   if (positions_.empty()) {
-    std::vector<SuffixTapeCursor> keys = key_cursors();
-    for (LoserTree<SuffixTapeCursor> tree(pointers_to(keys)); tree.next();) {
-      out.add_suffix(static_cast<uint32_t>(tree.source()), tree.entry());
+    for (TapeMerge tree(tapes_of(&OwnerSlice::keys), scratch_); tree.next();) {
+      out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
     }
     return;
   }
@@ -89,7 +85,9 @@ void RangePull::weave(SegmentWriter& out) {
       {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
          slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
        }});
-  std::vector<SuffixTapeCursor> keys = key_cursors();
+  std::vector<SuffixTapeCursor> keys;
+  keys.reserve(slices_.size());
+  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
   std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();
@@ -101,6 +99,7 @@ void RangePull::weave(SegmentWriter& out) {
     invariant(next.next(), "each head has a key");
     // What a key shares with the one before it in its slice, it shares with all keys between them.
     out.add_suffix(static_cast<uint32_t>(place >> 1), next.entry());
+    next.release();
   }
 }
 

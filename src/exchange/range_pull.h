@@ -28,7 +28,7 @@ class RangePull {
 
  private:
   void merge_open_heads();
-  std::vector<SuffixTapeCursor> key_cursors() const;
+  std::vector<const Tape*> tapes_of(const Tape& (OwnerSlice::*tape)() const) const;
 
   SliceChannel& channel_;
   Scratch scratch_;

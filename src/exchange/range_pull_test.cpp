@@ -72,6 +72,20 @@ TEST(RangePull, LongestKeysThatPartAtTheirLastByte) {
   }
 }
 
+TEST(RangePull, NoReplyIsAsLongAsALongKey) {
+  std::mt19937_64 random(1);
+  const std::string stem = random_text(random, 300'000);
+  const Origins origins = {{{stem + random_text(random, 300'000), 1}}, {{stem, 2}, {stem + 'a', 1}}};
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TestExchange exchange(origins, seed);
+    exchange.options.packet_bytes = 16 << 10;
+    exchange.options.packing.whole_keys = seed >= 4;
+    TestChannel channel = exchange.channel();
+    expect_entries(KeyFileCursor(*exchange.pull(channel).segment), keys_within(origins));
+    EXPECT_LT(std::ranges::max(channel.calls, {}, &TestChannel::Call::wire_bytes).wire_bytes, 21U << 10);
+  }
+}
+
 TEST(Honesty, TheOrderIsFinalBeforeAnyByteCountsAsReplication) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);

@@ -79,6 +79,7 @@ class TestExchange {
       : lineup(origins.size()), random_(seed) {
     budget.free_bytes = budget_bytes_ = std::vector<int64_t>{0, 4000, 1 << 30}[random_() % 3];
     budget.chunk_bytes = size_t{64} << (random_() % 8);
+    budget.merge_bytes = seed % 2 == 0 ? 0 : UINT64_MAX;
     options.packet_bytes = size_t{64} << (random_() % 12);
     options.packing.fast_network = random_() % 2 == 0;
     options.packing.codec = options.packing.fast_network ? Codec::kNone : Codec::kSmall;
