@@ -119,7 +119,7 @@ def tiny_job_on_200_nodes(folder: Path) -> None:
 
 
 def huge_twins(folder: Path) -> None:
-    """Fails today: an owner holds the current key of every origin."""
+    """Every origin has keys of 1 MiB in the same range."""
     rng = random.Random(1)
     stems = [rng.randbytes((1 << 19) - 1).hex().encode() for _ in range(2)]
     for node in range(48):
@@ -129,12 +129,32 @@ def huge_twins(folder: Path) -> None:
         check_table(folder, "cat in-n*")
 
 
+def three_jobs_with_huge_keys(folder: Path) -> None:
+    """One job's sort then runs beside another's exchange."""
+    rng = random.Random(1)
+    for node in range(4):
+        with (folder / f"in-n{node}").open("wb") as file:
+            for _ in range(60):
+                file.write(b"%s\n" % rng.randbytes(1 << 19).hex().encode())
+                file.writelines(b"org,%d/%s\n" % (rng.randrange(10**7), b"x" * 300) for _ in range(3000))
+    with cluster(folder, 4):
+        jobs = [shell(f"prefixsort submit {name} --local 'in-{{node}}' --detach 2>log", folder) for name in "uv"]
+        submit(folder, "--local 'in-{node}'")
+        for job in jobs:
+            shell(f"prefixsort job wait {job.strip()} --mirrored 2>log", folder)
+        for node in json.loads(shell("prefixsort cluster status --json", folder))["nodes"]:
+            peak_kib = int(shell(f"awk '/VmHWM/ {{print $2}}' /proc/{node['pid']}/status", folder))
+            print(f"{node['name']} peaked at {peak_kib / 1024:.1f} MiB")
+            assert peak_kib << 10 <= MEMORY_BYTES
+        check_table(folder, "cat in-n*")
+
+
 CASES = {
     "tenfold": urls_on_one_node("640M"),
     "hundredfold": urls_on_one_node("6400M"),
     **{
         case.__name__: case
-        for case in (one_pair, large_count, million_files, tiny_job_on_200_nodes, huge_twins)
+        for case in (one_pair, large_count, million_files, tiny_job_on_200_nodes, huge_twins, three_jobs_with_huge_keys)
     },
 }
 

@@ -61,6 +61,40 @@ def hot_key_among_tails(rng, nodes, size):
     return shares
 
 
+def whole_keys_barely_paid(rng, nodes, size):
+    """Pairs on one node earn about what they cost whole. Some nodes' tails are a little too long for that."""
+    shares = []
+    for node in range(nodes):
+        stems = [random_bytes(rng, 40) for _ in range(size // nodes // (120 + 2 * (node % 4 * 15)))]
+        shares.append([stem + random_bytes(rng, 20 + node % 4 * 15) for stem in stems for _ in range(2)])
+    return shares
+
+
+def whole_keys_tie_the_rest(rng, nodes, size):
+    """The largest source can pay for whole keys, so all try. The others cannot, and each of their heads is
+    tied by one of its keys."""
+    stems = [random_bytes(rng, rng.choice([4, 7, 14, 40])) for _ in range(size // 400)]
+    rich = [stem + b"=" * 60 + end for stem in stems for end in (b"a", b"b")]
+    return [rich, *deal([stem + random_bytes(rng, 200) for stem in stems], nodes - 1)]
+
+
+def every_slice_in_every_round(rng, nodes, size):
+    """Each range has a stem of its own, with a branch at each growth step on every node."""
+    depths = [3, 5, 8, 12, 17, 23, 30, 39, 50, 64, 82, 104, 132, 167, 210, 264, 332, 417, 523, 655]
+    stems = [random_bytes(rng, 700) for _ in range(nodes)]
+    tail_bytes = size // nodes // len(stems) // 2
+    return [
+        [stem[:depth] + random_bytes(rng, tail_bytes) for stem in stems for depth in rng.sample(depths, 2)]
+        for _ in range(nodes)
+    ]
+
+
+def sorted_across_nodes(rng, nodes, size):
+    """Few slices are asked for, so the plan has far more ranges."""
+    keys = sorted(random_bytes(rng, 4000) for _ in range(size // 4000))
+    return [keys[node * len(keys) // nodes : (node + 1) * len(keys) // nodes] for node in range(nodes)]
+
+
 # Heads grow to 4, 7, 10, 14, 19 ... bytes when they have no credit to go further.
 FAMILIES = {
     **{f"prefix{count}": short_prefixes(count) for count in (1, 2, 3)},
@@ -74,6 +108,10 @@ FAMILIES = {
             huge_keys,
             a_few_keys,
             hot_key_among_tails,
+            whole_keys_barely_paid,
+            whole_keys_tie_the_rest,
+            every_slice_in_every_round,
+            sorted_across_nodes,
         )
     },
 }

@@ -31,6 +31,33 @@ def test_a_tiny_job_pays_for_all_its_handshakes(make_cluster):
     sort_placed(cluster, "tails", FAMILIES["prefix1"](random.Random(1), 24, 24 << 20))
 
 
+def test_hostile_keys_among_enough_origins_for_whole_keys(make_cluster):
+    cluster = make_cluster(nodes=26, memory="64M")
+    turn_on_tls(cluster)
+    for family in ("whole_keys_barely_paid", "whole_keys_tie_the_rest", "every_slice_in_every_round"):
+        sort_placed(cluster, family, FAMILIES[family](random.Random(family), 26, 16 << 20))
+
+
+def test_the_longest_pattern_and_names_fit_what_the_plan_sets_aside(make_cluster):
+    """The sums are those of src/job/plan_budget.h, less the room for sorts that are raced."""
+    cluster = make_cluster(nodes=3, memory="64M")
+    turn_on_tls(cluster)
+    folder = cluster.inputs
+    while len(str(folder)) < 3800:
+        folder /= "d" * 200
+    folder.mkdir(parents=True)
+    for node in range(3):
+        for number in range(4):
+            (folder / f"n{node}-{number}").write_bytes(b"%d" % node + b"k" * 300 + b"%d" % number)
+    pattern = f"{folder}/{{node}}-*".ljust(4096, "*")
+    report = report_of(cluster, job_of(cluster.run("submit", "t" * 100, "--local", pattern, "--mirror", "never")))
+    print(report["bytes"], report["distinguishing_prefix_sum"])
+    assert report["bytes"]["sort"] <= 3 * (16 << 10) + (3 + 2) * (16 << 10)
+
+    refused = cluster.run("submit", "t", "--local", pattern + "*", check=False)
+    assert refused.returncode == 2 and b"longer than 4096 bytes" in refused.stderr
+
+
 @pytest.mark.parametrize("kind", ["shared", "upload"])
 def test_many_files_cost_no_sorting_bytes(three_nodes, kind):
     rng = random.Random(kind)

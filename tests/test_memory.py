@@ -7,8 +7,9 @@ import re
 from pathlib import Path
 
 import pytest
+from cluster_fixture import wait_until
 from hostile_keys import FAMILIES
-from placed_input import deal, place, random_bytes
+from placed_input import deal, place, random_bytes, sort_placed
 from sorted_keys import urls
 
 LIMIT_BYTES = 64 << 20
@@ -65,3 +66,18 @@ def test_peak_memory_through_sort_mirror_and_read(make_cluster, name):
     for node in report["per_node"]:
         assert 8 << 20 < node["peak_memory_bytes"] <= LIMIT_BYTES
         assert peak_bytes(cluster.pid(node["name"])) <= LIMIT_BYTES
+
+
+def test_many_origins_with_huge_twins_in_one_range_and_its_rebuild(make_cluster):
+    cluster = make_cluster(nodes=40, memory="64M")
+    stem = random_bytes(random.Random(1), (1 << 20) - 2)
+    shares = [[stem + b"%02d" % node] for node in range(cluster.nodes)]
+    report = sort_placed(cluster, "twins", shares)
+    assert max(node["peak_memory_bytes"] for node in report["per_node"]) <= LIMIT_BYTES
+
+    owner = max(report["per_node"], key=lambda node: node["received"])["name"]
+    cluster.destroy(owner)
+    assert cluster.run("cat", "twins").stdout == b"".join(keys[0] + b"\n" for keys in shares)
+    wait_until(lambda: cluster.run("verify", "twins", check=False).returncode == 0, "the rebuild", 60)
+    others = [node["name"] for node in report["per_node"] if node["name"] != owner]
+    assert max(peak_bytes(cluster.pid(name)) for name in others) <= LIMIT_BYTES

@@ -1,6 +1,8 @@
 // Stored form, version 1: the byte 1, then one packed block of records: LCP, count, sized suffix.
 #include "exchange/key_list.h"
 
+#include <ranges>
+
 #include "base/varint.h"
 #include "format/codec.h"
 #include "strings/lcp.h"
@@ -84,6 +86,12 @@ std::string KeyList::key(size_t index) const {
     missing = lcp;
   }
   return key;
+}
+
+size_t KeyList::count_while(const std::function<bool(std::string_view)>& test) const {
+  const auto indexes = std::views::iota(size_t{0}, size());
+  const auto end = std::ranges::partition_point(indexes, [&](size_t index) { return test(key(index)); });
+  return static_cast<size_t>(end - indexes.begin());
 }
 
 bool KeyList::Cursor::next() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ class KeyList {
   uint64_t total_count() const;
   size_t longest_key_bytes() const { return last_.longest_bytes(); }
   std::string key(size_t index) const;
+  // How many keys pass a test that holds for a first stretch of them.
+  size_t count_while(const std::function<bool(std::string_view)>& test) const;
   size_t lcp(size_t index) const { return items_[index].lcp; }
 
   class Cursor {

@@ -10,6 +10,41 @@ using Random = std::mt19937_64;
 // 65,536 of them, and what the planner leaves of the smallest cluster's allowance pays for those.
 constexpr uint64_t kShortPrefixDebtBytes = 2;
 
+// What one key costs beyond twice its distinguishing prefix, less the planner's eighth, when the ledger has
+// nothing to spare. Whatever the ledger had, other keys may have spent, so it is charged as well.
+double worst_debt_bytes(size_t proven, size_t lcp, size_t sent_ahead) {
+  constexpr double kPacketOverhead = 1.009;  // a call for each 16 KiB, and TLS records
+  constexpr uint64_t kOverdrawn = UINT32_MAX;
+  const std::string key(1 << 14, 'k');
+  const double kept_share = lcp >= 2 ? 15.0 / 8 : 2;
+  Ledger ledger;
+  size_t sent = lcp + ledger.first_head(key.substr(lcp), lcp, 1, proven, 0, kOverdrawn);
+  double ledger_bytes = 1.5 * static_cast<double>(proven);
+  double overdraft_bytes = (kPacketOverhead * (static_cast<double>(sent - lcp) + 2.125)) - ledger_bytes;
+  double worst = -1;
+  for (sent += sent_ahead; sent < 2000;) {
+    overdraft_bytes = std::max(overdraft_bytes, 0.0);
+    worst = std::max(worst, ledger_bytes + overdraft_bytes - (kept_share * static_cast<double>(proven)));
+    const size_t growth = ledger.next_head(key, sent, proven, 1, kOverdrawn);
+    const double earned_bytes = 15.0 / 8 * static_cast<double>(sent + 1 - proven);
+    ledger_bytes += earned_bytes;
+    overdraft_bytes += (kPacketOverhead * (static_cast<double>(growth) + 2.25)) - earned_bytes;
+    proven = sent + 1;
+    sent += growth;
+  }
+  return worst;
+}
+
+TEST(Ledger, EveryKeyPaysForItselfOrHasTheDebtThatThePlanAllowsFor) {
+  for (size_t proven = 1; proven < 100; ++proven) {
+    for (size_t lcp = 0; lcp < proven; ++lcp) {
+      const double allowed = lcp >= 2 ? 0 : lcp == 0 ? 4 : proven == 2 ? kShortPrefixDebtBytes : 0.5;
+      for (size_t ahead = 0; ahead < 12; ++ahead)
+        ASSERT_LE(worst_debt_bytes(proven, lcp, ahead), allowed) << proven << " " << lcp << " " << ahead;
+    }
+  }
+}
+
 // A byte or two tells the keys apart, so nearly nothing may be sent ahead.
 void add_short_prefixes(Origins& origins, Random& random) {
   for (uint64_t left = 1 + (random() % 4000); left > 0; --left) {

@@ -26,7 +26,9 @@ void PacketWriter::flush() {
   append_varint(packet, records_);
   append_packed(flags_, codec_, packet);
   append_packed(numbers_, codec_, packet);
-  if (!texts_.empty()) pack(texts_, codec_, packet, model_);
+  // A model works in many times its text's size, and each thread keeps that room.
+  const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
+  if (!texts_.empty()) pack(texts_, codec_, packet, swollen ? nullptr : model_);
   add_pieces(packet);
   flags_.clear();
   numbers_.clear();

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "exchange/test_exchange.h"
 #include "exchange/training.h"
 
@@ -133,6 +135,24 @@ TEST(Honesty, ScrambledTailsNeverChangeTheOrder) {
     ASSERT_EQ(read_order(*exchange.pull(channel).segment), naive_order(origins, {}));
   }
   EXPECT_GT(scrambled_bytes, 50'000U);
+}
+
+TEST(SegmentWriter, KeepsItsTurnFromItsFirstLongKeyOn) {
+  TestFolder folder;
+  LongKeyTurns turns{.least_key_bytes = 5};
+  const auto is_free = [&] {
+    return std::async([&] { return std::unique_lock(turns.mutex, std::try_to_lock).owns_lock(); }).get();
+  };
+  {
+    SegmentWriter::Options options{.turns = &turns};
+    options.layout.set_part_bytes(100);
+    SegmentWriter writer(File::create(folder.new_path()), options);
+    for (const char* key : {"a", "b", "c"}) writer.add(0, key, 1);
+    EXPECT_TRUE(is_free());
+    for (const char* key : {"d is long", "e is long", "f"}) writer.add(0, key, 1);
+    EXPECT_FALSE(is_free());
+  }
+  EXPECT_TRUE(is_free());
 }
 
 TEST(SegmentWriter, RefusesKeysOutOfOrderOrRange) {

@@ -136,7 +136,7 @@ template <typename MakeCursors>
 KeyList thin_to_fit(MakeCursors make_cursors, uint64_t weight, SampleLimits limits) {
   constexpr size_t kShortKeyBytes = 256;
   KeyList best;
-  for (const size_t key_bytes : {kMaxKeyBytes, kShortKeyBytes}) {
+  for (const size_t key_bytes : {limits.key_bytes, kShortKeyBytes}) {
     for (uint64_t keys = limits.keys; keys > 0; keys /= 2) {
       const uint64_t stride = std::max<uint64_t>(1, weight / keys);
       auto sample = thin(make_cursors(stride), stride, key_bytes, limits);
@@ -151,16 +151,17 @@ KeyList thin_to_fit(MakeCursors make_cursors, uint64_t weight, SampleLimits limi
 
 // Relative sizes, in key order. Ranges go out largest first, so the small ones come last; they are
 // scattered so that sorted input does not send every owner to the same origin.
-std::vector<uint64_t> range_sizes(uint64_t ranges) {
+std::vector<uint64_t> range_sizes(uint64_t ranges, bool equal) {
   std::vector<uint64_t> sizes(ranges, 8);
+  if (equal) return sizes;
   std::fill_n(sizes.begin(), ranges * 3 / 10, 4);
   std::fill_n(sizes.begin(), ranges * 2 / 10, 2);
   std::shuffle(sizes.begin(), sizes.end(), std::mt19937_64(ranges));
   return sizes;
 }
 
-std::optional<pb::Plan> try_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes) {
-  const std::vector<uint64_t> sizes = range_sizes(ranges);
+std::optional<pb::Plan> try_splitters(const KeyList& sample, const std::vector<uint64_t>& sizes,
+                                      uint64_t max_bytes) {
   const auto total = static_cast<double>(std::max<uint64_t>(1, sample.total_count()));
   const double unit = total / static_cast<double>(std::reduce(sizes.begin(), sizes.end()));
   KeyList splitters;
@@ -171,7 +172,7 @@ std::optional<pb::Plan> try_splitters(const KeyList& sample, uint64_t ranges, ui
   for (KeyList::Cursor cursor(sample); cursor.next();) {
     const Entry& entry = cursor.entry();
     const double size = unit * static_cast<double>(sizes[splitters.size()]);
-    if (weight > 0 && weight + excess >= size && splitters.size() + 1 < ranges) {
+    if (weight > 0 && weight + excess >= size && splitters.size() + 1 < sizes.size()) {
       // The shortest key that lies between two neighbouring samples.
       splitters.add(entry.key.substr(0, entry.lcp + 1), 0);
       if (splitters.bytes() > max_bytes) return std::nullopt;
@@ -226,9 +227,10 @@ KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits) 
   return thin_to_fit(make_cursors, weight, limits);
 }
 
-pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes) {
+pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes, bool equal) {
   for (;; ranges = ranges * 2 / 3) {
-    if (auto plan = try_splitters(sample, std::max<uint64_t>(1, ranges), max_bytes)) return std::move(*plan);
+    if (auto plan = try_splitters(sample, range_sizes(std::max<uint64_t>(1, ranges), equal), max_bytes))
+      return std::move(*plan);
   }
 }
 

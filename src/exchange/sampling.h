@@ -14,6 +14,7 @@ struct SampleLimits {
   uint64_t keys = 0;
   uint64_t bytes = 0;
   uint64_t seed = 0;
+  uint64_t key_bytes = kMaxKeyBytes;
 };
 
 // Draws from the first keys of the runs' blocks.
@@ -24,8 +25,8 @@ uint64_t prove_credit(const SourceRuns& runs, const std::function<bool()>& go_on
 
 KeyList merge_samples(const std::vector<KeyList>& samples, SampleLimits limits);
 
-// Cuts the key space into at most `ranges` ranges, whose splitters take at most `max_bytes`. Some ranges
-// are made smaller than the rest, to even out the end of the job.
-pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes);
+// Cuts the key space into at most `ranges` ranges, whose splitters take at most `max_bytes`. Unless they are
+// to be `equal`, some ranges are made smaller than the rest, to even out the end of the job.
+pb::Plan choose_splitters(const KeyList& sample, uint64_t ranges, uint64_t max_bytes, bool equal = false);
 
 }  // namespace prefixsort

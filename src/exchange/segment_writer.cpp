@@ -47,6 +47,8 @@ void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
 
 void SegmentWriter::write_key(size_t next_lcp) {
   const Entry entry{key_.view(), lcp_, options_.layout.unique() ? 1 : count_};
+  if (options_.turns != nullptr && entry.key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
+    turn_ = std::unique_lock(options_.turns->mutex);
   file_.add(entry);
   order_.add(positions_);
   parts_.add(entry.key.size() + 1, entry.count);

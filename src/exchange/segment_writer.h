@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <vector>
 
 #include "exchange/key_buffer.h"
@@ -10,6 +11,12 @@
 #include "exchange/spare.h"
 
 namespace prefixsort {
+
+// Writing a segment and its spare takes some ten copies of a key, so ranges with long keys take turns.
+struct LongKeyTurns {
+  size_t least_key_bytes = 0;
+  std::mutex mutex;
+};
 
 // Writes a *segment*: a finished range's keys, its order and its parts, with a note of what it adds up to.
 // It takes the keys in a given order and never changes it: a key out of place is an error.
@@ -21,7 +28,8 @@ class SegmentWriter {
     Codec codec = Codec::kQuick;
     SpareWriter* spare = nullptr;               // written in the same pass
     const pb::SegmentNote* original = nullptr;  // if it is rebuilt: it must come out with the same keys
-    std::function<void()> check;                // called often; may throw to stop
+    LongKeyTurns* turns = nullptr;
+    std::function<void()> check;  // called often; may throw to stop
   };
   SegmentWriter(File file, Options options);
 
@@ -34,6 +42,7 @@ class SegmentWriter {
  private:
   void write_key(size_t next_lcp);
 
+  std::unique_lock<std::mutex> turn_;  // from the first long key on
   Options options_;
   KeyFileWriter file_;
   OrderWriter order_;

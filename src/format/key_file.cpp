@@ -219,6 +219,8 @@ bool KeyFileCursor::load_block() {
   if (next_block_ >= file_->blocks()) return false;
   thread_local std::string stored;  // one for all the cursors of a merge
   decoder_.load(file_->view_block(next_block_++, stored));
+  // Or every thread would keep the room for a long key.
+  if (stored.capacity() > kMaxKeyBytes / 2) std::string().swap(stored);
   return true;
 }
 

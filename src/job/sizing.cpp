@@ -41,16 +41,18 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
   // Each range costs the leader some hundred bytes of memory.
   sizing.ranges = std::min(wanted_ranges(bytes, sources, nodes, memory_bytes), memory_bytes >> 13);
 
-  // Enough for keys that part only near the end of the longest allowed.
-  constexpr uint64_t kListBytes = kMaxKeyBytes + (64 << 10);
-  sizing.splitter_bytes =
-      std::min(std::max(memory_bytes / 64, kListBytes), budget.bytes() / 2 / budget.splitter_copies());
+  sizing.splitter_bytes = std::min(memory_bytes / 64, budget.bytes() / 2 / budget.splitter_copies());
+  // Whether the budget is too tight to keep every link busy.
+  const uint64_t needed_ranges = std::min(sizing.ranges, 4 * nodes);
+  const bool tight =
+      budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) > budget.bytes() * 3 / 4;
+
   // A model delays the start by its own trip down the tree. Its first kilobytes save the most.
   constexpr uint64_t kLeastModelBytes = 2 << 10;
   const uint64_t node_bytes = bytes / nodes;
   const uint64_t useful_bytes = std::max(std::min(node_bytes / 64, uint64_t{32} << 10), node_bytes / 1024);
-  const uint64_t model_bytes =
-      std::min({budget.bytes() / 4 / (2 * (budget.plan_copies() + 1)), useful_bytes, uint64_t{256} << 10});
+  const uint64_t affordable_bytes = budget.bytes() / (tight ? 8 : 4) / (2 * (budget.plan_copies() + 1));
+  const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, uint64_t{256} << 10});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
@@ -62,15 +64,14 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
   sizing.sampling.set_root(true);
   sizing.sampling.set_max_keys(4 * sizing.ranges + 1024);
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
-  sizing.sampling.set_max_bytes(std::min(budget.bytes() / 8 / sources, kListBytes));
+  // This also limits a splitter's length, and a node holds some twenty copies of those. From 256 MiB up there
+  // is room for keys that part only near the end of the longest allowed.
+  sizing.sampling.set_max_bytes(
+      std::min({budget.bytes() / 8 / sources, memory_bytes / 224, kMaxKeyBytes + (64 << 10)}));
 
   // A source's runs prove more together than apart, but that takes a pass over them.
-  const uint64_t needed_ranges = std::min(sizing.ranges, 4 * nodes);
-  if (budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) >
-      bytes_left(budget, sizing, sources)) {
-    constexpr uint64_t kMergedBytesPerMs = 200'000;
-    sizing.sampling.set_proof_ms(1000 + (bytes / sources / kMergedBytesPerMs));
-  }
+  constexpr uint64_t kMergedBytesPerMs = 200'000;
+  if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / sources / kMergedBytesPerMs));
   return sizing;
 }
 
@@ -78,7 +79,10 @@ pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& siz
   const PlanBudget budget(lineup, cluster);
   const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
   for (uint64_t wanted = sizing.ranges;;) {
-    pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes);
+    // With only a range or two a node, none can make up for another, so each node gets the same.
+    const bool few = wanted < 3 * cluster.nodes;
+    if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
+    pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes, few);
     const KeyList splitters(plan.splitters());
     const uint64_t ranges = splitters.size() + 1;
     const uint64_t cost_bytes = budget.ranges_cost_bytes(ranges, Spread(lineup, splitters).slices()) +

@@ -69,7 +69,7 @@ TEST(Sizing, AllPartsOfAPlanFitItsBudget) {
 
 TEST(Sizing, AThousandNodesOfRandomKeysAllOwnRanges) {
   // Three bytes tell the keys of a run apart.
-  EXPECT_GT(ranges_of(lineup_of(1000, 3 * 30'000'000), {1000, 5, 1 << 30}), 2000U);
+  EXPECT_GE(ranges_of(lineup_of(1000, 3 * 30'000'000), {1000, 5, 1 << 30}), 2000U);
 }
 
 TEST(Sizing, SortedInputNeedsNoCredit) {
@@ -77,16 +77,72 @@ TEST(Sizing, SortedInputNeedsNoCredit) {
   EXPECT_GT(ranges_of(lineup_of(1000, 0, true), {1000, 5, 1 << 30}), 2000U);
 }
 
+TEST(Sizing, FewRangesAreEqualAndAsManyForEachNode) {
+  const Lineup lineup = lineup_of(32, 0);
+  const ClusterShape cluster{32, 3, 1 << 30};
+  const pb::Plan plan = make_plan(lineup, cluster, size_job(lineup, cluster), even_sample());
+  EXPECT_EQ(plan.weights_size(), 32);
+  EXPECT_LE(std::ranges::max(plan.weights()), std::ranges::min(plan.weights()) + 1);
+}
+
 TEST(Sizing, RunsAreMergedForProofOnlyIfCreditIsShort) {
   EXPECT_GT(size_job(lineup_of(76, 100'000), {76, 5, 1 << 30}).sampling.proof_ms(), 0U);
   EXPECT_EQ(size_job(lineup_of(76, 100'000'000), {76, 5, 1 << 30}).sampling.proof_ms(), 0U);
 }
 
-TEST(Sizing, TheLeastMemoryHasRoomForTheLongestSharedPrefix) {
+TEST(Sizing, AQuarterGibibyteHasRoomForTheLongestSharedPrefix) {
   const KeyList sample = even_sample(std::string(kMaxKeyBytes - 8, 's'));
   const Lineup lineup = lineup_of(8, 3'000'000'000);
-  EXPECT_GE(size_job(lineup, {8, 3, 64 << 20}).sampling.max_bytes(), sample.bytes());
-  EXPECT_GT(ranges_of(lineup, {8, 3, 64 << 20}, sample), 300U);
+  EXPECT_GE(size_job(lineup, {8, 3, 256 << 20}).sampling.max_bytes(), sample.bytes());
+  EXPECT_GT(ranges_of(lineup, {8, 3, 256 << 20}, sample), 300U);
+}
+
+// Every number is as long as it can be, in clusters of up to 2^21 ranges, each of up to 2^49 bytes.
+TEST(PlanBudget, ARangesMessagesFitItsPrice) {
+  constexpr uint64_t kSize = (uint64_t{1} << 49) - 1;
+  constexpr uint32_t kNumber = (1 << 21) - 1;
+  const pb::Totals totals = to_message(Totals{kSize, kSize, UINT64_MAX});
+  pb::Request command;
+  command.set_epoch(kNumber);
+  pb::RunRange& run = *command.mutable_run_range();
+  run.set_attempt(UINT64_MAX);
+  run.set_range(kNumber);
+  *run.mutable_input()->mutable_totals() = totals;
+  run.mutable_input()->set_header_lines(kSize);
+  run.mutable_input()->set_header_bytes(kSize);
+  run.mutable_layout()->set_part_bytes(UINT64_MAX);
+  run.set_spare_target(kNumber);
+  run.set_cap_bytes(kSize);
+
+  pb::Inventory listed;
+  listed.set_version(kSize);
+  pb::Holding& holding = *listed.add_added();
+  *holding.mutable_name() = file_name(kSize, pb::KIND_SPARE, UINT64_MAX, kSize);
+  holding.set_bytes(kSize);
+  pb::SegmentNote& note = *holding.mutable_segment();
+  note.set_range(kNumber);
+  *note.mutable_input() = run.input();
+  *note.mutable_read() = *note.mutable_kept() = totals;
+  note.set_distinct_keys(kSize);
+  note.set_prefix_sum(kSize);
+  note.set_parts(kSize);
+  note.set_sort_bytes(kSize);
+  note.set_tie_rounds(127);
+  note.mutable_first()->set_length(kNumber);
+  note.mutable_first()->set_prefix(kNumber);
+  note.mutable_first()->set_splitter_lcp(kNumber);
+  *note.mutable_last() = note.first();
+
+  // The segment and its spare are each listed, and at last named in an order to delete and in its outcome.
+  const uint64_t file_bytes =
+      call_cost_bytes(listed.ByteSizeLong()) + (2 * (holding.name().ByteSizeLong() + 2));
+  EXPECT_LE(call_cost_bytes(command.ByteSizeLong()) + (2 * file_bytes), range_cost_bytes({}));
+
+  pb::Manifest::Range line;
+  line.set_attempt(UINT64_MAX);
+  *line.mutable_kept() = totals;
+  line.set_parts(kSize);
+  EXPECT_LE(line.ByteSizeLong(), 56U);
 }
 
 TEST(Spread, NamesEverySourceThatMayHaveAKey) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 
 namespace prefixsort {
 namespace {
@@ -10,26 +9,18 @@ namespace {
 // Longer lists would cost the leader ranges x sources.
 constexpr size_t kMostListed = 32;
 
-// The number of the first splitter that fails the test, which is the range that the search ends in.
-template <typename Test>
-uint32_t count_splitters(const KeyList& splitters, Test test) {
-  const auto numbers = std::views::iota(size_t{0}, splitters.size());
-  const auto end = std::ranges::partition_point(numbers, [&](size_t at) { return test(splitters.key(at)); });
-  return static_cast<uint32_t>(end - numbers.begin());
-}
-
 }  // namespace
 
 Spread::Spread(const Lineup& lineup, const KeyList& splitters)
     : all_(lineup.set), bytes_(splitters.size() + 2) {
   std::vector<int64_t> counts(bytes_.size());
   for (const Lineup::Extent& extent : lineup.extents) {
-    Stretch stretch{count_splitters(splitters, [&](std::string_view key) { return key <= extent.first; }),
-                    count_splitters(splitters, [&](std::string_view key) {
+    Stretch stretch{splitters.count_while([&](std::string_view key) { return key <= extent.first; }),
+                    splitters.count_while([&](std::string_view key) {
                       return key.substr(0, extent.last.size()) <= extent.last;
                     })};
     stretch.bytes_per_range =
-        static_cast<double>(extent.bytes) / (stretch.last_range + 1 - stretch.first_range);
+        static_cast<double>(extent.bytes) / static_cast<double>(stretch.last_range + 1 - stretch.first_range);
     ++counts[stretch.first_range];
     --counts[stretch.last_range + 1];
     bytes_[stretch.first_range] += stretch.bytes_per_range;

@@ -23,15 +23,15 @@ class Spread {
 
  private:
   struct Stretch {
-    uint32_t first_range = 0;
-    uint32_t last_range = 0;
+    size_t first_range = 0;
+    size_t last_range = 0;
     double bytes_per_range = 0;
   };
 
   pb::IdSet all_;
   std::vector<Stretch> stretches_;  // by position
   std::vector<double> bytes_;       // by range
-  std::map<uint32_t, Ids> few_;     // the sources of each range that has few
+  std::map<size_t, Ids> few_;       // the sources of each range that has few
   uint64_t slices_ = 0;
 };
 

@@ -56,21 +56,6 @@ pb::RangeView view_range(Office& office, Custodian& custodian, uint32_t number, 
   return view;
 }
 
-// How many splitters satisfy `before`, which holds for a first stretch of them.
-template <typename Predicate>
-size_t count_splitters(const KeyList& splitters, Predicate before) {
-  size_t low = 0;
-  for (size_t high = splitters.size(); low < high;) {
-    const size_t middle = (low + high) / 2;
-    if (before(splitters.key(middle))) {
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  return low;
-}
-
 }  // namespace
 
 pb::TableList list_tables(Office& office, Shelf& shelf) {
@@ -89,9 +74,9 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
   const Custodian::Subject& table = custodian.subject();
   const pb::Bounds& bounds = request.bounds();
   const size_t first =
-      count_splitters(table.splitters, [&](const std::string& key) { return key <= bounds.from(); });
-  const size_t last = count_splitters(
-      table.splitters, [&](const std::string& key) { return !bounds.has_to() || key < bounds.to(); });
+      table.splitters.count_while([&](std::string_view key) { return key <= bounds.from(); });
+  const size_t last = table.splitters.count_while(
+      [&](std::string_view key) { return !bounds.has_to() || key < bounds.to(); });
 
   pb::TableView view;
   *view.mutable_summary() = summarize(office, custodian, request.name());

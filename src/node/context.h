@@ -6,6 +6,7 @@
 #include "base/tape.h"
 #include "base/workers.h"
 #include "catalog/cluster_watch.h"
+#include "exchange/segment_writer.h"
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
@@ -39,6 +40,7 @@ struct NodeContext {
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};
   TapeBudget tapes;
+  LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
   CallWindow window{network, limits.open_calls};
   Tasks tasks;

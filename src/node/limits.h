@@ -21,9 +21,10 @@ struct Limits {
     sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
     tape_bytes = shared_bytes / 4;
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
-    training_bytes = std::min<uint64_t>(shared_bytes / 32, 5 << 20);
+    training_bytes = std::min<uint64_t>(shared_bytes / 64, 5 << 20);
     sample_bytes = std::max<uint64_t>(5 << 20, shared_bytes / 32);
     merge_bytes = shared_bytes / 8 / ranges_at_once;
+    long_key_bytes = merge_bytes / 12;
     chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
     // Among many nodes a call is dear, so a packet may hold a whole slice.
     const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 11, 64 << 10, 256 << 10);
@@ -44,6 +45,7 @@ struct Limits {
   uint64_t training_bytes;  // training takes about ten times this
   uint64_t sample_bytes;
   uint64_t merge_bytes;  // for the current keys of one merge's inputs
+  size_t long_key_bytes;
   size_t chunk_bytes;
   size_t packet_bytes;  // before packing
   size_t open_calls;    // for packets

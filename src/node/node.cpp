@@ -194,7 +194,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });
       return true;
     case pb::Request::kTrainModels:
-      answer_on(sampling_, call, [=, this] {
+      answer_on(training_, call, [=, this] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
         return train_models(context_.store.open_runs(source), request->train_models(),
                             context_.limits.training_bytes);

@@ -40,6 +40,7 @@ class Node {
   Workers ranges_{context_.limits.ranges_at_once, 10};
   Workers copies_{context_.limits.ranges_at_once};
   Workers sampling_{kJobsAtOnce + 1};
+  Workers training_{1};
   Workers serving_{context_.limits.serving_threads};
   Workers planning_{kJobsAtOnce};
   Workers syncing_{3};

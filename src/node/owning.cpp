@@ -50,6 +50,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
                           .layout = command.layout(),
                           .codec = packing.fast_network ? Codec::kFast : Codec::kQuick,
                           .spare = spare_writer ? &*spare_writer : nullptr,
+                          .turns = &node.long_key_turns,
                           .check = [&] { task.check(); }});
     pull.weave(writer);
     pb::SegmentNote note;

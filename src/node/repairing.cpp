@@ -80,6 +80,7 @@ void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& comman
   SegmentWriter writer(File::create(segment.path()), {.bounds = Bounds::of_message(command.bounds()),
                                                       .layout = command.layout(),
                                                       .original = &original,
+                                                      .turns = &node.long_key_turns,
                                                       .check = [&] { task.check(); }});
   rebuild_range(spares, channel, node.tapes, writer);
   writer.finish(original);

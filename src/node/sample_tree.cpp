@@ -25,7 +25,7 @@ class Gathered {
         std::max(least_keys, 16 + (weight / std::max<uint64_t>(1, request_.bytes_per_key())));
     const uint64_t scale = request_.root() ? 4 : 1;  // the root's result is never sent
     return {std::min(keys, scale * request_.max_keys()),
-            std::min(scale * request_.max_bytes(), memory_bytes_ / 2), random_id()};
+            std::min(scale * request_.max_bytes(), memory_bytes_ / 2), random_id(), request_.max_bytes()};
   }
 
   void add(KeyList sample, uint64_t added_credit) {
