@@ -127,6 +127,7 @@ TEST(CodecTest, RoundTripsAnyBytesAmongFamiliarText) {
 // Without the other methods, which would hide a fault wherever the model packs badly.
 TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
   Random random(12);
+  Random damaging(14);
   std::string unrepeated;
   while (unrepeated.size() < 100'000) unrepeated += "page-" + std::to_string(random() % 100'000) + ".html\n";
   const TextModel copying(stored_model());
@@ -154,6 +155,11 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
       ASSERT_TRUE(text::unpack_text(model, packed, raw) && raw == text) << "round " << round;
       if (first.empty()) first = packed;
       ASSERT_TRUE(packed == first) << "round " << round;
+    }
+    // Both kinds of model, and blocks of several segments, must stand damage too.
+    for (int tries = 0; tries < 10; ++tries) {
+      std::string raw(text.size(), '\0');
+      is_refused([&] { text::unpack_text(model, damage(first, damaging), raw); });
     }
   }
 }
