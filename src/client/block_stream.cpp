@@ -74,12 +74,11 @@ bool BlockStream::poll_segments(int64_t wait_ms) {
     request();
     call_->start_waiting();
   }
-  return call_->poll([this](const std::string& reply) { accept(reply); }, wait_ms);
+  return call_->poll([this](std::string& reply) { accept(std::move(reply)); }, wait_ms);
 }
 
 // The last block is decoded here, because it tells where the next batch starts.
-void BlockStream::accept(const std::string& reply) {
-  std::string blocks = std::move(*parse<pb::Blocks>(reply).mutable_blocks());
+void BlockStream::accept(std::string blocks) {
   if (blocks.empty()) fail(Fault::kCorrupt, "its copy ends too early");
   BlockCursor last(check_blocks(blocks));
   uint64_t end = 0;

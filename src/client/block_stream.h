@@ -42,7 +42,7 @@ class BlockStream {
   Slice& slice() { return options_.slices[slice_]; }
   void request();
   bool poll_segments(int64_t wait_ms);
-  void accept(const std::string& reply);
+  void accept(std::string blocks);
   bool try_spread_copy();
   void race_segments();
   void merge_batch();

@@ -38,10 +38,11 @@ void CopyCall::start_waiting(int64_t hedge_ms) {
 
 bool CopyCall::poll(const Accept& accept, int64_t wait_ms) {
   if (only_holder_ != kNoNode) {
-    accept(calls_.next_success().reply.body);
+    Calls::Finished finished = calls_.next_success();
+    accept(finished.reply.body);
     return true;
   }
-  if (const auto finished = calls_.next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
+  if (auto finished = calls_.next_within(std::clamp<int64_t>(next_try_ms_ - steady_ms(), 0, wait_ms))) {
     if (take(*finished, accept)) return true;
     ask_another();
   } else if (steady_ms() < next_try_ms_) {
@@ -84,9 +85,10 @@ bool CopyCall::ask_another() {
   return best != kNoNode;
 }
 
-bool CopyCall::take(const Calls::Finished& finished, const Accept& accept) {
+bool CopyCall::take(Calls::Finished& finished, const Accept& accept) {
   const auto holder = static_cast<NodeId>(finished.tag);
   const int64_t now_ms = steady_ms();
+  const size_t reply_bytes = finished.reply.body.size();
   try {
     if (finished.reply.error) throw Error(*finished.reply.error);
     accept(finished.reply.body);
@@ -97,8 +99,7 @@ bool CopyCall::take(const Calls::Finished& finished, const Accept& accept) {
   // The losers of a hedge are charged too, a little more than they have cost so far.
   for (const auto& [node, since_ms] : asked_ms_) {
     const int64_t waited_ms = now_ms - since_ms + (node == holder ? 0 : kLeastHedgeMs);
-    table_.record_delay(node,
-                        static_cast<double>(waited_ms) / static_cast<double>(finished.reply.body.size() + 1));
+    table_.record_delay(node, static_cast<double>(waited_ms) / static_cast<double>(reply_bytes + 1));
   }
   return true;
 }

@@ -15,7 +15,7 @@ class CopyCall {
   // Sends the request at once. If `only_holder` is a node, no other is asked, and its failure is final.
   CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder = kNoNode);
 
-  using Accept = std::function<void(const std::string&)>;
+  using Accept = std::function<void(std::string& reply)>;  // may take the bytes
   // Starts the clocks: time that the caller spent elsewhere is not held against a node.
   void start_waiting(int64_t hedge_ms = kLeastHedgeMs);
   // Hands replies to `accept` until it takes one without throwing. False if none came within about
@@ -29,7 +29,7 @@ class CopyCall {
  private:
   void ask(NodeId holder);
   bool ask_another();
-  bool take(const Calls::Finished& finished, const Accept& accept);
+  bool take(Calls::Finished& finished, const Accept& accept);
   void note_failure(NodeId holder, const Error& error);
   void look_for_copies();
 

@@ -101,10 +101,9 @@ class ReadingTest : public InputTest {
     if (manner == Manner::kSilent) return unanswered_.push_back(call);
     auto block = std::ranges::upper_bound(copy.blocks, ordinal, {}, first_ordinal_of) - 1;
     if (manner == Manner::kSkipsBlocks && block + 1 != copy.blocks.end()) ++block;
-    pb::Blocks reply;
-    if (manner != Manner::kEndsEarly) reply.set_blocks(*block);
-    if (manner == Manner::kFlipsBits) reply.mutable_blocks()->back() ^= 1;
-    call->answer(reply.SerializeAsString());
+    std::string reply = manner == Manner::kEndsEarly ? "" : *block;
+    if (manner == Manner::kFlipsBits) reply.back() ^= 1;
+    call->answer(reply);
   }
 
   std::mutex mutex_;

@@ -82,7 +82,7 @@ class SpreadReadingTest : public InputTest {
     if (request.has_locate()) return view_table().ranges(0).SerializeAsString();
     if (request.has_locate_spread()) return view_spread().SerializeAsString();
     if (request.has_read_keys()) return read_keys(request.read_keys()).SerializeAsString();
-    if (request.has_read_blocks()) return read_block(request.read_blocks()).SerializeAsString();
+    if (request.has_read_blocks()) return read_block(request.read_blocks());
     if (request.has_read_parts()) fail(Fault::kMissing, "the parts must be cut again");
     pb::LeaderHint hint;
     hint.set_node(0);
@@ -124,17 +124,17 @@ class SpreadReadingTest : public InputTest {
     return page;
   }
 
-  pb::Blocks read_block(const pb::ReadBlocks& request) {
+  std::string read_block(const pb::ReadBlocks& request) {
     if (first_-- <= 0 && second_ > 0) fail(Fault::kMissing, "the segment is gone");
-    pb::Blocks reply;
+    std::string reply;
     BlockEncoder block(1 << 20);
     for (auto at = all_.cbegin(); at != all_.end();) {
-      if (!reply.blocks().empty() &&
+      if (!reply.empty() &&
           (request.has_key() ? at->first > request.key() : block.keys() > request.ordinal()))
         break;
       for (size_t keys = 0; keys < kKeysPerBlock && at != all_.end(); ++keys) add(block, all_, at++);
-      reply.clear_blocks();
-      block.finish_block(Codec::kFast, *reply.mutable_blocks());
+      reply.clear();
+      block.finish_block(Codec::kFast, reply);
     }
     return reply;
   }

@@ -18,19 +18,19 @@ pb::KeyPage fill_page(Cursor keys, size_t max_bytes) {
 
 }  // namespace
 
-pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
+std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
   return node.store.guard(request.name(), [&] {
     const KeyFile file(node.store.open(request.name()));
     const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
-    pb::Blocks reply;
-    std::string& blocks = *reply.mutable_blocks();
+    std::string blocks;
+    blocks.reserve(max_bytes + KeyFileOptions().block_bytes);
     uint64_t block =
         request.has_key() ? file.block_of_key(request.key()) : file.block_of_ordinal(request.ordinal());
     for (; block < file.blocks() && (blocks.empty() || blocks.size() < max_bytes); ++block) {
       file.read_block(block, blocks);
     }
-    return reply;
+    return blocks;
   });
 }
 

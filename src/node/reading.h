@@ -5,7 +5,7 @@
 namespace prefixsort {
 
 // What readers ask of a node. It keeps nothing between requests.
-pb::Blocks read_blocks(NodeContext& node, const pb::ReadBlocks& request);
+std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request);
 pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request);
 pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request);
 
