@@ -37,6 +37,25 @@ same machine, and a look-up 12.7 ms, half of it in the kernel and a good share o
 Over HTTP the node keeps its connections, and a look-up is one call to the leader and one to a holder: 2.5 ms.
 Caching a table's ranges would save the first, but could serve a table that has been replaced, so it was not built.
 
+### Starting sooner
+
+A look-up in a new process, on 16 nodes, and small sorts: 400 of each in turn, under a load of 60, so the least time
+and the CPU time say more than the median.
+
+| Milliseconds | Least, before | After | CPU, before | After | GNU sort: least, CPU |
+|---|---|---|---|---|---|
+| `cat --prefix` | 6.9 | 3.9 | 7.6 | 4.6 | |
+| `sort` of 1 MB | 5.9 | 3.6 | 9.0 | 4.5 | 3.4, 4.3 |
+| `sort` of 60 KB | 2.1 | 1.8 | 2.9 | 2.3 | 0.9, 1.2 |
+
+etcd was never on the path. The first HMAC made OpenSSL load all of its algorithms, so the handshake now computes it over
+plain SHA-256; with TLS that load remains. The client asked three nodes for the leader and now asks one. Both commands
+defined every other command's options. The guess that small sorts were slow for the same reasons held only at 60 KB: at 1 MB
+the time went to nine threads and to writing and merging runs.
+
+What is left is mostly page faults, 323 against GNU sort's 101, of which about 110 relocate the program. Linking at a fixed
+address saved 0.45 ms. It was not kept, because the same program is the server and should keep its random addresses.
+
 ## HTTP: a thread a connection
 
 The client library blocks, so each connection gets a thread, up to 64, and an idle server is one thread in `poll`.
