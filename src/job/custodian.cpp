@@ -6,7 +6,7 @@
 namespace prefixsort {
 namespace {
 
-constexpr unsigned kTasksPerNode = 2;
+constexpr unsigned kTasksPerNode = 3;
 
 }  // namespace
 
@@ -76,6 +76,24 @@ void Custodian::enqueue(size_t item) {
   to_visit_.insert(state.node);
 }
 
+// Copies that meet at one partner leave another's link idle. A partner with the spare needs fewer keys,
+// which counts for more among few origins.
+NodeId Custodian::choose_partner(const pb::FileName& name, NodeId from) {
+  constexpr int kDraws = 7;  // a group has up to six partners, and the first draw should differ next time
+  constexpr size_t kFewSources = 8;
+  const auto cost = [&](NodeId node) {
+    if (name.kind() != pb::KIND_SEGMENT) return 2 * incoming_[node];
+    const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
+    if (std::ranges::count(attempt.spares, node, &JobFiles::Spare::node) == 0) return 2 * incoming_[node];
+    return (2 * incoming_[node]) - (to_ids(attempt.note.lineup()).size() <= kFewSources ? 5 : 1);
+  };
+  NodeId best = picker_.mirror_target(from);
+  for (int draw = 1; draw < kDraws && best != kNoNode; ++draw) {
+    if (const NodeId next = picker_.mirror_target(from); cost(next) < cost(best)) best = next;
+  }
+  return best;
+}
+
 std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& state) {
   const pb::FileName name = name_of(item);
   if (state.safety == Safety::kRebuildable) {
@@ -87,7 +105,7 @@ std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& stat
       2 * state.needed.size() < to_ids(files_.attempts.at(name.id()).note.lineup()).size()) {
     return protect_command(name.id(), state, picker_, Counter::kMirror);
   }
-  const NodeId target = picker_.mirror_target(state.node);
+  const NodeId target = choose_partner(name, state.node);
   if (target == kNoNode) return std::nullopt;
   return copy_command(name, state.node, target,
                       name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror);
@@ -120,7 +138,8 @@ std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
       if (!command) break;
       commands.push_back(std::move(*command));
       commands.back().task = ++last_task_;
-      work_[last_task_] = {item, state.node, state.safety == Safety::kRebuildable};
+      work_[last_task_] = {item, state.node, state.safety == Safety::kRebuildable, commands.back().target};
+      ++incoming_[commands.back().target];
       rebuilds_ += work_[last_task_].rebuilds ? 1 : 0;
       in_work_[item] = true;
       ++load_[state.node];
@@ -137,6 +156,7 @@ void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   const Work& work = entry.mapped();
   picker_.update(now_ms);
   --load_[work.node];
+  --incoming_[work.target];
   rebuilds_ -= work.rebuilds ? 1 : 0;
   to_visit_.insert(work.node);
   in_work_[work.item] = false;

@@ -46,11 +46,13 @@ class Custodian {
     size_t item = 0;
     NodeId node = kNoNode;
     bool rebuilds = false;
+    NodeId target = kNoNode;
   };
   size_t items() const;
   pb::FileName name_of(size_t item) const;
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
+  NodeId choose_partner(const pb::FileName& name, NodeId from);
   std::optional<NodeCommand> remedy(size_t item, const Assessment& state);
   void collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const;
 
@@ -63,6 +65,7 @@ class Custodian {
   std::map<NodeId, std::deque<size_t>> queues_;
   std::set<NodeId> to_visit_;  // may have both work and room for it
   std::map<NodeId, unsigned> load_;
+  std::map<NodeId, int> incoming_;  // tasks that send to each node
   std::map<uint64_t, Work> work_;
   std::vector<bool> in_work_;
   size_t rebuilds_ = 0;  // under way

@@ -13,7 +13,13 @@ namespace prefixsort {
 // Copies start as stored, which shows how fast the link is. Thread-safe.
 class Pace {
  public:
-  explicit Pace(std::function<CoreTicks()> read_ticks = core_ticks) : read_ticks_(std::move(read_ticks)) {}
+  struct Usage {
+    CoreTicks ticks;
+    uint64_t own_cpu_ms = 0;
+  };
+  static Usage usage_now() { return {core_ticks(), process_cpu_ms()}; }
+
+  explicit Pace(std::function<Usage()> read_usage = usage_now) : read_usage_(std::move(read_usage)) {}
 
   bool take_turn();
   // One sender got these bytes away in `took_us`, of which it waited `waited_us` for its window.
@@ -21,14 +27,15 @@ class Pace {
 
  private:
   struct Period {
-    CoreTicks ticks;
+    Usage usage;
+    int64_t start_us = 0;
     uint64_t bytes = 0;
     int64_t took_us = 0;
     int64_t waited_us = 0;
   };
   void adjust(int64_t now_us);
 
-  std::function<CoreTicks()> read_ticks_;
+  std::function<Usage()> read_usage_;
   std::mutex mutex_;
   Period period_;
   int64_t noted_us_ = INT64_MIN / 2;
