@@ -1,11 +1,14 @@
 #include "input/read_ahead.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "base/workers.h"
 #include "input/compression.h"
@@ -14,7 +17,7 @@ namespace prefixsort {
 namespace {
 
 constexpr uint64_t kStepBytes = 4 << 20;
-constexpr uint64_t kAdviceBytes = 128 << 10;  // the kernel may fetch no more than this for one call
+constexpr uint64_t kFetchBytes = 128 << 10;
 constexpr size_t kMostOpenPieces = 32;
 
 // The bytes of one piece:  dropped <= read <= asked <= end
@@ -25,12 +28,29 @@ struct Stretch {
   uint64_t asked = 0;
   uint64_t end = 0;
 
-  // Only hints, so failures do not matter.
-  void advise(uint64_t from, uint64_t to, int advice) const {
-    if (from < to)
-      ::posix_fadvise(file.descriptor(), static_cast<off_t>(from), static_cast<off_t>(to - from), advice);
+  // It really reads: advice to fetch gets small pages and many small requests. Failures are left for the
+  // reader to find.
+  void fetch(uint64_t from, uint64_t to) const {
+    std::vector<char> discarded(kFetchBytes);
+    for (uint64_t at = from; (at = std::max<uint64_t>(at, read)) < to; at += kFetchBytes) {
+      if (::pread(file.descriptor(), discarded.data(), std::min(kFetchBytes, to - at),
+                  static_cast<off_t>(at)) <= 0)
+        return;
+    }
+  }
+
+  void drop_up_to(uint64_t offset) {
+    ::posix_fadvise(file.descriptor(), static_cast<off_t>(dropped), static_cast<off_t>(offset - dropped),
+                    POSIX_FADV_DONTNEED);
+    dropped = offset;
   }
 };
+
+int64_t blocks_read_from_disks() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_inblock;
+}
 
 // A compressed file is read whole with its first piece, and not at all with the others.
 uint64_t end_of(const InputPiece& piece) {
@@ -80,9 +100,9 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     // The cache may hold pages of up to 2 MiB, and drops only whole ones.
     const uint64_t droppable =
         current.read == current.end ? current.end : current.read / kStepBytes * kStepBytes;
-    if (options_.drop_behind && droppable > current.dropped)
-      current.advise(std::exchange(current.dropped, droppable), droppable, POSIX_FADV_DONTNEED);
-    ask_for_more();
+    if (options_.drop_behind && droppable > current.dropped) current.drop_up_to(droppable);
+    options_.even_if_cached = options_.even_if_cached || blocks_read_from_disks() > first_blocks_;
+    if (options_.even_if_cached) ask_for_more();
   }
 
   void ask_for_more() {
@@ -93,24 +113,17 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
       const uint64_t goal = std::min(stretch->end, stretch->read + (options_.distance_bytes - ahead_bytes));
       while (stretch->asked < goal) {
         const uint64_t to = std::min(stretch->end, stretch->asked + kStepBytes);
-        fetch(stretch, std::exchange(stretch->asked, to), to);
+        fetcher_.post([wanted = std::weak_ptr(stretch), from = std::exchange(stretch->asked, to), to] {
+          if (const auto still_wanted = wanted.lock()) still_wanted->fetch(from, to);
+        });
       }
       ahead_bytes += stretch->asked - stretch->read;
     }
   }
 
-  // Asking waits whenever the disk's queue is full, so another thread does it.
-  void fetch(const std::weak_ptr<Stretch>& wanted, uint64_t from, uint64_t to) {
-    fetcher_.post([=] {
-      const std::shared_ptr<const Stretch> stretch = wanted.lock();
-      for (uint64_t at = from; stretch && at < to; at += kAdviceBytes)
-        stretch->advise(std::max<uint64_t>(at, stretch->read), std::min(to, at + kAdviceBytes),
-                        POSIX_FADV_WILLNEED);
-    });
-  }
-
   InputPieces source_;  // null after the last
   ReadAheadOptions options_;
+  const int64_t first_blocks_ = blocks_read_from_disks();
   std::deque<InputPiece> opened_;                   // not yet given out
   std::deque<std::shared_ptr<Stretch>> stretches_;  // of the piece that is being read, and then of those
   Workers fetcher_{1};

@@ -9,9 +9,10 @@ namespace prefixsort {
 struct ReadAheadOptions {
   uint64_t distance_bytes = 0;
   bool drop_behind = false;  // take what has been read out of the page cache, to leave room for other files
+  bool even_if_cached = false;  // otherwise it starts only once the process has had to read a disk
 };
 
-// Gives the same pieces, and has the kernel fetch them ahead of their one reader. The disk then works
+// Gives the same pieces, and brings them into the page cache ahead of their one reader. The disk then works
 // while the reader's thread sorts.
 InputPieces read_ahead(InputPieces pieces, ReadAheadOptions options);
 

@@ -35,7 +35,7 @@ TEST_F(ReadAheadTest, GivesTheSameLines) {
   for (const uint64_t distance_bytes : {0, 1000, 5 << 20, 1 << 30}) {
     for (const uint64_t piece_bytes : {20'000, 1 << 30}) {
       size_t opened = 0;
-      EXPECT_TRUE(read_all(read_ahead(pieces_of(paths, piece_bytes, opened), {distance_bytes, true})) ==
+      EXPECT_TRUE(read_all(read_ahead(pieces_of(paths, piece_bytes, opened), {distance_bytes, true, true})) ==
                   expected);
     }
   }
@@ -44,7 +44,7 @@ TEST_F(ReadAheadTest, GivesTheSameLines) {
 TEST_F(ReadAheadTest, OpensFilesAheadButFewAtOnce) {
   const std::vector<Path> paths(1000, write("small", "a line of twenty bytes\n"));
   size_t opened = 0;
-  const InputPieces pieces = read_ahead(pieces_of(paths, 1 << 30, opened), {1 << 30});
+  const InputPieces pieces = read_ahead(pieces_of(paths, 1 << 30, opened), {1 << 30, false, true});
   pieces().value().note_read(1);
   EXPECT_GT(opened, 10U);
   EXPECT_LT(opened, 50U);
@@ -60,7 +60,7 @@ TEST_F(ReadAheadTest, LeavesAPipeToItsReader) {
     if (std::exchange(given, true)) return std::nullopt;
     return InputPiece{File(ends[0], "a pipe")};
   };
-  EXPECT_EQ(read_all(read_ahead(once, {1 << 20, true})), text);
+  EXPECT_EQ(read_all(read_ahead(once, {1 << 20, true, true})), text);
 }
 
 }  // namespace
