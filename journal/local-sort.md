@@ -38,6 +38,35 @@ MB/s from text to runs, and their size over the input (the first row is from an 
 On `cdx` the first and last rows do the same work, so their gap is the machine's noise. By arithmetic, LZ4 on
 `urls` would win again only on a disk slower than about 190 MB/s. The scratch runs of `prefixsort sort` are plain.
 
+## A node's runs, second pass
+
+`build/runs_bench` on 500 MB, CPU ns for each byte of input, old and new side by side. The second figure of a pair is
+from a machine with four times as much work as cores.
+
+| | `urls`, before | after | `cdx`, before | after |
+|---|---|---|---|---|
+| Text to runs | 1.94, 2.40 | 1.69, 2.33 | 1.83, 2.32 | 1.46, 1.93 |
+| Reading slices of 200 KB | 1.15, 1.42 | 0.81, 1.04 | 1.06, 1.40 | 0.71, 0.91 |
+| Merging into a segment | 3.21, 4.02 | 2.41, 3.05 | 2.74, 3.56 | 2.01, 2.73 |
+
+- Finding lines with vectors and hashing them while they are in the cache gained almost nothing alone: the cache
+  misses moved to the front coder. Front-coding 16 keys behind the sort took that step from 14% to 8% of the time.
+  Prefetching 64 keys ahead into the second cache took 16% off the loads of words.
+- What is left on `urls` is waiting for memory, and the kernel's copies and pages, about a third. On this virtual
+  machine a page that the host has taken back costs 2 to 3 ns a byte, so a first sort takes up to twice as long.
+- One run instead of six halves the cost of reading slices (0.49), but its fresh pages took the sort to 3.0 to 4.6.
+  Six stayed. Blocks of 16 KiB and remembering the top of the search gave half of that gain; 8 KiB gave no more.
+- Segments: zstd level 1 took 2.05 ns for 0.341 of `urls`. Level -3 with coded literals and a small table takes 1.35
+  for 0.360; on `cdx` 0.270 became 0.282, and on real file paths 0.068 became 0.075. Level -1000, nearly Huffman
+  alone, takes 0.66 for 0.407 of `urls`, but leaves 0.66 of `cdx`. LZ4 runs with acceleration 4; with the
+  smaller blocks, runs of `cdx` grew from 0.405 to 0.453.
+- Wrong guess: trying LZ4 ever more rarely where it does not pay. It saved 3%, but samples weigh blocks by stored size, and
+  a test of skew showed one node receiving 1.7 times the mean. It is in "Sort into runs and read them back with less
+  work" (9be32db).
+- Wrong guess: `POSIX_FADV_WILLNEED` to fetch ahead (the same commit). For 500 MB it made 500 to 3,400 requests against
+  124 for plain reads, and took 0.3 s of CPU against 0.07. A thread now really reads ahead, and only once the process has
+  touched a disk. This machine's disk is too fast to show a gain: 0.86 to 0.92 s with it, 0.91 to 2.07 s without.
+
 ## The loser tree
 
 A node first held the loser and its LCP, and read both keys whenever LCPs were equal (until afdda25, "Decide

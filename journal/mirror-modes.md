@@ -23,8 +23,8 @@ builds that always packed fully. With lighter packing on busy cores the commits 
 bytes than that: it needs spares, and `before-commit` does not. A mirrored table also takes less disk, because the
 runs are packed more lightly than segments.
 
-The mirror costs more than the job itself, 0.36 of the input against 0.25. Segments travel as they are stored, packed
-with zstd so that reads are fast, whereas the exchange uses trained text models.
+In those runs the mirror cost more than the job itself, 0.36 of the input against 0.25, because segments travelled as
+stored. [mirror-transfer.md](mirror-transfer.md) tells how that was cut.
 
 ## Repairing a spread table
 

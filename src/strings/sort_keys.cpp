@@ -39,7 +39,8 @@ class KeySorter {
   }
 
   void advance(std::span<KeyRef> keys, SortProgress& progress, size_t goal) const {
-    auto [first, fetched] = progress;
+    size_t first = progress.placed;
+    size_t fetched = progress.fetched;
     while (first < goal && first + 1 < keys.size()) {
       if (keys[first + 1].word < kTied) {
         ++first;

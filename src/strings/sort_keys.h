@@ -40,7 +40,8 @@ class SortedKeyCursor {
     const KeyRef* const first = &keys_[at_];
     do {
       look_ahead();
-    } while (++at_ < keys_.size() && keys_[at_].word == keys_[at_].length);
+      ++at_;
+    } while (at_ < keys_.size() && keys_[at_].word == keys_[at_].length);
     entry_ = {{text_ + first->offset, first->length},
               static_cast<uint32_t>(first->word),
               static_cast<uint64_t>(keys_.data() + at_ - first)};
