@@ -52,7 +52,7 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
                                                         std::max<size_t>(entry.lcp, known)));
   }
   out.finish();
-  if (!local_ && !ledger.covers(out.cost_bytes())) return false;
+  if (!local_ && !waived_ && !ledger.covers(out.cost_bytes())) return false;
   spend(out.cost_bytes());
   return true;
 }

@@ -34,6 +34,9 @@ class OriginSlice {
     local_ = true;
   }
 
+  // For a job that has lost a node, and with it the bound.
+  void waive_ledger() { packing_.whole_keys = waived_ = true; }
+
   // Both prepare the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes);
   void open_whole(const SourceRuns& runs, const Bounds& bounds);
@@ -61,6 +64,7 @@ class OriginSlice {
   uint64_t spent_bytes_ = 0;
   uint64_t cap_bytes_ = 0;
   bool local_ = false;
+  bool waived_ = false;
   bool whole_keys_ = false;
   bool last_step_ = false;
   bool finished_ = false;

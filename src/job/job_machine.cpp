@@ -32,7 +32,17 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   sourcing_.advance(!scheduler_ || scheduler_->needs_lineup());
   if (scheduler_ && job_.failure.empty())
     scheduler_->advance(job_.plan_epoch != 0 && lineup() ? &*lineup() : nullptr);
+  if (const auto& present = sourcing_.present(); present && goes_ahead()) {
+    job_.crashed = true;
+    if (scheduler_ && job_.plan_epoch != 0 && job_.failure.empty()) scheduler_->gather(*present);
+  }
   return std::exchange(job_.commands, {});
+}
+
+// A node that was away when the job began gets as long as any other before it counts as lost.
+bool JobMachine::goes_ahead() const {
+  const int64_t wait_ms = silence_limit_ms(job_.world.nodes.size()) / (job_.crashed ? 8 : 1);
+  return sourcing_.present() && waiting() && job_.now_ms - waiting_since_ms_ >= wait_ms;
 }
 
 // The suspect is the origin that half of the owners wait on.

@@ -26,8 +26,10 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   const std::string& failure() const { return job_.failure; }
+  // What to plan by: the lineup, or what is there of it if the rest stays away.
+  const std::optional<Lineup>& plan_basis() const { return goes_ahead() ? sourcing_.present() : lineup(); }
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && lineup() && (!scheduler_ || scheduler_->needs_lineup());
+    return job_.plan_epoch == 0 && plan_basis() && (!scheduler_ || scheduler_->needs_lineup());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;
@@ -39,6 +41,7 @@ class JobMachine {
   void describe_progress(pb::JobView& view) const;
 
  private:
+  bool goes_ahead() const;
   void count_votes();
   void find_straggler();
   void watch_patience();

@@ -132,6 +132,27 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
   run_until([&] { return commands(pb::Request::kRebuild) > kRanges / kNodes / 2; });
 }
 
+TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
+  nodes_.kill(3);
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return time_.now_ms() > 30'000; });
+  std::map<uint32_t, NodeId> gatherers;
+  for (const NodeCommand& command : std::exchange(commands_, {})) {
+    EXPECT_FALSE(command.request.has_run_range());
+    if (!command.request.has_gather_range()) continue;
+    EXPECT_EQ(command.counter, Counter::kSort);
+    EXPECT_TRUE(gatherers.emplace(command.request.gather_range().range(), command.node).second);
+  }
+  ASSERT_EQ(gatherers.size(), catalog_.plan->weights().size());
+  nodes_.alter(3).alive = true;
+  run_to_commit();
+  for (const NodeCommand& command : commands_) {
+    if (!command.request.has_run_range()) continue;
+    EXPECT_EQ(command.node, gatherers.at(command.request.run_range().range()));
+  }
+  EXPECT_TRUE(crashed_);
+}
+
 TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
   start(pb::INPUT_SHARED);
   run_to_share(0.7);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/timing.h"
+
 namespace prefixsort {
 
 Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
@@ -47,7 +49,10 @@ void Scheduler::advance(const Lineup* lineup) {
     for (const uint32_t number : numbers) review(number, false);
   }
   recover(lineup != nullptr);
-  if (lineup == nullptr) return;
+  if (lineup == nullptr) {
+    lineup_since_ms_ = job_.now_ms;
+    return;
+  }
   intake_->update(*lineup);
   hand_out(*lineup);
   if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
@@ -184,14 +189,38 @@ std::vector<NodeId> Scheduler::owners() const {
   return nodes;
 }
 
+// A range goes to the node that has gathered keys for it, unless that node is in trouble or far behind.
+void Scheduler::hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners) {
+  if (head_start_.claims().empty()) return;
+  const std::set<NodeId> with_room(owners.begin(), owners.end());
+  const bool quiet = mostly_idle();
+  std::vector<uint32_t> released;
+  for (const auto& [turn, claim] : head_start_.claims()) {
+    const bool sound = job_.picker.trusted(claim.node) && job_.picker.reaches_all(claim.node);
+    const bool full = load_[claim.node] >= job_.range_slots;
+    if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.erase(turn) > 0) {
+      start_attempt(queue_[turn], claim.node, lineup, 0);
+    }
+    const bool behind =
+        quiet && (full || claim.gathering) && job_.now_ms > lineup_since_ms_ + silence_limit_ms(load_.size());
+    if (!sound || behind || !pending_.contains(turn)) released.push_back(turn);
+  }
+  for (const uint32_t turn : released) head_start_.release(turn);
+}
+
 void Scheduler::hand_out(const Lineup& lineup) {
   if (pending_.empty()) return;
   const std::vector<NodeId> nodes = owners();
+  hand_out_gathered(lineup, nodes);
+  const auto unclaimed = [&](uint32_t turn) { return !head_start_.claims().contains(turn); };
+  auto next = pending_.begin();
   for (unsigned level = 0; level < job_.range_slots; ++level) {
     for (const NodeId node : nodes) {
-      if (load_[node] > level || pending_.empty()) continue;
-      if (!intake_->may_own(node, ranges_[queue_[*pending_.begin()]].weight)) continue;
-      start_attempt(queue_[pending_.extract(pending_.begin()).value()], node, lineup, 0);
+      next = std::find_if(next, pending_.end(), unclaimed);
+      if (next == pending_.end()) return;
+      if (load_[node] > level || !intake_->may_own(node, ranges_[queue_[*next]].weight)) continue;
+      start_attempt(queue_[*next], node, lineup, 0);
+      next = pending_.erase(next);
     }
   }
 }
@@ -202,6 +231,7 @@ void Scheduler::free_slot(uint64_t task) {
 }
 
 void Scheduler::settle(const Outcome& outcome) {
+  if (head_start_.settle(outcome)) return;
   free_slot(outcome.task);
   const auto entry = work_.extract(outcome.task);
   if (!entry) return;

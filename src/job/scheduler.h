@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "job/head_start.h"
 #include "job/intake.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
@@ -18,6 +19,8 @@ class Scheduler {
   void advance(const Lineup* lineup);
   // Names the origin that holds up most owners, or kNoNode.
   void note_holdup(NodeId origin);
+  // Has the pending ranges' slices of these sources fetched ahead.
+  void gather(const Lineup& present) { head_start_.advance(present, pending_, queue_, owners()); }
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
@@ -60,6 +63,7 @@ class Scheduler {
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
   void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
   void hand_out(const Lineup& lineup);
+  void hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const Lineup& lineup);
@@ -70,6 +74,7 @@ class Scheduler {
   SafetyJudge judge_;
   KeyList splitters_;
   std::optional<Intake> intake_;
+  HeadStart head_start_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
   std::vector<uint32_t> queue_;  // ranges, largest first
@@ -79,6 +84,7 @@ class Scheduler {
   std::map<uint64_t, Work> work_;                                    // by task
   std::vector<unsigned> load_;                                       // by node
   std::pair<uint64_t, uint64_t> reviewed_versions_;
+  int64_t lineup_since_ms_ = 0;
   uint64_t last_attempt_ = 0;
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;

@@ -46,25 +46,44 @@ Sourcing::Cover Sourcing::cover(bool newest_first) const {
   return result;
 }
 
-void Sourcing::adopt(Ids sources) {
-  std::ranges::sort(sources);
+Lineup Sourcing::line_up(const Ids& sources) const {
   Lineup lineup;
   Totals totals;
   Totals headers = splits_.dropped_headers();
-  uint64_t files = 0;
-  std::set<uint64_t> fingerprints;
   for (const uint64_t source : sources) {
     const pb::SourceNote& note = job_.files.sources.at(source);
     totals += to_totals(note.input().totals());
     headers += {note.input().header_lines(), note.input().header_bytes()};
-    files += note.listed_files();
-    fingerprints.insert(note.listing_fingerprint());
     lineup.front_coded_bytes += note.front_coded_bytes();
     lineup.prefix_credit += note.prefix_credit();
     lineup.split_list_bytes += note.splits().ByteSizeLong();
     if (note.input().totals().keys() == 0) continue;
     lineup.sources.push_back(source);
     lineup.extents.push_back({note.first_key(), note.last_key(), note.front_coded_bytes()});
+  }
+  *lineup.input.mutable_totals() = to_message(totals);
+  lineup.input.set_header_lines(headers.keys);
+  lineup.input.set_header_bytes(headers.bytes);
+  lineup.set = to_id_set(lineup.sources);
+  return lineup;
+}
+
+// A plan from a small part of the input could leave the rest in one range.
+void Sourcing::note_present(Cover found) {
+  constexpr uint64_t kLeastBytesPerNode = 256 << 10;
+  if (job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count()) return;
+  std::ranges::sort(found.sources);
+  Lineup present = line_up(found.sources);
+  if (present.front_coded_bytes >= kLeastBytesPerNode * job_.record.nodes()) present_ = std::move(present);
+}
+
+void Sourcing::adopt(Ids sources) {
+  std::ranges::sort(sources);
+  uint64_t files = 0;
+  std::set<uint64_t> fingerprints;
+  for (const uint64_t source : sources) {
+    files += job_.files.sources.at(source).listed_files();
+    fingerprints.insert(job_.files.sources.at(source).listing_fingerprint());
   }
   const std::string& pattern = job_.record.spec().input();
   if (splits_.shared() && fingerprints.size() > 1) {
@@ -75,11 +94,7 @@ void Sourcing::adopt(Ids sources) {
   } else if ((splits_.shared() || splits_.local()) && files == 0) {
     job_.failure = fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
   }
-  *lineup.input.mutable_totals() = to_message(totals);
-  lineup.input.set_header_lines(headers.keys);
-  lineup.input.set_header_bytes(headers.bytes);
-  lineup.set = to_id_set(lineup.sources);
-  lineup_ = std::move(lineup);
+  lineup_ = line_up(sources);
   members_ = std::move(sources);
   for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
   sorts_.clear();
@@ -166,6 +181,7 @@ void Sourcing::advance(bool wanted) {
   seen_versions_ = versions;
   next_look_ms_ = job_.now_ms + survey_ms(job_.world.nodes.size());
   job_.blocked.clear();
+  present_.reset();
   sync_sources();
   if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
   for (const uint64_t source : lineup_ ? members_ : Ids()) {
@@ -180,7 +196,8 @@ void Sourcing::advance(bool wanted) {
     adopt(std::move(best.sources));
   } else if (wanted) {
     mark_overdue();
-    assign(std::move(newest.covered));
+    assign(newest.covered);
+    note_present(std::move(newest));
   }
 }
 

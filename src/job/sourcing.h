@@ -35,6 +35,8 @@ class Sourcing {
   bool settle(const Outcome& outcome);
 
   const std::optional<Lineup>& lineup() const { return lineup_; }
+  // The sources that are there, while the rest of the input cannot be read, if they are enough to plan by.
+  const std::optional<Lineup>& present() const { return present_; }
   // Whether the node's part of the lineup could be sorted elsewhere.
   bool can_do_without(NodeId node) const;
   size_t splits() const { return splits_.count(); }
@@ -57,7 +59,9 @@ class Sourcing {
   bool readable(uint64_t source) const;
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;
+  Lineup line_up(const Ids& sources) const;
   void adopt(Ids sources);
+  void note_present(Cover found);
   void assign(std::vector<bool> covered);
   void mark_overdue();
   void sync_sources();
@@ -66,6 +70,7 @@ class Sourcing {
   Splits splits_;
   Ids members_;  // of the lineup, with the empty sources
   std::optional<Lineup> lineup_;
+  std::optional<Lineup> present_;
   size_t splits_sorted_ = 0;
   std::map<uint64_t, Sort> sorts_;      // by task
   std::map<uint64_t, uint64_t> syncs_;  // task to source

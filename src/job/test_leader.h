@@ -214,7 +214,8 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     }
     catalog_.failure = machine_->failure();
     if (machine_->wants_plan() && !std::exchange(planning_, true)) {
-      if (!catalog_.plan) machine_->set_plan(catalog_.plan.emplace(hooks_.make_plan(*machine_->lineup())));
+      if (!catalog_.plan)
+        machine_->set_plan(catalog_.plan.emplace(hooks_.make_plan(*machine_->plan_basis())));
       time_.after(30, in_term([this] {
                     if (machine_) machine_->plan_is_shared(catalog_.epoch);
                   }));

@@ -130,6 +130,7 @@ class SimulatedNodes {
       task.pulling = &*uncovered_.insert(std::move(sources)).first;
     }
     if (task.pulling != nullptr) return costs_.range_ms;
+    if (request.has_gather_range()) return costs_.range_ms;
     if (request.has_sync_source()) return costs_.sync_ms;
     return request.has_copy_file() ? costs_.copy_ms : costs_.protect_ms;
   }
@@ -204,6 +205,7 @@ class SimulatedNodes {
   std::optional<Fault> finish(const NodeCommand& command) {
     const pb::Request& request = command.request;
     if (request.has_sort_splits()) return sort(command.node, request.sort_splits());
+    if (request.has_gather_range()) return std::nullopt;
     if (request.has_run_range()) return finish_range(command, request.run_range());
     if (request.has_rebuild()) {
       const auto spares = spares_on(command.node, request.rebuild().attempt());

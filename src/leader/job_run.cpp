@@ -63,7 +63,7 @@ void JobRun::advance(int64_t now_ms) {
   const auto& scheduler = machine_.scheduler();
   if (!machine_.failure().empty()) {
     end(pb::JOB_FAILED, machine_.failure(), {});
-  } else if (const auto& lineup = machine_.lineup(); lineup && machine_.wants_plan() && !planning_) {
+  } else if (const auto& lineup = machine_.plan_basis(); lineup && machine_.wants_plan() && !planning_) {
     start_planning(*lineup);
   } else if (phase_ == Phase::kConfirmed) {
     phase_ = Phase::kRunning;
@@ -75,7 +75,7 @@ void JobRun::advance(int64_t now_ms) {
 
 void JobRun::start_planning(const Lineup& lineup) {
   report_.set_sorted_ms(age_ms());
-  *report_.mutable_input() = lineup.input;
+  if (machine_.lineup()) *report_.mutable_input() = lineup.input;
   Planning& planning = planning_.emplace(lineup, size_job(lineup, shape()));
   // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
   const auto ask = [&](NodeId node, const pb::Request& request, int64_t timeout_ms, auto take) {

@@ -11,6 +11,7 @@
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
 #include "node/copy_models.h"
+#include "node/gathered.h"
 #include "node/limits.h"
 #include "node/plans.h"
 #include "node/restorer.h"
@@ -46,6 +47,7 @@ struct NodeContext {
   Tasks tasks;
   Workers write_back{1};  // waits for the disk's queue, so that a sort need not
   Plans plans{network};
+  GatheredRanges gathered;
   Accounts accounts{network, self};
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen

@@ -7,6 +7,7 @@
 #include "load/load_local.h"
 #include "load/load_watch.h"
 #include "node/file_service.h"
+#include "node/gathering.h"
 #include "node/owning.h"
 #include "node/reading.h"
 #include "node/repairing.h"
@@ -140,8 +141,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         pb::Inventory inventory = context_.store.inventory(request->get_inventory().since());
         if (request->get_inventory().since() == 0) {
           context_.tasks.cancel_all();
-          const auto& open_jobs = request->get_inventory().open_jobs();
-          context_.plans.forget_all_but({open_jobs.data(), static_cast<size_t>(open_jobs.size())});
+          const auto& listed = request->get_inventory().open_jobs();
+          const Ids open_jobs(listed.begin(), listed.end());
+          context_.plans.forget_all_but(open_jobs);
+          context_.gathered.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
         }
         return inventory;
@@ -158,6 +161,11 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kRunRange:
       answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->run_range().attempt())] {
         return run_range(context_, job, request->run_range().plan_epoch(), request->run_range(), *task);
+      });
+      return true;
+    case pb::Request::kGatherRange:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job)] {
+        gather_range(context_, job, request->gather_range(), *task);
       });
       return true;
     case pb::Request::kProtect:
@@ -184,6 +192,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         if (get.job_over()) {
           context_.tasks.cancel_job(get.job());
           context_.plans.forget(get.job());
+          context_.gathered.forget(get.job());
           slices_.close_job(get.job());
           files_.post([] { ::malloc_trim(0); });
         }

@@ -36,7 +36,8 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
   const Draft spare(node.store.draft_path());
   RemoteSlices channel(node, task, job, lineup, opening);
   try {
-    RangePull pull(channel, node.tapes, packing, lineup.size(), command.attempt());
+    GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), lineup, channel);
+    RangePull pull(slices, node.tapes, packing, lineup.size(), command.attempt());
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();

@@ -29,6 +29,7 @@ pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, 
       job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), node_.limits.packet_bytes)});
 
   if (local) session->slice.stay_local();
+  if (request.past_bound()) session->slice.waive_ledger();
   choose_codec(*session);
   const pb::FileName source = file_name(job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {
