@@ -80,6 +80,23 @@ def origin_destroyed_before_commit(bed: Testbed, client: Client) -> None:
 
 
 @scenario
+def origin_falls_silent_before_commit(bed: Testbed, client: Client) -> None:
+    """As above, but the spares for its keys start while it is not yet lost."""
+    origin = follower(bed)
+    with held([origin], "/run-"):
+        job = client.submit("t", FIRST, "local", "--mirror", "never", "--detach")["job"]
+        await_phase(client, job, "committing")
+        bed.record.add("fault", name="pause_machine", machines=[origin.machine])
+        bed.signal(bed.on(origin.machine), signal.SIGSTOP)
+        expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        bed.destroy(origin.machine)
+        shutil.rmtree(client.folder_of(FIRST))
+    bed.destroy(3 if origin.machine != 3 else bed.leader().machine)
+    await_true(lambda: client.poll("ls"), "a leader")
+    expect_table(client, "t", job)
+
+
+@scenario
 def only_copy_returns(bed: Testbed, client: Client) -> None:
     absent = follower(bed)
     with strike(bed, pause_machine, absent, Random(0)):
