@@ -73,9 +73,12 @@ class Case:
     job: str = ""
     start_s: float = 0
 
-    def submit(self, mirror: str = "after-commit") -> None:
+    def submit(self, mirror: str = "after-commit", local: bool = False) -> None:
         self.start_s = time.monotonic()
-        words = ["--shared", str(self.product.workload.source / "*"), "--mirror", mirror, "--detach"]
+        workload = self.product.workload
+        words: list[str | Path]
+        words = ["--local", workload.folder / "{node}/*"] if local else ["--shared", workload.source / "*"]
+        words += ["--mirror", mirror, "--detach"]
         self.job = run(self.product.command("submit", TABLE, *words)).strip()
 
     def note_time(self, name: str) -> None:
@@ -165,6 +168,18 @@ def _cannot_be_dialled(case: Case) -> None:
     _one_fault(partial(_drop_arrivals, f"tcp dport {address.rpartition(':')[2]}"), False, case)
 
 
+def _only_copy_away(case: Case) -> None:
+    """For the job's first minute."""
+    host = case.testbed.nodes[case.pick(leader=False)]
+    host.signal_all(signal.SIGSTOP)
+    case.submit(local=True)
+    time.sleep(60)
+    case.figures["kernel_bytes_while_away"] = payload_bytes(case.testbed)
+    host.signal_all(signal.SIGCONT)
+    case.note_time("returned_s")
+    case.wait_for_commit()
+
+
 def _restart_all(case: Case) -> None:
     case.submit()
     case.wait_for_share(0.5)
@@ -249,6 +264,7 @@ CASES: dict[str, Callable[[Case], None]] = {
     **{f"{name}-leader": partial(_one_fault, fault, True) for name, fault in FAULTS.items()},
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
+    "only-copy-away": _only_copy_away,
     "restart-all": _restart_all,
     **{f"repair-{mode}": partial(_repair, mode, False) for mode in MIRROR_MODES},
     **{f"repair-silent-{mode}": partial(_repair, mode, True) for mode in MIRROR_MODES},
