@@ -2,31 +2,72 @@
 
 **The aim.** One node killed, paused, cut off or slowed tenfold at the worst moment should cost at most 1.25 times
 the fault-free time, for a job of a minute or more. `bench/fault_timing.py` runs 2 GB of `urls` on 16 nodes at
-5 Mbit/s, so that the links and not the shared cores set the time. [durability.md](../docs/durability.md) has the
-current figures.
+5 Mbit/s, so that the links and not the shared cores set the time, and lists how full the links are in each second.
+[durability.md](../docs/durability.md) has the current figures.
 
-| Time / fault-free, one run each | First build, fault at 85% | After the fixes, fault at 95% |
+| Seconds to commit, fault at 95%, one run each | 0.1.0 | Lost ranges sorted afresh | And parcels, early spares, a kept plan |
+|---|---|---|---|
+| No fault | 70.6 | 71.9 | 70.2 |
+| Killed | 86.0 | 84.5 | 80.8 |
+| Paused | 87.7 | 86.9 | 81.3 |
+| Leader killed | 90.2 | 91.5 | 85.1 |
+| Leader paused | 91.0 | 91.0 | 84.3 |
+| Leader slowed | 92.7 | 91.3 | 80.3, and 99.3 with the fault at 30% |
+
+## Where the seconds went
+
+In 0.1.0 a paused leader left the links idle for 5.5 s. Then they carried 104 MB more than with no fault.
+
+| Cost | Change | Gain |
 |---|---|---|
-| No fault | 78.6 s | 75.4 s |
-| Slowed | 1.09 | 1.07 |
-| Killed | 1.17 | 1.21 |
-| Paused | 1.25 | 1.28 |
-| Cut off | 1.26 | 1.31 |
-| Leader killed, paused, cut off | 1.25, 1.25, 1.24 | 1.30, 1.29, 1.29 |
-| Leader slowed | 1.34 | 1.37 |
+| The lost owner's ranges were rebuilt from whole keys, without the text models, and then needed new spares | They are sorted afresh, if the job needs a lineup anyway. If all ranges are finished they are still rebuilt, so a job never comes to need its input again | 14 MB and 1.5 s for a killed follower. Nothing for a leader, in single runs |
+| Each spare for the lost origin's keys had the order again, and no text model | It travels as a parcel: packed with the job's model, and without the order if the target has it. The target writes the usual file | 24 MB, about 3 s |
+| Links idle for 4 s until a silent node is declared lost | Its spares start after 1.2 s. In a short pause they are wasted, so they count as sorting and are capped like races | A paused follower now costs 1 s more than a killed one, not 2 to 4 |
+| A new leader waited 1.2 s for the old one, then trained and spread the models again | It does not wait for a predecessor that was silent, and the nodes keep their plan | About 1 s |
+| A slowed leader's renewals trickled through. It declared two sound nodes lost, and its successor came 9 s after the fault | It steps down when its lease is half gone and half of the heartbeats are late, and revokes over a kept connection | A successor within 3 to 5 s |
+| That node came back, got ranges, and held up the end for 8 s | A node that was away gets no more ranges. Twenty seconds of probation, the first try, only moved the delay to the end | With the row above, 99 s to 82 - 85 s |
+| When etcd's leader died with ours, its successor renewed the lease: 7.5 s to take over, and 1.27 in all | Nodes on etcd's machines stand last | Avoided, not cured: such a node still leads if it starts first |
 
-The later moment is the harder one, so the columns do not compare builds. The aim is met for a slowed or killed
-follower, and **missed** for the rest.
+What is left is the lost node's two sixteenths, its ranges and its keys, and for a leader the 4 s of its lease.
 
-**Why.** A lost node adds 110 to 120 MB to 535 MB, or 13 s on 15 links. By estimate, a little under half is its ranges,
-rebuilt from whole keys without the text models, and the rest is spares for its keys, each with another copy of
-the order. Silence and an election add 5 to 7 s, during which the links are idle. A slowed leader usually loses its
-lease and is absent when its successor takes stock, so it costs a lost node and then returns as a straggler.
+**Not built.**
 
-Not built: sorting a lost range afresh in place of rebuilding it would save about 2 s, but would make the job need
-its input again. Leaving the order out of a second spare would save about 1 s.
+- A shorter silence limit. Short pauses must not count as crashes.
+- Taking over at once from a leader whose port refuses. A firewall refuses too, so the successor could serve nobody until
+  the lease was over, and two nodes could take turns. It would save 3.5 s for a killed leader only.
+- Letting the runs that are sorted again stand in for the lost ones in finished ranges. That needs almost no spares, but
+  an order names the very runs that it was made from, so a rebuild would have to compare keys.
 
-## What the runs found
+## Dead links
+
+A cut between two followers showed only when TCP gave up, after 30 s, and the same owners then got the same work.
+A shorter TCP timeout would also close connections on a crowded link, where five lost packets in a row mean 6 s
+of silence. So a connection with open calls that has heard nothing for 1.5 s, keepalives included, is checked by six
+fresh connects, which do not back off and carry no payload. A paused process passes, since its kernel answers. If all
+fail, the calls fail, and the leader gives that owner no ranges for a while. With a lasting cut, jobs took 74.6 and
+75.2 s against 71.9 and 71.5, for a cut at 95% and at 30%. A follower that cannot be dialled costs what a lost one does.
+
+## What counts as a crash
+
+A failed task or a straggler used to turn `crash_free` false, because repeated work is outside the ledger. Paying for
+each retry beforehand, as for a race, would mean caps that skewed slices hit, and waiting for credit that the first
+ranges have not earned yet. Instead the work is simply done again, and the counters decide at the verdict: only if
+the bound would be broken are the nodes at fault declared lost. That is a judgement after the fact, not a guarantee.
+With a follower slowed tenfold, sorting bytes rose from 181 MB to at most 206 MB, an eighth of the bound.
+
+## While the only copy of some input is away
+
+No order can be final, so no tail may move as replication. Heads alone are a third of the bytes, or a tenth for index
+lines. But a job that has lost a node has no bound, so the other origins send their keys whole, counted as sorting, to
+the nodes that will own the ranges. These keep the packets on disk and replay them when the range starts. If there is no
+plan yet, it is made from the sources that are there, provided that they have two thirds of the splits.
+
+With a node paused for the first minute, 423 MB moved meanwhile, against 1 MB in 0.1.0. The job took 117 s against 130,
+and sent 575 MB against 494 (one run each). The gain is small where each node's own link is the limit: the node that
+returns must still send all of its keys. It should be larger behind a shared uplink, which was not measured. The
+gathered keys are in no inventory, so a new leader may fetch them again.
+
+## Earlier findings
 
 - **A sound leader stepped down** three times in 16 runs with no fault near. On a saturated link a renewal of the
   lease missed its 600 ms, and new TLS connections to the other members did not finish in the time left. Every range
@@ -45,6 +86,3 @@ Halfway through, all nodes and etcd members were killed and restarted. The disks
 time only; the fault harness is what drops unsynced writes. Of the ranges finished on disk, 214 of 215, 214 of 218,
 216 of 219 and 213 of 215 were kept, against an aim of nine tenths. The job went on after 2 to 5 s. Ranges under way are
 lost, and the first of those runs sent 7% more bytes than one with no fault.
-
-In one more run the script restarted a node before its old process had let go of its folder, so that node stayed
-down. The job committed after 114 s, but reported `ranges_kept` as 0: it counts only ranges that are already safe.
