@@ -24,6 +24,7 @@ than the seconds.
 | `urls` 2 GB, 16, 25 | | 0.207 | | 11.6 |
 | `cdx` 2 GB, 16, 25 | | 0.138 | | 7.7 |
 | `urls` 2 GB, 8, 100 | 0.360 | 0.192 | 10.5 | 7.1 |
+| `urls` 2 GB, 14, 100; two runs | 0.361 | 0.218, 0.222 | 7.4, 7.7 | 5.0, 5.0 |
 | `urls` 0.5 GB, 4, 50 | 0.376 | 0.132 | | |
 | `load --local` of the same, with TCP's headers | 0.50 | 0.31 | 13.5 | 10.5 |
 | `urls` 0.5 GB, 4, no cap; three runs | 0.376 | 0.397, none repacked | 0.58 to 0.65 | 0.62 to 1.02 |
