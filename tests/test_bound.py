@@ -51,7 +51,6 @@ def test_the_longest_pattern_and_names_fit_what_the_plan_sets_aside(make_cluster
             (folder / f"n{node}-{number}").write_bytes(b"%d" % node + b"k" * 300 + b"%d" % number)
     pattern = f"{folder}/{{node}}-*".ljust(4096, "*")
     report = report_of(cluster, job_of(cluster.run("submit", "t" * 100, "--local", pattern, "--mirror", "never")))
-    print(report["bytes"], report["distinguishing_prefix_sum"])
     assert report["bytes"]["sort"] <= 3 * (16 << 10) + (3 + 2) * (16 << 10)
 
     refused = cluster.run("submit", "t", "--local", pattern + "*", check=False)

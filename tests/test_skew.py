@@ -84,6 +84,14 @@ def test_sorted_input_crosses_once_and_owners_ask_only_its_origins(eight_nodes):
     assert report["ranges"] > shuffled["ranges"]
 
 
+def test_ranges_that_asked_few_origins_survive_a_lost_machine(make_cluster):
+    cluster = make_cluster(nodes=NODES, memory="64M")
+    keys = sorted(keys_under(any_host, 20_000))
+    assert sort_placed(cluster, "sorted", in_stretches(keys), "--optimize", "cpu")["ranges"] > NODES
+    cluster.destroy("n3")
+    assert cluster.run("cat", "sorted").stdout.split(b"\n")[:-1] == keys
+
+
 def test_more_jobs_than_run_at_once_all_finish(eight_nodes):
     inputs = {f"job{number}": keys_under(any_host, 30_000 >> number) for number in range(7)}
     patterns = {table: place(eight_nodes, table, deal(keys, NODES)) for table, keys in inputs.items()}
