@@ -138,7 +138,9 @@ def three_jobs_with_huge_keys(folder: Path) -> None:
                 file.write(b"%s\n" % rng.randbytes(1 << 19).hex().encode())
                 file.writelines(b"org,%d/%s\n" % (rng.randrange(10**7), b"x" * 300) for _ in range(3000))
     with cluster(folder, 4):
-        jobs = [shell(f"prefixsort submit {name} --local 'in-{{node}}' --detach 2>log", folder) for name in "uv"]
+        jobs = [
+            shell(f"prefixsort submit {name} --local 'in-{{node}}' --detach 2>log", folder) for name in "uv"
+        ]
         submit(folder, "--local 'in-{node}'")
         for job in jobs:
             shell(f"prefixsort job wait {job.strip()} --mirrored 2>log", folder)
@@ -154,7 +156,14 @@ CASES = {
     "hundredfold": urls_on_one_node("6400M"),
     **{
         case.__name__: case
-        for case in (one_pair, large_count, million_files, tiny_job_on_200_nodes, huge_twins, three_jobs_with_huge_keys)
+        for case in (
+            one_pair,
+            large_count,
+            million_files,
+            tiny_job_on_200_nodes,
+            huge_twins,
+            three_jobs_with_huge_keys,
+        )
     },
 }
 

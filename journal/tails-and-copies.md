@@ -37,7 +37,7 @@ the linker merged their destructors. The lint script now refuses such twins.
 **A range is never split again.** The starting design split a range that outgrew memory. A new splitter must
 reach every origin, and one of 1 MiB to 1,000 origins is more than the range has earned. So both ends work on
 tapes, which spill, and a range of any size takes the same path. The price is that a bad splitter is never
-corrected, which shows in the balance of small sorted inputs (up to 1.9 times the mean).
+corrected, which shows in the balance of small sorted inputs (up to 1.9 times the mean, until the limit on intake in `limits.md`).
 
 **Runs are merged as slices are read.** A merge pass after sorting would keep the links idle for longer. Opening
 slices across the runs took 7% of a node's CPU at 125 MB a node.

@@ -19,7 +19,10 @@ def attack(cluster, seed):
         optimize = rng.choice(["bytes", "cpu"])
         report = sort_placed(cluster, "hostile", make(rng, cluster.nodes, size), "--optimize", optimize)
         share = report["bytes"]["sort"] / report["sort_bound"]
-        print(f"{share:.3f} of the bound: {family}, seed {seed}, {optimize}, {report['ranges']} ranges", flush=True)
+        print(
+            f"{share:.3f} of the bound: {family}, seed {seed}, {optimize}, {report['ranges']} ranges",
+            flush=True,
+        )
 
 
 def main(scratch, nodes, first_seed, last_seed):

@@ -50,7 +50,9 @@ def test_the_longest_pattern_and_names_fit_what_the_plan_sets_aside(make_cluster
         for number in range(4):
             (folder / f"n{node}-{number}").write_bytes(b"%d" % node + b"k" * 300 + b"%d" % number)
     pattern = f"{folder}/{{node}}-*".ljust(4096, "*")
-    report = report_of(cluster, job_of(cluster.run("submit", "t" * 100, "--local", pattern, "--mirror", "never")))
+    report = report_of(
+        cluster, job_of(cluster.run("submit", "t" * 100, "--local", pattern, "--mirror", "never"))
+    )
     assert report["bytes"]["sort"] <= 3 * (16 << 10) + (3 + 2) * (16 << 10)
 
     refused = cluster.run("submit", "t", "--local", pattern + "*", check=False)

@@ -20,15 +20,14 @@ double random_phase(uint64_t seed) {
   return std::uniform_real_distribution<double>()(random);
 }
 
-// What a block costs the network, as far as its stored size tells. All full blocks of ordinary keys weigh the
-// same, packed or not. One with a huge key weighs more. One that packs very well weighs less if it will be
-// packed for the wire too, but still something, for its CPU time.
-uint64_t weight_of_block(BlockSize size, bool wire_is_packed) {
-  constexpr uint64_t kFullBytes = kSourceRunOptions.block_bytes;
-  const uint64_t whole_bytes =
-      size.rest_bytes + (size.first_key_bytes > kFullBytes / 2 ? size.first_key_bytes : 0);
-  return std::max(whole_bytes,
-                  std::clamp(2 * whole_bytes, wire_is_packed ? kFullBytes / 64 : kFullBytes, kFullBytes));
+constexpr uint64_t kFullBlockBytes = kSourceRunOptions.block_bytes;
+
+// What a block's keys after the first cost the network, as far as their stored size tells. All full blocks of
+// ordinary keys weigh the same, packed or not. One that packs very well weighs less if it will be packed for
+// the wire too, but still something, for its CPU time.
+uint64_t weight_of_rest(uint64_t stored_bytes, bool wire_is_packed) {
+  const uint64_t least_bytes = wire_is_packed ? kFullBlockBytes / 64 : kFullBlockBytes;
+  return std::max(stored_bytes, std::clamp(2 * stored_bytes, least_bytes, kFullBlockBytes));
 }
 
 class BlockWeights {
@@ -42,9 +41,15 @@ class BlockWeights {
     return true;
   }
   uint64_t block() const { return blocks_ - 1; }
-  uint64_t weight() const { return weight_of_block(sizes_[block() - first_], wire_is_packed_); }
+  uint64_t rest_weight() const { return weight_of_rest(size().rest_bytes, wire_is_packed_); }
+  // A first key is stored plain, so its size counts only if it fills much of its block.
+  uint64_t first_key_weight() const {
+    return size().first_key_bytes > kFullBlockBytes / 2 ? size().first_key_bytes : 0;
+  }
 
  private:
+  BlockSize size() const { return sizes_[block() - first_]; }
+
   const KeyFile* run_;
   bool wire_is_packed_;
   std::vector<BlockSize> sizes_;
@@ -64,9 +69,10 @@ class BlockSampler {
   bool next() {
     while (blocks_.next()) {
       // A first key stands for half of the block on each side, or all weight would shift to smaller keys.
-      const uint64_t weight = blocks_.weight();
+      const uint64_t weight = blocks_.rest_weight();
       const bool last = blocks_.block() + 1 == run_->blocks();
-      passed_ += std::exchange(half_, weight / 2) + (last ? weight : weight - (weight / 2));
+      passed_ += blocks_.first_key_weight() + std::exchange(half_, weight / 2) +
+                 (last ? weight : weight - (weight / 2));
       entry_.count = passed_ - (passed_ % stride_);
       passed_ -= entry_.count;
       if (entry_.count == 0) continue;
@@ -192,7 +198,8 @@ std::optional<pb::Plan> try_splitters(const KeyList& sample, const std::vector<u
 KeyList sample_runs(const SourceRuns& runs, bool wire_is_packed, SampleLimits limits) {
   uint64_t weight = 0;
   for (const auto& run : runs) {
-    for (BlockWeights blocks(*run, wire_is_packed); blocks.next();) weight += blocks.weight();
+    for (BlockWeights blocks(*run, wire_is_packed); blocks.next();)
+      weight += blocks.first_key_weight() + blocks.rest_weight();
   }
   const auto make_cursors = [&](uint64_t stride) {
     std::vector<BlockSampler> cursors;

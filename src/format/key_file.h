@@ -37,6 +37,10 @@ class KeyFileWriter {
   // Keys must be strictly increasing, with exact LCPs.
   [[gnu::always_inline]] void add(const Entry& entry) {
     invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
+    // A huge key starts a block, so that the index says where in the key space its bytes are.
+    constexpr size_t kHugeBytes = 64 << 10;
+    if (entry.key.size() - entry.lcp > kHugeBytes && !block_.is_empty()) [[unlikely]]
+      end_block();
     block_.add(entry);
     if (block_.is_full()) end_block();
   }

@@ -7,8 +7,8 @@
 namespace prefixsort {
 namespace {
 
-// The goal is 1.5, and weights are estimates.
-constexpr double kMostOverMean = 1.3;
+// The goal is 1.5, and weights are estimates, whose errors even out only over many ranges.
+double most_over_mean(size_t ranges, size_t nodes) { return ranges < 8 * nodes ? 1.2 : 1.3; }
 
 }  // namespace
 
@@ -29,7 +29,7 @@ void Intake::update(const Lineup& lineup) {
     ++usable;
   }
   mean_ = sum / std::max(1.0, usable);
-  limit_ = kMostOverMean * total_weight_ / std::max(1.0, usable);
+  limit_ = most_over_mean(splitters_.size() + 1, received_.size()) * total_weight_ / std::max(1.0, usable);
 }
 
 bool Intake::has_room(NodeId node, double weight) const {

@@ -43,9 +43,9 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
 
   sizing.splitter_bytes = std::min(memory_bytes / 64, budget.bytes() / 2 / budget.splitter_copies());
   // Whether the budget is too tight to keep every link busy.
-  const uint64_t needed_ranges = std::min(sizing.ranges, 4 * nodes);
+  const uint64_t needed_ranges = std::min(sizing.ranges, 5 * nodes);
   const bool tight =
-      budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) > budget.bytes() * 3 / 4;
+      budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) > budget.bytes() * 5 / 8;
 
   // A model delays the start by its own trip down the tree. Its first kilobytes save the most.
   constexpr uint64_t kLeastModelBytes = 2 << 10;

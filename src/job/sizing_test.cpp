@@ -73,6 +73,7 @@ TEST(Sizing, AThousandNodesOfRandomKeysAllOwnRanges) {
 }
 
 TEST(Sizing, SortedInputNeedsNoCredit) {
+  EXPECT_GE(ranges_of(lineup_of(1000, 0), {1000, 5, 1 << 30}), 25U);
   EXPECT_LT(ranges_of(lineup_of(1000, 0), {1000, 5, 1 << 30}), 100U);
   EXPECT_GT(ranges_of(lineup_of(1000, 0, true), {1000, 5, 1 << 30}), 2000U);
 }

@@ -115,6 +115,8 @@ void JobRun::start_planning(const Lineup& lineup) {
 void JobRun::finish_planning() {
   if (!planning_ || --planning_->calls_left > 0 || phase_ >= Phase::kReporting) return;
   if (!plan_) {
+    const pb::Models& models = planning_->models;
+    planning_->sizing.model_bytes = (models.heads().size() + models.tails().size() + 1) / 2;
     // Stored before any range starts, so every segment on any disk belongs to this plan.
     plan_ = make_plan(planning_->lineup, shape(), planning_->sizing, planning_->sample);
     report_.set_etcd_bytes(
