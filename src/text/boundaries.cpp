@@ -100,7 +100,7 @@ class Inspector {
 
   [[gnu::always_inline]] size_t inspect_run(size_t at) {
     const Shape shape(text_ + at);
-    Identifier run = shape.find_identifier();
+    LetterRun run = shape.find_identifier();
     if (run.alphabet == kAlphabets) return split_number(at, low_or_all(shape.digit, run.size), run.size);
     while (run.size > 0) {
       identifiers_.push_back({static_cast<uint32_t>(at), run.alphabet, static_cast<uint8_t>(run.size)});

@@ -7,7 +7,7 @@
 
 namespace prefixsort::text {
 
-struct Identifier {
+struct LetterRun {
   Alphabet alphabet = kAlphabets;  // if it is no identifier
   unsigned size = 0;
 };
@@ -42,7 +42,7 @@ struct Shape {
 
   // Tells random identifiers from words by how often they change between digits, capitals and small
   // letters. Without a find, the size is that of the first digits and letters.
-  [[gnu::always_inline]] Identifier find_identifier() const {
+  [[gnu::always_inline]] LetterRun find_identifier() const {
     const uint64_t letter = lower | upper;
     const uint64_t changes = (lower << 1 & upper) | (letter << 1 & digit) | (digit << 1 & letter);
     const auto changes_in = [&](unsigned size) -> unsigned { return std::popcount(changes << (64 - size)); };
