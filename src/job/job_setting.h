@@ -18,6 +18,7 @@ struct JobSetting {
   const World& world;
   JobFiles& files;
   const JobFiles& chunk_files;
+  uint64_t memory_bytes = 0;  // a node's
 
   NodePicker picker{world};
   int64_t now_ms = 0;

@@ -214,7 +214,13 @@ void Scheduler::hand_out(const Lineup& lineup) {
   hand_out_gathered(lineup, nodes);
   const auto unclaimed = [&](uint32_t turn) { return !head_start_.claims().contains(turn); };
   auto next = pending_.begin();
-  for (unsigned level = 0; level < job_.range_slots; ++level) {
+  // A range in flight is held at its origins and again at its owner, on tapes that spill beyond a
+  // quarter of the memory.
+  constexpr uint64_t kLeastSlots = 3;
+  const uint64_t range_bytes = 1 + (lineup.front_coded_bytes / ranges_.size());
+  const uint64_t slots =
+      std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
+  for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       next = std::find_if(next, pending_.end(), unclaimed);
       if (next == pending_.end()) return;

@@ -19,7 +19,8 @@ JobSetting setting_for(Office& office, const pb::JobRecord& record) {
           .range_slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size()),
           .world = office.roster.world(),
           .files = holdings.of_job(record.id()),
-          .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job())};
+          .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
+          .memory_bytes = cluster->memory_bytes};
 }
 
 }  // namespace
