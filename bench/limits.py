@@ -144,9 +144,9 @@ def three_jobs_with_huge_keys(folder: Path) -> None:
         submit(folder, "--local 'in-{node}'")
         for job in jobs:
             shell(f"prefixsort job wait {job.strip()} --mirrored 2>log", folder)
-        for node in json.loads(shell("prefixsort cluster status --json", folder))["nodes"]:
-            peak_kib = int(shell(f"awk '/VmHWM/ {{print $2}}' /proc/{node['pid']}/status", folder))
-            print(f"{node['name']} peaked at {peak_kib / 1024:.1f} MiB")
+        for up in json.loads(shell("prefixsort cluster status --json", folder))["nodes"]:
+            peak_kib = int(shell(f"awk '/VmHWM/ {{print $2}}' /proc/{up['pid']}/status", folder))
+            print(f"{up['name']} peaked at {peak_kib / 1024:.1f} MiB")
             assert peak_kib << 10 <= MEMORY_BYTES
         check_table(folder, "cat in-n*")
 
