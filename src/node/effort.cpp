@@ -8,6 +8,9 @@ namespace prefixsort {
 bool Effort::take_turn(int64_t now_ms) {
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
+  // Every range needs every origin, so one with a long queue holds up the whole cluster.
+  constexpr int64_t kLongWaitMs = 1000;
+  if (last_wait_ms_ > kLongWaitMs) return false;
   owed_ += share_;
   if (owed_ < 1) return false;
   owed_ -= 1;
@@ -23,8 +26,11 @@ void Effort::adjust(int64_t now_ms) {
   const CoreTicks before = std::exchange(ticks_, core_ticks());
   const int64_t passed_ms = now_ms - std::exchange(read_ms_, now_ms);
   const uint64_t cpu_before_ms = std::exchange(cpu_ms_, process_cpu_ms());
-  // Cores that others keep busy are no reason to hurry, if this node itself needs little of one.
-  const bool needs_little = 3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms);
+  // Cores that others keep busy are no reason to hurry, if this node itself needs little of one
+  // and gets it.
+  constexpr int64_t kShortWaitMs = 200;
+  const bool needs_little =
+      3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms) && last_wait_ms_ < kShortWaitMs;
   if (passed_ms > 10 * period_ms_ || ticks_.all <= before.all) {
     share_ = 1;
     return;

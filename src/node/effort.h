@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 
@@ -16,11 +17,14 @@ class Effort {
 
   // Whether the next reply should be packed as small as it can be.
   bool take_turn(int64_t now_ms);
+  // For each request: how long it waited for a thread.
+  void note_wait(int64_t waited_ms) { last_wait_ms_ = waited_ms; }
 
  private:
   void adjust(int64_t now_ms);
 
   int64_t period_ms_;
+  std::atomic<int64_t> last_wait_ms_ = 0;
   std::mutex mutex_;
   int64_t read_ms_ = 0;
   uint64_t cpu_ms_ = 0;

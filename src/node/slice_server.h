@@ -16,6 +16,7 @@ class SliceServer {
   explicit SliceServer(NodeContext& node) : node_(node), last_session_(random_id() % kSessionNumbers) {}
 
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
+  void note_wait(int64_t waited_ms) { effort_.note_wait(waited_ms); }
   void close_job(uint64_t job);
   // Closes sessions that their owners must have given up, and files that may have been deleted.
   void close_idle();
