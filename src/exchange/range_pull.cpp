@@ -23,6 +23,7 @@ void RangePull::settle_order(const Bounds& bounds) {
   };
   heads.take_whole = [&](size_t at, const Tape& reply) {
     slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from, packing_.fold_cdx);
+    ++whole_slices_;
   };
   run_step(channel_, scratch_, heads);
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });

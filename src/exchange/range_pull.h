@@ -23,6 +23,7 @@ class RangePull {
   // Fetches heads, and more of the tied ones, until the order is final.
   void settle_order(const Bounds& bounds);
   unsigned tie_rounds() const { return orders_.empty() ? 0 : static_cast<unsigned>(orders_.size()) - 1; }
+  size_t whole_slices() const { return whole_slices_; }
   // Fetches the tails, and hands over the keys in the settled order.
   void weave(SegmentWriter& out);
 
@@ -35,6 +36,7 @@ class RangePull {
   Packing packing_;
   std::deque<OwnerSlice> slices_;
   std::vector<size_t> positions_;  // of the slices whose origins have more to send
+  size_t whole_slices_ = 0;
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
   std::deque<Tape> orders_;
 };

@@ -1,5 +1,6 @@
 #include "node/copy_repacker.h"
 
+#include "base/log.h"
 #include "exchange/spare.h"
 #include "mirror/chunk_pager.h"
 #include "mirror/segment_pager.h"
@@ -45,6 +46,7 @@ void CopyRepacker::open(uint64_t upload) {
   noted_us_ = steady_us();  // none of this tells how fast the link is
 
   const TextModel* const model = trained_->model.get();
+  if (terms.accepted()) log("copy_repacked", "for node {}", command_.target());
   if (!terms.accepted()) {
     tries_left_ = 0;
   } else if (name.kind() == pb::KIND_CHUNK) {

@@ -62,9 +62,11 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
     log("range_done",
-        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms",
+        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "
+        "{} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
-        channel.longest_hold().origin, channel.longest_hold().ms);
+        channel.longest_hold().origin, channel.longest_hold().ms, pull.whole_slices(), lineup.size(),
+        packing.fold_cdx ? "; CDX lines were folded" : "");
   } catch (const Error& error) {
     if (channel.culprit() == kNoNode || error.fault() == Fault::kCancelled) throw;
     pb::RangeOutcome outcome;
