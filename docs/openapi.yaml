@@ -251,6 +251,7 @@ components:
         distinguishing_prefix_sum: {type: integer}
         sort_bound: {type: integer}
         crash_free: {type: boolean}
+        declared_lost: {type: array, items: {type: string}}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}
         unknown: {type: array, items: {type: string}}

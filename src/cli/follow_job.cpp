@@ -50,6 +50,10 @@ void print_summary(const Json& report) {
     tell("  dropped {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
          format_count(report["dropped"]["headers"], "header line"));
   }
+  for (const Json& node : report["declared_lost"]) {
+    tell("  {} was slow or failing and counts as lost: the bound had no room to do its work again",
+         node.get<std::string>());
+  }
   if (!report["crash_free"].get<bool>()) tell("  a node was lost, so the bound does not apply");
 }
 

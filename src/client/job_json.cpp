@@ -163,6 +163,9 @@ Json report_json(const ClusterClient& client, const pb::JobView& job) {
   Json json = identity_json(job);
   json["options"] = options_json(job.record().spec());
   json.update(keys_json(job));
+  json["declared_lost"] = Json::array();
+  for (const NodeId node : job.report().declared_lost())
+    json["declared_lost"].push_back(client.node_name(node));
   json.update(work_json(job.report()));
   json.update(traffic_json(client, job));
   return json;

@@ -192,7 +192,10 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
 }
 
 void JobRun::report_crash() {
-  for (const NodeId node : machine_.declare_losses(report_)) {
+  // Only a committed job knows its D, and so its bound.
+  const bool committed = record_.state() == pb::JOB_COMMITTED;
+  for (const NodeId node : committed ? machine_.declare_losses(report_) : std::set<NodeId>()) {
+    report_.add_declared_lost(node);
     log("node_lost",
         "{} is declared lost to job {}: the work that it spoilt cost more sorting bytes than the job could "
         "spare",
