@@ -12,9 +12,10 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
+from .cases import SCENARIOS
+from .inputs import SHAPES, USUAL_SHAPES
 from .network import isolated
 from .record import Event
-from .scenarios import SCENARIOS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
@@ -35,6 +36,7 @@ def parse() -> argparse.Namespace:
     add("--machines", type=int, help="by default one for each of --nodes")
     add("--rounds", type=int, default=4, help="of one or two faults each")
     add("--job-kib", type=int, default=2048, help="the largest input")
+    add("--shapes", nargs="+", choices=SHAPES, default=USUAL_SHAPES, help="of the seeds' keys")
     add("--binary", default=os.environ.get("PREFIXSORT_BINARY", str(REPOSITORY / "build" / "prefixsort")))
     add("--shim", default=str(REPOSITORY / "build" / "libdisk_shim.so"))
     add("--out", help="a new folder for the failures; by default a temporary one")

@@ -41,6 +41,11 @@ def verdict_of(event: Event) -> str | None:
     return state if state in VERDICTS else None
 
 
+def closing_bytes(report: Event) -> int:
+    """What the verdict must allow for storing the report and clearing up."""
+    return int((16 << 10) * report["nodes"] + 500 * report["ranges"])
+
+
 def found_no_table(event: Event) -> bool:
     return event["code"] == 1 and "there is no table named" in event["errors"]
 
@@ -106,6 +111,8 @@ class Checker:
         bound = 2 * due["distinguishing_prefix_sum"] + OVERHEAD_BYTES_PER_NODE * report["nodes"]
         if report["crash_free"] and report["bytes"]["sort"] > bound:
             yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
+        if report.get("declared_lost") and report["bytes"]["sort"] < bound - closing_bytes(report):
+            yield f"{report['declared_lost']} were declared lost, though the bound had room"
         if not report["crash_free"] and all(f["end"] > event["end"] for f in self.of_kind("fault", "loss")):
             yield "it is not called crash-free, though nothing had failed"
 
@@ -123,7 +130,9 @@ class Checker:
             sizes = [len(as_text(version.part(number))) for number in range(len(parts))]
             if sizes != [part["bytes"] for part in parts]:
                 yield f"the parts' sizes are wrong: {show(event)}"
-            if max(sizes, default=0) > float(option(version.submit, "--part-size") or math.inf):
+            # Only a key that is too long by itself may have a larger part.
+            shared_sizes = [size for size, count in zip(sizes, counts, strict=True) if count > 1]
+            if max(shared_sizes, default=0) > float(option(version.submit, "--part-size") or math.inf):
                 yield f"a part is over the part size: {show(event)}"
 
     def check_reads(self) -> Findings:

@@ -4,11 +4,13 @@ import hashlib
 import json
 import os
 import re
+import select
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .inputs import Recipe, as_text, make_keys
+from .inputs import Recipe, as_text, deal
 from .record import PROGRESS_LIMIT_S, Event, await_true
 from .testbed import Testbed
 
@@ -24,7 +26,15 @@ class Client:
         self.bed = bed
         self.must_succeed = True
 
-    def run(self, kind: str, *words: object, kill_after_s: float | None = None, **fields: Any) -> Event:
+    def run(
+        self,
+        kind: str,
+        *words: object,
+        kill_after_s: float | None = None,
+        meanwhile: Callable[[], object] | None = None,
+        **fields: Any,
+    ) -> Event:
+        """`meanwhile` is called once the command has begun to print, while its full pipe holds it up."""
         arguments = list(map(str, words))
         fields = {"must_succeed": self.must_succeed, "start": self.bed.record.now()} | fields
         process = subprocess.Popen(
@@ -34,6 +44,9 @@ class Client:
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
         )
+        if meanwhile:
+            select.select([process.stdout], [], [], PROGRESS_LIMIT_S)
+            meanwhile()
         try:
             output, errors = process.communicate(timeout=kill_after_s or 2 * PROGRESS_LIMIT_S)
         except subprocess.TimeoutExpired:
@@ -65,10 +78,10 @@ class Client:
 
     def write_input(self, recipe: Recipe, kind: str) -> list[object]:
         """Deals the keys to a file for each node, and returns the words that name them."""
-        folder, keys, nodes = self.folder_of(recipe), make_keys(recipe), self.bed.nodes
+        folder, nodes = self.folder_of(recipe), self.bed.nodes
         folder.mkdir(exist_ok=True)
-        for turn, node in enumerate(nodes):
-            (folder / node.name).write_bytes(as_text(keys[turn :: len(nodes)]))
+        for node, keys in zip(nodes, deal(recipe, len(nodes)), strict=True):
+            (folder / node.name).write_bytes(as_text(keys))
         if kind == "shared":
             return ["--shared", folder / "*"]
         if kind == "local":

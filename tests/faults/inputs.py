@@ -31,7 +31,62 @@ def hot(dice: Random, stems: list[bytes]) -> bytes:
     return stems[0] if dice.random() < 0.4 else url(dice, stems)
 
 
-SHAPES: dict[str, Callable[[Random, list[bytes]], bytes]] = {f.__name__: f for f in (url, tail, twin, hot)}
+WORDS = [
+    b"%s%s" % (start, end) for start in b"news shop blog wiki tag en".split() for end in (b"", b"s", b"-2")
+]
+
+
+def page(dice: Random, stems: list[bytes]) -> bytes:
+    """A URL made of words, on which a text model pays."""
+    path = b"/".join(dice.choices(WORDS, k=dice.randrange(1, 9)))
+    return b"com,host%d)/%s?id=%d" % (int(dice.paretovariate(0.5)) % 5000, path, dice.randrange(10**5))
+
+
+def cdx(dice: Random, stems: list[bytes]) -> bytes:
+    """An index line. One in three is marred anywhere, with the bytes that folding uses among others."""
+    surt = page(dice, stems)
+    host, path = surt.removeprefix(b"com,").split(b")")
+    line = b"%s 2024010112000%d https://www.%s.com%s text/html 200" % (surt, dice.randrange(3), host, path)
+    for _ in range(dice.choice((0, 0, 0, 0, 1, 3))):
+        at, odd = dice.randrange(len(line)), dice.choice((*b"\xfd\xfe\xff ),./\0", *noise(dice, 3)))
+        line = line[:at] + bytes([odd]) + line[at + dice.randrange(2) :]
+    return line
+
+
+def repeat(dice: Random, stems: list[bytes]) -> bytes:
+    """Each key is on one origin, a few or all, and some fill several parts."""
+    number = int(dice.paretovariate(0.2)) % 20_000
+    return stems[number % 300][: 40 + number % 7] + b"%d" % number
+
+
+def lopsided(dice: Random, stems: list[bytes]) -> bytes:
+    """Most slices can pay for whole keys. Those that hold one of the few long tails cannot."""
+    key = dice.choice((cdx, page, page, page, page, page))(dice, stems)
+    return key + noise(dice, 40_000) if dice.random() < 0.00005 else key
+
+
+def stub(dice: Random, stems: list[bytes]) -> bytes:
+    """So many short prefixes that the nodes' allowances count for little."""
+    return noise(dice, 24)
+
+
+def huge(dice: Random, stems: list[bytes]) -> bytes:
+    """Keys of up to 1 MB that part late, among short ones."""
+    if dice.random() > 0.01:
+        return url(dice, stems)
+    return dice.choice(stems[:3]) * dice.choice((1000, 4999, 5000)) + noise(dice, dice.choice((0, 1, 40_000)))
+
+
+def ordered(dice: Random, stems: list[bytes]) -> bytes:
+    """`deal` gives each node a sorted stretch of these, so a range asks few origins."""
+    return dice.choice((url, url, url, repeat))(dice, stems)
+
+
+Shape = Callable[[Random, list[bytes]], bytes]
+SHAPES: dict[str, Shape] = {
+    f.__name__: f for f in (url, tail, twin, hot, page, cdx, repeat, lopsided, stub, huge, ordered)
+}
+USUAL_SHAPES = ("hot", "tail", "twin", "url")
 
 
 @functools.cache
@@ -44,6 +99,14 @@ def make_keys(recipe: Recipe) -> list[bytes]:
         keys.append(SHAPES[shape](dice, stems))
         size -= len(keys[-1]) + 1
     return keys
+
+
+def deal(recipe: Recipe, nodes: int) -> list[list[bytes]]:
+    keys = make_keys(recipe)
+    if recipe[0] != "ordered":
+        return [keys[turn::nodes] for turn in range(nodes)]
+    keys = sorted(keys)
+    return [keys[turn * len(keys) // nodes : (turn + 1) * len(keys) // nodes] for turn in range(nodes)]
 
 
 def as_text(keys: list[bytes]) -> bytes:

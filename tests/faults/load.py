@@ -5,15 +5,15 @@ import time
 from random import Random
 
 from .client import INPUT_KINDS, MIRROR_MODES, Client
-from .inputs import SHAPES, Recipe
+from .inputs import Recipe
 from .record import Event
 
 TABLES = ("t0", "t1", "t2")
 
 
-def draw_recipe(dice: Random, job_bytes: int) -> Recipe:
+def draw_recipe(dice: Random, shapes: list[str], job_bytes: int) -> Recipe:
     share = dice.choice((0.0001, 0.1, 0.5, 1, 1, 1))
-    return dice.choice(sorted(SHAPES)), dice.getrandbits(48), int(job_bytes * share)
+    return dice.choice(shapes), dice.getrandbits(48), int(job_bytes * share)
 
 
 def draw_options(dice: Random, job_bytes: int) -> list[object]:
@@ -23,9 +23,10 @@ def draw_options(dice: Random, job_bytes: int) -> list[object]:
 
 
 class Load:
-    def __init__(self, client: Client, seed: int, job_bytes: int) -> None:
+    def __init__(self, client: Client, seed: int, shapes: list[str], job_bytes: int) -> None:
         self.client = client
         self.seed = seed
+        self.shapes = shapes
         self.job_bytes = job_bytes
         self.over = threading.Event()
 
@@ -40,7 +41,7 @@ class Load:
             self.over.wait(dice.uniform(0, 0.6))
 
     def run_job(self, table: str, dice: Random) -> None:
-        recipe, kind = draw_recipe(dice, self.job_bytes), dice.choice(INPUT_KINDS)
+        recipe, kind = draw_recipe(dice, self.shapes, self.job_bytes), dice.choice(INPUT_KINDS)
         options = draw_options(dice, self.job_bytes)
         manner = dice.choice(("wait", "wait", "wait", "detach", "cancel", "die"))
         # A load, and input that only one node has, may fail with a single machine.

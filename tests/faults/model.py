@@ -4,6 +4,7 @@ import bisect
 import functools
 import hashlib
 import itertools
+import os
 
 from .inputs import as_text, make_keys
 from .record import Event
@@ -24,6 +25,15 @@ def printed(read: Event, expected: bytes) -> bool:
     """A read that failed may have printed the start of what was due, and nothing else."""
     due = expected if read["code"] == 0 else expected[: read["bytes"]]
     return len(due) == read["bytes"] and hashlib.sha1(due).hexdigest() == read["sha1"]
+
+
+def select(read: Event, keys: list[bytes]) -> list[bytes]:
+    if (low := option(read, "--from")) is not None:
+        keys = keys[bisect.bisect_left(keys, os.fsencode(low)) :]
+    if (high := option(read, "--to")) is not None:
+        keys = keys[: bisect.bisect_left(keys, os.fsencode(high))]
+    start = os.fsencode(option(read, "--prefix") or "")
+    return [key for key in keys if key.startswith(start)] if start else keys
 
 
 class Version:
@@ -51,16 +61,11 @@ class Version:
         """Whether this `cat` may have read this version."""
         if (part := option(read, "--part")) is not None:
             return self._explains_part(read, int(part))
-        if (prefix := option(read, "--prefix")) is not None:
-            return printed(read, as_text([key for key in self.keys if key.startswith(prefix.encode())]))
-        if (low := option(read, "--from")) is not None:
-            begin, end = (bisect.bisect_left(self.keys, str(k).encode()) for k in (low, option(read, "--to")))
-            return printed(read, as_text(self.keys[begin:end]))
-        return printed(read, self.text)
+        return printed(read, as_text(select(read, self.keys)))
 
     def _explains_part(self, read: Event, number: int) -> bool:
         if self.part_keys is not None:
-            return number < len(self.part_keys) and printed(read, as_text(self.part(number)))
+            return number < len(self.part_keys) and printed(read, as_text(select(read, self.part(number))))
         # Nobody saw where this version was cut, so any stretch of whole lines will do.
         text, head = b"\n" + self.text, b"\n" + bytes.fromhex(read["head"])
         at = text.find(head)

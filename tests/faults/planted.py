@@ -30,7 +30,11 @@ BUGS = {
     ),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
     "removal-is-forgotten": ("leader/leader.cpp", {".point(request.dataset(), request.name(), 0)": ""}),
+    "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
+    "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"out.append(1, kEscapeMark) +=": "out +="}),
 }  # fmt: skip
+# For those that the seeds' usual keys do not reach.
+CASES = {"degraded-read-counts-twice": "degraded_flapping_repeats", "fold-mark-not-escaped": "degraded_cdx"}
 
 
 def build_with(bug: str, folder: Path) -> Path:
@@ -55,7 +59,7 @@ def build_with(bug: str, folder: Path) -> Path:
 def is_caught(bug: str, folder: Path) -> bool:
     """Stops at the first finding, since a run that has lost data takes minutes to give up."""
     options = ["--binary", build_with(bug, folder), "--out", folder / f"{bug}-runs"]
-    command = [sys.executable, "-m", "tests.faults", SEEDS, *map(str, options)]
+    command = [sys.executable, "-m", "tests.faults", CASES.get(bug, SEEDS), *map(str, options)]
     with subprocess.Popen(
         command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True, process_group=0
     ) as runs:

@@ -15,11 +15,11 @@ SUBMITTERS = 3
 READERS = 2
 
 
-def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, job_bytes: int) -> None:
+def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, shapes: list[str], job_bytes: int) -> None:
     dice = Random(f"ending {seed}")
     # With faults on one machine alone, reads and jobs must succeed throughout.
     lone = client.must_succeed = seed % 3 == 0
-    load = Load(client, seed, job_bytes)
+    load = Load(client, seed, shapes, job_bytes)
     with ThreadPoolExecutor(SUBMITTERS + READERS) as pool:
         users = [pool.submit(load.submitter, number) for number in range(SUBMITTERS)]
         users += [pool.submit(load.reader, number) for number in range(READERS)]
@@ -33,7 +33,7 @@ def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, job_bytes: in
     client.must_succeed = True
     learn_verdicts(client)
     await_repair(bed, client)
-    lost = commit_and_lose_all(bed, client, dice, job_bytes)
+    lost = commit_and_lose_all(bed, client, dice, shapes, job_bytes)
     for table in (*TABLES, "last"):
         client.ls(table)
         client.cat(table)
@@ -85,9 +85,9 @@ def await_keepers(bed: Testbed, client: Client) -> None:
         await_true(caught_up, f"keeper {keeper.name} to catch up")
 
 
-def commit_and_lose_all(bed: Testbed, client: Client, dice: Random, job_bytes: int) -> int:
+def commit_and_lose_all(bed: Testbed, client: Client, dice: Random, shapes: list[str], job_bytes: int) -> int:
     """As soon as a job commits: no power, no inputs, and one machine gone. Returns that machine."""
-    recipe, kind = (*draw_recipe(dice, job_bytes)[:2], job_bytes), dice.choice(INPUT_KINDS)
+    recipe, kind = (*draw_recipe(dice, shapes, job_bytes)[:2], job_bytes), dice.choice(INPUT_KINDS)
     if kind == "dataset":
         client.load(recipe)
     client.submit("last", recipe, kind, *draw_options(dice, job_bytes))

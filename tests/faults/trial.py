@@ -8,10 +8,12 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+from .cases import CLUSTERS, SCENARIOS
 from .checker import Checker
 from .client import Client
+from .paths import LOSS, count_paths
 from .record import Event, Stalled
-from .scenarios import SCENARIOS, Unmet
+from .scenarios import Unmet
 from .seeded import run_seed
 from .testbed import Setup, Testbed
 
@@ -26,7 +28,7 @@ def play(bed: Testbed, name: str, options: Event) -> None:
         if name in SCENARIOS:
             SCENARIOS[name](bed, client)
         else:
-            run_seed(bed, client, int(name), options["rounds"], options["job_kib"] << 10)
+            run_seed(bed, client, int(name), options["rounds"], options["shapes"], options["job_kib"] << 10)
     except Stalled as stall:
         bed.record.add("broken", promise="progress", what=str(stall))
     except Unmet as unmet:
@@ -36,7 +38,7 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     bed.kill(bed.nodes)
     # On an overloaded machine a node can be declared lost with no fault injected.
     for node in bed.nodes:
-        for at_ms in re.findall(r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"', bed.log(node)):
+        for at_ms in re.findall(LOSS, bed.log(node)):
             bed.record.add("loss", end=int(at_ms) / 1000, seen_by=node.name)
 
 
@@ -56,6 +58,7 @@ def main(name: str, out: Path, options: Event) -> None:
     if os.getpid() != 1:
         sys.exit("a trial changes mounts and routes, so run it only through `python3 -m tests.faults`")
     nodes, machines = SMALL_CLUSTERS[0 if name in SCENARIOS else int(name) % len(SMALL_CLUSTERS)]
+    nodes, machines = CLUSTERS.get(name, (nodes, machines))
     if options["nodes"]:
         nodes, machines = options["nodes"], options["machines"] or options["nodes"]
     bed = Testbed(Setup(Path(options["binary"]), Path(options["shim"]), out, nodes, machines))
@@ -66,7 +69,7 @@ def main(name: str, out: Path, options: Event) -> None:
     except Exception:  # noqa: BLE001
         bed.record.add("broken", promise="harness", what=traceback.format_exc())
     checker = Checker(bed.record.events)
-    print(json.dumps({"findings": checker.check(), "counts": count(checker)}))
+    print(json.dumps({"findings": checker.check(), "counts": count(checker) + count_paths(bed)}))
 
 
 if __name__ == "__main__":

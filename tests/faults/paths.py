@@ -1,0 +1,23 @@
+"""Which of the product's paths a run has reached, by its nodes' logs."""
+
+import re
+from collections import Counter
+
+from .testbed import Testbed
+
+# A loss that a job declares at its verdict, only for the bytes that it cost, is no sign of a fault.
+LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"(?!.*declared lost to job)'
+
+SIGNS = {
+    "ranges": r"range_done",
+    "ranges of whole keys": r"; (\d+) of \1 slices came whole",
+    "ranges of whole keys and heads": r"; ([1-9]\d*) of (?!\1 )\d+ slices came whole",
+    "ranges folded": r"CDX lines were folded",
+    "copies repacked": r"copy_repacked",
+    "losses declared for their bytes": r"declared lost to job",
+}
+
+
+def count_paths(bed: Testbed) -> Counter[str]:
+    logs = "".join(map(bed.log, bed.nodes))
+    return Counter({path: len(re.findall(sign, logs)) for path, sign in SIGNS.items()})
