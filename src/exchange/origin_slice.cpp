@@ -41,16 +41,25 @@ void OriginSlice::spend(uint64_t bytes) {
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   PacketWriter out = start_reply(packing_.heads.get());
   Ledger ledger;
+  // Where CPU is dearer than bytes, a packet is packed only if the ledger cannot pay for it as it is.
+  const auto pack_if_owing = [&](size_t more_bytes) {
+    constexpr size_t kHeaderBytes = 64;
+    if (packing_.codec != Codec::kNone || local_ || waived_) return;
+    const bool paid = ledger.covers(call_cost_bytes(out.cost_bytes() + more_bytes + kHeaderBytes));
+    out.set_codec(paid ? Codec::kNone : Codec::kQuick);
+  };
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
+    pack_if_owing(entry.key.size());
     add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
     ledger.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
                                                         std::max<size_t>(entry.lcp, known)));
   }
+  pack_if_owing(0);
   out.finish();
   if (!local_ && !waived_ && !ledger.covers(out.cost_bytes())) return false;
   spend(out.cost_bytes());

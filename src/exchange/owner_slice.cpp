@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "exchange/unfolder.h"
+
 namespace prefixsort {
 namespace {
 
@@ -34,24 +36,6 @@ void write_first(const KeyRecord& record, std::string_view lower_bound, Tape& ta
   KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(
       tape);
 }
-
-// Unfolding needs all of a key that comes before the text, so this keeps the last one whole.
-class Unfolder {
- public:
-  explicit Unfolder(std::string_view lower_bound = {}) : key_(lower_bound) {}
-
-  // Returns the key after its LCP.
-  std::string_view next(uint64_t lcp, std::string_view head, std::string_view growth,
-                        std::string_view folded) {
-    if (lcp > key_.size()) fail(Fault::kCorrupt, "an origin sent an LCP longer than the key before");
-    key_.resize(lcp);
-    append_unfolded(folded, key_.append(head).append(growth));
-    return std::string_view(key_).substr(lcp);
-  }
-
- private:
-  std::string key_;
-};
 
 }  // namespace
 

@@ -28,7 +28,12 @@ inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std:
 class PacketWriter {
  public:
   PacketWriter(Tape& packets, size_t packet_bytes, Codec codec, const TextModel* model)
-      : packets_(packets), packet_bytes_(packet_bytes), codec_(codec), model_(model) {}
+      : packets_(packets), packet_bytes_(packet_bytes), codec_(codec), model_(model) {
+    texts_.reserve(packet_bytes + 1024);
+  }
+
+  // For the open packet and those after it.
+  void set_codec(Codec codec) { codec_ = codec; }
 
   void add_number(uint64_t number) { append_varint(numbers_, number); }
   void add_text(std::string_view text) {

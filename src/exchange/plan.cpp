@@ -32,8 +32,7 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()) {
   packing.fast_network = message.optimize_cpu();
   packing.whole_keys = message.models().whole_keys();
   packing.fold_cdx = message.models().fold_cdx();
-  // Unpacked, most slices could not pay for their whole keys.
-  if (packing.fast_network) packing.codec = packing.whole_keys ? Codec::kBalanced : Codec::kNone;
+  if (packing.fast_network) packing.codec = Codec::kNone;
   packing.heads = load_model(message.models().heads());
   // A model of whole keys knows their tails too.
   packing.tails = packing.whole_keys ? packing.heads : load_model(message.models().tails());

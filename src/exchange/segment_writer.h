@@ -38,6 +38,7 @@ class SegmentWriter {
   void add_suffix(uint32_t position, const Entry& entry);
   // Completes `note` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentNote finish(pb::SegmentNote note);
+  bool has_long_keys() const { return turn_.owns_lock(); }
 
  private:
   void write_key(size_t next_lcp);

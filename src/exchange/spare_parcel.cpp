@@ -7,6 +7,7 @@
 
 #include "exchange/key_buffer.h"
 #include "exchange/packets.h"
+#include "exchange/unfolder.h"
 
 namespace prefixsort {
 namespace {
@@ -36,7 +37,7 @@ void pack_parcel(const KeyFile& spare, bool with_order, ParcelPacking packing, F
     const Entry& entry = cursor.entry();
     totals.add(entry.key, entry.count);
     keys.add_number(entry.lcp);
-    keys.add_text(entry.key.substr(entry.lcp));
+    keys.add_piece(entry.key, entry.lcp, packing.fold_cdx);
     if (entry.count > 1) keys.add_number(entry.count);
     keys.end_record(entry.count > 1);
   }
@@ -63,9 +64,10 @@ void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking pa
   KeyFileWriter spare(std::move(out), {});
   Totals totals;
   KeyBuffer key;
+  Unfolder unfolder;
   for (PacketReader keys(packets, packing.model); keys.next();) {
     const uint64_t lcp = keys.number();
-    key.advance(lcp, keys.text());
+    key.advance(lcp, packing.fold_cdx ? unfolder.next(lcp, {}, {}, keys.text()) : keys.text());
     const uint64_t count = keys.flag() ? keys.number() : 1;
     totals.add(key.view(), count);
     spare.add({key.view(), static_cast<uint32_t>(lcp), count});

@@ -10,6 +10,7 @@ namespace prefixsort {
 struct ParcelPacking {
   TapeBudget& budget;
   const TextModel* model = nullptr;
+  bool fold_cdx = false;
 };
 
 void pack_parcel(const KeyFile& spare, bool with_order, ParcelPacking packing, File out);

@@ -22,21 +22,25 @@ void visit_places(const SourceRuns& runs, uint64_t places, uint64_t place_bytes,
   }
 }
 
-// A slice that cannot pay has been packed in vain, so nearly all must be able to, even without a model.
-bool can_pay_for_whole_keys(const SourceRuns& runs) {
+// Whole keys need one round and pack better, but all of them count as sorting. So unless they are `wanted`,
+// they must be small beside their distinguishing prefixes.
+bool should_keys_go_whole(const SourceRuns& runs, bool wanted) {
   constexpr uint64_t kPlaces = 32;
   constexpr uint64_t kPlaceBytes = 4 << 10;
   Ledger ledger;
+  uint64_t prefix_bytes = 0;
   std::string texts;
   visit_places(runs, kPlaces, kPlaceBytes, [&](const Entry& entry, size_t prefix) {
     ledger.whole_key(entry.count, prefix);
+    prefix_bytes += prefix;
     const std::string_view text = entry.key.substr(entry.lcp, 16 * kPlaceBytes);
     texts.append(text) += '\n';
     return text.size() + 1;
   });
   std::string packed;
   pack(texts, Codec::kBalanced, packed);
-  return ledger.covers(packed.size() * 5 / 4);
+  // A slice that cannot pay has been packed in vain, so nearly all must be able to, even without a model.
+  return (wanted || 3 * packed.size() < prefix_bytes) && ledger.covers(packed.size() * 5 / 4);
 }
 
 // Folding takes time, so it must save a fiftieth.
@@ -56,7 +60,7 @@ bool is_worth_folding(const SourceRuns& runs) {
 
 pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
   pb::Models models;
-  models.set_whole_keys(request.wants_whole_keys() && can_pay_for_whole_keys(runs));
+  models.set_whole_keys(should_keys_go_whole(runs, request.wants_whole_keys()));
   if (request.max_bytes() == 0) return models;
   models.set_fold_cdx(is_worth_folding(runs));
 

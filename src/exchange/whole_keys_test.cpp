@@ -69,17 +69,42 @@ TEST(WholeKeys, OnlySlicesThatCanPayGoWholeAndAllOfThatIsSorting) {
   for (const auto& call : channel.calls) EXPECT_TRUE(call.position == 1 || call.counter == Counter::kSort);
 }
 
-TEST(WholeKeys, TrainingChoosesThemOnlyIfWantedAndAffordable) {
+TEST(WholeKeys, OnAFastNetworkTheyArePackedOnlyAsFarAsTheLedgerNeeds) {
+  Random random(3);
+  Origins origins(1);
+  uint64_t tail_bytes = 0;
+  for (int left = 4000; left > 0; --left, tail_bytes += 50)
+    ++origins[0][fmt::format("/a/long/way/down/{}", random()) + std::string(50, 'x')];
+  TestExchange exchange(origins, 3);
+  exchange.options.packet_bytes = 16 << 10;
+  exchange.options.packing = {.codec = Codec::kNone, .fast_network = true, .whole_keys = true};
+  TestChannel channel = exchange.channel();
+  expect_entries(KeyFileCursor(*exchange.pull(channel).segment), keys_within(origins));
+  EXPECT_EQ(count_calls(channel, 0, pb::SliceRequest::TAILS), 0U);
+  uint64_t sent_bytes = 0;
+  for (const auto& call : channel.calls) sent_bytes += call.wire_bytes;
+  EXPECT_LT(sent_bytes, tail_bytes);
+  EXPECT_GT(sent_bytes, tail_bytes / 2);
+}
+
+TEST(WholeKeys, TrainingChoosesThemIfSmallOrWantedButOnlyIfAffordable) {
   Random random(2);
-  Origins origins(2);
+  Origins origins(3);
   add_paths(origins[0], random);
   add_long_tails(origins[1], random);
+  for (int left = 20000; left > 0; --left) ++origins[2]["/a/long/way/down/" + random_text(random, 16)];
   const TestExchange exchange(origins, 2);
   pb::TrainModels request;
-  EXPECT_FALSE(train_models(exchange.sources[0], request, 1 << 20).whole_keys());
+  const auto goes_whole = [&](size_t source) {
+    return train_models(exchange.sources[source], request, 1 << 20).whole_keys();
+  };
+  EXPECT_TRUE(goes_whole(0));
+  EXPECT_FALSE(goes_whole(1));
+  EXPECT_FALSE(goes_whole(2));
   request.set_wants_whole_keys(true);
-  EXPECT_TRUE(train_models(exchange.sources[0], request, 1 << 20).whole_keys());
-  EXPECT_FALSE(train_models(exchange.sources[1], request, 1 << 20).whole_keys());
+  EXPECT_TRUE(goes_whole(0));
+  EXPECT_FALSE(goes_whole(1));
+  EXPECT_TRUE(goes_whole(2));
 }
 
 }  // namespace

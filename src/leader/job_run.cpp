@@ -100,7 +100,7 @@ void JobRun::start_planning(const Lineup& lineup) {
   }
   pb::TrainModels& training = *request.mutable_train_models();
   training.set_max_bytes(record_.spec().optimize_cpu() ? 0 : planning.sizing.model_bytes);
-  training.set_wants_whole_keys(planning.sizing.whole_keys);
+  training.set_wants_whole_keys(planning.sizing.whole_keys || record_.spec().optimize_cpu());
   if (!lineup.sources.empty() && (training.max_bytes() > 0 || training.wants_whole_keys())) {
     const JobFiles& files = office_.roster.holdings().of_job(record_.id());
     const uint64_t source = std::ranges::max(lineup.sources, {}, [&](uint64_t id) {

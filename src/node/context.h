@@ -11,6 +11,7 @@
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
 #include "node/copy_models.h"
+#include "node/effort.h"
 #include "node/gathered.h"
 #include "node/limits.h"
 #include "node/plans.h"
@@ -41,6 +42,7 @@ struct NodeContext {
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};
   TapeBudget tapes;
+  Effort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
   CallWindow window{network, limits.open_calls};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -8,14 +9,25 @@
 
 namespace prefixsort {
 
-// Decides which replies get the text model, which saves a third of the bytes and doubles the cost of
-// packing. While the link is the limit, cores idle and all replies get it. When the cores are the limit,
-// just enough replies go as plain zstd to keep the link full. Thread-safe.
+// The share of packets that get the text model, as it follows the cores' idle time period by period.
+class ModelShare {
+ public:
+  void follow(double idle_share);
+  double get() const { return std::min(level_, 1.0); }
+
+ private:
+  double level_ = 1;         // what is above 1 lets a node that mostly idles ride out a burst
+  double busy_periods_ = 0;  // in a row
+};
+
+// Decides which replies and spares get the text model, which saves a third of the bytes and doubles the cost
+// of packing. While the link is the limit, cores idle and all get it. When the cores are the limit, just
+// enough go as plain zstd to keep the link full. Thread-safe.
 class Effort {
  public:
   explicit Effort(int64_t period_ms) : period_ms_(period_ms) {}
 
-  // Whether the next reply should be packed as small as it can be.
+  // Whether the next one should be packed as small as it can be.
   bool take_turn(int64_t now_ms);
   // For each request: how long it waited for a thread.
   void note_wait(int64_t waited_ms) { last_wait_ms_ = waited_ms; }
@@ -29,7 +41,7 @@ class Effort {
   int64_t read_ms_ = 0;
   uint64_t cpu_ms_ = 0;
   CoreTicks ticks_;
-  double share_ = 1;
+  ModelShare share_;
   double owed_ = 0;
 };
 

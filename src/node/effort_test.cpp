@@ -14,5 +14,28 @@ TEST(Effort, ALongQueueGetsNoTextModelUntilItIsGone) {
   EXPECT_TRUE(effort.take_turn(3));
 }
 
+void follow(ModelShare& share, double idle_share, int periods) {
+  for (int period = 0; period < periods; ++period) share.follow(idle_share);
+}
+
+TEST(ModelShare, FallsWithinThreeBusyPeriodsAndComesBack) {
+  ModelShare share;
+  EXPECT_EQ(share.get(), 1);
+  follow(share, 0, 3);
+  EXPECT_LT(share.get(), 0.1);
+  EXPECT_GT(share.get(), 0);
+  follow(share, 0.3, 6);
+  EXPECT_EQ(share.get(), 1);
+}
+
+TEST(ModelShare, RidesOutShortBursts) {
+  ModelShare share;
+  for (int burst = 0; burst < 10; ++burst) {
+    follow(share, 0.3, 5);
+    follow(share, 0, 2);
+    EXPECT_EQ(share.get(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace prefixsort

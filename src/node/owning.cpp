@@ -18,6 +18,12 @@ Ids sources_on_this_machine(const NodeContext& node, const Ids& lineup) {
   return found;
 }
 
+// In a job with a model, a spare goes as it is written only when the cores are short.
+Codec spare_codec(const Packing& packing) {
+  if (packing.fast_network) return Codec::kFast;
+  return packing.tails ? Codec::kBalanced : Codec::kSmall;
+}
+
 }  // namespace
 
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
@@ -34,6 +40,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
 
   const Draft segment(node.store.draft_path());
   const Draft spare(node.store.draft_path());
+  std::optional<pb::Parcel> parcel;
   RemoteSlices channel(node, task, job, lineup, opening);
   try {
     GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), lineup, channel);
@@ -44,7 +51,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     std::optional<SpareWriter> spare_writer;
     if (command.has_spare_target()) {
       spare_writer.emplace(File::create(spare.path()), lineup, sources_on_this_machine(node, lineup),
-                           packing.fast_network ? Codec::kFast : Codec::kSmall);
+                           spare_codec(packing));
     }
     SegmentWriter writer(File::create(segment.path()),
                          {.bounds = bounds,
@@ -61,6 +68,8 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     note.set_sort_bytes(channel.sort_bytes());
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
+    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms()))
+      parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "
         "{} of {} slices came whole{}",
@@ -78,7 +87,8 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
 
   try {
     if (command.has_spare_target()) {
-      send_spare(node, spare, command.attempt(), command.spare_target(), {job, Counter::kReplication}, task);
+      send_spare(node, spare, command.attempt(), command.spare_target(), {job, Counter::kReplication}, task,
+                 parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a spare, and name another holder.

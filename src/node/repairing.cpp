@@ -12,16 +12,26 @@ pb::FileName new_spare_name(uint64_t job, uint64_t attempt) {
   return file_name(job, pb::KIND_SPARE, attempt, random_id() >> 36);
 }
 
-std::shared_ptr<const TextModel> model_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
-  return parcel.plan_epoch() == 0 ? nullptr : node.plan(job, parcel.plan_epoch())->plan.packing.tails;
+Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
+  return parcel.plan_epoch() == 0 ? Packing() : node.plan(job, parcel.plan_epoch())->plan.packing;
+}
+
+void pack_draft(NodeContext& node, uint64_t job, const Draft& spare, const pb::Parcel& parcel,
+                const Draft& out) {
+  const Packing packing = packing_of(node, job, parcel);
+  pack_parcel(KeyFile(File::open(spare.path())), !parcel.without_order(),
+              {node.tapes, packing.tails.get(), packing.fold_cdx}, File::create(out.path()));
 }
 
 }  // namespace
 
 void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
-                const Task& task) {
-  const auto name = new_spare_name(charge.job, attempt);
-  send_file(node.network, File::open(spare.path()), target, name, charge, [&] { task.check(target); });
+                const Task& task, const pb::Parcel* parcel) {
+  const Draft packed(node.store.draft_path());
+  if (parcel != nullptr) pack_draft(node, charge.job, spare, *parcel, packed);
+  send_file(
+      node.network, File::open((parcel != nullptr ? packed : spare).path()), target,
+      new_spare_name(charge.job, attempt), charge, [&] { task.check(target); }, parcel);
 }
 
 void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
@@ -34,9 +44,7 @@ void protect_range(NodeContext& node, Charge charge, const pb::Protect& command,
                   [&] { task.check(); });
   });
   const Draft packed(node.store.draft_path());
-  const auto model = model_of(node, charge.job, command.parcel());
-  pack_parcel(KeyFile(File::open(spare.path())), !command.parcel().without_order(), {node.tapes, model.get()},
-              File::create(packed.path()));
+  pack_draft(node, charge.job, spare, command.parcel(), packed);
   const File parcel = File::open(packed.path());
   if (command.cap_bytes() != 0 && parcel.size() > command.cap_bytes()) {
     fail(Fault::kCancelled, "the spare would cost more sorting bytes than the job can spare");
@@ -55,8 +63,9 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
     node.store.guard(names.front(), [&] { earlier.emplace(node.store.open(names.front())).check(); });
   }
   const Draft spare(node.store.draft_path());
-  const auto model = model_of(node, name.job(), request.parcel());
-  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.tapes, model.get()}, File::create(spare.path()));
+  const Packing packing = packing_of(node, name.job(), request.parcel());
+  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.tapes, packing.tails.get(), packing.fold_cdx},
+                File::create(spare.path()));
   node.store.publish(spare.path(), name);
 }
 

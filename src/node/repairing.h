@@ -4,8 +4,9 @@
 
 namespace prefixsort {
 
+// Packs it as `parcel` first, if that is given.
 void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
-                const Task& task);
+                const Task& task, const pb::Parcel* parcel);
 
 // Sends another spare of a segment, for sources that no longer count as a second copy.
 void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);

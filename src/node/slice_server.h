@@ -6,7 +6,6 @@
 
 #include "exchange/origin_slice.h"
 #include "node/context.h"
-#include "node/effort.h"
 
 namespace prefixsort {
 
@@ -16,7 +15,6 @@ class SliceServer {
   explicit SliceServer(NodeContext& node) : node_(node), last_session_(random_id() % kSessionNumbers) {}
 
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
-  void note_wait(int64_t waited_ms) { effort_.note_wait(waited_ms); }
   void close_job(uint64_t job);
   // Closes sessions that their owners must have given up, and files that may have been deleted.
   void close_idle();
@@ -38,7 +36,6 @@ class SliceServer {
   void choose_codec(Session& session);
 
   NodeContext& node_;
-  Effort effort_{heartbeat_ms(node_.cluster.get()->nodes.size()) / 2};
   std::mutex mutex_;
   std::map<uint32_t, std::shared_ptr<Session>> sessions_;
   std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
