@@ -1,7 +1,7 @@
 """All directed cases, by name."""
 
-from . import counted, degraded, scenarios
+from . import counted, degraded, gathered, scenarios
 
-SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES
+SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}

@@ -25,6 +25,7 @@ DISK_ERRORS = ("No space left", "Input/output error")
 
 def show(event: Event) -> str:
     words = " ".join(word for word in event["words"] if "/" not in word)
+    words = words.encode(errors="backslashreplace").decode()  # a bound may be any bytes
     return f"`{words}` at {event['end']:.3f} (exit {event['code']}: {event['errors'].strip()[-300:]!r})"
 
 

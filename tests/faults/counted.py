@@ -4,11 +4,18 @@ import re
 import signal
 import time
 from collections.abc import Callable
+from random import Random
 
 from .client import Client
+from .faults import fill_disk, strike
 from .paths import LOSS
+from .record import await_true
 from .scenarios import Scenario, await_phase, expect, expect_table, follower
 from .testbed import Node, Testbed
+
+
+def lost_any(bed: Testbed) -> bool:
+    return any(re.search(LOSS, bed.log(node)) for node in bed.nodes)
 
 
 def pause_thrice(bed: Testbed, node: Node, pause_s: float) -> None:
@@ -47,18 +54,33 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> S
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
-        lost = any(re.search(LOSS, bed.log(other)) for other in bed.nodes)
         # A straggler may be given up, if the report says so. A pause is never a reason.
         given_up = hold_up is slow_link and report["declared_lost"]
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
         expect(
-            report["crash_free"] or lost or given_up, f"no node was lost, yet it is not crash-free: {sent}"
+            report["crash_free"] or lost_any(bed) or given_up,
+            f"no node was lost, yet it is not crash-free: {sent}",
         )
 
     return play
 
 
-CASES = {
+def cancelled_after_a_full_disk(bed: Testbed, client: Client) -> None:
+    """A job that does not commit has no D, and so no bound to excuse."""
+    node = follower(bed)
+    for machine in bed.machines:
+        bed.network.cap(machine, 10)
+    job = client.submit("t", ("stub", 7, 48 << 20), "shared", "--detach")["job"]
+    await_phase(client, job, "exchanging")
+    time.sleep(2)
+    with strike(bed, fill_disk, node, Random(0)):
+        await_true(lambda: "task_failed" in bed.log(bed.leader()), "a task to fail")
+    client.job("cancel", job)
+    client.job("wait", job)
+    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+
+
+CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_after_a_full_disk} | {
     f"no_crash_{hold_up.__name__}_{name}": held_up(hold_up, shape, mib)
     for hold_up in (short_pauses, longer_pauses, slow_link)
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
