@@ -7,7 +7,7 @@ from collections.abc import Callable
 from random import Random
 
 from .client import Client
-from .faults import fill_disk, strike
+from .faults import fill_disk, garble_wire, strike
 from .paths import LOSS
 from .record import await_true
 from .scenarios import Scenario, await_phase, expect, expect_table, follower
@@ -39,6 +39,11 @@ def slow_link(bed: Testbed, node: Node) -> None:
     bed.network.cap(node.machine, 1)
 
 
+def garbled_wire(bed: Testbed, node: Node) -> None:
+    with strike(bed, garble_wire, node, Random(0)):
+        time.sleep(15)
+
+
 def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> Scenario:
     def play(bed: Testbed, client: Client) -> None:
         node = follower(bed)
@@ -54,8 +59,8 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> S
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
-        # A straggler may be given up, if the report says so. A pause is never a reason.
-        given_up = hold_up is slow_link and report["declared_lost"]
+        # A known limit: a slow or failing node may be given up, if the report says so. A paused one may not.
+        given_up = hold_up in (slow_link, garbled_wire) and report["declared_lost"]
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
         expect(
             report["crash_free"] or lost_any(bed) or given_up,
@@ -85,3 +90,4 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
     for hold_up in (short_pauses, longer_pauses, slow_link)
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
 }
+CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)
