@@ -34,10 +34,10 @@ def no_rebuilds(bed: Testbed) -> Iterator[None]:
 
 
 def holders(bed: Testbed, parts: list[Event]) -> list[Node]:
-    """Those that do not share the leader's machine, from the last part's backwards."""
+    """From the last part's backwards. Those on the leader's machine come after all others."""
     names = dict.fromkeys(name for part in reversed(parts) for name in part["nodes"])
     nodes = [bed.nodes[int(name[1:])] for name in names]
-    return [node for node in nodes if node.machine != bed.leader().machine]
+    return sorted(nodes, key=lambda node: node.machine == bed.leader().machine)
 
 
 def draw_selection(dice: Random, keys: list[bytes], parts: int) -> list[object]:
