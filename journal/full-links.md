@@ -34,7 +34,8 @@ whole node. Serving the oldest range first also staggers the ranges, which the g
 ## The fallback
 
 The text model saves a third of the bytes and costs twice zstd's CPU. `Effort` gives it to every reply while the
-node's cores have idle time, and to as few as a quarter when they have none.
+node's cores have idle time, and to few when they have none: at first a quarter, and now a sixteenth
+([busy-cores.md](busy-cores.md)).
 
 Its first form read only the cores. When *other* processes kept them busy on a very
 thin link, it packed lightly although the link was the limit. At 5 Mbit/s on a loaded machine, that raised the wire
@@ -44,9 +45,35 @@ in 0.92 of the floor's time (one run). The times at 100 Mbit/s were not taken ag
 
 On a quiet machine, the changes above took 8 GB from the baseline's 17.8 s to 14.1 s.
 
+## Spares, and whole keys
+
+Single runs on the rig, with other work on the machine's other cores.
+
+Spares went as zstd level 3. They now go as parcels, with the tails' model and folded CDX lines, whenever a reply
+would get the model. A range with long keys keeps the plain spare, for the sake of memory. On 8 GB that took `urls`
+from 0.237 to 0.227 N, and `cdx` from 0.161 to 0.156 N.
+
+| At 10 Mbit/s | Heads: seconds, wire / floor, sort bytes / D | Whole keys |
+|---|---|---|
+| Real URLs, 45 MB | 0.85, 1.10, 0.127 | 0.61, 0.96, 0.125 |
+| `urls`, 40 MB | 1.24, 0.74, 0.37 | 1.19, 0.70, 0.79 |
+
+So being small is no reason to go whole: it doubled the sorting bytes of `urls` for 4% of the wire. The first rule
+asked what share of a sample's bytes were heads. It gave 0.43 for the real URLs, whose heads are nearly everything
+once they have grown. The rule that stayed asks about the cost itself: keys go whole if a sample packs to under a
+third of its distinguishing prefixes.
+
+Spares are pushed outside the window of calls, and about 2% of segments are sent again. That costs little:
+
+| 8 GB of `cdx` at 100 Mbit/s | Seconds after the plan | Segments sent again |
+|---|---|---|
+| A window of 300 KiB, and 160 KiB for a spare (kept) | 7.80 | 15,121 |
+| 200 and 160 KiB | 7.73 | 7,972 |
+| 300 and 48 KiB | 7.67 | 12,480 |
+| 450 and 48 KiB | 7.85 | 21,878 |
+
 ## Not tried
 
-- A text model for jobs under about 40 MB a node. They get none, and so send about the floor.
-- Starting the exchange before the sort ends. The links idle for the first 2.3 s of about 18.
-- Packing the mirror with the text model. The mirror now sends more than the job.
-- Writing segments unpacked until they are mirrored: about 8% of the CPU.
+- Starting the exchange before the sort ends. The links idle for the first second of about 12.
+- Training the models while the sort runs, which would save 0.09 s.
+- Folding CDX lines in the mirror.
