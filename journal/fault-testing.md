@@ -99,3 +99,82 @@ times. The slowest cases were `all_disks_full` (123 s) and `lasting_cannot_dial_
 All six planted bugs are caught within seeds 1-6: a skipped fsync of a file, and of a folder; a range counted
 twice; a commit before the second copy; a D that ignores range boundaries; and a removal that does nothing.
 They were all caught again at 68ded23.
+
+## The check of 0.2.0
+
+Again by a checker that wrote none of the product, on 14 cores under a load of 15 to 60.
+
+### What the usual runs did not reach
+
+Nodes now log how a range's slices came and each repacked copy, and the harness counts those lines. In 84 usual seeds
+no range was folded or came all as whole keys. So `--shapes` adds CDX lines marred with any byte, URLs of words,
+repeats, sorted input and 1 MB keys; the usual seeds are unchanged. The `degraded_`, `gathered_` and `no_crash_` cases are new.
+Nothing shows whether a merge took several passes, so that rests on `tape_merge_test.cpp` and `tests/test_memory.py`.
+
+### Findings
+
+No run lost a key or gave a wrong answer.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A failed or cancelled job was held to a bound with D = 0, so one failed task made it not crash-free | `no_crash_cancelled_after_a_full_disk` fails before the fix | Fixed |
+| A job can pass the bound with every node alive | 26 nodes, 24-byte random keys, one machine's packets garbled for 15 s: 20.6 MB against 19.4 MB. Three nodes were declared lost, one of them sound. A slow link reached 18.6 MB | A known limit. The report now names them |
+| Repeated tails count as replication in a crash-free job | The same keys with one slow link: 81 MB for 50 MB of input, against 47 MB | A known limit |
+| With 1 Mbit/s links behind 4 MB queues, etcd starves | A 24 MB upload failed after 140 s with a clear error. On 0.1.0 it had not ended after 240 s | A known limit |
+
+**Is a loss declared at the verdict honest?** It is disclosed, but it does not keep promise 4. The node loses nothing
+and stays in the cluster, and the declaration is made because the bound was passed. So once any task has failed, "the
+bound holds while `crash_free` is true" is true by construction. It is still narrower than 0.1.0, where any failed
+task switched the bound off. Pauses of 2.5 and 3.5 s never set it off. Keeping the promise would mean waiting for a
+slow node, or evicting it, whenever doing its work again cannot be paid for. The harness no longer accepts such a
+declaration as the fault that excuses `crash_free`, and demands that the bound really had no room.
+
+**Folding** gave every key back in 10.4 million round trips under ASan and UBSan: each byte value at each place of
+three lines, and random lines of marks and separators, from every starting place.
+
+**`hmac.cpp`** is RFC 2104, and its test compares it with OpenSSL's for keys of 0 to 199 bytes. The case for it is
+weak. It saves a share of 3 ms, only on clusters without TLS, and rests on calls that OpenSSL has deprecated. One
+library call would be better kept.
+
+### Changed tests
+
+| Test | As strict? |
+|---|---|
+| `election_test.cpp` | Yes. The dropped branch tested `confirm`, which only tests called and which is gone. A lost quorum must now refuse a write |
+| `reading_test.cpp`, `test_exchange.h`, `test_nodes.h`, `test_leader.h` | Yes. They follow new formats and calls, with the same faults and more. The simulated gathering moves no keys, hence `gathered_*` |
+| `all_disks_full` | Stricter: the error must come within 40 s |
+| `sort_keys_test.cpp` | Stricter: the cursor gets unsorted keys |
+| `test_honesty.py`, `test_skew.py` | Stricter: each lost its expected failure |
+| `ledger_test.cpp` | Stricter: a slice may cost 3,804 bytes where it had 4,000, and whole keys are covered. The sum for three nodes moved to `sizing_test.cpp` |
+| `sampling_test.cpp` | Yes: one changed argument |
+| `whole_keys_test.cpp` | Yes. Small keys now go whole unasked, and both refusals are still checked |
+| `runs_test.cpp` | Yes. The rule for credit changed, and 13 is what docs/byte-bound.md gives by hand |
+| `test_partial_uploads.py`, `a_cancelled_local_load_stops` | Yes for their subject: all three fail on 0.1.0. Their first versions were never committed, but what failed them is real, and is the last finding above. A silent client's 30 s has no test |
+| `RangesCountAsKept...` in `recovery_test.cpp` | It demands the exact count of surviving segments. Its first version was never committed, so the two cannot be compared |
+| `store_test.cpp`, damaged files | Yes. The sound files are still an exact set, and the damaged ones an exact count |
+| `test_honesty.py`, one follower at a time | Yes. Each follower's two totals are still exact, and no assertion ever joined two followers |
+
+### The checker's own failed runs
+
+| Run | Why | Change |
+|---|---|---|
+| `degraded_lopsided_wide`, twice | The data was right, but no range mixed whole keys and heads, which is the case's purpose | Its keys were changed until some do |
+| `degraded_huge_wide` | The checker refused 26 oversized parts. Each was one key, as docs/commands.md allows | A part of one key is exempt |
+| The garbled link above | It demanded `crash_free` | Kept as `no_crash_garbled_wire_wide`, which accepts the known limit and so is less strict |
+| Planted bugs, twice | A finding that was not UTF-8 stopped the first run. In the second, one case ended in an error of the harness, probably because the leader held the table's only range | Both fixed |
+| Planted bugs, a third time: seven of eight caught | A flapping case missed the bug in degraded reads. If the holder leads, readers only wait for it | The case moves the leadership first. It then caught the bug in 10 of 12 runs, and in 16 of 16 once no rebuild could start meanwhile |
+
+Nobody else has reviewed these five changes.
+
+### Runs
+
+| Product | Runs | Passed |
+|---|---|---|
+| 5fb4832 with the log lines | The 54 earlier directed cases; seeds 20001-20084 | 138 |
+| The same | Seeds 20101-20128, 16 MB jobs of the new shapes | 28 |
+| With the fix | Seeds 20201-20216 on 26 nodes: 2,759 ranges of whole keys, 508 mixed, 1,570 folded | 16 |
+| The same | Seeds 20301-20314, with sorted input and 1 MB keys | 14 |
+| c69a0ac | Seeds 20101-20128 again, for the fix; seeds 20401-20403 on 60 nodes | 31 |
+| c69a0ac | `tests/attack_bound.py`, 26 nodes, seeds 20001-20002: 46 jobs, at most 0.40 of the bound | 46 |
+| 0aba3a2 | All 83 directed cases; seeds 20501-20560, 20701-20716 with 16 MB jobs, 20801-20808 on 26 nodes | 167 |
+| 0aba3a2 | The three flapping cases as they now are, four times | 12 |

@@ -10,9 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import Client
+from .faults import pause_node, strike
 from .inputs import Recipe, make_keys
 from .paths import count_paths
-from .record import Event
+from .record import Event, await_true
 from .scenarios import SECOND, Scenario, expect, expect_table
 from .testbed import Node, Testbed
 
@@ -73,6 +74,11 @@ def without_holder(shape: str, *options: str, flaps: bool = False) -> Scenario:
         parts = spread_table(client, recipe, *options)
         victim = holders(bed, parts)[0]
         with no_rebuilds(bed), ThreadPoolExecutor(READERS) as pool:
+            # Readers would only wait for a leader that flaps, and never change copies.
+            if flaps and victim is bed.leader():
+                with strike(bed, pause_node, victim, Random(0)):
+                    await_true(lambda: bed.leader() is not victim, "another leader")
+                client.await_everyone()
             bed.record.add("fault", name="lose_holder", machines=[victim.machine])
             if not flaps:
                 bed.destroy(victim.machine)
