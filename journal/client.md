@@ -48,8 +48,9 @@ and the CPU time say more than the median.
 | `sort` of 1 MB | 5.9 | 3.6 | 9.0 | 4.5 | 3.4, 4.3 |
 | `sort` of 60 KB | 2.1 | 1.8 | 2.9 | 2.3 | 0.9, 1.2 |
 
-etcd was never on the path. The first HMAC made OpenSSL load all of its algorithms, so the handshake now computes it over
-plain SHA-256; with TLS that load remains. The client asked three nodes for the leader and now asks one. Both commands
+etcd was never on the path. The first HMAC made OpenSSL load all of its algorithms, so for a while the handshake computed it
+over plain SHA-256, as in this table. That helped only without TLS, and meant our own HMAC on deprecated calls, so the
+library's is back. The client asked three nodes for the leader and now asks one. Both commands
 defined every other command's options. The guess that small sorts were slow for the same reasons held only at 60 KB: at 1 MB
 the time went to nine threads and to writing and merging runs.
 

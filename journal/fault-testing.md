@@ -134,7 +134,7 @@ three lines, and random lines of marks and separators, from every starting place
 
 **`hmac.cpp`** is RFC 2104, and its test compares it with OpenSSL's for keys of 0 to 199 bytes. The case for it is
 weak. It saves a share of 3 ms, only on clusters without TLS, and rests on calls that OpenSSL has deprecated. One
-library call would be better kept.
+library call would be better kept, and has replaced it.
 
 ### Changed tests
 
