@@ -247,6 +247,7 @@ void Scheduler::settle(const Outcome& outcome) {
   to_review_.insert(work.range);
   if (!outcome.error) {
     job_.picker.note_success(work.node);
+    if (outcome.culprit != kNoNode) job_.spoilers.insert(outcome.culprit);
     if (!work.protects) measure(work);
   } else if (!work.called_off) {
     job_.note_failure(outcome, work.node, range.failures);

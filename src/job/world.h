@@ -47,7 +47,7 @@ struct NodeCommand {
 struct Outcome {
   uint64_t task = 0;
   std::optional<Error> error;
-  NodeId culprit = kNoNode;  // if not the node that ran the task
+  NodeId culprit = kNoNode;  // if not the node that ran the task; in a success, one that repeated work
 };
 
 }  // namespace prefixsort

@@ -215,6 +215,8 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
          Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
          if (const auto range = parse<pb::RangeOutcome>(is_range ? reply.body : ""); !range.error().empty()) {
            outcome = {task, Error(static_cast<Fault>(range.fault()), range.error()), range.culprit()};
+         } else if (range.has_retried()) {
+           outcome.culprit = range.retried();
          }
          std::vector<NodeId> involved = {node};
          if (target != kNoNode) involved.push_back(target);

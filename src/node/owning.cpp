@@ -96,7 +96,9 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
   }
   task.check();
   node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
-  return {};
+  pb::RangeOutcome outcome;
+  if (channel.retried() != kNoNode) outcome.set_retried(channel.retried());
+  return outcome;
 }
 
 }  // namespace prefixsort

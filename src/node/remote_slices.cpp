@@ -34,6 +34,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   request.set_session(origin.session);
   if (counter == Counter::kReplication) counter = copy_counter_;
   origin.counter = counter;
+  origin.step = request.step();
   origin.calling = true;
   pb::Request wrapped;
   *wrapped.mutable_slice() = std::move(request);
@@ -45,8 +46,28 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   }
 }
 
+// Giving up throws away what all the other origins have sent. So the more there are, the more often a slice
+// that has not begun is asked for again.
+Calls::Finished RemoteSlices::next_reply() {
+  constexpr size_t kOriginsPerRetry = 64;
+  for (;;) {
+    Calls::Finished finished = calls_.next();
+    Origin& origin = origins_[finished.tag];
+    const std::optional<Error>& error = finished.reply.error;
+    if (!error || error->fault() != Fault::kUnreachable || origin.session != 0 ||
+        origin.retries >= lineup_.size() / kOriginsPerRetry) {
+      return finished;
+    }
+    ++origin.retries;
+    retried_ = origin_of(lineup_[finished.tag]);
+    pb::SliceRequest request;
+    request.set_step(origin.step);
+    start(finished.tag, std::move(request), origin.counter);
+  }
+}
+
 SliceChannel::Answer RemoteSlices::next() {
-  const auto [position, reply] = calls_.next();
+  const auto [position, reply] = next_reply();
   Origin& origin = origins_[position];
   origin.calling = false;
   if (std::exchange(last_position_, position) != position) last_change_ms_ = steady_ms();

@@ -21,6 +21,8 @@ class RemoteSlices : public SliceChannel {
   uint64_t sort_bytes() const { return sort_bytes_; }
   // The origin whose failure ended the pull, if one did.
   NodeId culprit() const { return culprit_; }
+  // An origin that was asked again, and so may have sent its slice twice.
+  NodeId retried() const { return retried_; }
   // Of all calls, the one that spent longest at its origin.
   struct Hold {
     NodeId origin = kNoNode;
@@ -32,9 +34,12 @@ class RemoteSlices : public SliceChannel {
   struct Origin {
     uint32_t session = 0;
     Counter counter = Counter::kSort;
+    pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
+    size_t retries = 0;
     bool calling = false;
     bool finished = false;
   };
+  Calls::Finished next_reply();
   void check();
 
   NodeContext& node_;
@@ -47,6 +52,7 @@ class RemoteSlices : public SliceChannel {
   Calls calls_;
   uint64_t rank_ = ++node_.pulls;  // older pulls go first
   uint64_t sort_bytes_ = 0;
+  NodeId retried_ = kNoNode;
   NodeId culprit_ = kNoNode;
   Hold longest_hold_;
   size_t last_position_ = 0;
