@@ -1,4 +1,6 @@
-# Three terabytes on 833 machines
+# Three terabytes on real machines
+
+The first half is release 0.1.0 on 833 machines, the second is 0.2.0 on 300 and 978.
 
 ## The plan
 
@@ -63,9 +65,89 @@ slowest at that moment, and with five ranges at once a node then has nothing els
 packet to a peer that has been silent for half a minute can also be held for seconds. The rehearsal at 76 showed
 neither effect, and a step at about 250 machines would have been the better rehearsal.
 
+## The options after that run
+
+| Option | Verdict |
+|---|---|
+| Log each range's times and slowest origin | Done: `range_done`. It named the cause below |
+| Fewer, larger ranges | Not tried. They would spill, and balance worse |
+| More ranges in flight | No gain among many origins: 35.4 s with five and 34.9 s with three, on 96 local nodes |
+| Two levels | Not built. It moves heads twice, and tails must still go from each origin to each owner |
+| **Whole keys in one round, where a slice's ledger pays for them** | **Chosen.** It removes the rounds, the origins' sessions and most calls |
+
+URLs pack to 0.24 N and may spend 2 D, which is 0.8 N, so heads were saving sorting bytes that nobody was short of.
+The origin packs the slice first and looks at its ledger afterwards, so the bound never rests on an estimate.
+
+| Single runs, namespaces, machine under other load | Heads | Whole keys |
+|---|---|---|
+| 16 nodes, 8 GB, 100 Mbit/s | 14.1 s, 0.240 N, 0.19 D | 13.3 s, 0.233 N, 0.47 D |
+| 96 nodes on 16 cores, 12 GB, 16 Mbit/s | 29.8 s, 0.244 N | 26.8 s, 0.239 N |
+
+At 16 nodes the gain is 6%, and sorting bytes would pass their goal of 0.41 D. So whole keys start above 24 origins.
+That threshold is a choice, not a measured crossover.
+
+The window of calls changed with it. It counts expected bytes, not calls, and widens by the share of time that calls
+wait at origins. At 10 Mbit/s, sizing it by the link's rate cut resent segments from 7,718 to 1,313. At 100 Mbit/s,
+windows of 130, 200, 300, 500 and 800 KB took 14.7, 14.8, 14.0, 15.4 and 15.2 s, and packets of 24 KB did not help.
+Preferring the origin with fewest open calls lost with five ranges at once (14.5 against 14.1 s) and won with eight
+(13.6 s). Runs of one setting differed by up to 20%, so these choices are weakly supported.
+
+## The rehearsal, on 300 machines
+
+Single runs, on machines as above, at several commits of the same afternoon.
+
+| Job | Seconds | Wire / N | Checked |
+|---|---|---|---|
+| `urls`, 3 GB a node | 109.4 | 0.245 | Every part: count, digest, order and D |
+| `skew`, 300 MB a node | 11.0 | 0.144 | Not read back. The busiest receiver had 1.43 times the mean |
+| `stems`, 100 MB a node | 14.2 | 0.70 | Not read back. 1.61 times the mean |
+| `cdx`, 1.5 GB a node | 80.3 | 0.233 | Not read back |
+| The same, with folded lines and three ranges at once | 76.8 | 0.190 | Not read back |
+| The same, power cut everywhere at 50 s | 117.8 | | Every part. 887 ranges were kept, and the nodes had logged 889 as written |
+| `urls`, 700 MB a node, loaded first | 48.3 | 0.33 | Not read back |
+| The same, a machine destroyed 18 s in | 50.7 | 0.34 | Not read back |
+| The same keys from local files, on 299 | 55.9 | 0.30 | Not read back |
+
+In the first job a node sent about 26,000 messages, and links ran at 71 Mbit/s. **The slowest origin sets the pace**:
+two machines held the longest call of 46% of all ranges. A slow one loses up to 25% of its core to its host and 40% to
+the tunnel, and nobody else can serve its keys.
+
+That showed a wrong rule. A node that used under a third of a core was taken to have time to spare, and kept the text
+model. But such a machine cannot get more than a third. In the last job one held calls for over 10 s. Now a queue of
+requests overrides that rule. The fix was not timed alone.
+
+CDX lines cannot pay for whole keys. Their rounds keep these cores nearly full, and the job takes over twice the
+floor's time. That is the largest gap left at this size.
+
+## The full run, twice
+
+**The first try, on 999 machines, did not finish.** After 400 s it had written about 300 ranges, although links had run
+at 60 Mbit/s for most of that time. The tunnels of about 13 machines had missing links, which came and went. A dead path is
+given up after 10 s, and one failed call ended the whole attempt, with all that 998 other origins had sent. This is read
+from the followers' logs and from the same failures at 299 machines; the leader's log was not collected. The leader also
+ran on the slowest machine seen, which held the longest call of most finished ranges.
+
+Now an owner asks again for a slice that has not begun. The second try had that change, and also left out 21 machines:
+19 with bad links or silent peers, and the two slowest. So the run does not show which of the two mattered more.
+
+**978 machines committed 2.94 TB, 29.5 billion keys, in 221 s**, against a goal of 180 s. Their network interfaces sent
+about 910 GB, 0.31 N with headers and acknowledgements.
+
+| Seconds | What the median machine did |
+|---|---|
+| 0 to 38 | Sorted, then waited for the slowest sort |
+| 40 to 170 | Sent 42 to 56 Mbit/s with 2 to 8% of its core idle: 50% in the node, 29% in the tunnel, 14% taken by the host |
+| 170 to 221 | Little. The last ranges were on slow machines, and three more had lost links |
+
+So here the cores are the limit, and the tail is a fifth of the job.
+
+**The check is incomplete.** 17,839 of 17,881 parts were read back, and each was in order, as was each boundary between
+them. Readers on ten machines ran out of time, as three machines lost most of their links, and the client's machine was
+released before its files were collected. That lost the job's report too. So the digests could not be added up
+independently; only the commit's own check of counts and digests covers the whole table.
+
 ## What to try next
 
-1. Log each step's time and its slowest origin, to settle the cause.
-2. Fewer, larger ranges when there are many origins. `kGoodSliceBytes` was tuned on 16.
-3. More ranges in flight while some wait on a few origins. They hold memory, but neither core nor link.
-4. Two levels: merge within groups of origins first, so that a range waits for dozens and not hundreds.
+1. Race the last ranges sooner, and give slow machines none near the end.
+2. Ask again for a slice that broke off after it had begun. Heads have more calls, so more of them break.
+3. Let a slow origin hand some of its runs to an idle node before the exchange.
