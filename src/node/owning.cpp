@@ -97,7 +97,11 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
   task.check();
   node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
   pb::RangeOutcome outcome;
-  if (channel.retried() != kNoNode) outcome.set_retried(channel.retried());
+  if (channel.retried() != kNoNode) {
+    outcome.set_retried(channel.retried());
+    log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
+        command.range(), channel.retried());
+  }
   return outcome;
 }
 

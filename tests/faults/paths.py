@@ -13,6 +13,7 @@ SIGNS = {
     "ranges of whole keys": r"; (\d+) of \1 slices came whole",
     "ranges of whole keys and heads": r"; ([1-9]\d*) of (?!\1 )\d+ slices came whole",
     "ranges folded": r"CDX lines were folded",
+    "ranges that asked again": r"slice_asked_again",
     "copies repacked": r"copy_repacked",
     "losses declared for their bytes": r"declared lost to job",
 }
