@@ -164,7 +164,18 @@ library call would be better kept, and has replaced it.
 | Planted bugs, twice | A finding that was not UTF-8 stopped the first run. In the second, one case ended in an error of the harness, probably because the leader held the table's only range | Both fixed |
 | Planted bugs, a third time: seven of eight caught | A flapping case missed the bug in degraded reads. If the holder leads, readers only wait for it | The case moves the leadership first. It then caught the bug in 10 of 12 runs, and in 16 of 16 once no rebuild could start meanwhile |
 
-Nobody else has reviewed these five changes.
+A second checker, who wrote neither the product nor these tests, judged the five changes:
+
+| Change | Was the test wrong? | Is the replacement as strict? | Now |
+|---|---|---|---|
+| Keys of `degraded_lopsided_wide` | Yes. Its only finding, both times, was that its own input had not reached the mixed path | Yes. No assertion changed, that one included | Kept |
+| A part of one key may pass the part size | Yes. A key cannot be cut, and the manual of 0.1.0 already gave a longer key a part to itself | Yes. Such a part is too large only if its key is. Two keys, or two copies of one, are still held to the size | Kept |
+| The garbled link may end in `declared_lost` | **No. The product breaks promise 4.** Every node lived, retries count as sorting, and the bytes passed the bound. A loss declared afterwards, because of those bytes, is no crash | No. It could no longer fail on the bound: any overrun became a declared loss | The first assertion is back, with the same workload. The product is not fixed, so the case can fail |
+| Two errors of the harness under planted bugs | Yes. One could not print a finding, and the other left a case with no holder to lose | Yes. No check was dropped, and an error of the harness still does not count as a catch | Kept |
+| Flapping cases move the leadership first | Yes. They missed a planted bug | Stricter: the same reads, which now change copies | Kept |
+
+The `no_crash_slow_link_*` cases also accept a loss declared for its bytes. That was not a response to a failure, but it
+has the same gap: they show that an overrun is disclosed, not that the bound holds.
 
 ### Runs
 

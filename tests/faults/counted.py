@@ -59,8 +59,8 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> S
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
-        # A known limit: a slow or failing node may be given up, if the report says so. A paused one may not.
-        given_up = hold_up in (slow_link, garbled_wire) and report["declared_lost"]
+        # A straggler may be given up, if the report says so. A pause or a garbled link is never a reason.
+        given_up = hold_up is slow_link and report["declared_lost"]
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
         expect(
             report["crash_free"] or lost_any(bed) or given_up,
@@ -90,4 +90,5 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
     for hold_up in (short_pauses, longer_pauses, slow_link)
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
 }
+# The product sometimes fails this one: see the byte bound among the known limits in docs/promises.md.
 CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)
