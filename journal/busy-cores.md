@@ -2,8 +2,8 @@
 
 ## The problem
 
-With no cap on the links, 2 GB of `urls` on 16 one-core nodes should take about 1.35 s with `--optimize cpu` and
-1.77 s by default. It took about 1.5 and 2.3 s. The profiles were flat. With `--optimize cpu` the kernel had a third
+With no cap on the links, 2 GB of `urls` on 16 one-core nodes should take about 1 s with `--optimize cpu` and
+1.6 to 1.8 s by default, as DuckDB's time varies. It took about 1.5 and 2.3 s. The profiles were flat. With `--optimize cpu` the kernel had a third
 of the busy time and copies a tenth, and no function of ours had over 3%.
 
 All times here are from a machine with other work on its other cores, so they move by a tenth. Each row's variants
@@ -40,7 +40,8 @@ strikes. ThinLTO gave about 3% in both modes, and each of some thirty programs w
 
 Short periods had a price that was not foreseen. At 100 Mbit/s cores idle a quarter of the time, but not in every
 100 ms, and each busy period cost bytes: 8 GB of `cdx` sent 0.162 N, though its spares had just become smaller. Now
-the level may rise above a full share, and two busy periods change nothing. That gave 0.156 N.
+the level may rise above a full share, and two busy periods change nothing. That gave 0.156 N, though two of the three final runs
+were back at 0.161 N or more, and took 9.5 s against 8.8. Their cause was not found.
 
 What is left between the two modes is, by estimate from the profiles: packing for the wire 0.2 s, packing segments
 0.17 s, the rounds of heads 0.2 s, and 0.09 s of waiting for the models. Unpacked segments would nearly double a
