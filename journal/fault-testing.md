@@ -189,3 +189,41 @@ has the same gap: they show that an overrun is disclosed, not that the bound hol
 | c69a0ac | `tests/attack_bound.py`, 26 nodes, seeds 20001-20002: 46 jobs, at most 0.40 of the bound | 46 |
 | 0aba3a2 | All 83 directed cases; seeds 20501-20560, 20701-20716 with 16 MB jobs, 20801-20808 on 26 nodes | 167 |
 | 0aba3a2 | The three flapping cases as they now are, four times | 12 |
+
+## The check after the last fixes of 0.2.0
+
+By the second checker, on 32 cores. No product code changed after d4c981b.
+
+| Product | Runs | Passed |
+|---|---|---|
+| d4c981b | All 83 directed cases; seeds 21001-21120, 21201-21232 with 16 MB jobs, 21301-21316 on 26 nodes. Made once: 4,963 jobs and 9,785 reads | 251 |
+| The same | `no_crash_garbled_wire_wide` six more times, to see how often it fails | **5** |
+| The same | `brief_cut_among_many_origins`, first version | **0 of 1** |
+| The same | That case as it now is, three at once | 3 |
+
+No run lost a key or gave a wrong answer.
+
+**The garbled link still breaks promise 4,** in one of these seven runs: 22,455,579 sorting bytes against 19,364,570,
+or 1.16 times the bound, with every node alive. The report disclosed it. It is not fixed.
+
+**The new case** cuts two follower machines apart for 5 s, on 72 nodes whose dead-path limit is 4 s, beside other jobs
+and reads. Then it cuts all power and destroys one of the two. In each run 11 or 12 of 47 ranges were finished after
+asking again, no task failed, and the job stayed crash-free at a tenth of its bound.
+
+Its first version waited for `job status` to say `exchanging`. On the full 2 Mbit/s links that answer took 10.9 s, and a
+small `cat` 10.4 s. So the cut began 1.9 s after the last range was merged, and the only finding was that nothing had
+asked again. The cut now begins once 3 MiB have crossed the links. Workload, seed, length of the cut and assertions are
+the same. Nobody else has reviewed this change.
+
+### The last three changes to the product
+
+0.1.0 and 0.2.0 refuse each other in both directions, with an error that says why, and 0.2.0 read a table of 0.1.0.
+Reading the other two changes showed no way to a wrong answer: a slice is asked for again only while none of it has
+arrived, and the packing effort only chooses a codec. These points come from reading alone:
+
+- Tries grow with the origins, and each waits out the dead-path limit. At 999 origins a lasting cut can hold an attempt
+  for 16 tries of about 9 s, unless a race wins first. Until then the leader does not learn of the cut.
+- A range reports only the last origin that it asked again, and none if it is called off. So `declared_lost` can miss
+  a node, and bytes that a called-off attempt drew twice are counted but blamed on nobody.
+- A range's own note of its sorting bytes leaves out the failed call, which overstates what is left for races. The
+  report's counters come from the sockets and include it.

@@ -1,7 +1,8 @@
 """All directed cases, by name."""
 
-from . import counted, degraded, gathered, scenarios
+from . import counted, degraded, gathered, retried, scenarios
 
-SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES
+SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES | retried.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
+CLUSTERS |= dict.fromkeys(retried.CASES, retried.CLUSTER)

@@ -55,6 +55,12 @@ class Network:
         bucket = f"root tbf rate {mbit}mbit burst 128k limit 4m".split()
         tool(*self.enter(machine), "tc", "qdisc", "replace", "dev", "eth0", *bucket)
 
+    @staticmethod
+    def sent_bytes() -> int:
+        """What all machines have sent through their caps."""
+        rows = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines())
+        return sum(int(counts.split()[0]) for name, _, counts in rows if name.strip().startswith("link"))
+
     @contextlib.contextmanager
     def filtering(self, *rules: str, clients_too: bool = True) -> Iterator[None]:
         """Applies nftables rules to what passes between machines, and by default to and from clients."""

@@ -1,0 +1,75 @@
+"""A link that is dead for a moment, among so many origins that an owner asks again and keeps its range."""
+
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from .client import Client
+from .counted import lost_any
+from .inputs import USUAL_SHAPES
+from .load import TABLES, Load
+from .network import LINK_MBIT, address
+from .record import await_true
+from .scenarios import Scenario, expect, expect_table
+from .seeded import await_repair, learn_verdicts, lose_power_and_machine
+from .testbed import Testbed
+
+# Nodes and machines. An owner asks again only from 64 origins up.
+CLUSTER = (72, 8)
+DEAD_PATH_S = 4  # for up to 200 nodes
+
+
+def cut_in_mid_job(bed: Testbed, client: Client) -> tuple[str, list[int]]:
+    """Returns the job and the two machines. Each slice fits one packet, so no call is in mid-slice."""
+    # The exchange must outlast the cut, or idle nodes would race the ranges that wait.
+    for machine in bed.machines:
+        bed.network.cap(machine, 2)
+    job = client.submit("t", ("page", 9, 96 << 20), "local", "--mirror", "never", "--detach")["job"]
+    # `job status` would wait in the links' queues until the exchange, of about 14 MB, is over.
+    mark_bytes = bed.network.sent_bytes() + (3 << 20)
+    await_true(lambda: bed.network.sent_bytes() > mark_bytes, "the exchange to be under way", 0.05)
+    pair = [machine for machine in bed.machines if machine != bed.leader().machine][-2:]
+    hosts = f"{{ {', '.join(map(address, pair))} }}"
+    bed.record.add("fault", name="cut_pair", machines=pair)
+    with bed.network.filtering(f"ip saddr {hosts} ip daddr {hosts} drop"):
+        time.sleep(DEAD_PATH_S + 1)
+    bed.record.add("healed", name="cut_pair")
+    expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+    for machine in bed.machines:
+        bed.network.cap(machine, LINK_MBIT)
+    return job, pair
+
+
+def asked_across(bed: Testbed, job: str, pair: list[int]) -> bool:
+    """Whether a range was finished by an owner that had to ask again for a slice from beyond the cut."""
+    sign = rf"job {job}: range \d+ was finished after node (\d+) was asked again"
+    return any(
+        {owner.machine, bed.nodes[int(origin)].machine} == set(pair)
+        for owner in bed.on(*pair)
+        for origin in re.findall(sign, bed.log(owner))
+    )
+
+
+def brief_cut_among_many_origins(bed: Testbed, client: Client) -> None:
+    load = Load(client, 1, list(USUAL_SHAPES), 128 << 10)
+    with ThreadPoolExecutor(2) as pool:
+        users = [pool.submit(load.submitter, 0), pool.submit(load.reader, 0)]
+        try:
+            job, pair = cut_in_mid_job(bed, client)
+        finally:
+            load.over.set()
+        for user in users:
+            user.result()
+    learn_verdicts(client)
+    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+    expect_table(client, "t", job)
+    await_repair(bed, client)
+    lose_power_and_machine(bed, client, pair[0], Random(0))
+    expect_table(client, "t", job)
+    for table in TABLES:
+        client.cat(table)
+    expect(asked_across(bed, job, pair), "no range was finished after asking again")
+
+
+CASES: dict[str, Scenario] = {"brief_cut_among_many_origins": brief_cut_among_many_origins}
