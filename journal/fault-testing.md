@@ -227,3 +227,6 @@ arrived, and the packing effort only chooses a codec. These points come from rea
   a node, and bytes that a called-off attempt drew twice are counted but blamed on nobody.
 - A range's own note of its sorting bytes leaves out the failed call, which overstates what is left for races. The
   report's counters come from the sockets and include it.
+
+The changed trigger of `brief_cut_among_many_origins` was read by the author of the retry, who did not write the test. It
+changes only when the cut starts, and the case still fails unless a range was finished by asking again across the cut.

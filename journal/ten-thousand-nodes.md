@@ -18,6 +18,9 @@ one core of a shared AMD EPYC, one run each. Sockets, parsing, heartbeats and et
 | From the loss to commit | 777 s | stopped after 2 min | 27.9 s (3.6%) | 415 ms | 163,315 | 23.7 MB |
 | Mirror | 995 s | stopped after 2 min | 5.9 s (0.6%) | 1,560 ms | 138,909 | 2.5 MB |
 
+Release 0.2.0 cuts the same job into 152,587 ranges. Its leader was busy 0.3, 3.8, 4.9 and 0.8% of those phases, in one
+run on a loaded machine.
+
 At commit the leader's list of files takes 172 MiB, the plan 358 KiB (with synthetic 16-byte splitters) and the
 manifest 1.7 MiB (with most of its totals zero; real ones take about 15 B more a range).
 

@@ -8,7 +8,7 @@ of samples, and the coordinator under a quarter of a core.
 label, and checks each output. The nodes had 16 cores of a 32-core AMD EPYC, whose load from other work was 80 to 90
 as each run began, so times are upper limits. One run each, over loopback without TLS.
 
-![Growth with node count](../docs/scale.svg)
+The figures here are of release 0.1.0. [docs/performance.md](../docs/performance.md#many-nodes-on-one-machine) has today's.
 
 | Nodes | 16 | 64 | 256 | 1,000 |
 |---|---|---|---|---|

@@ -94,7 +94,7 @@ Preferring the origin with fewest open calls lost with five ranges at once (14.5
 
 ## The rehearsal, on 300 machines
 
-Single runs, on machines as above, at several commits of the same afternoon.
+Single runs, on machines as above, at several commits on the way to 0.2.0.
 
 | Job | Seconds | Wire / N | Checked |
 |---|---|---|---|
