@@ -230,3 +230,5 @@ arrived, and the packing effort only chooses a codec. These points come from rea
 
 The changed trigger of `brief_cut_among_many_origins` was read by the author of the retry, who did not write the test. It
 changes only when the cut starts, and the case still fails unless a range was finished by asking again across the cut.
+
+Seeds 1 to 1,000 were then run once at 44b1455, and all passed: 31,926 jobs, of which 29,687 committed.
