@@ -83,7 +83,8 @@ The origin packs the slice first and looks at its ledger afterwards, so the boun
 | 16 nodes, 8 GB, 100 Mbit/s | 14.1 s, 0.240 N, 0.19 D | 13.3 s, 0.233 N, 0.47 D |
 | 96 nodes on 16 cores, 12 GB, 16 Mbit/s | 29.8 s, 0.244 N | 26.8 s, 0.239 N |
 
-At 16 nodes the gain is 6%, and sorting bytes would pass their goal of 0.41 D. So whole keys start above 24 origins.
+The heads of the first row are release 0.1.0; with the new window they took 13.8 s. So at 16 nodes the gain is 3 to 6%,
+and sorting bytes would pass their goal of 0.41 D. So whole keys start above 24 origins.
 That threshold is a choice, not a measured crossover.
 
 The window of calls changed with it. It counts expected bytes, not calls, and widens by the share of time that calls
@@ -91,6 +92,9 @@ wait at origins. At 10 Mbit/s, sizing it by the link's rate cut resent segments 
 windows of 130, 200, 300, 500 and 800 KB took 14.7, 14.8, 14.0, 15.4 and 15.2 s, and packets of 24 KB did not help.
 Preferring the origin with fewest open calls lost with five ranges at once (14.5 against 14.1 s) and won with eight
 (13.6 s). Runs of one setting differed by up to 20%, so these choices are weakly supported.
+
+Large ranges are limited to three at once, because five of 150 MB spilled at both ends. Its gain is unknown: the one run
+with it, on CDX lines below, also had folded lines.
 
 ## The rehearsal, on 300 machines
 
