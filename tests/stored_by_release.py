@@ -1,6 +1,6 @@
 """Writes the data folders that test_upgrade.py opens. Run it once for each release, with that binary:
 
-PREFIXSORT_BINARY=prefixsort-0.1.0 /usr/bin/python3 tests/stored_by_release.py
+PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 """
 
 import json
@@ -21,6 +21,18 @@ TABLES = {
     "spread-unique": (["--mirror", "never", "--optimize", "cpu", "-u"], sorted(set(KEYS))),
     "mirrored": (["--mirror", "before-commit", "--part-size", "200K"], sorted(KEYS)),
 }
+# From 0.2.0 on. Enough for a job to train text models, with which its spares are packed on their way.
+CDX_HEADER = b" CDX N b a m s k r M S V g\n"
+CDX_KEYS = [
+    b"org,host%d)/%s 2026%010d https://www.host%d.org/%s text/html 200 %s - - %d crawl.warc.gz"
+    % (at % 5, path, at % 13, at % 5, path, b"DIGEST23" * (40 + at % 3), at % 11)
+    for at in range(3000)
+    for path in [b"page/%d.html" % (at * at % 3001)]
+]
+CDX_TABLES = {
+    "cdx-spread": (["--mirror", "never", "--part-size", "200K"], sorted(CDX_KEYS)),
+    "cdx-mirrored": (["--mirror", "before-commit"], sorted(CDX_KEYS)),
+}
 
 
 def fill(cluster):
@@ -29,10 +41,19 @@ def fill(cluster):
     for table, (options, _) in TABLES.items():
         cluster.run("submit", table, "--local", cluster.inputs / "{node}", *options)
     cluster.run("load", "loaded", stdin=as_lines(KEYS))
+    cluster.run("load", "cdx-loaded", stdin=CDX_HEADER + as_lines(CDX_KEYS))
+    for at, node in enumerate(NODES):
+        (cluster.inputs / node).write_bytes(as_lines(CDX_KEYS[at :: len(NODES)]))
+    for table, (options, _) in CDX_TABLES.items():
+        cluster.run("submit", table, "--local", cluster.inputs / "{node}", *options)
+    assert any("CDX lines were folded" in cluster.log(node) for node in NODES), "the jobs had no models"
     cluster.run("submit", "removed", stdin=b"key\n")
     cluster.run("rm", "removed")
-    job = cluster.json("ls", "mirrored", "--json")["job"]
-    wait_until(lambda: not list(cluster.folder.glob(f"*/data/{job}/run-*")), "the runs to be freed")
+    jobs = [cluster.json("ls", table, "--json")["job"] for table in ["mirrored", "cdx-mirrored"]]
+    wait_until(
+        lambda: not [run for job in jobs for run in cluster.folder.glob(f"*/data/{job}/run-*")],
+        "the runs to be freed",
+    )
 
 
 def main():

@@ -7,7 +7,9 @@ import tarfile
 import pytest
 from cluster_fixture import wait_until
 from sorted_keys import read, table_names
-from stored_by_release import ARCHIVES, KEYS, TABLES
+from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, TABLES
+
+RELEASES = {"0.1.0": TABLES, "0.2.0": TABLES | CDX_TABLES}
 
 
 def restore(cluster, archive, lost):
@@ -28,11 +30,12 @@ def restore(cluster, archive, lost):
 
 
 @pytest.mark.parametrize("lost", [None, "n0", "n3"])
-@pytest.mark.parametrize("release", ["0.1.0"])
+@pytest.mark.parametrize("release", RELEASES)
 def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
-    assert sorted(table_names(cluster)) == sorted(TABLES)
-    for table, (_, keys) in TABLES.items():
+    tables = RELEASES[release]
+    assert sorted(table_names(cluster)) == sorted(tables)
+    for table, (_, keys) in tables.items():
         assert read(cluster, table) == keys
         assert read(cluster, table, "--prefix", "org,host3") == [
             k for k in keys if k.startswith(b"org,host3")
@@ -44,6 +47,9 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
         assert cluster.json("job", "report", listing["job"])["state"] == "committed"
     cluster.run("submit", "again", "--dataset", "loaded")
     assert read(cluster, "again") == sorted(KEYS)
+    if release != "0.1.0":
+        cluster.run("submit", "again", "--dataset", "cdx-loaded", "--skip-cdx-header")
+        assert read(cluster, "again") == sorted(CDX_KEYS)
     wait_until(lambda: not any(t["at_risk"] for t in cluster.json("ls", "--json")["tables"]), "the repair")
-    for table in TABLES:
+    for table in tables:
         cluster.run("verify", table)
