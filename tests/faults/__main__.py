@@ -35,6 +35,7 @@ def parse() -> argparse.Namespace:
     add("--nodes", type=int, help="by default 3 to 8, by seed")
     add("--machines", type=int, help="by default one for each of --nodes")
     add("--rounds", type=int, default=4, help="of one or two faults each")
+    add("--outages", action="store_true", help="in place of the rounds, whole machines fail for long")
     add("--job-kib", type=int, default=2048, help="the largest input")
     add("--shapes", nargs="+", choices=SHAPES, default=USUAL_SHAPES, help="of the seeds' keys")
     add("--binary", default=os.environ.get("PREFIXSORT_BINARY", str(REPOSITORY / "build" / "prefixsort")))

@@ -1,6 +1,7 @@
 """One seeded run: load under faults, then healing, then the worst moment that the promises cover."""
 
 import shutil
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
@@ -16,15 +17,18 @@ READERS = 2
 
 
 def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, shapes: list[str], job_bytes: int) -> None:
-    dice = Random(f"ending {seed}")
     # With faults on one machine alone, reads and jobs must succeed throughout.
     lone = client.must_succeed = seed % 3 == 0
-    load = Load(client, seed, shapes, job_bytes)
+    run_under_load(Load(client, seed, shapes, job_bytes), lambda: Nemesis(bed, seed, lone).run(rounds))
+
+
+def run_under_load(load: Load, make_trouble: Callable[[], None], more_tables: Iterable[str] = ()) -> None:
+    client, bed, dice = load.client, load.client.bed, Random(f"ending {load.seed}")
     with ThreadPoolExecutor(SUBMITTERS + READERS) as pool:
         users = [pool.submit(load.submitter, number) for number in range(SUBMITTERS)]
         users += [pool.submit(load.reader, number) for number in range(READERS)]
         try:
-            Nemesis(bed, seed, lone).run(rounds)
+            make_trouble()
         finally:
             load.over.set()
         client.await_everyone()
@@ -33,14 +37,14 @@ def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, shapes: list[
     client.must_succeed = True
     learn_verdicts(client)
     await_repair(bed, client)
-    lost = commit_and_lose_all(bed, client, dice, shapes, job_bytes)
-    for table in (*TABLES, "last"):
+    lost = commit_and_lose_all(bed, client, dice, load.shapes, load.job_bytes)
+    for table in (*TABLES, "last", *more_tables):
         client.ls(table)
         client.cat(table)
     for job in jobs_of(client):
         client.job("report", job)
     # Readers' pins take half a minute to lapse, so only some runs wait for this.
-    if seed % 10 == 9:
+    if load.seed % 10 == 9:
         bed.start(bed.on(lost))
         await_nothing_left(bed, client)
 

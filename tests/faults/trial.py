@@ -11,6 +11,7 @@ from pathlib import Path
 from .cases import CLUSTERS, SCENARIOS
 from .checker import Checker
 from .client import Client
+from .outages import run_outages
 from .paths import LOSS, count_paths
 from .record import Event, Stalled
 from .scenarios import Unmet
@@ -27,6 +28,8 @@ def play(bed: Testbed, name: str, options: Event) -> None:
         client.await_everyone()
         if name in SCENARIOS:
             SCENARIOS[name](bed, client)
+        elif options["outages"]:
+            run_outages(bed, client, int(name), options["shapes"], options["job_kib"] << 10)
         else:
             run_seed(bed, client, int(name), options["rounds"], options["shapes"], options["job_kib"] << 10)
     except Stalled as stall:
