@@ -40,6 +40,26 @@ took 136 s against 145 and 156 s before. From the moment of a loss it took 150 s
 The first version dropped keys below the last one read in every batch. That hid keys out of order from `verify`, and an
 existing test caught it. The filter now applies only to a batch that was asked for by key.
 
+## Memory over HTTP
+
+In a node, the merge had no bound. Each origin could send a page that overran by a whole key, and the next key with it.
+All connections shook hands at once, and a listing cut up to eight ranges at a time.
+
+| Peak of the serving node, `--memory 64M`, TLS, one run each | 0.2.0 | With a budget |
+|---|---|---|
+| 24 origins with keys of 1 MiB | 93 MiB, first byte in 0.26 s | 22 MiB, 4.3 s |
+| The same without TLS, while the table is also listed | 127 MiB | 30 MiB |
+| 300 origins with URLs, from 13 MiB | 31 MiB, 0.41 s | 17 MiB, 0.41 s |
+
+A request now names the longest key that the reader has room for. The origin stops before a longer one and tells its
+length, and the reader takes that from a budget before it asks again. So nothing arrives that has not been paid for. A
+page ends with the shortest separator, not the next key. When the budget runs out, the merge fails like any other: it is
+tried again from the last key, and the rebuilt segment races it. The command line has no such budget.
+
+Two ways to merge any keys in bounded memory were not built. Spooling every slice to tapes is what the rebuild already
+does, through a link of the same speed. Dropping the largest keys and fetching them again takes time that grows with the
+square of the origins.
+
 ## Left
 
 A read that starts while there is no leader waits for the election, as does one that needs to learn where the spread

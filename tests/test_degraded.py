@@ -59,6 +59,17 @@ def test_a_lost_range_is_read_without_being_rebuilt(cluster, tmp_path, fault, op
     assert Api(cluster).open("GET", "/v1/tables/t/keys").read() == as_lines(keys)
 
 
+def test_keys_longer_than_a_page_are_merged_over_http(cluster):
+    keys = urls(3_000) + [b"org,host%d)/" % number + b"long" * 25_000 for number in range(40)]
+    random.Random(1).shuffle(keys)
+    submit(cluster, "t", "--mirror", "never", keys=keys)
+    victim = victim_of(cluster, "t")
+    api = Api(cluster, node=int(cluster.leader()[1:]))
+    prevent_rebuilds(cluster)
+    cluster.destroy(victim)
+    assert api.get("/v1/tables/t/keys") == as_lines(sorted(keys))
+
+
 def test_a_rebuild_after_commit_counts_as_mirror_bytes(cluster):
     report = submit(cluster, "t", "--mirror", "never", keys=KEYS)
     assert report["bytes"]["mirror"] == 0

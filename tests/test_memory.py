@@ -3,13 +3,15 @@
 import json
 import random
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from cluster_fixture import wait_until
 from hostile_keys import FAMILIES
+from http_client import Api
 from placed_input import deal, place, random_bytes, sort_placed
-from sorted_keys import urls
+from sorted_keys import as_lines, urls
 
 LIMIT_BYTES = 64 << 20
 NODES = 3
@@ -80,3 +82,23 @@ def test_many_origins_with_huge_twins_in_one_range_and_its_rebuild(make_cluster)
     wait_until(lambda: cluster.run("verify", "twins", check=False).returncode == 0, "the rebuild", 60)
     others = [node["name"] for node in report["per_node"] if node["name"] != owner]
     assert max(peak_bytes(cluster.pid(name)) for name in others) <= LIMIT_BYTES
+
+
+def test_a_lost_range_of_huge_keys_from_many_origins_is_read_over_http(make_cluster):
+    cluster = make_cluster(nodes=24, memory="64M")
+    stem = random_bytes(random.Random(1), (1 << 20) - 4)
+    keys = [stem + b"%04d" % number for number in range(3 * cluster.nodes)]
+    sort_placed(cluster, "t", deal(keys, cluster.nodes), "--part-size", "8M")
+    owners = {node for part in cluster.json("ls", "t", "--json")["parts"] for node in part["nodes"]}
+    lost = max(owners)
+    server = next(node for node in range(cluster.nodes) if f"n{node}" not in {*owners, cluster.leader()})
+    api = Api(cluster, node=server)
+    # Until its silence has been noticed, the spread copy is all that there is to read.
+    cluster.pause(lost)
+
+    with ThreadPoolExecutor() as readers:
+        table, text = readers.map(api.get, ["/v1/tables/t", "/v1/tables/t/keys"])
+    assert sum(part["keys"] for part in table["parts"]) == len(keys)
+    assert text == as_lines(keys)
+    assert peak_bytes(cluster.pid(f"n{server}")) <= LIMIT_BYTES
+    cluster.resume(lost)

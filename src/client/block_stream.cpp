@@ -56,7 +56,7 @@ bool BlockStream::next(Batch& batch) {
   call_.reset();
   last_wait_ms_ = steady_ms() - started_ms_;
   if (!spread_ && last_wait_ms_ < kGrowBelowWaitMs)
-    batch_bytes_ = std::min(2 * batch_bytes_, options_.max_batch_bytes);
+    batch_bytes_ = std::min(2 * batch_bytes_, table_.client().read_budget().batch_bytes);
 
   batch = std::exchange(batch_, {});
   if (place_.ordinal) slice().begin = std::clamp(*place_.ordinal, slice().begin, slice().end);
@@ -104,7 +104,7 @@ bool BlockStream::try_spread_copy() {
     spread_.reset();
     return true;
   } catch (const Error&) {
-    // If the segments are out of reach too, their call will say so.
+    // If the segments are out of reach too, their call will say so, or wait for a rebuilt one.
     spread_.reset();
     next_spread_ms_ = steady_ms() + kSpreadRetryMs;
     return false;
@@ -121,10 +121,8 @@ void BlockStream::merge_batch() {
   const bool is_piece = wanted.end - wanted.begin < table_.whole(wanted.range).end;
   const Place start = !place_.ordinal && is_piece ? Place{"", 0} : place_;
   if (!spread_) {
-    spread_.emplace(table_, SpreadCursor::Options{wanted.range,
-                                                  {start.from, bounds().to},
-                                                  size_t{4} * options_.max_batch_bytes,
-                                                  [this] { race_segments(); }});
+    spread_.emplace(
+        table_, SpreadCursor::Options{wanted.range, {start.from, bounds().to}, [this] { race_segments(); }});
   }
   BlockEncoder block(kFirstBatchBytes);
   while (!block.is_full() && spread_->next()) block.add(spread_->entry());

@@ -9,7 +9,6 @@ struct ReadOptions {
   std::vector<Slice> slices;  // in order, and none empty
   KeyBounds bounds;
   NodeId only_holder = kNoNode;  // see CopyCall
-  uint32_t max_batch_bytes = 2 << 20;
 };
 
 // Stored blocks that have passed their checksums. They may start before the wanted keys, and end after them.

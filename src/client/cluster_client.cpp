@@ -128,8 +128,11 @@ class ClusterClient::LeaderCall {
   int64_t disk_blamed_last_ms_ = 0;
 };
 
-ClusterClient::ClusterClient(ClusterFile cluster)
-    : cluster_(std::move(cluster)), next_informant_(random_id() >> 1), network_(client_options(cluster_)) {}
+ClusterClient::ClusterClient(ClusterFile cluster, std::shared_ptr<ReadBudget> read_budget)
+    : cluster_(std::move(cluster)),
+      read_budget_(std::move(read_budget)),
+      next_informant_(random_id() >> 1),
+      network_(client_options(cluster_)) {}
 
 std::string ClusterClient::node_name(NodeId node) const {
   return node < cluster_.nodes.size() ? cluster_.nodes[node].name : fmt::format("node {}", node);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "catalog/cluster_file.h"
+#include "client/read_budget.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -17,10 +18,12 @@ struct AskOptions {
 // A client's connections to a cluster. Thread-safe.
 class ClusterClient {
  public:
-  explicit ClusterClient(ClusterFile cluster);
+  explicit ClusterClient(ClusterFile cluster,
+                         std::shared_ptr<ReadBudget> read_budget = std::make_shared<ReadBudget>());
 
   const ClusterFile& cluster() const { return cluster_; }
   Network& network() { return network_; }
+  ReadBudget& read_budget() const { return *read_budget_; }
   // Also for nodes that joined after the cluster file was read.
   std::string node_name(NodeId node) const;
   std::string machine_name(NodeId node) const;
@@ -37,6 +40,7 @@ class ClusterClient {
   std::string ask_leader(const pb::Request& request, const AskOptions& options);
 
   ClusterFile cluster_;
+  std::shared_ptr<ReadBudget> read_budget_;
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<uint64_t> next_informant_;
   std::atomic<bool> ever_answered_ = false;

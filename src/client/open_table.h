@@ -46,9 +46,13 @@ class OpenTable {
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
 
+  // Held while a range is read only to find its parts, so that a listing takes the memory of one read.
+  std::mutex& cutting() { return cutting_; }
+
  private:
   ClusterClient& client_;
   mutable std::mutex mutex_;
+  std::mutex cutting_;
   pb::TableView view_;
   std::map<NodeId, double> delays_;
   Pin pin_;

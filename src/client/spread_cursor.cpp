@@ -1,6 +1,7 @@
 #include "client/spread_cursor.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "protocol/ids.h"
 
@@ -12,57 +13,102 @@ constexpr size_t kFirstRoundBytes = 64 << 10;
 constexpr size_t kLeastPageBytes = 1 << 10;
 constexpr size_t kMostPageBytes = 256 << 10;
 constexpr int64_t kPageTimeoutMs = 30'000;
+constexpr size_t kLeastKeyBytes = 256;
+constexpr size_t kCallBytes = 1 << 10;
+constexpr size_t kHandshakeBytes = 64 << 10;  // of TLS, while it lasts
+// A file has a page in use and one on its way, and each may overrun by a key. Besides, it has the start of
+// the page after those, and its current key in a buffer of up to twice that size.
+constexpr size_t kPagesHeld = 2;
+constexpr size_t kKeysHeld = 5;
 
 }  // namespace
 
-SpreadCursor::Pages::Pages(ClusterClient& client, NodeId node, const pb::FileName& name,
-                           const Options& options, size_t files)
-    : node_(node),
+SpreadCursor::Pages::Pages(SpreadCursor& merge, Network& network, NodeId node, const pb::FileName& name)
+    : merge_(merge),
+      node_(node),
       name_(name),
-      bounds_(options.bounds),
-      max_page_bytes_(std::clamp(options.round_bytes / files, kLeastPageBytes, kMostPageBytes)),
-      calls_(client.network(), options.check) {
-  request(bounds_.from, std::max(kFirstRoundBytes / files, kLeastPageBytes));
+      max_key_bytes_(merge.sizes_.max_key_bytes),
+      calls_(network, merge.options_.check) {
+  request(merge.options_.bounds.from, merge.sizes_.first_page_bytes);
 }
 
 void SpreadCursor::Pages::request(const std::string& from, size_t page_bytes) {
-  page_bytes_ = std::min(page_bytes, max_page_bytes_);
+  page_bytes_ = std::min(page_bytes, merge_.sizes_.max_page_bytes);
   pb::Request request;
   pb::ReadKeys& read = *request.mutable_read_keys();
   *read.mutable_name() = name_;
   read.mutable_bounds()->set_from(from);
-  if (bounds_.to) read.mutable_bounds()->set_to(*bounds_.to);
+  if (const auto& to = merge_.options_.bounds.to) read.mutable_bounds()->set_to(*to);
   read.set_max_bytes(static_cast<uint32_t>(page_bytes_));
+  read.set_max_key_bytes(static_cast<uint32_t>(max_key_bytes_));
   calls_.start(0, node_, request, {.timeout_ms = kPageTimeoutMs});
 }
 
-bool SpreadCursor::Pages::turn_page() {
-  if (calls_.in_flight() == 0) return false;
-  const auto page = parse<pb::KeyPage>(calls_.next_success().reply.body);
-  if (page.block().empty()) return false;
-  if (page.has_next()) request(page.next(), 2 * page_bytes_);
-  check_block(page.block());
-  block_.load(page.block());
-  return true;
+void SpreadCursor::Pages::await() {
+  if (calls_.in_flight() > 0) arrived_ = parse<pb::KeyPage>(calls_.next_success().reply.body);
 }
 
-SpreadCursor::SpreadCursor(OpenTable& table, Options options) : options_(std::move(options)) {
+bool SpreadCursor::Pages::turn_page() {
+  for (await(); arrived_; await()) {
+    const pb::KeyPage page = std::move(*arrived_);
+    arrived_.reset();
+    if (page.next_key_bytes() > max_key_bytes_) {
+      const size_t max_key_bytes = std::bit_ceil<size_t>(page.next_key_bytes());
+      merge_.memory_.take(kKeysHeld * (max_key_bytes - max_key_bytes_));
+      max_key_bytes_ = max_key_bytes;
+    }
+    if (page.has_next()) request(page.next(), 2 * page_bytes_);
+    if (page.block().empty()) continue;
+    check_block(page.block());
+    block_.load(page.block());
+    return true;
+  }
+  return false;
+}
+
+SpreadCursor::SpreadCursor(OpenTable& table, Options options)
+    : options_(std::move(options)), memory_(table.client().read_budget()) {
   const pb::SpreadView view = table.locate_spread(options_.range, options_.check);
   KeyBounds& bounds = options_.bounds;
   bounds.from = std::max(bounds.from, view.bounds().from());
   ends_at_bound_ = bounds.to && (!view.bounds().has_to() || *bounds.to < view.bounds().to());
   if (!ends_at_bound_ && view.bounds().has_to()) bounds.to = view.bounds().to();
 
+  open_files(table, view);
+  tree_ = LoserTree<Pages>(pointers_to(files_));
+  unique_ = table.layout().unique();
+}
+
+void SpreadCursor::open_files(OpenTable& table, const pb::SpreadView& view) {
   const Ids sources = to_ids(view.sources());
   spares_ = view.spares().size();
+  const size_t files = std::max<size_t>(spares_ + sources.size(), 1);
+
+  // A third of what is free, so that there is room for long keys and for other readers.
+  ReadBudget& budget = table.client().read_budget();
+  const size_t share_bytes = static_cast<size_t>(budget.merge_bytes) / 3;
+  const size_t round_bytes = std::min(size_t{4} * budget.batch_bytes, share_bytes / 2 / kPagesHeld);
+  sizes_ = {
+      .first_page_bytes = std::max(kFirstRoundBytes / files, kLeastPageBytes),
+      .max_page_bytes = std::clamp(round_bytes / files, kLeastPageBytes, kMostPageBytes),
+      .max_key_bytes = std::clamp<size_t>(share_bytes / 2 / kKeysHeld / files, kLeastKeyBytes, kMaxKeyBytes)};
+  const KeyBounds& bounds = options_.bounds;
+  const size_t call_bytes = kCallBytes + bounds.from.size() + (bounds.to ? bounds.to->size() : 0);
+  memory_.take(files *
+               (call_bytes + (kPagesHeld * sizes_.max_page_bytes) + (kKeysHeld * sizes_.max_key_bytes)));
+
+  // A first call may need a new connection, so only some are open at a time.
+  const size_t window = std::clamp<size_t>(share_bytes / 2 / kHandshakeBytes, 1, files);
+  MergeShare handshakes(budget);
+  handshakes.take(window * kHandshakeBytes);
   const auto open = [&](NodeId node, const pb::FileName& name) {
-    files_.emplace_back(table.client(), node, name, options_, spares_ + sources.size());
+    if (files_.size() >= window) files_[files_.size() - window].await();
+    files_.emplace_back(*this, table.client().network(), node, name);
   };
   for (const pb::TableView::Placed& spare : view.spares()) open(spare.node(), spare.name());
   for (const uint64_t source : sources)
     open(origin_of(source), file_name(table.summary().job(), pb::KIND_SOURCE, source));
-  tree_ = LoserTree<Pages>(pointers_to(files_));
-  unique_ = table.layout().unique();
+  for (Pages& file : files_) file.await();
 }
 
 bool SpreadCursor::next() {

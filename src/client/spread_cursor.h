@@ -9,13 +9,13 @@
 namespace prefixsort {
 
 // Reads a range without its segment, by merging pages of its spares and of the other origins' runs. Only
-// the wanted keys travel, once, straight to the reader. It is of no use after it has thrown.
+// the wanted keys travel, once, straight to the reader. All that it holds is first taken from the client's
+// budget, and it throws if that runs out. It is of no use after it has thrown.
 class SpreadCursor {
  public:
   struct Options {
     size_t range = 0;
     KeyBounds bounds;
-    size_t round_bytes = 0;       // the most for one page from every file
     std::function<void()> check;  // called while waiting, and may throw to stop
   };
   SpreadCursor(OpenTable& table, Options options);
@@ -31,7 +31,9 @@ class SpreadCursor {
   // The keys of one file, fetched a page ahead.
   class Pages {
    public:
-    Pages(ClusterClient& client, NodeId node, const pb::FileName& name, const Options& options, size_t files);
+    Pages(SpreadCursor& merge, Network& network, NodeId node, const pb::FileName& name);
+    // Waits for the page that has been asked for.
+    void await();
     bool next() { return block_.next() || turn_page(); }
     const Entry& entry() const { return block_.entry(); }
 
@@ -39,16 +41,28 @@ class SpreadCursor {
     void request(const std::string& from, size_t page_bytes);
     bool turn_page();
 
+    SpreadCursor& merge_;
     NodeId node_;
     pb::FileName name_;
-    const KeyBounds& bounds_;
-    size_t max_page_bytes_;
     size_t page_bytes_ = 0;
+    size_t max_key_bytes_;
     Calls calls_;
+    std::optional<pb::KeyPage> arrived_;
     BlockDecoder block_;
   };
 
+  // What each file may hold, at first.
+  struct Sizes {
+    size_t first_page_bytes = 0;
+    size_t max_page_bytes = 0;
+    size_t max_key_bytes = 0;
+  };
+
+  void open_files(OpenTable& table, const pb::SpreadView& view);
+
   Options options_;
+  MergeShare memory_;
+  Sizes sizes_;
   bool ends_at_bound_ = false;
   bool unique_ = false;
   size_t spares_ = 0;  // they come first among the files

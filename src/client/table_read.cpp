@@ -18,12 +18,9 @@ std::vector<Slice> slices_of(OpenTable& table, const Selection& selection) {
 
 }  // namespace
 
-TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
-                     uint32_t max_batch_bytes)
+TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection)
     : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part),
-      cursor_(table_, {.slices = slices_of(table_, selection),
-                       .bounds = bounds_of(selection),
-                       .max_batch_bytes = max_batch_bytes}) {}
+      cursor_(table_, {.slices = slices_of(table_, selection), .bounds = bounds_of(selection)}) {}
 
 void TableRead::write_lines(const std::function<void(std::string_view)>& write) {
   constexpr size_t kPieceBytes = 64 << 10;

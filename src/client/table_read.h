@@ -14,8 +14,7 @@ struct Selection {
 // An open table, and a cursor over the selected keys.
 class TableRead {
  public:
-  TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
-            uint32_t max_batch_bytes = ReadOptions().max_batch_bytes);
+  TableRead(ClusterClient& client, const std::string& name, const Selection& selection);
 
   const pb::TableSummary& summary() const { return table_.summary(); }
   // Hands over the keys as lines, in pieces of bounded size however often a key repeats.

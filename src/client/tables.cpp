@@ -60,7 +60,8 @@ pb::PartSizes fetch_part_sizes(OpenTable& table, size_t range, uint64_t first, N
   pb::Request request;
   request.mutable_read_parts()->set_first(first);
   CopyCall call(table, range, request, holder);
-  for (call.start_waiting(); !call.wants_spread_copy();) {
+  std::unique_lock cutting(table.cutting(), std::defer_lock);
+  for (call.start_waiting(); !call.wants_spread_copy() || !cutting.try_lock();) {
     if (call.poll(accept)) return sizes;
   }
 

@@ -14,6 +14,8 @@ constexpr int64_t kIdleClientMs = 60'000;
 constexpr auto kWaitForTurn = std::chrono::seconds(10);
 constexpr uint64_t kNodeBytesPerTurn = 32 << 20;
 constexpr uint64_t kMostTurns = 32;
+constexpr uint32_t kBatchBytes = 256 << 10;
+constexpr uint64_t kLeastMergeBytes = 6 << 20;  // enough for a thousand origins
 
 }  // namespace
 
@@ -21,7 +23,10 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self)
     : cluster_path_(cluster.path),
       scratch_(cluster.nodes.at(self).dir),
       token_(cluster.token()),
-      free_turns_(std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns)) {}
+      free_turns_(std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns)) {
+  read_budget_->batch_bytes = kBatchBytes;
+  read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
+}
 
 bool Gateway::accepts(const std::string& authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
@@ -36,7 +41,7 @@ std::shared_ptr<ClusterClient> Gateway::client() {
   last_used_ms_ = steady_ms();
   const auto written = std::filesystem::last_write_time(cluster_path_);
   if (client_ && written == cluster_written_) return client_;
-  client_ = std::make_shared<ClusterClient>(ClusterFile::load(cluster_path_));
+  client_ = std::make_shared<ClusterClient>(ClusterFile::load(cluster_path_), read_budget_);
   cluster_written_ = written;
   return client_;
 }

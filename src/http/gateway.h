@@ -7,7 +7,7 @@
 namespace prefixsort {
 
 // What the requests at one node share: a client of the cluster, which exists only while requests come,
-// and a limit on the transfers that need much memory. Thread-safe.
+// and limits on the transfers of keys and their memory. Thread-safe.
 class Gateway {
  public:
   Gateway(const ClusterFile& cluster, NodeId self);
@@ -29,6 +29,7 @@ class Gateway {
   Path cluster_path_;
   Path scratch_;
   std::string token_;
+  std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
   std::mutex mutex_;
   std::condition_variable turn_freed_;
   uint64_t free_turns_;

@@ -8,8 +8,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint32_t kMaxBatchBytes = 256 << 10;
-
 void list(const ApiCall& call) { call.answer(tables_json(list_tables(call.client))); }
 
 void list_parts(const ApiCall& call) {
@@ -26,7 +24,7 @@ void remove(const ApiCall& call) {
 // The head waits for the first keys, so that a read that cannot start gets a status that says so.
 void stream(const ApiCall& call, const Selection& selection) {
   const Gateway::Turn turn = call.gateway.take_turn();
-  TableRead read(call.client, call.names[0], selection, kMaxBatchBytes);
+  TableRead read(call.client, call.names[0], selection);
   const auto write = [&](std::string_view lines) {
     if (!call.connection.has_responded()) {
       call.connection.start_stream(

@@ -6,12 +6,19 @@ namespace prefixsort {
 namespace {
 
 template <typename Cursor>
-pb::KeyPage fill_page(Cursor keys, size_t max_bytes) {
+pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes) {
   BlockEncoder block(max_bytes);
   bool more = keys.next();
-  for (; more && (block.is_empty() || !block.is_full()); more = keys.next()) block.add(keys.entry());
+  const auto fits = [&] {
+    return keys.entry().key.size() <= request.max_key_bytes() && (block.is_empty() || !block.is_full());
+  };
+  for (; more && fits(); more = keys.next()) block.add(keys.entry());
   pb::KeyPage page;
-  if (more) page.set_next(std::string(keys.entry().key));
+  if (more) {
+    const Entry& next = keys.entry();
+    page.set_next(block.is_empty() ? request.bounds().from() : std::string(next.key.substr(0, next.lcp + 1)));
+    page.set_next_key_bytes(static_cast<uint32_t>(next.key.size()));
+  }
   if (!block.is_empty()) block.finish_block(Codec::kBalanced, *page.mutable_block());
   return page;
 }
@@ -51,8 +58,9 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.guard(name, [&] {
     if (name.kind() == pb::KIND_SOURCE)
-      return fill_page(SliceCursor(node.store.open_runs(name), bounds), max_bytes);
-    return fill_page(KeyFileCursor(KeyFile(node.store.open(name)), bounds.from, bounds.to), max_bytes);
+      return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
+    return fill_page(KeyFileCursor(KeyFile(node.store.open(name)), bounds.from, bounds.to), request,
+                     max_bytes);
   });
 }
 
