@@ -1,189 +1,247 @@
-// Compares three ways to find the order, in bytes. Owner-driven ties and whole keys run the product's own
-// exchange. Hashed prefix doubling (Bingmann, Sanders, Schimek, 2020) is modelled on the same keys, ranges
-// and packets. None uses a trained model.
+// One node of a small cluster that sorts in one of three ways. bench/heads_rivals.py starts and times it.
 //
-//   heads_rivals FILE ORIGINS RANGES
+//   heads_rivals WAY NODE NODES RANGES HOST FOLDER FILE...
+//
+//   ties     the product's exchange: the owner asks for more of tied heads
+//   hashedL  hashed prefix doubling from L bytes on, and then heads and tails
+//   wordsL   the same, but a head goes on to the end of its word, which packs better
+//   whole    whole front-coded keys, all counted as sorting
+//
+// All share the sorter, splitters, model, packets, network and merge. The node takes turns with its driver:
+// it prints a line, and waits for one. Only the exchange lies between "ready" and "done".
 
-#include <bit>
-#include <numeric>
-#include <unordered_map>
+#include <iostream>
+#include <regex>
+#include <sstream>
 
-#include "base/test_folder.h"
-#include "dealt_keys.h"
+#include "base/usage.h"
+#include "exchange/origin_slice.h"
 #include "exchange/range_pull.h"
-#include "exchange/test_channel.h"
+#include "exchange/training.h"
+#include "hashed_prefixes.h"
+#include "sorter/runs.h"
 
 namespace prefixsort {
 namespace {
 
-struct Cost {
-  uint64_t sort_bytes = 0;
-  uint64_t tail_bytes = 0;
-  unsigned rounds = 0;
-};
-using Lengths = std::vector<std::vector<size_t>>;  // of each origin's heads; 0 while undecided
+constexpr size_t kPacketBytes = 64 << 10;
+constexpr size_t kModelBytes = 32 << 10;
+constexpr size_t kRangesAtOnce = 5;
 
-// Rice coding, the usual form of Golomb's, of the gaps between sorted hashes below `limit`.
-uint64_t golomb_bits(const std::vector<uint64_t>& hashes, uint64_t limit) {
-  if (hashes.empty()) return 0;
-  const auto low_bits = static_cast<unsigned>(std::bit_width((limit / hashes.size()) | 1) - 1);
-  uint64_t bits = 0;
-  uint64_t last = 0;
-  for (const uint64_t hash : hashes) bits += 1 + low_bits + ((hash - std::exchange(last, hash)) >> low_bits);
-  return bits;
+std::string take_turn(const std::string& said) {
+  std::cout << said << '\n' << std::flush;
+  std::string heard;
+  if (!std::getline(std::cin, heard)) std::_Exit(0);
+  return heard;
 }
 
-class Rivals {
+size_t first_hashed_bytes(const std::string& way) {
+  if (way == "ties" || way == "whole") return 0;
+  std::smatch match;
+  if (!std::regex_match(way, match, std::regex("(?:hashed|words)([1-9][0-9]*)")))
+    fail(Fault::kUsage, "no way {}", way);
+  return std::stoul(match[1]);
+}
+
+class RivalNode {
  public:
-  Rivals(const DealtKeys& keys, size_t ranges) : keys_(keys) {
-    for (size_t range = 1; range < ranges; ++range)
-      splitters_.add(keys.all[range * keys.all.size() / ranges].key, 0);
-    for (const SortedKeys& origin : keys.origins) {
-      const Path path = folder_.new_path();
-      KeyFileWriter writer(File::create(path), {.codec = Codec::kNone});
-      for (const Entry& entry : origin) writer.add(entry);
-      writer.finish();
-      sources_.emplace_back().push_back(std::make_unique<KeyFile>(File::open(path)));
-    }
+  explicit RivalNode(const std::vector<std::string>& words)
+      : way_(words[0]),
+        first_hashed_bytes_(first_hashed_bytes(way_)),
+        self_(std::stoul(words[1])),
+        ranges_(std::stoul(words[3])),
+        folder_(words[5]),
+        mesh_(self_, std::stoul(words[2]), words[4], [this](const auto& request) { return serve(request); }) {
+    sort_input({words.begin() + 6, words.end()});
   }
 
-  Cost owner_driven() {
-    Cost cost;
-    for (size_t range = 0; range <= splitters_.size(); ++range) {
-      SegmentWriter::Options options{.bounds = Bounds::of_range(splitters_, range), .codec = Codec::kNone};
-      options.layout.set_part_bytes(1 << 30);
-      TestChannel channel(sources_, budget_, {options.bounds, {}, kMaxPacketBytes});
-      RangePull pull(channel, budget_, {}, sources_.size(), range);
-      pull.settle_order(options.bounds);
-      SegmentWriter writer(File::create(folder_.path() / "segment"), options);
-      pull.weave(writer);
-      cost.rounds = std::max(cost.rounds, pull.tie_rounds());
-      for (const auto& call : channel.calls) {
-        (call.counter == Counter::kSort ? cost.sort_bytes : cost.tail_bytes) += call.wire_bytes;
-      }
-    }
-    return cost;
-  }
+  [[noreturn]] void run() {
+    std::istringstream addresses(take_turn(std::to_string(mesh_.port())));
+    mesh_.set_addresses({std::istream_iterator<std::string>(addresses), {}});
+    const uint64_t most_hashes = share_plan();
+    const ByteCounts before = mesh_.sent();
+    take_turn("ready");
 
-  Cost whole_keys() {
-    Lengths lengths;
-    for (const SortedKeys& origin : keys_.origins) lengths.emplace_back(origin.size(), kMaxKeyBytes);
-    return send(lengths);
-  }
+    const uint64_t cpu_before_ms = process_cpu_ms();
+    const int64_t start_ms = steady_ms();
+    unsigned rounds = first_hashed_bytes_ > 0 ? hashed_->settle(mesh_, first_hashed_bytes_, most_hashes) : 0;
+    const int64_t hashing_ms = steady_ms() - start_ms;
+    if (way_.starts_with("words")) hashed_->end_heads_at_words();
+    settled_.set_value();
+    rounds += own_ranges();
+    take_turn("done");
 
-  // A wrong collision, once in 2^`spare_bits`, only doubles a head.
-  Cost hashed(unsigned spare_bits) {
-    Lengths lengths;
-    for (const SortedKeys& origin : keys_.origins) lengths.emplace_back(origin.size());
-    uint64_t bits = 0;
-    unsigned rounds = 0;
-    for (uint64_t open = keys_.all.size(); open > 0; ++rounds) {
-      open = hash_round(lengths, size_t{8} << rounds, open << spare_bits, bits);
+    const uint64_t cpu_ms = process_cpu_ms() - cpu_before_ms;
+    const auto sent = [&](Counter counter) {
+      return mesh_.sent()[static_cast<size_t>(counter)] - before[static_cast<size_t>(counter)];
+    };
+    for (;;) {
+      take_turn(fmt::format(
+          R"({{"sort": {}, "tails": {}, "prefix_sum": {}, "rounds": {}, "hashing_ms": {}, "cpu_ms": {}}})",
+          sent(Counter::kSort), sent(Counter::kReplication), print_ranges(), rounds, hashing_ms, cpu_ms));
     }
-    Cost cost = send(lengths);
-    return {cost.sort_bytes + (bits / 8), cost.tail_bytes, rounds};
   }
 
  private:
-  // Each origin sends each hash once and gets one bit back. Returns how many keys stay open.
-  uint64_t hash_round(Lengths& lengths, size_t length, uint64_t limit, uint64_t& bits) const {
-    const auto hash_of = [&](const Entry& entry) { return checksum(entry.key.substr(0, length)) % limit; };
-    std::unordered_map<uint64_t, uint64_t> counts;
-    for (size_t at = 0; at < lengths.size(); ++at) {
-      std::vector<uint64_t> hashes;
-      for (size_t index = 0; index < lengths[at].size(); ++index) {
-        const Entry& entry = keys_.origins[at][index];
-        if (lengths[at][index] != 0) continue;
-        if (entry.key.size() >= length) ++counts[hashes.emplace_back(hash_of(entry))];
-      }
-      std::ranges::sort(hashes);
-      hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
-      bits += golomb_bits(hashes, limit) + hashes.size();
-    }
-    uint64_t open = 0;
-    for (size_t at = 0; at < lengths.size(); ++at) {
-      for (size_t index = 0; index < lengths[at].size(); ++index) {
-        const Entry& entry = keys_.origins[at][index];
-        if (lengths[at][index] != 0) continue;
-        const bool collides = entry.key.size() > length && counts.at(hash_of(entry)) > 1;
-        lengths[at][index] = collides ? 0 : length;
-        open += collides ? 1 : 0;
-      }
-    }
-    return open;
+  // Hashing reads each key in every round, so the keys also stay in memory, as they do in the paper.
+  void sort_input(std::vector<Path> paths) {
+    LineReader input(open_files(std::move(paths)));
+    std::atomic<unsigned> names = 0;
+    const auto new_path = [&] { return folder_ / fmt::format("run-{}-{}", self_, names++); };
+    const RunOptions options{.memory_bytes = 256 << 20, .file = kSourceRunOptions, .new_path = new_path};
+    for (const Path& path : write_runs(input, options).paths)
+      runs_.push_back(std::make_unique<KeyFile>(File::open(path)));
+    for (SliceCursor cursor(runs_, {}); cursor.next();)
+      keys_.emplace_back(cursor.entry()).key = texts_.emplace_back(cursor.entry().key);
+    hashed_.emplace(keys_);
   }
 
-  // Heads go front-coded, and then the tails, a slice at a time.
-  Cost send(const Lengths& lengths) {
-    Cost cost;
-    Scratch scratch(budget_);
-    for (size_t at = 0; at < lengths.size(); ++at) {
-      const SortedKeys& keys = keys_.origins[at];
-      for (size_t range = 0, index = 0; range <= splitters_.size(); ++range) {
-        const Bounds bounds = Bounds::of_range(splitters_, range);
-        Tape packets(scratch);
-        PacketWriter heads(packets, kMaxPacketBytes, Codec::kSmall, nullptr);
-        PacketWriter tails(packets, kMaxPacketBytes, Codec::kSmall, nullptr);
-        for (std::string_view last = bounds.from;
-             index < keys.size() && (!bounds.to || keys[index].key < *bounds.to); ++index) {
-          const Entry& entry = keys[index];
-          const std::string_view head = entry.key.substr(0, lengths[at][index]);
-          const size_t lcp = common_prefix(head, std::exchange(last, head));
-          heads.add_number(lcp);
-          heads.add_text(head.substr(lcp));
-          if (entry.count > 1) heads.add_number(entry.count);
-          heads.end_record(entry.count > 1);
-          if (lengths[at][index] == kMaxKeyBytes) continue;
-          tails.add_text(entry.key.substr(head.size()));
-          tails.end_record(false);
-        }
-        heads.finish();
-        tails.finish();
-        cost.sort_bytes += heads.cost_bytes();
-        cost.tail_bytes += tails.cost_bytes();
-      }
+  // From the first node's keys alone, which suits shuffled input. One model serves heads and tails.
+  std::string make_plan() const {
+    pb::SharedPlan plan;
+    pb::TrainModels request;
+    request.set_max_bytes(kModelBytes);
+    pb::Models& models = *plan.mutable_models();
+    models.set_fold_cdx(train_models(runs_, request, 0).fold_cdx());
+    std::string sample;
+    std::vector<size_t> ends;
+    for (const Entry& entry : keys_) {
+      append_piece(entry.key, entry.lcp, models.fold_cdx(), sample);
+      ends.push_back(sample.size());
     }
-    return cost;
+    KeyList splitters;
+    for (size_t range = 1; range < ranges_ && !keys_.empty(); ++range)
+      splitters.add(keys_[std::ranges::lower_bound(ends, range * sample.size() / ranges_) - ends.begin()].key,
+                    0);
+    plan.set_splitters(splitters.stored());
+    models.set_heads(TextModel::train(sample, kModelBytes));
+    models.set_tails(models.heads());
+    return plan.SerializeAsString();
   }
 
-  const DealtKeys& keys_;
-  TestFolder folder_;
-  TapeBudget budget_{INT64_MAX, 64 << 10, folder_.path()};
-  KeyList splitters_;
-  std::vector<SourceRuns> sources_;
+  // This round also opens every connection. Returns the most hashes that the next can have.
+  uint64_t share_plan() {
+    const Mesh::Messages counts(mesh_.nodes(), std::to_string(hashed_->most_hashes(first_hashed_bytes_)));
+    uint64_t most_hashes = 0;
+    const Mesh::Messages plans = mesh_.round(counts, [&](const Mesh::Messages& all) {
+      for (const std::string& count : all) most_hashes += std::stoul(count);
+      return Mesh::Messages(all.size(), self_ == 0 ? make_plan() : "");
+    });
+    plan_.emplace(parse<pb::SharedPlan>(plans[0]));
+    mesh_.round(counts, std::identity());  // all bytes of the plan are now counted
+    return most_hashes;
+  }
+
+  pb::SliceReply serve(const pb::SliceRequest& request) {
+    has_settled_.wait();
+    const Bounds bounds = Bounds::of_range(plan_->splitters, request.range());
+    const bool local = request.range() % mesh_.nodes() == self_;
+    if (first_hashed_bytes_ > 0) return serve_hashed(request, bounds, local ? Codec::kNone : Codec::kSmall);
+    const auto [entry, fresh] = slices_.try_emplace(request.range(), budget_, plan_->packing, kPacketBytes);
+    OriginSlice& slice = entry->second;
+    if (fresh && local) slice.stay_local();
+    if (fresh && way_ == "whole") slice.waive_ledger();
+    if (fresh) slice.open_heads(runs_, bounds, 0);
+    return slice.answer(request);
+  }
+
+  // The owner merges as it does for ties, so a head that is too short would show here.
+  pb::SliceReply serve_hashed(const pb::SliceRequest& request, const Bounds& bounds, Codec codec) {
+    std::deque<std::string>& unsent = hashed_packets_[request.range()];
+    if (request.step() != pb::SliceRequest::NEXT_PACKET) {
+      Scratch scratch(budget_);
+      Tape packets(scratch);
+      PacketWriter out(packets, kPacketBytes, codec, plan_->packing.heads.get());
+      if (request.step() == pb::SliceRequest::HEADS) {
+        hashed_->write_heads(bounds, out);
+      } else if (request.step() == pb::SliceRequest::TAILS) {
+        hashed_->write_tails(bounds, plan_->packing.fold_cdx, out);
+      } else {
+        fail(Fault::kFailed, "hashing left a tie");
+      }
+      out.finish();
+      for (Tape::Reader reader(packets); reader.more();) unsent.emplace_back(reader.fields().sized());
+    }
+    pb::SliceReply reply;
+    if (unsent.empty()) return reply;
+    reply.set_packet(std::move(unsent.front()));
+    unsent.pop_front();
+    reply.set_more(!unsent.empty());
+    return reply;
+  }
+
+  Path segment_path(size_t range) const { return folder_ / fmt::format("segment-{}", range); }
+
+  // Returns the most tie rounds that a range took.
+  unsigned own_ranges() {
+    std::atomic<size_t> next = self_;
+    const auto own = [&] {
+      unsigned rounds = 0;
+      for (size_t range = 0; (range = next.fetch_add(mesh_.nodes())) <= plan_->splitters.size();) {
+        SegmentWriter::Options options{.bounds = Bounds::of_range(plan_->splitters, range)};
+        options.layout.set_part_bytes(1 << 30);
+        Mesh::Channel channel(mesh_, range);
+        RangePull pull(channel, budget_, plan_->packing, mesh_.nodes(), range);
+        pull.settle_order(options.bounds);
+        SegmentWriter writer(File::create(segment_path(range)), options);
+        pull.weave(writer);
+        writer.finish({});
+        rounds = std::max(rounds, pull.tie_rounds());
+      }
+      return rounds;
+    };
+    std::array<std::future<unsigned>, kRangesAtOnce> owners;
+    for (auto& owner : owners) owner = std::async(std::launch::async, own);
+    unsigned rounds = 0;
+    for (auto& owner : owners) rounds = std::max(rounds, owner.get());
+    return rounds;
+  }
+
+  // Writes the segments as text. Returns their share of D, without the LCPs across their edges.
+  uint64_t print_ranges() const {
+    uint64_t prefix_sum = 0;
+    for (size_t range = self_; range <= plan_->splitters.size(); range += mesh_.nodes()) {
+      const KeyFile segment(File::open(segment_path(range)));
+      KeyFileCursor cursor(segment);
+      std::string text;
+      for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
+        prefix_sum += prefix * entry.count;
+        for (uint64_t copy = 0; copy < entry.count; ++copy) text.append(entry.key) += '\n';
+        return true;
+      });
+      File::create(folder_ / fmt::format("part-{:06}", range)).write_at(0, text);
+    }
+    return prefix_sum;
+  }
+
+  std::string way_;
+  size_t first_hashed_bytes_;  // 0 in the other ways
+  NodeId self_;
+  size_t ranges_;
+  Path folder_;
+  TapeBudget budget_{INT64_MAX, 64 << 10, folder_};
+  SourceRuns runs_;
+  std::deque<std::string> texts_;
+  SortedKeys keys_;
+  std::optional<HashedPrefixes> hashed_;
+  std::optional<Plan> plan_;
+  std::promise<void> settled_;
+  std::future<void> has_settled_ = settled_.get_future();
+  std::map<uint32_t, OriginSlice> slices_;  // by range
+  std::map<uint32_t, std::deque<std::string>> hashed_packets_;
+  Mesh mesh_;
 };
-
-void compare(const DealtKeys& keys, size_t ranges) {
-  double prefix_sum = 0;
-  for (size_t at = 0; at < keys.all.size(); ++at) {
-    const Entry& entry = keys.all[at];
-    const size_t lcp = std::max(entry.lcp, at + 1 < keys.all.size() ? keys.all[at + 1].lcp : 0);
-    prefix_sum +=
-        static_cast<double>(entry.count * distinguishing_prefix(entry.key.size(), entry.count, lcp));
-  }
-  const auto input_bytes = static_cast<double>(keys.text.size());
-  const auto show = [&](const char* name, const Cost& cost) {
-    fmt::print("{:<16} sorting {:.2f} D, in all {:.3f} N, {} rounds\n", name,
-               static_cast<double>(cost.sort_bytes) / prefix_sum,
-               static_cast<double>(cost.sort_bytes + cost.tail_bytes) / input_bytes, cost.rounds);
-  };
-  fmt::print("D = {:.3f} N\n", prefix_sum / input_bytes);
-  Rivals rivals(keys, ranges);
-  show("owner-driven", rivals.owner_driven());
-  show("hashed, 4 bits", rivals.hashed(4));
-  show("hashed, 10 bits", rivals.hashed(10));
-  show("whole keys", rivals.whole_keys());
-}
 
 }  // namespace
 }  // namespace prefixsort
 
 int main(int count, char** words) {
+  std::optional<prefixsort::RivalNode> node;  // never destroyed, since its peers may still be calling
   try {
-    if (count != 4) throw std::invalid_argument("usage: FILE ORIGINS RANGES");
-    prefixsort::compare(prefixsort::DealtKeys(words[1], std::stoul(words[2])), std::stoul(words[3]));
+    if (count < 8) throw std::invalid_argument("usage: WAY NODE NODES RANGES HOST FOLDER FILE...");
+    node.emplace(std::vector<std::string>(words + 1, words + count)).run();
   } catch (const std::exception& error) {
     fmt::print(stderr, "heads_rivals: {}\n", error.what());
-    return 1;
+    std::_Exit(1);
   }
 }
