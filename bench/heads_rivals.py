@@ -97,9 +97,9 @@ def run_way(
 def _print_medians(way: str, runs: Sequence[dict[str, float]]) -> None:
     cells = []
     for name in runs[0]:
-        values = [run[name] for run in runs]
-        least, median, most = (f"{pick(values):.3g}" for pick in (min, statistics.median, max))
-        cells.append(f"{name} {median}" + (f" ({least} to {most})" if least != most else ""))
+        values = sorted(run[name] for run in runs)
+        low, median, high = (f"{each:.3g}" for each in (values[0], statistics.median(values), values[-1]))
+        cells.append(f"{name} {median}" + (f" ({low} to {high})" if low != high else ""))
     print(f"{way}: " + ", ".join(cells))
 
 
