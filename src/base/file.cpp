@@ -96,6 +96,14 @@ void File::start_sync() const {
   ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
 }
 
+void File::write_back() const {
+  // Some sandboxes refuse the call, which leaves the work to the sync.
+  if (::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
+      errno != ENOSYS && errno != EPERM) {
+    fail_on("write", path_);
+  }
+}
+
 void File::sync() const {
   if (::fsync(descriptor_) != 0) fail_on("sync", path_);
 }

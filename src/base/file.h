@@ -35,6 +35,8 @@ class File {
   void write_at(uint64_t offset, std::string_view bytes) const;
   // Starts writing dirty pages without waiting, so that a later sync is short.
   void start_sync() const;
+  // Writes dirty pages and waits for them. They are not yet durable.
+  void write_back() const;
   void sync() const;
 
  private:

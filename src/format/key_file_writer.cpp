@@ -68,10 +68,12 @@ struct KeyFileWriter::State {
     front_coded_bytes += raw_bytes;
     block.finish_block(plain_blocks_left > 0 ? Codec::kNone : options.codec, pending);
     slot.bytes = static_cast<uint32_t>(offset() - slot.offset);
-    // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third.
+    // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third, or two
+    // thirds where bytes are cheap.
     if (plain_blocks_left > 0) {
       --plain_blocks_left;
-    } else if (options.codec == Codec::kFast && slot.bytes > raw_bytes * 2 / 3) {
+    } else if (options.codec == Codec::kFast &&
+               slot.bytes > raw_bytes * (medium->bytes_are_cheap() ? 1 : 2) / 3) {
       plain_blocks_left = kPlainBlocksPerTrial;
     }
     add_slot(kBlockList, slot);

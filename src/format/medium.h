@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -18,9 +19,11 @@ class Medium {
   virtual void read_at(uint64_t offset, char* out, size_t size) const = 0;
   virtual void append(std::string_view bytes) = 0;
   virtual void start_sync() {}
+  // Whether it takes bytes faster, just now, than they could be packed.
+  virtual bool bytes_are_cheap() const { return false; }
 };
 
 // Appending starts at the file's first byte.
-std::unique_ptr<Medium> medium_of(File file);
+std::unique_ptr<Medium> medium_of(File file, std::function<bool()> bytes_are_cheap = {});
 
 }  // namespace prefixsort

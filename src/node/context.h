@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "base/tape.h"
-#include "base/workers.h"
 #include "catalog/cluster_watch.h"
 #include "exchange/segment_writer.h"
 #include "mirror/pace.h"
@@ -18,6 +17,7 @@
 #include "node/restorer.h"
 #include "node/store.h"
 #include "node/tasks.h"
+#include "node/write_back.h"
 #include "protocol/call_window.h"
 
 namespace prefixsort {
@@ -47,7 +47,7 @@ struct NodeContext {
   Network network;
   CallWindow window{network, limits.open_calls};
   Tasks tasks;
-  Workers write_back{1};  // waits for the disk's queue, so that a sort need not
+  WriteBack write_back;
   Plans plans{network};
   GatheredRanges gathered;
   Accounts accounts{network, self};

@@ -34,11 +34,6 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes) {
           .drop_behind = 3 * expected_bytes > free_bytes};
 }
 
-// Starts to write a run to the disk, so that the sync before commit is short.
-void write_back(NodeContext& node, const Path& run) {
-  node.write_back.post([file = std::make_shared<File>(File::open(run))] { file->start_sync(); });
-}
-
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceNote note,
                  const std::function<void(const Totals&)>& vouch) {
@@ -51,19 +46,29 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
     };
   }
-  LineReader input(read_ahead(std::move(pieces), read_ahead_for(node.limits, expected_bytes)), reading);
-  const Runs runs = write_runs(input, {.memory_bytes = node.limits.sort_bytes,
-                                       .threads = node.limits.threads,
-                                       .expected_bytes = expected_bytes,
-                                       .cursors_bytes = node.limits.merge_bytes,
-                                       .file = kSourceRunOptions,
-                                       .new_path = [&] { return node.store.draft_path(); },
-                                       .progress =
-                                           [&](uint64_t bytes) {
-                                             node.input_bytes += bytes;
-                                             task.check();
-                                           },
-                                       .written = [&](const Path& run) { write_back(node, run); }});
+  const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes);
+  LineReader input(read_ahead(std::move(pieces), ahead), reading);
+  std::mutex mutex;
+  Store::WriteBacks write_backs;
+  const auto write_back = [&](const Path& run) {
+    const std::lock_guard lock(mutex);
+    write_backs.push_back(node.write_back.start(run));
+  };
+  const bool fits_in_cache = expected_bytes > 0 && !ahead.drop_behind;
+  const Runs runs =
+      write_runs(input, {.memory_bytes = node.limits.sort_bytes,
+                         .threads = node.limits.threads,
+                         .expected_bytes = expected_bytes,
+                         .cursors_bytes = node.limits.merge_bytes,
+                         .file = kSourceRunOptions,
+                         .new_path = [&] { return node.store.draft_path(); },
+                         .progress =
+                             [&](uint64_t bytes) {
+                               node.input_bytes += bytes;
+                               task.check();
+                             },
+                         .written = write_back,
+                         .bytes_are_cheap = [&] { return fits_in_cache && node.write_back.is_idle(); }});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   *note.mutable_splits() = command.splits();
@@ -71,7 +76,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   note.set_prefix_credit(runs.prefix_credit);
   note.set_front_coded_bytes(runs.front_coded_bytes);
   note_extent(runs.paths, note);
-  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), note, runs.paths);
+  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), note, runs.paths,
+                        std::move(write_backs));
 }
 
 // Notes count as sorting bytes. The cut falls between two characters.

@@ -127,7 +127,8 @@ void Store::publish(const Path& draft, const pb::FileName& name) {
   list(holding);
 }
 
-void Store::add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs) {
+void Store::add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs,
+                       WriteBacks write_backs) {
   pb::Holding holding;
   *holding.mutable_name() = name;
   *holding.mutable_source() = note;
@@ -138,7 +139,13 @@ void Store::add_source(const pb::FileName& name, const pb::SourceNote& note, con
     holding.set_bytes(holding.bytes() + File::open(runs[run]).size());
     move_file(runs[run], run_path(name, run));
   }
-  list(holding);
+  list(holding, std::move(write_backs));
+}
+
+Store::WriteBacks Store::write_backs_of(const pb::FileName& source) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = files_.find(to_key(source));
+  return found == files_.end() ? WriteBacks() : found->second.write_backs;
 }
 
 void Store::sync_source(const pb::FileName& name) {
@@ -146,6 +153,7 @@ void Store::sync_source(const pb::FileName& name) {
   if (note.source().durable()) return;
   try {
     for (uint32_t run = 0; run < note.source().runs(); ++run) File::open(run_path(name, run)).sync();
+    for (const auto& write_back : write_backs_of(name)) write_back.get();
     sync_folder(folder_of(name.job()));
     note.mutable_source()->set_durable(true);
     const Draft draft(draft_path());
@@ -237,12 +245,12 @@ void Store::remove(const pb::DeleteFiles& order) {
   }
 }
 
-void Store::list(pb::Holding holding) {
+void Store::list(pb::Holding holding, WriteBacks write_backs) {
   const FileKey key = to_key(holding.name());
   const std::lock_guard lock(mutex_);
   Listed& listed = files_[key];
   added_.erase(listed.version);
-  listed = {std::move(holding), ++version_};
+  listed = {std::move(holding), ++version_, std::move(write_backs)};
   added_[version_] = key;
 }
 

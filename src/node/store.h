@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -44,8 +45,11 @@ class Store {
 
   // Makes a draft durable under its name.
   void publish(const Path& draft, const pb::FileName& name);
-  // Takes runs that can be read at once. They count as a copy only after `sync_source`.
-  void add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs);
+  // Takes runs that can be read at once. They count as a copy only after `sync_source`, which fails
+  // if one of their `write_backs` has.
+  using WriteBacks = std::vector<std::shared_future<void>>;
+  void add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs,
+                  WriteBacks write_backs = {});
   void sync_source(const pb::FileName& name);
 
   // These throw kMissing.
@@ -76,6 +80,7 @@ class Store {
   struct Listed {
     pb::Holding holding;
     uint64_t version = 0;
+    WriteBacks write_backs;
   };
 
   Path folder_of(uint64_t job) const;
@@ -84,7 +89,8 @@ class Store {
   pb::Holding read_holding(const Path& path, const pb::FileName& name) const;
   void load_job(const Path& folder);
   void keep_as_damaged(uint64_t job, const Path& path);
-  void list(pb::Holding holding);
+  WriteBacks write_backs_of(const pb::FileName& source) const;
+  void list(pb::Holding holding, WriteBacks write_backs = {});
   std::optional<pb::Holding> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
 
   File lock_;

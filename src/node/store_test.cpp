@@ -69,6 +69,15 @@ TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
   EXPECT_FALSE(exists(store_->path_of(spare).replace_filename("run-2-0")));
 }
 
+TEST_F(StoreTest, ASourceWhoseWriteBackFailedNeverCountsAsSynced) {
+  const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
+  std::promise<void> write_back;
+  write_back.set_exception(std::make_exception_ptr(Error(Fault::kDisk, "cannot write")));
+  store_->add_source(source, {}, {draft()}, {write_back.get_future()});
+  EXPECT_THROW(store_->sync_source(source), Error);
+  EXPECT_THROW(store_->holding(source), Error);
+}
+
 TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreListedOnlyAsDamaged) {
   const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
   store_->add_source(source, {}, {draft()});

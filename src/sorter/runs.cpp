@@ -18,7 +18,8 @@ constexpr uint64_t kUnknownSizeGoalBytes = 64 << 20;
 // Runs in named files. Those that are not kept are removed at the end.
 class NamedRuns : public RunStore {
  public:
-  explicit NamedRuns(const RunOptions& options) : RunStore(options.file), new_path_(options.new_path) {}
+  explicit NamedRuns(const RunOptions& options)
+      : RunStore(options.file), new_path_(options.new_path), bytes_are_cheap_(options.bytes_are_cheap) {}
   ~NamedRuns() override {
     std::error_code ignored;
     for (const Path& path : paths_) {
@@ -41,10 +42,11 @@ class NamedRuns : public RunStore {
   std::unique_ptr<Medium> create(size_t& number) override {
     const std::scoped_lock lock(mutex_);
     number = paths_.size();
-    return medium_of(File::create(paths_.emplace_back(new_path_())));
+    return medium_of(File::create(paths_.emplace_back(new_path_())), bytes_are_cheap_);
   }
 
   std::function<Path()> new_path_;
+  std::function<bool()> bytes_are_cheap_;
   std::mutex mutex_;
   std::vector<Path> paths_;
 };

@@ -25,6 +25,7 @@ struct RunOptions {
   std::function<Path()> new_path;            // a fresh name for a run; called from any thread
   std::function<void(uint64_t)> progress;    // bytes just handled; may throw to stop; called from any thread
   std::function<void(const Path&)> written;  // a chunk has become a run; called from any thread
+  std::function<bool()> bytes_are_cheap;     // see Medium; called from any thread
 };
 
 struct Runs {

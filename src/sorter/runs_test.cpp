@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <random>
 #include <utility>
 
 #include "base/error.h"
@@ -55,6 +56,26 @@ class RunsTest : public testing::Test {
   std::atomic<size_t> made_ = 0;
   RunOptions options_;
 };
+
+TEST_F(RunsTest, KeysThatPackToAHalfStayPlainOnlyWhileBytesAreCheap) {
+  std::mt19937_64 random(1);
+  KeyCounts counts;
+  std::string text;
+  while (counts.size() < 40'000) {
+    const std::string key =
+        fmt::format("{:x}{:x} and then some words that every key has", random(), random());
+    ++counts[key];
+    text += key + '\n';
+  }
+  for (const bool cheap : {true, false}) {
+    options_.bytes_are_cheap = [cheap] { return cheap; };
+    const Runs runs = sort(text);
+    ASSERT_EQ(runs.paths.size(), 1);
+    const uint64_t percent = 100 * std::filesystem::file_size(runs.paths[0]) / runs.front_coded_bytes;
+    EXPECT_TRUE(cheap ? percent > 90 : percent < 60) << percent;
+    expect_runs(runs, counts);
+  }
+}
 
 TEST_F(RunsTest, MatchesTheModel) {
   for (size_t seed = 0; seed < 40; ++seed) {
