@@ -53,32 +53,28 @@ void measure(const Path& input, const Path& scratch) {
   const uint64_t bytes = std::filesystem::file_size(input);
   Runs written;
   const double sort_ns = ns_per_byte(bytes, [&] { written = sort_into_runs(input, scratch); });
-  fmt::print("{:.2f} ", sort_ns);
-  for (auto& p : written.paths) std::filesystem::remove(p);
-  return;
-}
-SourceRuns runs;
-uint64_t stored_bytes = 0;
-for (const Path& path : written.paths) {
-  runs.push_back(std::make_unique<KeyFile>(File::open(path)));
-  stored_bytes += std::filesystem::file_size(path);
-  std::filesystem::remove(path);
-}
+  SourceRuns runs;
+  uint64_t stored_bytes = 0;
+  for (const Path& path : written.paths) {
+    runs.push_back(std::make_unique<KeyFile>(File::open(path)));
+    stored_bytes += std::filesystem::file_size(path);
+    std::filesystem::remove(path);
+  }
 
-const std::vector<Bounds> slices = cut_into_slices(*runs.front(), 1 + (bytes / kSliceBytes));
-uint64_t keys = 0;
-const double read_ns =
-    ns_per_byte(bytes, [&] { read_slices(runs, slices, [&](const Entry& entry) { keys += entry.count; }); });
-invariant(keys == written.totals.keys, "the slices hold every key");
+  const std::vector<Bounds> slices = cut_into_slices(*runs.front(), 1 + (bytes / kSliceBytes));
+  uint64_t keys = 0;
+  const double read_ns = ns_per_byte(
+      bytes, [&] { read_slices(runs, slices, [&](const Entry& entry) { keys += entry.count; }); });
+  invariant(keys == written.totals.keys, "the slices hold every key");
 
-const double write_ns = ns_per_byte(bytes, [&] {
-  KeyFileWriter segment(File::temporary(scratch), {});
-  read_slices(runs, {{}}, [&](const Entry& entry) { segment.add(entry); });
-  segment.finish();
-});
-fmt::print("sort {:.2f}, into {} runs of {:.3f} N; read slices {:.2f}; merge into a segment {:.2f}\n",
-           sort_ns, runs.size(), static_cast<double>(stored_bytes) / static_cast<double>(bytes), read_ns,
-           write_ns);
+  const double write_ns = ns_per_byte(bytes, [&] {
+    KeyFileWriter segment(File::temporary(scratch), {});
+    read_slices(runs, {{}}, [&](const Entry& entry) { segment.add(entry); });
+    segment.finish();
+  });
+  fmt::print("sort {:.2f}, into {} runs of {:.3f} N; read slices {:.2f}; merge into a segment {:.2f}\n",
+             sort_ns, runs.size(), static_cast<double>(stored_bytes) / static_cast<double>(bytes), read_ns,
+             write_ns);
 }
 
 }  // namespace
