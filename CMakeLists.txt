@@ -14,7 +14,7 @@ endif()
 
 # The binary is copied to hosts without packages, so all but libc is linked statically.
 set(libraries)
-foreach(name protobuf-lite zstd lz4 deflate z xxhash ssl crypto)
+foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium ssl crypto)
   find_library(${name}_archive lib${name}.a REQUIRED)
   list(APPEND libraries ${${name}_archive})
 endforeach()

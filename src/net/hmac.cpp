@@ -1,18 +1,26 @@
 #include "net/hmac.h"
 
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
+#include <sodium.h>
 
 #include "base/error.h"
 
 namespace prefixsort {
+namespace {
 
+const unsigned char* unsigned_data(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+}  // namespace
+
+// OpenSSL would first set up all of its algorithms, which takes as long as the rest of a look-up.
 std::string hmac_sha256(std::string_view key, std::string_view message) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  invariant(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                 reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                 reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr,
-            "OpenSSL offers HMAC-SHA-256");
+  invariant(sodium_init() >= 0, "libsodium starts");
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, unsigned_data(key), key.size());
+  crypto_auth_hmacsha256_update(&state, unsigned_data(message), message.size());
+  std::string digest(crypto_auth_hmacsha256_BYTES, '\0');
+  crypto_auth_hmacsha256_final(&state, reinterpret_cast<unsigned char*>(digest.data()));
   return digest;
 }
 
