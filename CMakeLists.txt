@@ -7,6 +7,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
 add_link_options(-fuse-ld=lld -static-libstdc++ -static-libgcc)
+# Starting is mostly page faults, so drop what is unused and keep the static initialisers together.
+add_link_options(LINKER:--gc-sections,-z,keep-text-section-prefix)
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})

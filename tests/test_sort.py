@@ -82,7 +82,16 @@ def test_order_is_bytewise_in_any_locale(threads):
     assert output_of("--parallel", threads, "-u", **options) == lines(sorted(set(keys)))
 
 
-@pytest.mark.parametrize("size, width", [(2 * MIB - 64, 64), (2 * MIB, 64), (3 * MIB + 64, 64), (MIB, 2)])
+def test_awkward_keys_through_runs_and_their_merge():
+    keys = awkward_keys(1, 60_000)
+    keys *= 1 + 17 * MIB // len(lines(keys))
+    assert output_of("--parallel=5", input=lines(keys)) == lines(sorted(keys))
+    assert output_of("--parallel=5", "-u", input=lines(keys)) == lines(sorted(set(keys)))
+
+
+@pytest.mark.parametrize(
+    "size, width", [(16 * MIB - 64, 64), (16 * MIB, 64), (17 * MIB + 64, 64), (3 * MIB + 64, 64), (MIB, 2)]
+)
 def test_input_near_the_size_that_is_sorted_in_one_piece(tmp_path, size, width):
     keys = [b"%d" % (at * 7 % 10) * (width - 1) for at in range(size // width)]
     for memory in ["1G", "1M"]:

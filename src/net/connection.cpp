@@ -1,5 +1,6 @@
 #include "net/connection.h"
 
+#include <array>
 #include <boost/asio/post.hpp>
 
 #include "base/clock.h"
@@ -85,12 +86,13 @@ void Connection::await_input() {
 }
 
 void Connection::read() {
-  thread_local std::string buffer(kReadBytes, '\0');
-  const ssize_t result = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
+  // Not zeroed, so that a short-lived client touches only the pages that it needs.
+  thread_local const auto buffer = std::make_unique_for_overwrite<std::array<char, kReadBytes>>();
+  const ssize_t result = recv(socket_.native_handle(), buffer->data(), buffer->size(), 0);
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (result < 0) throw Error(Fault::kUnreachable, describe_errno(errno));
   if (result == 0) throw Error(Fault::kUnreachable, "it closed the connection");
-  std::string_view input(buffer.data(), static_cast<size_t>(result));
+  std::string_view input(buffer->data(), static_cast<size_t>(result));
   uncounted_bytes_ += input.size();
   if (handshake_) shake_hands(input);
   if (handshake_) return;

@@ -27,7 +27,7 @@ void Turns::abandon() {
 }
 
 void LineWriter::repeat(std::string_view key, uint64_t count) {
-  const size_t per_buffer = buffer_.size() / (key.size() + 1);
+  const size_t per_buffer = std::max<size_t>(flush_bytes_ / (key.size() + 1), 1);
   if (count >= 2 * per_buffer) {
     // One buffer of copies is written many times over.
     flush();

@@ -31,10 +31,12 @@ class LineWriter {
  public:
   static constexpr size_t kMinBufferBytes = kMaxKeyBytes + 1;
 
+  // With no `buffer_bytes`, it writes in pieces that stay in the cache.
   LineWriter(OutputFile& output, Turns& turns, size_t buffer_bytes, bool unique, size_t threads = 1)
       : output_(output),
         turns_(turns),
         buffer_(std::max(buffer_bytes, kMinBufferBytes)),
+        flush_bytes_(buffer_bytes == 0 ? kStreamBytes : buffer_.size()),
         unique_(unique),
         threads_(threads) {}
 
@@ -50,8 +52,10 @@ class LineWriter {
   }
 
  private:
+  static constexpr size_t kStreamBytes = 64 << 10;
+
   void add(std::string_view key) {
-    if (key.size() >= buffer_.size() - filled_bytes_) [[unlikely]]
+    if (filled_bytes_ + key.size() >= flush_bytes_) [[unlikely]]
       flush();
     char* const out = buffer_.data() + filled_bytes_;
     std::memcpy(out, key.data(), key.size());
@@ -66,6 +70,7 @@ class LineWriter {
   OutputFile& output_;
   Turns& turns_;
   Pages buffer_;
+  size_t flush_bytes_;
   bool unique_;
   size_t threads_;  // that may be started to write a hot key, while the others wait for their turn
   size_t filled_bytes_ = 0;

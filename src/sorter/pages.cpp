@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/error.h"
@@ -20,6 +21,8 @@ Pages::Pages(size_t bytes) : size_(bytes) {
   constexpr size_t kEndBytes = 256 << 10;
   if (bytes > kHugePageBytes) ::madvise(data_ + kEndBytes, bytes - (2 * kEndBytes), MADV_HUGEPAGE);
 }
+
+void Pages::populate(size_t bytes) const { ::madvise(data_, std::min(bytes, size_), MADV_POPULATE_WRITE); }
 
 Pages::~Pages() { ::munmap(data_, size_); }
 

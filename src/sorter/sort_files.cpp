@@ -19,7 +19,7 @@ namespace {
 constexpr uint64_t kProgramBytes = 6 << 20;  // code, stacks and the allocator's slack
 constexpr uint64_t kLeastShareBytes = 256 << 10;
 // Up to this size, threads and runs cost more than they save.
-constexpr uint64_t kSmallInputBytes = 2 << 20;
+constexpr uint64_t kSmallInputBytes = 16 << 20;
 // A chunk of this size mostly stays in the cache. They grow beyond it only to keep the merge narrow.
 constexpr uint64_t kWantedChunkBytes = 24 << 20;
 constexpr uint64_t kWantedRuns = 256;
@@ -93,6 +93,7 @@ void sort_files(const SortOptions& options) {
   std::unique_ptr<Chunk> first;
   if (expected_bytes < kSmallInputBytes) {
     first = std::make_unique<Chunk>(plan.chunk_memory_bytes);
+    first->expect(expected_bytes);
     first->fill(pool, kSmallInputBytes);
   }
   if (first && first->is_last()) {
