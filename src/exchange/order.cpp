@@ -6,6 +6,17 @@ namespace {
 constexpr size_t kRecordEntries = 64 << 10;
 constexpr size_t kMaxPlaneBytes = 4 << 20;
 
+// Huffman codes waste little on many sources in no order. Fewer bits than that call for a closer look.
+std::string pack_plane(std::string_view plane) {
+  constexpr size_t kLeastBits = 3;
+  std::string packed;
+  pack(plane, Codec::kQuick, packed);
+  if (8 * packed.size() >= kLeastBits * plane.size() || packed.size() < 64) return packed;
+  packed.clear();
+  pack(plane, Codec::kSmall, packed);
+  return packed;
+}
+
 }  // namespace
 
 void OrderWriter::add(std::span<const uint32_t> positions) {
@@ -19,12 +30,10 @@ void OrderWriter::add(std::span<const uint32_t> positions) {
 
 void OrderWriter::finish() {
   if (low_.empty()) return;
-  std::string packed_low;
-  pack(low_, Codec::kSmall, packed_low);
+  const std::string packed_low = pack_plane(low_);
   std::string record;
   append_varint(record, packed_low.size());
-  record += packed_low;
-  pack(high_, Codec::kSmall, record);
+  record.append(packed_low).append(pack_plane(high_));
   store_(record);
   low_.clear();
   high_.clear();

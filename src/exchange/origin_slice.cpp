@@ -46,7 +46,7 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
     constexpr size_t kHeaderBytes = 64;
     if (packing_.codec != Codec::kNone || local_ || waived_) return;
     const bool paid = ledger.covers(call_cost_bytes(out.cost_bytes() + more_bytes + kHeaderBytes));
-    out.set_codec(paid ? Codec::kNone : Codec::kQuick);
+    out.set_codec(paid ? Codec::kNone : Codec::kLight);
   };
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();

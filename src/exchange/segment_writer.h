@@ -18,6 +18,10 @@ struct LongKeyTurns {
   std::mutex mutex;
 };
 
+inline Codec segment_codec(const Packing& packing) {
+  return packing.fast_network ? Codec::kFast : Codec::kLight;
+}
+
 // Writes a *segment*: a finished range's keys, its order and its parts, with a note of what it adds up to.
 // It takes the keys in a given order and never changes it: a key out of place is an error.
 class SegmentWriter {
@@ -25,7 +29,7 @@ class SegmentWriter {
   struct Options {
     Bounds bounds;
     pb::Layout layout;
-    Codec codec = Codec::kQuick;
+    Codec codec = Codec::kLight;
     SpareWriter* spare = nullptr;               // written in the same pass
     const pb::SegmentNote* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     LongKeyTurns* turns = nullptr;

@@ -61,7 +61,7 @@ void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking pa
   }
   packets.seal();
 
-  KeyFileWriter spare(std::move(out), {});
+  KeyFileWriter spare(std::move(out), {.codec = Codec::kLight});
   Totals totals;
   KeyBuffer key;
   Unfolder unfolder;

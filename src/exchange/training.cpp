@@ -88,8 +88,8 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
     if (grown < size) add(grown, size, models.fold_cdx(), tails);
     return heads.size() + tails.size() - before_bytes;
   });
-  models.set_heads(TextModel::train(heads, request.max_bytes()));
-  if (!models.whole_keys()) models.set_tails(TextModel::train(tails, request.max_bytes()));
+  models.set_heads(TextModel::train(heads, request.max_bytes(), true));
+  if (!models.whole_keys()) models.set_tails(TextModel::train(tails, request.max_bytes(), true));
   return models;
 }
 

@@ -9,6 +9,7 @@
 
 #include <lz4.h>
 
+#include <array>
 #include <span>
 
 #include "base/varint.h"
@@ -19,12 +20,25 @@
 namespace prefixsort {
 namespace {
 
-enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts };
+enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kChain };
 constexpr unsigned kMethodBits = 3;
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
 constexpr int kLz4Acceleration = 4;
+
+bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
+
+// What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
+size_t unrepeated_thousandths(std::string_view raw) {
+  constexpr size_t kLeastBytes = 512;
+  constexpr size_t kMostBytes = 2 << 10;
+  const size_t bytes = std::min(raw.size(), std::clamp(raw.size() / 32, kLeastBytes, kMostBytes));
+  std::array<char, LZ4_COMPRESSBOUND(kMostBytes)> room;
+  const size_t left_bytes = LZ4_compress_default(raw.data() + (raw.size() - bytes) / 2, room.data(),
+                                                 static_cast<int>(bytes), room.size());
+  return left_bytes * 1000 / std::max<size_t>(bytes, 1);
+}
 
 bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
   switch (method) {
@@ -33,7 +47,10 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
              LZ4_decompress_safe(body.data(), raw.data(), static_cast<int>(body.size()),
                                  static_cast<int>(raw.size())) == static_cast<int>(raw.size());
     case Method::kZstd:
+    case Method::kHuffman:
       return zstd_unpack(body, raw);
+    case Method::kChain:
+      return has_chain(model) && model->tables().chain->unpack(body, raw);
     case Method::kModel:
       return model != nullptr && text::unpack_text(model->tables().model, body, raw);
     case Method::kCounts:
@@ -60,7 +77,9 @@ class Packer {
     append_varint(out_, raw_.size() << kMethodBits | static_cast<uint8_t>(method));
     const size_t body_start = out_.size();
     // zstd needs more room than it fills.
-    out_.resize(attempt_start + (method == Method::kZstd ? raw_.size() : best_bytes - least_saved_bytes));
+    out_.resize(attempt_start + (method == Method::kZstd || method == Method::kHuffman
+                                     ? raw_.size()
+                                     : best_bytes - least_saved_bytes));
     const size_t body_bytes = pack_body(method, std::span(out_).subspan(body_start));
     const bool better =
         body_bytes > 0 && body_start + body_bytes - attempt_start + least_saved_bytes <= best_bytes;
@@ -71,6 +90,19 @@ class Packer {
   void pack_quickly() {
     zstd_level_ = -3;
     attempt(Method::kZstd);
+  }
+
+  void pack_lightly() {
+    constexpr size_t kRepeatingThousandths = 780;
+    if (unrepeated_thousandths(raw_) < kRepeatingThousandths) return pack_quickly();
+    attempt(Method::kHuffman);
+  }
+
+  // zstd leaves a little over half of what LZ4 leaves of a short piece.
+  void pack_balanced() {
+    if (has_chain(model_)) attempt(Method::kChain);
+    if (packed_bytes() == 0 || packed_bytes() * 1000 / raw_.size() > unrepeated_thousandths(raw_) * 5 / 8)
+      attempt(Method::kZstd);
   }
 
   void pack_smallest() {
@@ -99,6 +131,10 @@ class Packer {
                                  static_cast<int>(room.size()), kLz4Acceleration);
       case Method::kZstd:
         return zstd_pack(raw_, zstd_level_, room);
+      case Method::kHuffman:
+        return zstd_pack(raw_, kZstdLevelWithoutRepeats, room);
+      case Method::kChain:
+        return model_->tables().chain->pack(raw_, room);
       case Method::kModel:
         return text::pack_text(model_->tables().model, raw_, room);
       case Method::kCounts:
@@ -123,8 +159,12 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
     packer.pack_smallest();
   } else if (codec == Codec::kQuick) {
     packer.pack_quickly();
-  } else if (codec != Codec::kNone) {
-    packer.attempt(codec == Codec::kFast && raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
+  } else if (codec == Codec::kLight) {
+    packer.pack_lightly();
+  } else if (codec == Codec::kBalanced) {
+    packer.pack_balanced();
+  } else if (codec == Codec::kFast) {
+    packer.attempt(raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }
   if (packer.packed_bytes() > 0) return;
   out.push_back(static_cast<char>(Method::kPlain));
@@ -148,6 +188,7 @@ void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const T
 Codec stored_codec_of(std::string_view packed) {
   const auto method = static_cast<Method>(ByteReader(packed).varint() % (1U << kMethodBits));
   if (method == Method::kPlain) return Codec::kNone;
+  if (method == Method::kHuffman) return Codec::kLight;
   return method == Method::kLz4 ? Codec::kFast : Codec::kQuick;
 }
 

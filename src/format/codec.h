@@ -12,13 +12,14 @@ class TextModel;
 enum class Codec : uint8_t {
   kNone,
   kFast,      // LZ4
-  kBalanced,  // zstd level 1
+  kBalanced,  // zstd level 1, or a model's chain code, which is tighter and faster
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
+  kLight,     // Huffman codes alone, in a quarter of that time; but kQuick if the text repeats itself
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.
-// `model` is used by kSmall only, and whoever unpacks must then have the same one.
+// `model` is used by kSmall and kBalanced only, and whoever unpacks must then have the same one.
 // Thread-safe; compressor state is kept once a thread.
 void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* model = nullptr);
 

@@ -11,7 +11,8 @@
 namespace prefixsort {
 namespace {
 
-constexpr std::array kCodecs = {Codec::kNone, Codec::kFast, Codec::kBalanced, Codec::kSmall};
+constexpr std::array kCodecs = {Codec::kNone,  Codec::kFast,  Codec::kBalanced,
+                                Codec::kSmall, Codec::kQuick, Codec::kLight};
 constexpr std::string_view kBase64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
 using Random = std::mt19937_64;
@@ -181,6 +182,90 @@ TEST(CodecTest, AModelCostsNothingOnTextUnlikeItsSample) {
   for (const std::string part = lines(random, 500); repeated.size() < 50'000;) repeated += part;
   for (const std::string& text : {draw(random, "ACGT", 50'000), draw(random, "{}[]()<>\t", 50'000), repeated})
     EXPECT_LE(expect_round_trip(text, Codec::kSmall, &model), expect_round_trip(text, Codec::kSmall));
+}
+
+// Words of a few syllables, which repeat too briefly for zstd.
+std::string syllables(Random& random, size_t size) {
+  std::string text;
+  while (text.size() < size) {
+    for (size_t left = 1 + random() % 4; left > 0; --left)
+      text += draw(random, "bdklmnrst", 1) + draw(random, "aeiou", 1);
+    text += draw(random, "--/\n", 1);
+  }
+  return text;
+}
+
+TEST(CodecTest, TheLightCodecLeavesRepeatsToZstdAndCanBeRepeated) {
+  Random random(15);
+  std::string repeated;
+  for (const std::string part = syllables(random, 100); repeated.size() < 50'000;) repeated += part;
+  for (const auto& [text, codec] :
+       {std::pair(syllables(random, 50'000), Codec::kLight), {repeated, Codec::kQuick}}) {
+    std::string packed;
+    pack(text, Codec::kLight, packed);
+    EXPECT_LT(packed.size(), text.size() * 6 / 10);
+    ASSERT_EQ(stored_codec_of(packed), codec);
+    std::string again;
+    pack(text, codec, again);
+    EXPECT_TRUE(again == packed);
+  }
+}
+
+TEST(CodecTest, AChainCodeIsUsedOnlyWhereItBeatsZstd) {
+  Random random(16);
+  const std::string sample = syllables(random, 300'000);
+  EXPECT_FALSE(TextModel(TextModel::train(sample, 100'000)).tables().chain);
+  const TextModel model(TextModel::train(sample, 100'000, true));
+  const std::string text = syllables(random, 50'000);
+  EXPECT_LT(expect_round_trip(text, Codec::kBalanced, &model) * 10,
+            expect_round_trip(text, Codec::kBalanced) * 9);
+  std::string repeated;
+  while (repeated.size() < 50'000) repeated += text.substr(0, 300);
+  for (const std::string& unlike : {draw(random, "ACGT", 50'000), noise(random, 50'000), repeated})
+    EXPECT_LE(expect_round_trip(unlike, Codec::kBalanced, &model),
+              expect_round_trip(unlike, Codec::kBalanced));
+}
+
+TEST(ChainCodeTest, RoundTripsAnyTextOnEveryProcessor) {
+  Random random(17);
+  for (const std::string& sample : {syllables(random, 100'000), lines(random, 100'000), noise(random, 20'000),
+                                    std::string(5000, 'x'), std::string("ab"), std::string()}) {
+    const text::ChainCode chain(text::train_chain(sample));
+    for (size_t round = 0; round < 300; ++round) {
+      text::cpu_level = std::min(static_cast<text::CpuLevel>(round % 3), text::best_cpu_level());
+      const size_t size = round < 40 ? round : random() % 5000;
+      std::string text = random() % 2 == 0 ? sample.substr(0, size) : lines(random, size);
+      text.insert(random() % (text.size() + 1), noise(random, round % 5 == 1 ? random() % 2000 : 0));
+      std::vector<char> packed(2 * text.size() + 100);
+      packed.resize(chain.pack(text, packed));
+      packed.shrink_to_fit();
+      std::vector<char> raw(text.size());
+      ASSERT_TRUE(chain.unpack({packed.data(), packed.size()}, raw) && std::ranges::equal(raw, text))
+          << round;
+    }
+  }
+  text::cpu_level = text::best_cpu_level();
+}
+
+TEST(ChainCodeTest, SurvivesDamageToTextAndToItself) {
+  Random random(18);
+  const std::string stored = text::train_chain(lines(random, 50'000));
+  const std::string text = lines(random, 3000);
+  std::string packed(2 * text.size(), '\0');
+  packed.resize(text::ChainCode(stored).pack(text, packed));
+  int refused = 0;
+  for (int round = 0; round < 1000; ++round) {
+    refused += is_refused([&] {
+      const text::ChainCode chain(round % 2 == 0 ? stored : damage(stored, random));
+      const std::string damaged = damage(packed, random);
+      const std::vector<char> exact(damaged.begin(), damaged.end());
+      std::vector<char> raw(text.size());
+      chain.unpack({exact.data(), exact.size()}, raw);
+      chain.pack(text, raw);
+    });
+  }
+  EXPECT_GT(refused, 100);
+  EXPECT_LT(refused, 900);
 }
 
 TEST(CodecTest, SmallNumbersCostLittleMoreThanTheirEntropy) {

@@ -1,6 +1,8 @@
 // A stored model:
 //
-//   varint version   varint thousandths that unseen text packed to   packed block (see text/model.cpp)
+//   varint version   varint thousandths that unseen text packed to   packed block
+//
+// The block is a sized chain code, which may be empty (text/chain_code.cpp), then the rest (text/model.cpp).
 
 #include "format/text_model.h"
 
@@ -10,7 +12,7 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kVersion = 2;
+constexpr uint64_t kVersion = 3;
 constexpr size_t kLeastSampleBytes = 4 << 10;
 constexpr size_t kMostSampleBytes = 8 << 20;
 constexpr size_t kLeastModelBytes = 512;
@@ -36,8 +38,17 @@ Sample divide(std::string_view text, size_t most_bytes) {
   return sample;
 }
 
+// Returns nothing unless it is as good as zstd level 1 on text that it has not seen.
+std::string train_chain_if_useful(const Sample& sample) {
+  constexpr size_t kSampleBytes = 256 << 10;
+  const std::string chain = text::train_chain(divide(sample.learnt, kSampleBytes).learnt);
+  std::string packed;
+  pack(sample.unseen, Codec::kBalanced, packed);
+  return text::ChainCode(chain).pack(sample.unseen, packed) > 0 ? chain : std::string();
+}
+
 // Returns nothing unless the model beats zstd by a fiftieth on text that it has not seen.
-std::string store_if_useful(std::string_view plain, std::string_view unseen) {
+std::string store_if_useful(std::string_view chain, std::string_view plain, std::string_view unseen) {
   std::string packed;
   pack(unseen, Codec::kSmall, packed);
   packed.resize(packed.size() - packed.size() / 50);
@@ -47,21 +58,27 @@ std::string store_if_useful(std::string_view plain, std::string_view unseen) {
   if (packed_bytes == 0) return stored;
   append_varint(stored, kVersion);
   append_varint(stored, packed_bytes * 1000 / unseen.size());
-  pack(plain, Codec::kBalanced, stored);
+  std::string both;
+  append_varint(both, chain.size());
+  pack(both.append(chain).append(plain), Codec::kBalanced, stored);
   return stored;
 }
 
 }  // namespace
 
-std::string TextModel::train(std::string_view sample, size_t max_bytes) {
+std::string TextModel::train(std::string_view sample, size_t max_bytes, bool with_chain) {
   max_bytes = std::min(max_bytes, kMostModelBytes / 2);
   // More text would hardly improve a model of that size.
   const size_t sample_bytes = std::min({sample.size(), kMostSampleBytes, max_bytes * 128});
   if (sample_bytes < kLeastSampleBytes) return {};
   const Sample divided = divide(sample, sample_bytes);
+  constexpr size_t kChainBytes = 5 << 10;
+  const std::string chain = with_chain && max_bytes >= 6 * kChainBytes ? train_chain_if_useful(divided) : "";
   // Packing takes about a third off.
-  for (size_t plain_bytes = max_bytes * 3 / 2; plain_bytes >= kLeastModelBytes;) {
-    std::string stored = store_if_useful(text::train_model(divided.learnt, plain_bytes), divided.unseen);
+  for (size_t plain_bytes = (max_bytes - (chain.empty() ? 0 : kChainBytes)) * 3 / 2;
+       plain_bytes >= kLeastModelBytes;) {
+    std::string stored =
+        store_if_useful(chain, text::train_model(divided.learnt, plain_bytes), divided.unseen);
     if (stored.size() <= max_bytes) return stored;
     plain_bytes = plain_bytes * max_bytes / stored.size() * 9 / 10;
   }

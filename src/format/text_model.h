@@ -12,7 +12,8 @@ class TextModel {
  public:
   // `sample` is LF-ended pieces of keys, as they will be packed. Returns the stored form, of at most
   // `max_bytes`, or nothing if a model would not help on such text.
-  static std::string train(std::string_view sample, size_t max_bytes);
+  // `with_chain` adds a chain code for Codec::kBalanced, if there is room and it beats zstd.
+  static std::string train(std::string_view sample, size_t max_bytes, bool with_chain = false);
 
   // Loads the stored form. Throws kCorrupt.
   explicit TextModel(std::string_view stored);

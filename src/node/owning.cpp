@@ -21,7 +21,7 @@ Ids sources_on_this_machine(const NodeContext& node, const Ids& lineup) {
 // In a job with a model, a spare goes as it is written only when the cores are short.
 Codec spare_codec(const Packing& packing) {
   if (packing.fast_network) return Codec::kFast;
-  return packing.tails ? Codec::kBalanced : Codec::kSmall;
+  return packing.tails ? Codec::kLight : Codec::kSmall;
 }
 
 }  // namespace
@@ -53,13 +53,12 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
       spare_writer.emplace(File::create(spare.path()), lineup, sources_on_this_machine(node, lineup),
                            spare_codec(packing));
     }
-    SegmentWriter writer(File::create(segment.path()),
-                         {.bounds = bounds,
-                          .layout = command.layout(),
-                          .codec = packing.fast_network ? Codec::kFast : Codec::kQuick,
-                          .spare = spare_writer ? &*spare_writer : nullptr,
-                          .turns = &node.long_key_turns,
-                          .check = [&] { task.check(); }});
+    SegmentWriter writer(File::create(segment.path()), {.bounds = bounds,
+                                                        .layout = command.layout(),
+                                                        .codec = segment_codec(packing),
+                                                        .spare = spare_writer ? &*spare_writer : nullptr,
+                                                        .turns = &node.long_key_turns,
+                                                        .check = [&] { task.check(); }});
     pull.weave(writer);
     pb::SegmentNote note;
     note.set_range(command.range());

@@ -34,7 +34,8 @@ Ids to_ids(const pb::IdSet& set) {
 }
 
 uint64_t random_id() {
-  std::random_device device;
+  thread_local std::random_device
+      device;  // making one asks the processor, which is slow in a virtual machine
   return (uint64_t{device()} << 32) | device();
 }
 

@@ -1,0 +1,127 @@
+// The CPU time that the exchange takes at the origins and at the owners, in one process and with no network.
+//
+//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu
+//
+// FILE's lines are dealt to the origins, each of which writes its share as runs under FOLDER.
+
+#include <fmt/format.h>
+
+#include <ctime>
+#include <numeric>
+
+#include "dealt_keys.h"
+#include "exchange/range_pull.h"
+#include "exchange/test_channel.h"
+#include "exchange/training.h"
+#include "sorter/runs.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kRuns = 6;
+
+double cpu_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
+}
+
+class TimedChannel : public TestChannel {
+ public:
+  using TestChannel::TestChannel;
+  Answer next() override {
+    seconds -= cpu_seconds();
+    Answer answer = TestChannel::next();
+    seconds += cpu_seconds();
+    return answer;
+  }
+  double seconds = 0;
+};
+
+// Of every `stride`th key.
+SourceRuns write_source(const SortedKeys& keys, size_t stride, const Path& folder) {
+  SourceRuns runs;
+  std::mt19937_64 random(keys.size());
+  std::vector<std::vector<std::string_view>> shares(kRuns);
+  for (size_t at = 0; at < keys.size(); at += stride) {
+    for (uint64_t left = keys[at].count; left > 0; --left) shares[random() % kRuns].push_back(keys[at].key);
+  }
+  for (const auto& share : shares) {
+    KeyFileWriter writer(File::create(folder / "run"), kSourceRunOptions);
+    for (const Entry& entry : to_entries(share)) writer.add(entry);
+    writer.finish();
+    runs.push_back(std::make_unique<KeyFile>(File::open(folder / "run")));
+    std::filesystem::remove(folder / "run");
+  }
+  return runs;
+}
+
+Plan make_plan(const SortedKeys& keys, size_t ranges, const Path& folder, bool whole,
+               std::string_view packing) {
+  KeyList splitters;
+  for (size_t range = 1; range < ranges; ++range) splitters.add(keys[keys.size() * range / ranges].key, 0);
+  pb::SharedPlan message;
+  message.set_splitters(splitters.stored());
+  message.set_optimize_cpu(packing == "cpu");
+  pb::TrainModels training;
+  training.set_wants_whole_keys(whole);
+  training.set_max_bytes(packing == "cpu" ? 0 : 128 << 10);
+  *message.mutable_models() = train_models(write_source(keys, 16, folder), training, 5 << 20);
+  Plan plan(message);
+  if (packing == "balanced") plan.packing.codec = Codec::kBalanced;
+  return plan;
+}
+
+void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Path& folder,
+             double input_bytes) {
+  TapeBudget budget{.free_bytes = 500 << 20, .folder = folder};
+  double origins_s = 0;
+  double ordering_s = 0;
+  double writing_s = 0;
+  double wire_bytes = 0;
+  double stored_bytes = 0;
+  for (size_t range = 0; range <= plan.splitters.size(); ++range) {
+    const Bounds bounds = Bounds::of_range(plan.splitters, range);
+    TimedChannel channel(sources, budget,
+                         {bounds, plan.packing, sources.size() < 128 ? 64U << 10 : 256U << 10});
+    const double start_s = cpu_seconds();
+    RangePull pull(channel, budget, plan.packing, sources.size(), range);
+    pull.settle_order(bounds);
+    const double settled_s = cpu_seconds() - channel.seconds;
+    SegmentWriter::Options options{.bounds = bounds, .codec = segment_codec(plan.packing)};
+    options.layout.set_part_bytes(256 << 20);
+    SegmentWriter writer(File::create(folder / "segment"), options);
+    pull.weave(writer);
+    writer.finish({});
+    ordering_s += settled_s - start_s;
+    writing_s += cpu_seconds() - channel.seconds - settled_s;
+    origins_s += channel.seconds;
+    for (const TestChannel::Call& call : channel.calls) wire_bytes += static_cast<double>(call.wire_bytes);
+    stored_bytes += static_cast<double>(std::filesystem::file_size(folder / "segment"));
+    std::filesystem::remove(folder / "segment");
+  }
+  const double gigabytes = input_bytes / 1e9;
+  fmt::print(
+      "s/GB: origins {:.2f} + ordering {:.2f} + writing {:.2f} = {:.2f}; wire {:.3f} N, stored {:.3f} N\n",
+      origins_s / gigabytes, ordering_s / gigabytes, writing_s / gigabytes,
+      (origins_s + ordering_s + writing_s) / gigabytes, wire_bytes / input_bytes, stored_bytes / input_bytes);
+}
+
+}  // namespace
+}  // namespace prefixsort
+
+int main(int count, char** words) {
+  using namespace prefixsort;
+  if (count != 7) {
+    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu\n");
+    return 2;
+  }
+  const DealtKeys keys(words[1], std::stoul(words[2]));
+  const Path folder = words[4];
+  std::vector<SourceRuns> sources;
+  for (const SortedKeys& origin : keys.origins) sources.push_back(write_source(origin, 1, folder));
+  const Plan plan =
+      make_plan(keys.all, std::stoul(words[3]), folder, words[5] == std::string("whole"), words[6]);
+  for (int repeat = 0; repeat < 3; ++repeat)
+    measure(sources, plan, folder, static_cast<double>(keys.text.size()));
+}
