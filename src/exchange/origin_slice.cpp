@@ -45,8 +45,10 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   const auto pack_if_owing = [&](size_t more_bytes) {
     constexpr size_t kHeaderBytes = 64;
     if (packing_.codec != Codec::kNone || local_ || waived_) return;
-    const bool paid = ledger.covers(call_cost_bytes(out.cost_bytes() + more_bytes + kHeaderBytes));
-    out.set_codec(paid ? Codec::kNone : Codec::kLight);
+    const uint64_t cost_bytes = call_cost_bytes(out.cost_bytes() + more_bytes + kHeaderBytes);
+    // Huffman codes can be trusted to take a quarter off a text.
+    const Codec codec = ledger.covers(cost_bytes - (out.open_bytes() / 4)) ? Codec::kLight : Codec::kQuick;
+    out.set_codec(ledger.covers(cost_bytes) ? Codec::kNone : codec);
   };
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();

@@ -54,8 +54,9 @@ class PacketWriter {
   // No less than what the records so far will cost on the socket.
   uint64_t cost_bytes() const { return flushed_cost_bytes_ + open_bytes(); }
 
- private:
   size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
+
+ private:
   void flush();
   void add_pieces(std::string_view packet);
 
