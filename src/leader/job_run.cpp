@@ -66,6 +66,8 @@ void JobRun::advance(int64_t now_ms) {
     end(pb::JOB_FAILED, machine_.failure(), {});
   } else if (const auto& lineup = machine_.plan_basis(); lineup && machine_.wants_plan() && !planning_) {
     start_planning(*lineup);
+  } else if (!plan_ && !planning_ && !training_) {
+    train_early();
   } else if (phase_ == Phase::kConfirmed) {
     phase_ = Phase::kRunning;
     if (scheduler && machine_.can_commit()) commit(*scheduler);
@@ -74,59 +76,94 @@ void JobRun::advance(int64_t now_ms) {
   }
 }
 
+void JobRun::train_early() {
+  // If none of the first few is large enough, the job is too small to gain.
+  constexpr size_t kMostLookedAt = 32;
+  const auto& sources = office_.roster.holdings().of_job(record_.id()).sources;
+  if (sources.size() > kMostLookedAt) return;
+  for (const auto& [source, note] : sources) {
+    if (!office_.roster.world().up(origin_of(source))) continue;
+    if (auto request = early_model_request(source, note, shape(), record_.spec().optimize_cpu()))
+      return train(std::move(*request));
+  }
+}
+
+void JobRun::train(ModelRequest wanted) {
+  pb::Request request;
+  *request.mutable_train_models() = wanted.command;
+  const NodeId origin = origin_of(wanted.command.source());
+  training_ = std::make_shared<Training>(std::move(wanted));
+  office_.roster.call(origin, request, charge(), silence_limit_ms(record_.nodes()),
+                      [self = shared_from_this(), training = training_](const Reply& reply) {
+                        if (reply.error) log("planning_degraded", "{}", reply.error->what());
+                        training->failed = reply.error.has_value();
+                        training->models = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
+                        self->finish_planning();
+                      });
+}
+
+// A failed call costs only balance or bytes, so the plan is made from whatever comes back.
 void JobRun::start_planning(const Lineup& lineup) {
   report_.set_sorted_ms(age_ms());
   if (machine_.lineup()) *report_.mutable_input() = lineup.input;
+  const bool optimize_cpu = record_.spec().optimize_cpu();
   Planning& planning = planning_.emplace(lineup, size_job(lineup, shape()));
-  // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
-  const auto ask = [&](NodeId node, const pb::Request& request, int64_t timeout_ms, auto take) {
-    ++planning.calls_left;
-    office_.roster.call(node, request, charge(), timeout_ms,
-                        [self = shared_from_this(), take](const Reply& reply) {
-                          if (reply.error) log("planning_degraded", "{}", reply.error->what());
-                          if (!reply.error && self->planning_) take(*self->planning_, reply.body);
-                          self->finish_planning();
-                        });
-  };
-  pb::Request request;
-  if (!plan_ && planning.sizing.ranges > 1) {
-    *request.mutable_take_sample() = planning.sizing.sampling;
-    request.mutable_take_sample()->set_optimize_cpu(record_.spec().optimize_cpu());
-    ask(office_.host.self, request, 0, [](Planning& state, const std::string& body) {
-      const auto sample = parse<pb::Sample>(body);
-      state.sample = KeyList(sample.keys());
-      state.lineup.prefix_credit += sample.added_credit();
-    });
+  auto wanted = model_request(lineup, planning.sizing, optimize_cpu);
+  planning.trained_early = training_ && wanted && !training_->failed &&
+                           training_->request.serves_as(*wanted) &&
+                           std::ranges::binary_search(lineup.sources, training_->request.command.source());
+  if (training_ && !planning.trained_early) {
+    // The plan may spend an eighth of the credit, and the wrong guess has spent some of that.
+    uint64_t& credit = planning.lineup.prefix_credit;
+    credit -= std::min(credit, 8 * std::exchange(training_, nullptr)->request.cost_bytes());
+    planning.sizing = size_job(planning.lineup, shape());
+    wanted = model_request(lineup, planning.sizing, optimize_cpu);
   }
-  pb::TrainModels& training = *request.mutable_train_models();
-  training.set_max_bytes(record_.spec().optimize_cpu() ? 0 : planning.sizing.model_bytes);
-  training.set_wants_whole_keys(planning.sizing.whole_keys || record_.spec().optimize_cpu());
-  if (!lineup.sources.empty() && (training.max_bytes() > 0 || training.wants_whole_keys())) {
-    const JobFiles& files = office_.roster.holdings().of_job(record_.id());
-    const uint64_t source = std::ranges::max(lineup.sources, {}, [&](uint64_t id) {
-      return files.sources.contains(id) ? files.sources.at(id).front_coded_bytes() : 0;
-    });
-    training.set_source(source);
-    ask(origin_of(source), request, silence_limit_ms(record_.nodes()),
-        [](Planning& state, const std::string& body) { state.models = parse<pb::Models>(body); });
+  if (wanted && !training_) train(std::move(*wanted));
+
+  planning.sampling = !plan_ && planning.sizing.ranges > 1;
+  if (planning.sampling) {
+    pb::Request request;
+    *request.mutable_take_sample() = planning.sizing.sampling;
+    request.mutable_take_sample()->set_optimize_cpu(optimize_cpu);
+    office_.roster.call(office_.host.self, request, charge(), 0,
+                        [self = shared_from_this()](const Reply& reply) { self->take_sample(reply); });
   }
   finish_planning();
 }
 
+void JobRun::take_sample(const Reply& reply) {
+  if (reply.error) {
+    log("planning_degraded", "{}", reply.error->what());
+  } else {
+    const auto sample = parse<pb::Sample>(reply.body);
+    planning_->sample = KeyList(sample.keys());
+    planning_->lineup.prefix_credit += sample.added_credit();
+  }
+  planning_->sampling = false;
+  finish_planning();
+}
+
+// Before any range starts, so every segment on any disk belongs to this plan.
+void JobRun::store_plan() {
+  plan_ = make_plan(planning_->lineup, shape(), planning_->sizing, planning_->sample);
+  report_.set_etcd_bytes(
+      office_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
+  machine_.set_plan(*plan_);
+}
+
 void JobRun::finish_planning() {
-  if (!planning_ || --planning_->calls_left > 0 || phase_ >= Phase::kReporting) return;
-  if (!plan_) {
-    const pb::Models& models = planning_->models;
-    planning_->sizing.model_bytes = (models.heads().size() + models.tails().size() + 1) / 2;
-    // Stored before any range starts, so every segment on any disk belongs to this plan.
-    plan_ = make_plan(planning_->lineup, shape(), planning_->sizing, planning_->sample);
-    report_.set_etcd_bytes(
-        office_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
-    machine_.set_plan(*plan_);
+  if (!planning_ || planning_->sampling || phase_ >= Phase::kReporting) return;
+  if (training_ && !training_->models) {
+    // A job that could pay for a guess can do without what smaller models would leave over.
+    if (!plan_ && planning_->trained_early) store_plan();
+    return;
   }
   pb::SharedPlan shared;
+  if (training_) *shared.mutable_models() = *std::exchange(training_, nullptr)->models;
+  planning_->sizing.model_bytes = (shared.models().heads().size() + shared.models().tails().size() + 1) / 2;
+  if (!plan_) store_plan();
   shared.set_splitters(plan_->splitters());
-  *shared.mutable_models() = std::move(planning_->models);
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
   planning_.reset();
   office_.host.share_plan(record_.id(), office_.records.term().epoch(), shared.SerializeAsString());

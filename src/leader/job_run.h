@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "job/job_machine.h"
-#include "job/sizing.h"
+#include "job/model_request.h"
 #include "leader/office.h"
 
 namespace prefixsort {
@@ -28,11 +28,20 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     Lineup lineup;
     Sizing sizing;
     KeyList sample;
-    pb::Models models;
-    int calls_left = 1;
+    bool sampling = false;
+    bool trained_early = false;
+  };
+  struct Training {
+    ModelRequest request;
+    std::optional<pb::Models> models;  // once the call has ended
+    bool failed = false;
   };
 
+  void train_early();
+  void train(ModelRequest wanted);
   void start_planning(const Lineup& lineup);
+  void take_sample(const Reply& reply);
+  void store_plan();
   void finish_planning();
   void confirm();
   void commit(const Scheduler& scheduler);
@@ -47,6 +56,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   JobMachine machine_;
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
+  std::shared_ptr<Training> training_;
   Phase phase_ = Phase::kRunning;
   pb::Report report_;
   uint64_t losses_at_start_;

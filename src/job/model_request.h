@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "job/sizing.h"
+
+namespace prefixsort {
+
+// Asks one origin how the job's keys should travel, and for text models.
+struct ModelRequest {
+  pb::TrainModels command;
+  uint64_t source_bytes = 0;  // front-coded
+
+  // The most that the answer costs on its way to the leader.
+  uint64_t cost_bytes() const { return 2 * command.max_bytes(); }
+  // Whether the answer to this will do for `wanted`, and fits what the plan sets aside for that.
+  bool serves_as(const ModelRequest& wanted) const;
+};
+
+// The request for a whole lineup, which goes to its largest source. Nothing if there is nothing to ask.
+std::optional<ModelRequest> model_request(const Lineup& lineup, const Sizing& sizing, bool optimize_cpu);
+
+// An origin that finishes its sort before the others can train while it waits. This is the request for a job
+// whose nodes all turn out like that one. Nothing unless the source's own credit could pay for a wrong guess.
+std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceNote& note,
+                                                ClusterShape cluster, bool optimize_cpu);
+
+}  // namespace prefixsort
