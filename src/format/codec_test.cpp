@@ -4,9 +4,9 @@
 
 #include <random>
 
+#include "base/cpu.h"
 #include "base/varint.h"
 #include "format/text_model_tables.h"
-#include "text/cpu.h"
 
 namespace prefixsort {
 namespace {
@@ -148,8 +148,8 @@ TEST(CodecTest, EveryProcessorGivesTheSameBytesForAnyText) {
     }
     const text::Model& model = (round % 7 < 4 ? copying : plain).tables().model;
     std::string first;
-    for (const auto level : {text::CpuLevel::kBase, text::CpuLevel::kAvx2, text::CpuLevel::kAvx512}) {
-      text::cpu_level = std::min(level, text::best_cpu_level());
+    for (const auto level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+      cpu_level = std::min(level, best_cpu_level());
       std::string packed(20 * text.size() + 100, '\0');
       packed.resize(text::pack_text(model, text, packed));
       std::string raw(text.size(), '\0');
@@ -232,7 +232,7 @@ TEST(ChainCodeTest, RoundTripsAnyTextOnEveryProcessor) {
                                     std::string(5000, 'x'), std::string("ab"), std::string()}) {
     const text::ChainCode chain(text::train_chain(sample));
     for (size_t round = 0; round < 300; ++round) {
-      text::cpu_level = std::min(static_cast<text::CpuLevel>(round % 3), text::best_cpu_level());
+      cpu_level = std::min(static_cast<CpuLevel>(round % 3), best_cpu_level());
       const size_t size = round < 40 ? round : random() % 5000;
       std::string text = random() % 2 == 0 ? sample.substr(0, size) : lines(random, size);
       text.insert(random() % (text.size() + 1), noise(random, round % 5 == 1 ? random() % 2000 : 0));
@@ -244,7 +244,7 @@ TEST(ChainCodeTest, RoundTripsAnyTextOnEveryProcessor) {
           << round;
     }
   }
-  text::cpu_level = text::best_cpu_level();
+  cpu_level = best_cpu_level();
 }
 
 TEST(ChainCodeTest, SurvivesDamageToTextAndToItself) {

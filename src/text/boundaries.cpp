@@ -3,7 +3,7 @@
 
 #include "text/boundaries.h"
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 #include "text/shape.h"
 
 namespace prefixsort::text {

@@ -14,9 +14,9 @@
 
 #include <algorithm>
 
+#include "base/cpu.h"
 #include "base/varint.h"
 #include "text/bits.h"
-#include "text/cpu.h"
 #include "text/room.h"
 
 namespace prefixsort::text {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 
 namespace prefixsort::text {
 namespace {

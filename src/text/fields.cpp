@@ -1,7 +1,7 @@
 #include "text/fields.h"
 
 #include "base/checksum.h"
-#include "text/cpu.h"
+#include "base/cpu.h"
 
 namespace prefixsort::text {
 namespace {

@@ -10,7 +10,7 @@
 #include <cstdint>
 #include <cstring>
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 
 namespace prefixsort::text {
 

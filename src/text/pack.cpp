@@ -6,7 +6,7 @@
 //
 // Each lane has an equal stretch of the field symbols and of the spelling, and the last also what is left.
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 #include "text/model.h"
 
 namespace prefixsort::text {

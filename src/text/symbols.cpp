@@ -1,6 +1,6 @@
 #include "text/symbols.h"
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 #include "text/runs.h"
 
 namespace prefixsort::text {

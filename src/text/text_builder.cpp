@@ -1,6 +1,6 @@
 #include "text/text_builder.h"
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 #include "text/runs.h"
 #include "text/window.h"
 

@@ -1,7 +1,7 @@
 // The reverse of pack.cpp and symbols.cpp. Each segment's bytes are first copied to a room that is so much
 // longer that the hot loops need hardly check where they read.
 
-#include "text/cpu.h"
+#include "base/cpu.h"
 #include "text/model.h"
 #include "text/text_builder.h"
 

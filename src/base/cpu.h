@@ -5,7 +5,7 @@
 
 #include <utility>
 
-namespace prefixsort::text {
+namespace prefixsort {
 
 enum class CpuLevel { kBase, kAvx2, kAvx512 };
 
@@ -50,4 +50,4 @@ template <typename Value>
   return value;
 }
 
-}  // namespace prefixsort::text
+}  // namespace prefixsort
