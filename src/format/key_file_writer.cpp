@@ -12,7 +12,8 @@ namespace {
 
 constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint64_t kStartSyncBytes = 4 << 20;
-constexpr size_t kPlainBlocksPerTrial = 15;
+constexpr uint64_t kLeastPlainBlocks = 15;  // between two trials
+constexpr uint64_t kMostPlainBlocks = 63;
 
 struct List {
   uint64_t slots = 0;
@@ -74,7 +75,8 @@ struct KeyFileWriter::State {
       --plain_blocks_left;
     } else if (options.codec == Codec::kFast &&
                slot.bytes > raw_bytes * (medium->bytes_are_cheap() ? 1 : 2) / 3) {
-      plain_blocks_left = kPlainBlocksPerTrial;
+      // Samples weigh blocks by their stored size, so a stretch that might have packed stays a small share.
+      plain_blocks_left = std::clamp(lists[kBlockList].slots / 16, kLeastPlainBlocks, kMostPlainBlocks);
     }
     add_slot(kBlockList, slot);
   }
