@@ -1,6 +1,13 @@
-// Sorts a group of keys by their next eight bytes, cached beside each, and then each group that is still
-// tied by the eight after. Ties are marked in place and taken from left to right, so there is no stack
+// Sorts a group of keys by a word that is cached beside each, and then each group that is still tied by a
+// word from further on. Ties are marked in place and taken from left to right, so there is no stack
 // however long the keys are, and the LCPs fall out of comparing neighbouring words.
+//
+// Most keys of a group go on alike for a while, as with a scheme or a host, so a word skips what its key
+// shares with one typical key, the *guide*. This is an offset-value code (Conner) that also has a side:
+//
+//   code:8 | the key's next seven bytes, padded with zeros:56
+//
+// The code is the number of bytes skipped if the key is below the guide, and otherwise 64 less that number.
 
 #include "strings/sort_keys.h"
 
@@ -9,6 +16,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/cpu.h"
 #include "strings/lcp.h"
 #include "strings/sort_words.h"
 
@@ -17,10 +25,10 @@ namespace {
 
 // In a `word`: the key agrees with the one before it up to the depth in the low bits, order unknown.
 constexpr uint64_t kTied = uint64_t{1} << 63;
-constexpr size_t kWordBytes = 8;
+constexpr size_t kWordBytes = 7;
+constexpr size_t kMostSkippedBytes = 32;
+static_assert(kMostSkippedBytes + sizeof(uint64_t) <= kTextPaddingBytes);
 constexpr size_t kAheadKeys = 32;
-constexpr size_t kCachedKeys = 8192;
-constexpr int kIntoSecondCache = 2;  // which can wait for more lines at once than the first
 
 // For each number of bytes, a mask of that many at the top of a word.
 constexpr auto kKeptBits = [] {
@@ -29,16 +37,31 @@ constexpr auto kKeptBits = [] {
   return masks;
 }();
 
+using Window __attribute__((ext_vector_type(kMostSkippedBytes))) = char;
+using WindowBits __attribute__((ext_vector_type(kMostSkippedBytes))) = bool;
+
+// How many bytes two texts share, up to the size of a window.
+[[gnu::always_inline]] inline size_t shared_bytes(const char* left, const char* right) {
+  Window a;
+  Window b;
+  std::memcpy(&a, left, sizeof a);
+  std::memcpy(&b, right, sizeof b);
+  const auto equal = __builtin_bit_cast(uint32_t, __builtin_convertvector(a == b, WindowBits));
+  return static_cast<size_t>(std::countr_zero(~uint64_t{equal}));
+}
+
+size_t skipped_bytes(uint64_t word) { return std::min(word >> 56, (2 * kMostSkippedBytes) - (word >> 56)); }
+
 class KeySorter {
  public:
   explicit KeySorter(const char* text) : text_(text), sort_words_(word_sorters().front()) {}
 
-  void start(std::span<KeyRef> keys) const {
+  [[gnu::always_inline]] void start(std::span<KeyRef> keys) const {
     keys[0].word = 0;
     refine(keys, 0);
   }
 
-  void advance(std::span<KeyRef> keys, SortProgress& progress, size_t goal) const {
+  [[gnu::always_inline]] void advance(std::span<KeyRef> keys, SortProgress& progress, size_t goal) const {
     size_t first = progress.placed;
     size_t fetched = progress.fetched;
     while (first < goal && first + 1 < keys.size()) {
@@ -69,14 +92,18 @@ class KeySorter {
  private:
   std::string_view view(const KeyRef& key) const { return {text_ + key.offset, key.length}; }
 
-  // The next few words are likely to be needed too.
+  // All that a word can need.
   void fetch(size_t offset) const {
     __builtin_prefetch(text_ + offset);
-    __builtin_prefetch(text_ + offset + (4 * kWordBytes));
+    __builtin_prefetch(text_ + offset + kMostSkippedBytes + kWordBytes);
   }
 
-  void sort_pair(KeyRef& left, KeyRef& right, size_t depth) const {
-    const size_t lcp = common_prefix(view(left), view(right), depth);
+  [[gnu::always_inline]] void sort_pair(KeyRef& left, KeyRef& right, size_t depth) const {
+    const size_t limit = std::min(left.length, right.length);
+    size_t lcp = depth;
+    for (size_t step = kMostSkippedBytes; step == kMostSkippedBytes && lcp < limit; lcp += step)
+      step = shared_bytes(text_ + left.offset + lcp, text_ + right.offset + lcp);
+    lcp = std::min(lcp, limit);
     const bool swaps = byte_or_end(view(right), lcp) < byte_or_end(view(left), lcp);
     const KeyRef low = swaps ? right : left;
     const KeyRef high = swaps ? left : right;
@@ -89,22 +116,49 @@ class KeySorter {
     bool any_ends_in_nul;
   };
 
-  // Loads each key's bytes at `depth`, big-endian and padded with zeros.
-  Words load_words(std::span<KeyRef> keys, size_t depth) const {
+  // Of a few keys, the one that shares most with the others.
+  [[gnu::always_inline]] KeyRef choose_guide(std::span<const KeyRef> keys, size_t depth) const {
+    if (keys.size() < 16) return keys[0];
+    const size_t count = keys.size() < 512 ? 3 : 9;
+    const size_t stride = keys.size() / count;
+    size_t best = 0;
+    for (size_t i = 0, most_bytes = 0; i < count; ++i) {
+      size_t bytes = 0;
+      for (size_t j = 0; j < count; ++j)
+        bytes +=
+            shared_bytes(text_ + keys[i * stride].offset + depth, text_ + keys[j * stride].offset + depth);
+      best = bytes > most_bytes ? i : best;
+      most_bytes = std::max(most_bytes, bytes);
+    }
+    return keys[best * stride];
+  }
+
+  [[gnu::always_inline]] Words load_words(std::span<KeyRef> keys, size_t depth) const {
+    const char* const text = text_ + depth;
+    if (keys.size() > kAheadKeys) {
+      for (const KeyRef& key : keys.first(kAheadKeys)) fetch(depth + key.offset);
+    }
+    const KeyRef guide = choose_guide(keys, depth);
+    const char* const guide_text = text + guide.offset;
+    const size_t guide_bytes = guide.length - depth;
     uint64_t any_bits = 0;
     uint64_t all_bits = UINT64_MAX;
     bool any_ends_in_nul = false;
-    // In a large group, later words would have left the cache by the time they are needed.
-    const size_t reach_bytes = keys.size() > kCachedKeys ? kWordBytes - 1 : 4 * kWordBytes;
     for (size_t i = 0; i < keys.size(); ++i) {
-      const char* const ahead = text_ + keys[std::min(i + (2 * kAheadKeys), keys.size() - 1)].offset + depth;
-      __builtin_prefetch(ahead, 0, kIntoSecondCache);
-      __builtin_prefetch(ahead + reach_bytes, 0, kIntoSecondCache);
-      uint64_t word = 0;
-      std::memcpy(&word, text_ + keys[i].offset + depth, sizeof word);
-      const uint64_t kept = kKeptBits[std::min<size_t>(keys[i].length - depth, kWordBytes)];
-      word = __builtin_bswap64(word) & kept;
-      any_ends_in_nul |= (word & (kept << 8)) == word && kept != 0;
+      fetch(depth + keys[std::min(i + kAheadKeys, keys.size() - 1)].offset);
+      const char* const key = text + keys[i].offset;
+      const size_t key_bytes = keys[i].length - depth;
+      const size_t skipped = std::min(shared_bytes(key, guide_text), std::min(key_bytes, guide_bytes));
+      uint64_t next = 0;
+      std::memcpy(&next, key + skipped, sizeof next);
+      const uint64_t kept = kKeptBits[std::min(key_bytes - skipped, kWordBytes)];
+      next = __builtin_bswap64(next) & kept;
+      any_ends_in_nul |= static_cast<int>((next & (kept << 8)) == next) & static_cast<int>(kept != 0);
+      // No branches here: they would be mispredicted.
+      const int above = static_cast<int>(skipped == guide_bytes) |
+                        static_cast<int>(next >> 56 > static_cast<uint8_t>(guide_text[skipped]));
+      const uint64_t code = __builtin_unpredictable(above != 0) ? (2 * kMostSkippedBytes) - skipped : skipped;
+      const uint64_t word = (code << 56) | (next >> 8);
       keys[i].word = word;
       any_bits |= word;
       all_bits &= word;
@@ -130,7 +184,7 @@ class KeySorter {
   }
 
   // Orders keys that agree on `depth` bytes by their first word that differs.
-  void refine(std::span<KeyRef> keys, size_t depth) const {
+  [[gnu::always_inline]] void refine(std::span<KeyRef> keys, size_t depth) const {
     const uint64_t first_lcp = keys[0].word;
     Words words = load_words(keys, depth);
     if (!words.differ) {
@@ -154,11 +208,16 @@ class KeySorter {
   }
 
   // Replaces sorted words by LCPs and ties.
-  static void mark_ties(std::span<KeyRef> keys, size_t depth) {
+  [[gnu::always_inline]] static void mark_ties(std::span<KeyRef> keys, size_t depth) {
+#pragma clang loop vectorize(disable)  // it would gather, which is slower
     for (size_t i = keys.size() - 1; i > 0; --i) {
-      const size_t equal_bytes = static_cast<size_t>(std::countl_zero(keys[i].word ^ keys[i - 1].word)) / 8;
-      const size_t lcp = std::min<size_t>(std::min(keys[i].length, keys[i - 1].length), depth + equal_bytes);
-      keys[i].word = lcp | (lcp == depth + kWordBytes ? kTied : 0);
+      const uint64_t word = keys[i].word;
+      const uint64_t before = keys[i - 1].word;
+      const size_t equal_bytes = static_cast<size_t>(std::countl_zero(word ^ before)) / 8;
+      const size_t agreed =
+          depth + std::min(skipped_bytes(word), skipped_bytes(before)) + std::max<size_t>(equal_bytes, 1) - 1;
+      const size_t lcp = std::min<size_t>(std::min(keys[i].length, keys[i - 1].length), agreed);
+      keys[i].word = lcp | (((word ^ before) | (lcp ^ agreed)) == 0 ? kTied : 0);
     }
   }
 
@@ -166,13 +225,17 @@ class KeySorter {
   SortWords sort_words_;
 };
 
-}  // namespace
-
-void sort_more(const char* text, std::span<KeyRef> keys, SortProgress& progress, size_t goal) {
-  if (keys.empty()) return;
+[[gnu::always_inline]] inline void sort_up_to(const char* text, std::span<KeyRef> keys,
+                                              SortProgress& progress, size_t goal) {
   const KeySorter sorter(text);
   if (progress.placed == 0) sorter.start(keys);
   sorter.advance(keys, progress, goal);
+}
+
+}  // namespace
+
+void sort_more(const char* text, std::span<KeyRef> keys, SortProgress& progress, size_t goal) {
+  if (!keys.empty()) run_fastest<sort_up_to>(text, keys, progress, goal);
 }
 
 void sort_keys(const char* text, std::span<KeyRef> keys) {

@@ -35,7 +35,7 @@ class SortedKeyCursor {
  public:
   SortedKeyCursor(const char* text, std::span<KeyRef> keys) : text_(text), keys_(keys) {}
 
-  bool next() {
+  [[gnu::always_inline]] bool next() {
     if (at_ == keys_.size()) return false;
     const KeyRef* const first = &keys_[at_];
     do {
@@ -61,7 +61,7 @@ class SortedKeyCursor {
   static constexpr size_t kAheadKeys = 16;
   static constexpr size_t kStepKeys = 16;
 
-  void look_ahead() {
+  [[gnu::always_inline]] void look_ahead() {
     const size_t ahead = std::min(at_ + kAheadKeys, keys_.size() - 1);
     if (ahead >= progress_.placed) sort_more(text_, keys_, progress_, ahead + kStepKeys);
     fetch_suffix(keys_[ahead]);

@@ -1,5 +1,6 @@
 #include "strings/sort_keys.h"
 
+#include "base/cpu.h"
 #include "strings/test_keys.h"
 
 namespace prefixsort {
@@ -35,6 +36,30 @@ TEST(SortKeys, MatchesTheModelOnManyKeys) {
   for (size_t seed = 0; seed < 10; ++seed) {
     SCOPED_TRACE(seed);
     expect_sorts(awkward_keys(seed, 1000 + (seed * seed * 1000)));
+  }
+}
+
+TEST(SortKeys, MatchesTheModelOnEveryKindOfProcessor) {
+  for (const CpuLevel level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+    cpu_level = std::min(level, best_cpu_level());
+    for (size_t seed = 0; seed < 100; ++seed) expect_sorts(awkward_keys(seed, 10 * seed));
+  }
+}
+
+TEST(SortKeys, SortsKeysThatEndOrPartAtEveryPlaceOfAStem) {
+  for (const char stem : {'\0', 'm', '\xff'}) {
+    std::vector<std::string> keys;
+    for (size_t length = 0; length < 90; ++length) {
+      keys.emplace_back(length, stem);
+      for (const char next : {'\0', 'a', 'z', '\xff'}) {
+        for (const size_t more : {1, 7, 8})
+          keys.push_back(std::string(length, stem) + std::string(more, next));
+      }
+    }
+    for (size_t seed = 0; seed < 20; ++seed) {
+      std::ranges::shuffle(keys, std::mt19937_64(seed));
+      expect_sorts(keys);
+    }
   }
 }
 
