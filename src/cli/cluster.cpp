@@ -1,10 +1,9 @@
 #include <fmt/ranges.h>
 
-#include <sstream>
-
 #include "base/size.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "cli/host_list.h"
 #include "cluster/drain.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
@@ -106,15 +105,6 @@ void define_status(CLI::App& parent) {
     if (as_json->count() == 0) return print_survey(survey);
     fmt::print("{}\n", survey.dump(2));
   });
-}
-
-// A list with commas, or a file with a host on each line.
-std::vector<std::string> read_hosts(const std::string& argument) {
-  const bool is_list = argument.find(',') != std::string::npos || !std::filesystem::exists(argument);
-  std::string text = is_list ? argument : read_file(argument);
-  std::ranges::replace(text, ',', ' ');
-  std::istringstream words(text);
-  return {std::istream_iterator<std::string>(words), {}};
 }
 
 void define_init(CLI::App& parent) {

@@ -1,0 +1,64 @@
+#include "cli/host_list.h"
+
+#include <algorithm>
+#include <iterator>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "catalog/host_port.h"
+#include "cli/terminal.h"
+
+namespace prefixsort {
+namespace {
+
+// In lower case, so that two spellings of one host never count as two machines.
+std::vector<std::string> hosts_in(std::string text) {
+  for (char& byte : text)
+    byte = byte == ',' ? ' ' : static_cast<char>(std::tolower(static_cast<unsigned char>(byte)));
+  std::istringstream words(text);
+  return {std::istream_iterator<std::string>(words), {}};
+}
+
+bool is_address(const std::string& host) { return HostPort{host}.is_number(); }
+
+std::vector<std::string> read_host_file(const std::string& path) {
+  std::string text = read_file(path);
+  if (text.find('\0') != std::string::npos || text.starts_with("\xef\xbb\xbf"))
+    fail(Fault::kUsage, "{} is UTF-16 or has a byte order mark: save it as plain ASCII", path);
+  std::vector<std::string> hosts;
+  std::istringstream lines(text);
+  size_t number = 1;
+  const char line_end = text.find('\n') == std::string::npos ? '\r' : '\n';
+  for (std::string line; std::getline(lines, line, line_end); ++number) {
+    line.erase(std::min(line.find('#'), line.size()));
+    const std::vector<std::string> some = hosts_in(line);
+    // As in /etc/hosts, these would be one machine, and so no second copy of each other.
+    if (some.size() > 1 && line.find(',') == std::string::npos &&
+        is_address(some[0]) != is_address(some[1])) {
+      fail(Fault::kUsage,
+           "{}, line {}: '{}' and '{}' may be one host: keep one, or put each on a line of its own", path,
+           number, printable(some[0]), printable(some[1]));
+    }
+    hosts.insert(hosts.end(), some.begin(), some.end());
+  }
+  if (hosts.empty()) fail(Fault::kUsage, "{} names no hosts: write one on each line", path);
+  return hosts;
+}
+
+}  // namespace
+
+std::vector<std::string> read_hosts(const std::string& argument) {
+  if (argument.find(',') == std::string::npos && std::filesystem::exists(argument))
+    return read_host_file(argument);
+  std::vector<std::string> hosts = hosts_in(argument);
+  if (hosts.size() == 1) {
+    fail(Fault::kUsage,
+         "--hosts: there is no file '{}', and a cluster needs at least three machines: name a file, or hosts "
+         "with commas between",
+         argument);
+  }
+  return hosts;
+}
+
+}  // namespace prefixsort
