@@ -171,7 +171,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The file `token` in the cluster's secrets folder}
+    token:
+      type: http
+      scheme: bearer
+      description: The file `token` in the cluster's secrets folder. For GET, `read-only-token` will do
   parameters:
     job: {name: job, in: path, required: true, schema: {$ref: "#/components/schemas/JobId"}}
     table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

@@ -70,6 +70,33 @@ def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
     assert written["tls"]
 
 
+@pytest.mark.parametrize(
+    "text", [b"# rack 1\na # old\n\nb\nc", b"#\r\nA\r\n b\r\nC\r\n", b"#\ra\rb\rc\r", b"a, b\tc\n"]
+)
+def test_init_reads_a_file_of_hosts_as_people_write_it(tmp_path, text):
+    (tmp_path / "hosts").write_bytes(text)
+    run("cluster", "init", "--dir", tmp_path, "--hosts", tmp_path / "hosts")
+    nodes = json.loads((tmp_path / "cluster.json").read_text())["nodes"]
+    assert [node["address"] for node in nodes] == ["a:7400", "b:7400", "c:7400"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (b"a\n10.0.0.2 b\nc\n", "line 2: '10.0.0.2' and 'b' may be one host"),
+        (b"a\nA\nb\n", "three machines"),
+        ("a\nb\nc\n".encode("utf-8-sig"), "byte order mark"),
+        ("a\nb\nc\n".encode("utf-16"), "UTF-16"),
+        (b"# none yet\n", "names no hosts"),
+        (None, "there is no file"),
+    ],
+)
+def test_init_says_what_is_wrong_with_a_file_of_hosts(tmp_path, text, message):
+    if text is not None:
+        (tmp_path / "hosts").write_bytes(text)
+    assert message in refusal(2, "cluster", "init", "--dir", tmp_path / "c", "--hosts", tmp_path / "hosts")
+
+
 @pytest.mark.parametrize("hosts, tls", [("a,b,c", True), ("127.0.0.1,127.0.0.2,127.0.0.3", False)])
 def test_init_writes_whether_tls_is_on(tmp_path, hosts, tls):
     run("cluster", "init", "--dir", tmp_path, "--hosts", hosts)
@@ -97,6 +124,10 @@ def test_secrets_are_private_and_never_replaced(file):
         ('"memory_bytes": ', '"memory_bytes": -', "memory_bytes"),
         ('"nodes"', '"knots"', "nodes"),
         ("}", "", "parse error"),
+        ('"version": 1', '"version": "1"', '"version" must be a whole number, not "1"'),
+        ('"tls": false', '"tls": "yes"', '"tls" must be true or false'),
+        ('"name": "n1"', '"name": 1', '"nodes[1].name" must be text'),
+        ('"beacon_address"', '"beacon"', '"etcd[0].beacon_address" is missing'),
     ],
 )
 def test_a_wrong_cluster_file_is_named(file, old, new, message):

@@ -97,6 +97,28 @@ def test_every_operation_needs_the_token(api):
     assert api.get("/v1/tables/http")["keys"] == len(KEYS)
 
 
+def test_the_read_only_token_allows_every_get_and_nothing_else(api, shared_cluster):
+    token = (shared_cluster.folder / "secrets" / "read-only-token").read_text().strip()
+    reader = {"Authorization": f"Bearer {token}"}
+    job = api.get("/v1/tables/http")["job"]
+    for path, operations in SPECIFICATION["paths"].items():
+        target = path.format(table="http", job=job, part=0)
+        for method in set(operations) - {"parameters"}:
+            api.call(method.upper(), target, None, reader, 200 if method == "get" else 403)
+    assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
+
+
+def test_a_cluster_needs_no_read_only_token(cluster):
+    file = cluster.folder / "secrets" / "read-only-token"
+    revoked = file.read_text().strip()
+    file.unlink()
+    cluster.restart("n0")
+    api = Api(cluster)
+    assert api.get("/v1/tables")["tables"] == []
+    for token in [revoked, ""]:
+        api.get("/v1/tables", headers={"Authorization": f"Bearer {token}"}, status=401)
+
+
 @pytest.mark.parametrize(
     "method, target, body, status, named",
     [

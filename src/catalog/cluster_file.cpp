@@ -20,7 +20,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kVersion = 1;
+constexpr uint64_t kVersion = 1;
 constexpr size_t kLongestName = 63;
 constexpr size_t kShortestToken = 16;
 constexpr unsigned kMostThreads = 1024;
@@ -75,11 +75,56 @@ void check_keepers(const ClusterFile& cluster) {
     check_unique(taken, cluster.nodes.at(keeper).machine, "keeper machine");
 }
 
-Path resolve(const Path& folder, const Json& value) {
-  const auto text = value.get<std::string>();
-  if (text.empty()) fail(Fault::kUsage, "a path is empty: name a folder");
-  return (folder / text).lexically_normal();
-}
+// A value in the file, which knows where it stands, so that a message can say so.
+class Field {
+ public:
+  explicit Field(const Json& json, std::string place = "") : json_(json), place_(std::move(place)) {}
+
+  Field operator[](const char* name) const {
+    const std::string place = place_.empty() ? name : place_ + "." + name;
+    if (!has(name)) fail(Fault::kUsage, "\"{}\" is missing", place);
+    return Field(json_[name], place);
+  }
+  bool has(const char* name) const {
+    require(json_.is_object(), "an object, in { }");
+    return json_.contains(name);
+  }
+  std::vector<Field> items() const {
+    std::vector<Field> all;
+    for (const Json& item : json_) all.emplace_back(item, fmt::format("{}[{}]", place_, all.size()));
+    return all;
+  }
+
+  std::string text() const {
+    require(json_.is_string(), "text, in quotes");
+    return json_;
+  }
+  uint64_t whole_number() const {
+    require(json_.is_number_unsigned(), "a whole number");
+    return json_;
+  }
+  // False if it is left out.
+  bool flag(const char* name) const {
+    if (!has(name)) return false;
+    const Field value = (*this)[name];
+    value.require(value.json_.is_boolean(), "true or false");
+    return value.json_;
+  }
+  Path path_from(const Path& folder) const {
+    require(!text().empty(), "a folder");
+    return (folder / text()).lexically_normal();
+  }
+
+ private:
+  void require(bool holds, std::string_view kind) const {
+    if (holds) return;
+    fail(Fault::kUsage, "{} must be {}, not {}", place_.empty() ? "it" : '"' + place_ + '"', kind,
+         json_.is_structured() ? fmt::format("an {}", json_.type_name()) : json_.dump());
+  }
+
+  const Json& json_;
+  std::string place_;
+};
 
 // Paths inside the file's folder are stored relative to it, so that the folder can be copied or moved.
 std::string shorten(const Path& folder, const Path& path) {
@@ -87,35 +132,41 @@ std::string shorten(const Path& folder, const Path& path) {
   return relative.empty() || *relative.begin() == ".." ? path.string() : relative.string();
 }
 
-uint64_t whole_number(const Json& json, const char* field) {
-  if (!json.at(field).is_number_unsigned()) fail(Fault::kUsage, "\"{}\" must be a whole number", field);
-  return json.at(field);
-}
-
 bool leaves_loopback(const ClusterFile& cluster) {
   const auto is_remote = [](const std::string& address) { return !HostPort::parse(address).is_loopback(); };
   return std::ranges::any_of(addresses_of(cluster), is_remote);
 }
 
-void parse(const Json& json, ClusterFile& cluster) {
-  if (json.at("version") != kVersion)
+void parse(const Field& file, ClusterFile& cluster) {
+  if (const uint64_t version = file["version"].whole_number(); version != kVersion)
     fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
-         json.at("version").dump(), kVersion);
+         version, kVersion);
   const Path folder = cluster.path.parent_path();
-  for (const Json& node : json.at("nodes"))
-    cluster.nodes.push_back({node.at("name"), node.at("machine"), node.at("address"),
-                             node.value("http_address", ""), resolve(folder, node.at("dir")),
-                             node.value("drained", false)});
-  for (const Json& member : json.at("etcd"))
-    cluster.etcd.push_back({member.at("machine"), member.at("address"), member.at("peer_address"),
-                            resolve(folder, member.at("dir")), member.at("beacon_address")});
-  for (const Json& name : json.at("keepers")) cluster.keepers.push_back(cluster.find_node(name));
-  for (const Json& root : json.at("input_roots")) cluster.input_roots.push_back(resolve(folder, root));
-  cluster.memory_bytes = whole_number(json, "memory_bytes");
-  cluster.threads = static_cast<unsigned>(std::min<uint64_t>(whole_number(json, "threads"), UINT32_MAX));
-  cluster.secrets = resolve(folder, json.at("secrets"));
-  cluster.local = json.value("local", false);
-  cluster.tls = json.value("tls", false) || leaves_loopback(cluster);
+  for (const Field& node : file["nodes"].items())
+    cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
+                             node.has("http_address") ? node["http_address"].text() : "",
+                             node["dir"].path_from(folder), node.flag("drained")});
+  for (const Field& member : file["etcd"].items())
+    cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
+                            member["dir"].path_from(folder), member["beacon_address"].text()});
+  for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
+  for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.path_from(folder));
+  cluster.memory_bytes = file["memory_bytes"].whole_number();
+  cluster.threads = static_cast<unsigned>(std::min<uint64_t>(file["threads"].whole_number(), UINT32_MAX));
+  cluster.secrets = file["secrets"].path_from(folder);
+  cluster.local = file.flag("local");
+  cluster.tls = file.flag("tls") || leaves_loopback(cluster);
+}
+
+std::string load_token(const Path& path) {
+  std::string text = read_file(path);
+  using std::filesystem::perms;
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none)
+    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", path.string());
+  text.erase(text.find_last_not_of(" \r\n") + 1);
+  if (text.size() < kShortestToken)
+    fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again", path.string());
+  return text;
 }
 
 }  // namespace
@@ -125,7 +176,7 @@ ClusterFile ClusterFile::load(const Path& path) {
   cluster.path = std::filesystem::absolute(path).lexically_normal();
   const std::string text = read_file(cluster.path);
   try {
-    parse(Json::parse(text), cluster);
+    parse(Field(Json::parse(text)), cluster);
     cluster.check();
   } catch (const std::exception& error) {
     fail(Fault::kFailed, "the cluster file {} is not valid: {}", cluster.path.string(), error.what());
@@ -180,17 +231,11 @@ void ClusterFile::save() const {
   write_file(path, json.dump(2) + "\n", 0644);
 }
 
-std::string ClusterFile::token() const {
-  std::string text = read_file(token_file());
-  using std::filesystem::perms;
-  if ((std::filesystem::status(token_file()).permissions() & (perms::group_all | perms::others_all)) !=
-      perms::none)
-    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", token_file().string());
-  text.erase(text.find_last_not_of(" \r\n") + 1);
-  if (text.size() < kShortestToken)
-    fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again",
-         token_file().string());
-  return text;
+std::string ClusterFile::token() const { return load_token(token_file()); }
+
+std::optional<std::string> ClusterFile::read_only_token() const {
+  if (!exists(read_only_token_file())) return std::nullopt;
+  return load_token(read_only_token_file());
 }
 
 NodeId ClusterFile::find_node(const std::string& name) const {

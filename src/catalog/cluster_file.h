@@ -55,7 +55,8 @@ struct ClusterFile {
   void check() const;  // what `load` checks; throws kUsage
   void save() const;
   std::string token() const;
-  NodeId find_node(const std::string& name) const;  // throws kUsage
+  std::optional<std::string> read_only_token() const;  // for HTTP; a cluster need not have one
+  NodeId find_node(const std::string& name) const;     // throws kUsage
 
   // The etcd member that this node must run, if any.
   std::optional<size_t> runs_etcd(NodeId node) const;
@@ -65,6 +66,7 @@ struct ClusterFile {
   Path certificate_file() const { return secrets / "cert.pem"; }
   Path key_file() const { return secrets / "key.pem"; }
   Path token_file() const { return secrets / "token"; }
+  Path read_only_token_file() const { return secrets / "read-only-token"; }
 };
 
 }  // namespace prefixsort

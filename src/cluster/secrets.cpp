@@ -44,6 +44,12 @@ void save_pem(const Path& path, Print print) {
   write_file(path, {text, static_cast<size_t>(size)});
 }
 
+void create_token(const Path& path) {
+  std::array<unsigned char, 32> token{};
+  require(RAND_bytes(token.data(), token.size()) == 1);
+  write_file(path, fmt::format("{:02x}\n", fmt::join(token, "")));
+}
+
 Key create_key(const Path& path) {
   Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   require(key != nullptr);
@@ -113,9 +119,8 @@ std::string host_names(const ClusterFile& cluster) {
 void create_secrets(const ClusterFile& cluster) {
   make_folder(cluster.secrets);
   std::filesystem::permissions(cluster.secrets, std::filesystem::perms::owner_all);
-  std::array<unsigned char, 32> token{};
-  require(RAND_bytes(token.data(), token.size()) == 1);
-  write_file(cluster.token_file(), fmt::format("{:02x}\n", fmt::join(token, "")));
+  create_token(cluster.token_file());
+  create_token(cluster.read_only_token_file());
   const Key authority_key = create_key(authority_key_file(cluster));
   write_certificate(cluster.authority_file(), kAuthorityName, authority_key, authority_key,
                     {{NID_basic_constraints, "critical,CA:TRUE"},

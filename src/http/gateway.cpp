@@ -17,22 +17,28 @@ constexpr uint64_t kMostTurns = 32;
 constexpr uint32_t kBatchBytes = 256 << 10;
 constexpr uint64_t kLeastMergeBytes = 6 << 20;  // enough for a thousand origins
 
+bool bears(const std::string& authorization, const std::string& token) {
+  constexpr std::string_view kScheme = "Bearer ";
+  return authorization.size() == kScheme.size() + token.size() &&
+         ::strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) == 0 &&
+         CRYPTO_memcmp(&authorization[kScheme.size()], token.data(), token.size()) == 0;
+}
+
 }  // namespace
 
 Gateway::Gateway(const ClusterFile& cluster, NodeId self)
     : cluster_path_(cluster.path),
       scratch_(cluster.nodes.at(self).dir),
       token_(cluster.token()),
+      read_only_token_(cluster.read_only_token()),
       free_turns_(std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns)) {
   read_budget_->batch_bytes = kBatchBytes;
   read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
 }
 
-bool Gateway::accepts(const std::string& authorization) const {
-  constexpr std::string_view kScheme = "Bearer ";
-  return authorization.size() == kScheme.size() + token_.size() &&
-         ::strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) == 0 &&
-         CRYPTO_memcmp(&authorization[kScheme.size()], token_.data(), token_.size()) == 0;
+Gateway::Access Gateway::access_of(const std::string& authorization) const {
+  if (bears(authorization, token_)) return Access::kFull;
+  return read_only_token_ && bears(authorization, *read_only_token_) ? Access::kReadOnly : Access::kNone;
 }
 
 // The cluster file changes when nodes are added or drained.

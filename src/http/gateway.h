@@ -13,7 +13,8 @@ class Gateway {
   Gateway(const ClusterFile& cluster, NodeId self);
 
   const Path& scratch() const { return scratch_; }
-  bool accepts(const std::string& authorization) const;
+  enum class Access : uint8_t { kNone, kReadOnly, kFull };
+  Access access_of(const std::string& authorization) const;
 
   std::shared_ptr<ClusterClient> client();
   // True once there is no client left.
@@ -29,6 +30,7 @@ class Gateway {
   Path cluster_path_;
   Path scratch_;
   std::string token_;
+  std::optional<std::string> read_only_token_;
   std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
   std::mutex mutex_;
   std::condition_variable turn_freed_;

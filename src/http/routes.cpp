@@ -55,8 +55,12 @@ void serve_request(Gateway& gateway, HttpConnection& connection, const std::func
     const RequestHead request = connection.read_head();
     const Target target(request.target);
     if (request.method == "GET" && serve_status_page(connection, target)) return;
-    if (!gateway.accepts(request.authorization)) {
+    const Gateway::Access access = gateway.access_of(request.authorization);
+    if (access == Gateway::Access::kNone) {
       throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
+    }
+    if (access == Gateway::Access::kReadOnly && request.method != "GET") {
+      throw HttpError(403, "the read-only token allows only GET; send the one in the file 'token'");
     }
     on_authorized();
     route(gateway, connection, request.method, target);

@@ -21,8 +21,8 @@ struct ApiCall {
 };
 
 struct Route {
-  std::string_view method;
-  std::string_view path;  // a star stands for one step
+  std::string_view method;  // a GET must change nothing, since the read-only token allows it
+  std::string_view path;    // a star stands for one step
   void (*serve)(const ApiCall&);
   std::vector<std::string_view> parameters;
 };
