@@ -50,12 +50,12 @@ class Tape {
 
   // Appends one record: the numbers as varints, then the text with its length.
   template <typename... Numbers>
-  void add_text(std::string_view text, Numbers... numbers) {
+  [[gnu::always_inline]] void add_text(std::string_view text, Numbers... numbers) {
     std::copy(text.begin(), text.end(), add_blank(text.size(), numbers...));
   }
   // The same, but the caller writes the text, at the address returned.
   template <typename... Numbers>
-  char* add_blank(size_t text_bytes, Numbers... numbers) {
+  [[gnu::always_inline]] char* add_blank(size_t text_bytes, Numbers... numbers) {
     char* out = room((kMaxVarintBytes * (sizeof...(numbers) + 1)) + text_bytes);
     ((out = put_varint(out, numbers)), ...);
     out = put_varint(out, text_bytes);
@@ -63,7 +63,20 @@ class Tape {
     if (oversized_) end_ = at_;  // it keeps its chunk to itself, so a reader can drop that
     return out;
   }
-  void add_number(uint64_t number) { at_ = put_varint(room(kMaxVarintBytes), number); }
+  template <typename... Numbers>
+  [[gnu::always_inline]] void add_numbers(Numbers... numbers) {
+    char* out = room(kMaxVarintBytes * sizeof...(numbers));
+    ((out = put_varint(out, numbers)), ...);
+    at_ = out;
+  }
+  [[gnu::always_inline]] void add_number(uint64_t number) { add_numbers(number); }
+  // A record whose length the reader knows. Returns the copy, which lasts until the next record.
+  [[gnu::always_inline]] std::string_view add_bytes(std::string_view bytes) {
+    char* const out = room(bytes.size());
+    at_ = std::copy(bytes.begin(), bytes.end(), out);
+    if (oversized_) end_ = at_;
+    return {out, bytes.size()};
+  }
 
   // Ends the writing. Must come before any reading.
   void seal();

@@ -16,7 +16,7 @@ class KeyBuffer {
   size_t longest_bytes() const { return bytes_.size(); }  // so far, or a little more
 
   // Keeps `lcp` bytes and puts `suffix` after them.
-  void advance(size_t lcp, std::string_view suffix) {
+  [[gnu::always_inline]] void advance(size_t lcp, std::string_view suffix) {
     if (lcp > size_) [[unlikely]]
       fail(Fault::kCorrupt, "a key shares more than the key before it has");
     size_ = lcp + suffix.size();
@@ -26,7 +26,7 @@ class KeyBuffer {
   }
 
  private:
-  void grow() {
+  [[gnu::noinline]] void grow() {
     if (size_ > kMaxKeyBytes) fail(Fault::kCorrupt, "a key is longer than the limit");
     if (size_ > kMaxKeyBytes / 2) bytes_.reserve(kMaxKeyBytes + 64);  // not twice the limit
     bytes_.resize(size_ + 64);

@@ -12,9 +12,12 @@ struct KeyRecord {
   std::string_view suffix;
 
   [[gnu::always_inline]] static KeyRecord read(ByteReader& fields) {
-    return {fields.varint(), fields.varint(), fields.sized()};
+    ByteReader copy = fields;  // it can live in registers
+    const KeyRecord record{copy.varint(), copy.varint(), copy.sized()};
+    fields = copy;
+    return record;
   }
-  void write(Tape& tape) const { tape.add_text(suffix, lcp, count); }
+  [[gnu::always_inline]] void write(Tape& tape) const { tape.add_text(suffix, lcp, count); }
 };
 
 // Reads the records as they lie on the tape, without putting the keys together.
@@ -23,7 +26,7 @@ class SuffixTapeCursor {
   static constexpr bool kSuffixesOnly = true;
   explicit SuffixTapeCursor(const Tape& tape) : reader_(tape) {}
 
-  bool next() {
+  [[gnu::always_inline]] bool next() {
     if (!reader_.more()) return false;
     const KeyRecord record = KeyRecord::read(reader_.fields());
     if (record.lcp > entry_.lcp + entry_.key.size() || record.lcp + record.suffix.size() > kMaxKeyBytes)

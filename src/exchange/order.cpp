@@ -3,7 +3,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kRecordEntries = 64 << 10;
 constexpr size_t kMaxPlaneBytes = 4 << 20;
 
 // Huffman codes waste little on many sources in no order. Fewer bits than that call for a closer look.
@@ -19,21 +18,12 @@ std::string pack_plane(std::string_view plane) {
 
 }  // namespace
 
-void OrderWriter::add(std::span<const uint32_t> positions) {
-  for (size_t at = 0; at < positions.size(); ++at) {
-    const uint32_t entry = (positions[at] << 1) | static_cast<uint32_t>(at + 1 < positions.size());
-    low_ += static_cast<char>(entry);
-    append_varint(high_, entry >> 8);
-  }
-  if (low_.size() >= kRecordEntries) finish();
-}
-
 void OrderWriter::finish() {
   if (low_.empty()) return;
-  const std::string packed_low = pack_plane(low_);
+  const std::string packed_low = pack_plane(low_.view());
   std::string record;
   append_varint(record, packed_low.size());
-  record.append(packed_low).append(pack_plane(high_));
+  record.append(packed_low).append(pack_plane(high_.view()));
   store_(record);
   low_.clear();
   high_.clear();

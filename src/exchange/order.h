@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/varint.h"
+#include "base/byte_buffer.h"
 #include "format/key_file.h"
 
 namespace prefixsort {
@@ -20,13 +20,21 @@ class OrderWriter {
   explicit OrderWriter(std::function<void(std::string_view)> store_record)
       : store_(std::move(store_record)) {}
 
-  void add(std::span<const uint32_t> positions);
+  [[gnu::always_inline]] void add(std::span<const uint32_t> positions) {
+    constexpr size_t kRecordEntries = 64 << 10;
+    for (size_t at = 0; at < positions.size(); ++at) {
+      const uint32_t entry = (positions[at] << 1) | static_cast<uint32_t>(at + 1 < positions.size());
+      low_.add_byte(static_cast<char>(entry));
+      high_.add_varint(entry >> 8);
+    }
+    if (low_.size() >= kRecordEntries) finish();
+  }
   void finish();
 
  private:
   std::function<void(std::string_view)> store_;
-  std::string low_;
-  std::string high_;
+  ByteBuffer low_;
+  ByteBuffer high_;
 };
 
 class OrderReader {

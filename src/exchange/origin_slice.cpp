@@ -1,17 +1,17 @@
 #include "exchange/origin_slice.h"
 
-#include "exchange/unsent.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
 namespace {
 
-void end_with_count(PacketWriter& out, uint64_t count) {
+[[gnu::always_inline]] inline void end_with_count(PacketWriter& out, uint64_t count) {
   if (count > 1) out.add_number(count);
   out.end_record(count > 1);
 }
 
-void add_whole_key(PacketWriter& out, const Entry& entry, size_t known, bool fold_cdx = false) {
+[[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known,
+                                                 bool fold_cdx = false) {
   out.add_number(known);
   out.add_piece(entry.key, known, fold_cdx);
   end_with_count(out, entry.count);
@@ -54,7 +54,8 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
-    pack_if_owing(entry.key.size());
+    if (out.open_bytes() + entry.key.size() + kMaxNumberBytesPerKey >= packet_bytes_)
+      pack_if_owing(entry.key.size());
     add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
@@ -75,19 +76,24 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint6
   PacketWriter out = start_reply(packing_.heads.get());
   SliceCursor cursor(runs, bounds);
   const size_t wish = packing_.fast_network ? 4 * Ledger::kFirstWishBytes : Ledger::kFirstWishBytes;
-  bool first = true;
-  for_each_with_prefix(cursor, [&](const Entry& entry, size_t proven) {
-    const std::string_view key = entry.key;
-    const size_t known = std::exchange(first, false) ? common_prefix(key, bounds.from) : entry.lcp;
-    const size_t head =
-        known + ledger_.first_head(key.substr(known), known, entry.count, proven, wish, out.cost_bytes());
-    out.add_number(known);
-    out.add_text(key.substr(known, head - known));
-    out.end_record(head == key.size());
-    Unsent{entry.count, head, proven, key.substr(packing_.fold_cdx ? 0 : head)}.write(unsent_);
-    return true;
-  });
-  last_step_ = first;
+  bool more = cursor.next();
+  last_step_ = !more;
+  for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
+    const Entry entry = cursor.entry();
+    // Folding needs the whole key.
+    Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx ? 0 : known};
+    key.text = unsent_.texts.add_bytes(entry.key.substr(key.start));
+    more = cursor.next();
+    const size_t next_lcp = more ? cursor.entry().lcp : 0;
+    key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));
+    const std::string_view head = key.rest().substr(
+        0, ledger_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes()));
+    key.sent += head.size();
+    out.add_number(std::exchange(known, next_lcp));
+    out.add_text(head);
+    out.end_record(key.rest().empty());
+    unsent_.add_numbers(key);
+  }
   unsent_.seal();
   out.finish();
   spend(out.cost_bytes());
@@ -108,17 +114,17 @@ void OriginSlice::extend_heads() {
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply(packing_.tails.get());
   Tape grown(scratch_);
-  UnsentReader keys(unsent_, grown_, packing_.fold_cdx);
+  UnsentReader keys(unsent_, grown_);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
     keys.skip(asks.number(), grown);
     const uint64_t index = keys.index();
     const Unsent key = keys.more() ? keys.next() : Unsent{};
-    if (key.rest.empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
+    if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
     const size_t growth =
-        ledger_.next_head(key.rest, key.sent, key.proven, asks_left--, spent_bytes_ + out.cost_bytes());
-    out.add_text(key.rest.substr(0, growth));
-    out.end_record(growth == key.rest.size());
+        ledger_.next_head(key.rest(), key.sent, key.proven, asks_left--, spent_bytes_ + out.cost_bytes());
+    out.add_text(key.rest().substr(0, growth));
+    out.end_record(growth == key.rest().size());
     Grown{index, key.sent + growth, key.sent + 1}.write(grown);
   }
   keys.keep_grown(UINT64_MAX, grown);
@@ -131,10 +137,9 @@ void OriginSlice::extend_heads() {
 
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply(packing_.tails.get());
-  for (UnsentReader keys(unsent_, grown_, packing_.fold_cdx); keys.more();) {
+  for (UnsentReader keys(unsent_, grown_); keys.more();) {
     const Unsent key = keys.next();
-    if (!key.rest.empty() && packing_.fold_cdx) out.add_piece(key.key(), key.sent, true);
-    if (!key.rest.empty() && !packing_.fold_cdx) out.add_text(key.rest);
+    if (!key.rest().empty()) out.add_piece(key.text, key.sent - key.start, packing_.fold_cdx);
     end_with_count(out, key.count);
   }
   out.finish();

@@ -7,6 +7,7 @@
 #include "exchange/packets.h"
 #include "exchange/plan.h"
 #include "exchange/source_runs.h"
+#include "exchange/unsent.h"
 #include "protocol/messages.pb.h"
 
 namespace prefixsort {
@@ -27,6 +28,7 @@ class OriginSlice {
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
+  bool has_chain() const { return packing_.has_chain(); }
 
   // For an owner on this node. Nothing crosses the network, so nothing is packed or paid for.
   void stay_local() {
@@ -55,8 +57,8 @@ class OriginSlice {
   Packing packing_;
   size_t packet_bytes_;
   Scratch scratch_;
-  Tape unsent_{scratch_};  // for each key: count, head length, proven prefix, the rest of the key
-  Tape grown_{scratch_};   // for each head that has grown since: its index, length and proven prefix
+  UnsentKeys unsent_{scratch_};
+  Tape grown_{scratch_};  // for each head that has grown since: its index, length and proven prefix
   Tape asks_{scratch_};
   Tape reply_{scratch_};
   std::optional<Tape::Reader> reply_reader_;

@@ -29,7 +29,9 @@ class GrowthReader {
   HeadTag tag_;
 };
 
-uint64_t read_count(PacketReader& record) { return record.flag() ? record.number() : 1; }
+[[gnu::always_inline]] inline uint64_t read_count(PacketReader& record) {
+  return record.flag() ? record.number() : 1;
+}
 
 // A slice's first key is coded against the range's lower bound, and a tape's is whole.
 void write_first(const KeyRecord& record, std::string_view lower_bound, Tape& tape) {
@@ -147,7 +149,7 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
 
 void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound, bool fold_cdx) {
   Unfolder unfolder(lower_bound);
-  const auto read = [&] {
+  const auto read = [&]() __attribute__((always_inline)) {
     KeyRecord key{keys.number(), read_count(keys), keys.text()};
     if (fold_cdx) key.suffix = unfolder.next(key.lcp, {}, {}, key.suffix);
     return key;
@@ -155,6 +157,16 @@ void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound, boo
   if (keys.next()) write_first(read(), lower_bound, keys_);
   while (keys.next()) read().write(keys_);
   keys_.seal();
+}
+
+void OwnerSlice::join(std::deque<OwnerSlice>& slices, std::span<const size_t> positions) {
+  OwnerSlice& first = slices[positions.front()];
+  std::vector<PlacedTape> inputs;
+  for (const size_t at : positions) inputs.push_back(slices[at].placed_keys(at));
+  Tape keys(first.scratch_);
+  TapeMerge(std::move(inputs), first.scratch_).write_rest(keys, first.positions_);
+  for (const size_t at : positions) slices[at].keys_.clear();
+  first.keys_ = std::move(keys);
 }
 
 }  // namespace prefixsort

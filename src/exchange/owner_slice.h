@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "exchange/key_tape.h"
 #include "exchange/packets.h"
+#include "exchange/tape_merge.h"
 
 namespace prefixsort {
 
@@ -25,7 +25,8 @@ class OwnerSlice {
         open_(scratch),
         unsettled_(scratch),
         asks_(scratch),
-        keys_(scratch) {}
+        keys_(scratch),
+        positions_(scratch) {}
 
   void take_heads(PacketReader heads, std::string_view lower_bound);
   // Whether the origin still has parts of these keys.
@@ -49,6 +50,11 @@ class OwnerSlice {
   void take_tails(PacketReader tails, bool fold_cdx);
   void take_whole(PacketReader keys, std::string_view lower_bound = {}, bool fold_cdx = false);
   const Tape& keys() const { return keys_; }
+  PlacedTape placed_keys(size_t position) const {
+    return {&keys_, positions_.empty() ? nullptr : &positions_, position};
+  }
+  // Merges slices that came whole into the first of them, and leaves the others empty.
+  static void join(std::deque<OwnerSlice>& slices, std::span<const size_t> positions);
 
  private:
   void reopen(PacketReader* growth);
@@ -60,6 +66,7 @@ class OwnerSlice {
   Tape asks_;
   std::vector<Tape> growth_;  // of each round: tag, text
   Tape keys_;
+  Tape positions_;  // of each key, if other slices have joined this one
   unsigned rounds_ = 0;
   bool any_tied_ = false;
 };

@@ -21,14 +21,20 @@ void unpack_stream(std::string_view packed, std::string& raw, const TextModel* m
 
 }  // namespace
 
+std::string_view PacketWriter::folded(std::string_view key, size_t known) {
+  folded_.clear();
+  append_folded(key, known, folded_);
+  return folded_;
+}
+
 void PacketWriter::flush() {
   std::string packet;
   append_varint(packet, records_);
-  append_packed(flags_, codec_, packet);
-  append_packed(numbers_, codec_, packet);
+  append_packed(flags_.view(), codec_, packet);
+  append_packed(numbers_.view(), codec_, packet);
   // A model works in many times its text's size, and each thread keeps that room.
   const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
-  if (!texts_.empty()) pack(texts_, codec_, packet, swollen ? nullptr : model_);
+  if (!texts_.empty()) pack(texts_.view(), codec_, packet, swollen ? nullptr : model_);
   add_pieces(packet);
   flags_.clear();
   numbers_.clear();
@@ -82,10 +88,6 @@ bool PacketReader::load() {
   number_fields_ = ByteReader(numbers_);
   text_fields_ = ByteReader(texts_);
   return true;
-}
-
-void PacketReader::expect_next() {
-  if (!next()) fail(Fault::kCorrupt, "an origin sent too few pieces of keys");
 }
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/byte_buffer.h"
 #include "base/tape.h"
 #include "format/cdx_fold.h"
 #include "format/codec.h"
@@ -28,23 +29,24 @@ inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std:
 class PacketWriter {
  public:
   PacketWriter(Tape& packets, size_t packet_bytes, Codec codec, const TextModel* model)
-      : packets_(packets), packet_bytes_(packet_bytes), codec_(codec), model_(model) {
-    texts_.reserve(packet_bytes + 1024);
-  }
+      : packets_(packets),
+        packet_bytes_(packet_bytes),
+        codec_(codec),
+        model_(model),
+        texts_(packet_bytes + 1024) {}
 
   // For the open packet and those after it.
   void set_codec(Codec codec) { codec_ = codec; }
 
-  void add_number(uint64_t number) { append_varint(numbers_, number); }
-  void add_text(std::string_view text) {
-    texts_ += text;
-    texts_ += '\n';
+  [[gnu::always_inline]] void add_number(uint64_t number) { numbers_.add_varint(number); }
+  [[gnu::always_inline]] void add_text(std::string_view text) {
+    *std::copy(text.begin(), text.end(), texts_.extend(text.size() + 1)) = '\n';
   }
-  void add_piece(std::string_view key, size_t known, bool fold_cdx) {
-    append_piece(key, known, fold_cdx, texts_);
+  [[gnu::always_inline]] void add_piece(std::string_view key, size_t known, bool fold_cdx) {
+    add_text(fold_cdx ? folded(key, known) : key.substr(known));
   }
-  void end_record(bool flag) {
-    if (records_ % 8 == 0) flags_ += '\0';
+  [[gnu::always_inline]] void end_record(bool flag) {
+    if (records_ % 8 == 0) flags_.add_byte(0);
     flags_.back() = static_cast<char>(flags_.back() | (static_cast<int>(flag) << (records_++ % 8)));
     if (open_bytes() >= packet_bytes_) [[unlikely]]
       flush();
@@ -57,6 +59,7 @@ class PacketWriter {
   size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
 
  private:
+  std::string_view folded(std::string_view key, size_t known);
   void flush();
   void add_pieces(std::string_view packet);
 
@@ -64,9 +67,10 @@ class PacketWriter {
   size_t packet_bytes_;
   Codec codec_;
   const TextModel* model_;
-  std::string flags_;
-  std::string numbers_;
-  std::string texts_;
+  ByteBuffer flags_;
+  ByteBuffer numbers_;
+  ByteBuffer texts_;
+  std::string folded_;
   size_t records_ = 0;
   uint64_t flushed_cost_bytes_ = 0;
 };
@@ -76,11 +80,13 @@ class PacketReader {
   PacketReader(const Tape& packets, const TextModel* model) : packets_(packets), model_(model) {}
 
   bool next() { return ++record_ < records_ || load(); }
-  // Throws kCorrupt if there is no next record.
-  void expect_next();
+  void expect_next() {
+    if (!next()) [[unlikely]]
+      fail(Fault::kCorrupt, "an origin sent too few pieces of keys");
+  }
   bool flag() const { return ((static_cast<uint8_t>(flags_[record_ / 8]) >> (record_ % 8)) & 1U) != 0; }
   uint64_t number() { return number_fields_.varint(); }
-  std::string_view text() {
+  [[gnu::always_inline]] std::string_view text() {
     const std::string_view line = text_fields_.bytes(text_fields_.rest().find('\n'));
     text_fields_.bytes(1);
     return line;

@@ -29,6 +29,8 @@ struct Packing {
   bool fast_network = false;  // CPU is dearer than bytes
   bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
   bool fold_cdx = false;      // tails and whole keys go folded
+
+  bool has_chain() const { return tails && tails->has_chain(); }
 };
 
 // What origins and owners must agree on.

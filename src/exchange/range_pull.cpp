@@ -23,7 +23,7 @@ void RangePull::settle_order(const Bounds& bounds) {
   };
   heads.take_whole = [&](size_t at, const Tape& reply) {
     slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from, packing_.fold_cdx);
-    ++whole_slices_;
+    note_whole(at);
   };
   run_step(channel_, scratch_, heads);
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });
@@ -46,7 +46,9 @@ void RangePull::settle_order(const Bounds& bounds) {
 // The heads that start with a tied head form a group. Growth can reorder a group but never moves a head
 // out of it, so all other heads are final, and the next round fills the same places.
 void RangePull::merge_open_heads() {
-  TapeMerge tree(tapes_of(&OwnerSlice::open_heads), scratch_);
+  std::vector<const Tape*> heads;
+  for (const OwnerSlice& slice : slices_) heads.push_back(&slice.open_heads());
+  TapeMerge tree(heads, scratch_);
   Tape& order = orders_.emplace_back(scratch_);
 
   constexpr size_t kNoGroup = SIZE_MAX;
@@ -67,16 +69,26 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
-std::vector<const Tape*> RangePull::tapes_of(const Tape& (OwnerSlice::*tape)() const) const {
-  std::vector<const Tape*> tapes;
-  tapes.reserve(slices_.size());
-  for (const OwnerSlice& slice : slices_) tapes.push_back(&(slice.*tape)());
+// A merge of hundreds of slices misses the cache at every comparison. Two narrow ones are faster, the first
+// while its slices are still in the cache and the others on their way.
+void RangePull::note_whole(size_t position) {
+  constexpr size_t kWideSlices = 128;
+  constexpr size_t kJoinedSlices = 32;
+  ++whole_slices_;
+  if (slices_.size() <= kWideSlices) return;
+  unjoined_.push_back(position);
+  if (unjoined_.size() == kJoinedSlices) OwnerSlice::join(slices_, std::exchange(unjoined_, {}));
+}
+
+std::vector<PlacedTape> RangePull::placed_keys() const {
+  std::vector<PlacedTape> tapes;
+  for (const OwnerSlice& slice : slices_) tapes.push_back(slice.placed_keys(tapes.size()));
   return tapes;
 }
 
 void RangePull::weave(SegmentWriter& out) {
   if (positions_.empty()) {
-    for (TapeMerge tree(tapes_of(&OwnerSlice::keys), scratch_); tree.next();) {
+    for (TapeMerge tree(placed_keys(), scratch_); tree.next();) {
       out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
     }
     return;
@@ -86,9 +98,8 @@ void RangePull::weave(SegmentWriter& out) {
       {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
          slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
        }});
-  std::vector<SuffixTapeCursor> keys;
-  keys.reserve(slices_.size());
-  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
+  const std::vector<PlacedTape> tapes = placed_keys();
+  std::vector<PlacedCursor> keys(tapes.begin(), tapes.end());
   std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();
@@ -96,10 +107,10 @@ void RangePull::weave(SegmentWriter& out) {
       invariant(round < rounds.size() && rounds[round].more(), "a later round fills each unsettled place");
       place = rounds[round].fields().varint();
     }
-    SuffixTapeCursor& next = keys[place >> 1];
+    PlacedCursor& next = keys[place >> 1];
     invariant(next.next(), "each head has a key");
     // What a key shares with the one before it in its slice, it shares with all keys between them.
-    out.add_suffix(static_cast<uint32_t>(place >> 1), next.entry());
+    out.add_suffix(static_cast<uint32_t>(next.position()), next.entry());
     next.release();
   }
 }

@@ -29,7 +29,8 @@ class RangePull {
 
  private:
   void merge_open_heads();
-  std::vector<const Tape*> tapes_of(const Tape& (OwnerSlice::*tape)() const) const;
+  void note_whole(size_t position);
+  std::vector<PlacedTape> placed_keys() const;
 
   SliceChannel& channel_;
   Scratch scratch_;
@@ -37,6 +38,7 @@ class RangePull {
   std::deque<OwnerSlice> slices_;
   std::vector<size_t> positions_;  // of the slices whose origins have more to send
   size_t whole_slices_ = 0;
+  std::vector<size_t> unjoined_;  // of those
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
   std::deque<Tape> orders_;
 };

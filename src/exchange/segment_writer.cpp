@@ -45,7 +45,7 @@ void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
   positions_.push_back(position);
 }
 
-void SegmentWriter::write_key(size_t next_lcp) {
+[[gnu::always_inline]] inline void SegmentWriter::write_key(size_t next_lcp) {
   const Entry entry{key_.view(), lcp_, options_.layout.unique() ? 1 : count_};
   if (options_.turns != nullptr && entry.key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
     turn_ = std::unique_lock(options_.turns->mutex);

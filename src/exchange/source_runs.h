@@ -25,7 +25,9 @@ class SliceCursor {
   }
 
   // Must not be called again once it has said no.
-  bool next() { return merged_.next() && !(to_ && to_->is_reached_by(merged_.entry())); }
+  [[gnu::always_inline]] bool next() {
+    return merged_.next() && !(to_ && to_->is_reached_by(merged_.entry()));
+  }
   const Entry& entry() const { return merged_.entry(); }
 
  private:

@@ -18,13 +18,6 @@ SpareWriter::SpareWriter(File file, const Ids& lineup, const Ids& covers, Codec 
       covers_(to_id_set(covers)),
       covered_(positions_of(lineup, covers)) {}
 
-void SpareWriter::add(const Entry& entry, std::span<const uint32_t> positions) {
-  lcp_ = std::min(lcp_, entry.lcp);
-  if (std::ranges::none_of(positions, [&](uint32_t position) { return covered_.at(position); })) return;
-  file_.add({entry.key, lcp_, entry.count});
-  lcp_ = UINT32_MAX;
-}
-
 void SpareWriter::finish(const pb::SegmentNote& segment) {
   pb::Holding note;
   *note.mutable_segment() = segment;

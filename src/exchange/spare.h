@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "format/key_file.h"
@@ -19,7 +20,14 @@ class SpareWriter {
   SpareWriter(File file, const Ids& lineup, const Ids& covers, Codec codec = Codec::kSmall);
 
   // Takes every key of the range, with its sources.
-  void add(const Entry& entry, std::span<const uint32_t> positions);
+  [[gnu::always_inline]] void add(const Entry& entry, std::span<const uint32_t> positions) {
+    lcp_ = std::min(lcp_, entry.lcp);
+    for (const uint32_t position : positions) {
+      if (!covered_.at(position)) continue;
+      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
+      return;
+    }
+  }
   void add_order_record(std::string_view record) { file_.add_record(Section::kOrder, record); }
   void finish(const pb::SegmentNote& segment);
 

@@ -9,14 +9,31 @@ struct Unsent {
   uint64_t count = 0;
   uint64_t sent = 0;
   uint64_t proven = 0;
-  std::string_view rest;
+  uint64_t start = 0;
+  std::string_view text;  // the key from `start` on
 
-  [[gnu::always_inline]] static Unsent read(ByteReader& fields) {
-    return {fields.varint(), fields.varint(), fields.varint(), fields.sized()};
+  std::string_view rest() const { return {text.data() + (sent - start), start + text.size() - sent}; }
+};
+
+// The texts lie apart from the numbers, so that a round passes over most keys without touching them.
+struct UnsentKeys {
+  explicit UnsentKeys(Scratch& scratch) : numbers(scratch), texts(scratch) {}
+
+  // The text must be the last that was added to `texts`.
+  [[gnu::always_inline]] void add_numbers(const Unsent& key) {
+    numbers.add_numbers(key.count, key.sent, key.proven, key.start, key.text.size());
   }
-  void write(Tape& tape) const { tape.add_text(rest, count, sent, proven); }
-  // Only from a tape that has the heads too.
-  std::string_view key() const { return {rest.data() - sent, sent + rest.size()}; }
+  void seal() {
+    numbers.seal();
+    texts.seal();
+  }
+  void clear() {
+    numbers.clear();
+    texts.clear();
+  }
+
+  Tape numbers;
+  Tape texts;
 };
 
 // How far a head has grown since its key was put on the tape.
@@ -25,35 +42,32 @@ struct Grown {
   uint64_t sent = 0;
   uint64_t proven = 0;
 
-  void write(Tape& tape) const {
-    for (const uint64_t number : {index, sent, proven}) tape.add_number(number);
-  }
+  void write(Tape& tape) const { tape.add_numbers(index, sent, proven); }
 };
 
 // The keys as they stand now. Few heads grow in a round, so a round rewrites only the list of those.
 class UnsentReader {
  public:
-  // With `with_heads`, each key was put on the tape whole, in place of its rest.
-  UnsentReader(const Tape& unsent, const Tape& grown, bool with_heads)
-      : keys_(unsent), grown_(grown), with_heads_(with_heads) {
+  UnsentReader(const UnsentKeys& unsent, const Tape& grown)
+      : numbers_(unsent.numbers), texts_(unsent.texts), grown_(grown) {
     read_grown();
   }
 
-  bool more() { return keys_.more(); }
+  bool more() { return numbers_.more(); }
   uint64_t index() const { return index_; }  // of the next key
 
-  Unsent next() {
-    Unsent key = Unsent::read(keys_.fields());
-    if (with_heads_) key.rest.remove_prefix(key.sent);
+  [[gnu::always_inline]] Unsent next() {
+    Unsent key = read();
     if (index_++ != next_grown_.index) return key;
-    key = {key.count, next_grown_.sent, next_grown_.proven, key.rest.substr(next_grown_.sent - key.sent)};
+    key.sent = next_grown_.sent;
+    key.proven = next_grown_.proven;
     read_grown();
     return key;
   }
 
   // Passes over keys, and copies what is known of their growth.
   void skip(uint64_t keys, Tape& grown) {
-    for (; keys > 0 && keys_.more(); --keys, ++index_) Unsent::read(keys_.fields());
+    for (; keys > 0 && more(); --keys, ++index_) read();
     keep_grown(index_, grown);
   }
   void keep_grown(uint64_t end_index, Tape& grown) {
@@ -61,14 +75,23 @@ class UnsentReader {
   }
 
  private:
-  void read_grown() {
-    const auto number = [&] { return grown_.more() ? grown_.fields().varint() : UINT64_MAX; };
-    next_grown_ = {number(), number(), number()};
+  [[gnu::always_inline]] Unsent read() {
+    ByteReader fields = numbers_.fields();  // a copy that can live in registers
+    Unsent key{fields.varint(), fields.varint(), fields.varint(), fields.varint()};
+    const uint64_t bytes = fields.varint();
+    numbers_.fields() = fields;
+    if (bytes > 0 && texts_.more()) key.text = texts_.fields().bytes(bytes);
+    return key;
   }
 
-  Tape::Reader keys_;
+  void read_grown() {
+    ByteReader& fields = grown_.fields();
+    next_grown_ = grown_.more() ? Grown{fields.varint(), fields.varint(), fields.varint()} : Grown{};
+  }
+
+  Tape::Reader numbers_;
+  Tape::Reader texts_;
   Tape::Reader grown_;
-  bool with_heads_;
   uint64_t index_ = 0;
   Grown next_grown_;
 };

@@ -27,7 +27,7 @@ constexpr unsigned kMethodBits = 3;
 constexpr size_t kLeastPackedBytes = 12;
 constexpr int kLz4Acceleration = 4;
 
-bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
+bool has_chain(const TextModel* model) { return model != nullptr && model->has_chain(); }
 
 // What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
 size_t unrepeated_thousandths(std::string_view raw) {
@@ -93,9 +93,14 @@ class Packer {
   }
 
   void pack_lightly() {
-    constexpr size_t kRepeatingThousandths = 780;
-    if (unrepeated_thousandths(raw_) < kRepeatingThousandths) return pack_quickly();
+    if (repeats()) return pack_quickly();
     attempt(Method::kHuffman);
+  }
+
+  void pack_fast() {
+    constexpr size_t kWorthProbingBytes = 32 << 10;
+    if (raw_.size() < kWorthProbingBytes || repeats())
+      attempt(raw_.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
   }
 
   // zstd leaves a little over half of what LZ4 leaves of a short piece.
@@ -114,6 +119,11 @@ class Packer {
   }
 
  private:
+  bool repeats() const {
+    constexpr size_t kMostThousandths = 750;
+    return unrepeated_thousandths(raw_) < kMostThousandths;
+  }
+
   // Other methods can win only on text that the model packs badly, and much worse than its sample, or so
   // much better that the text must repeat itself across many lines.
   bool is_like_sample() const {
@@ -164,7 +174,7 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
   } else if (codec == Codec::kBalanced) {
     packer.pack_balanced();
   } else if (codec == Codec::kFast) {
-    packer.attempt(raw.size() <= LZ4_MAX_INPUT_SIZE ? Method::kLz4 : Method::kZstd);
+    packer.pack_fast();
   }
   if (packer.packed_bytes() > 0) return;
   out.push_back(static_cast<char>(Method::kPlain));

@@ -11,7 +11,7 @@ class TextModel;
 // How hard to compress. A packed block describes itself, so readers never need this.
 enum class Codec : uint8_t {
   kNone,
-  kFast,      // LZ4
+  kFast,      // LZ4, unless a probe of a long text finds few repeats
   kBalanced,  // zstd level 1, or a model's chain code, which is tighter and faster
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes

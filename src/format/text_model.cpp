@@ -99,4 +99,6 @@ TextModel::TextModel(std::string_view stored) {
 
 TextModel::~TextModel() = default;
 
+bool TextModel::has_chain() const { return tables_->chain.has_value(); }
+
 }  // namespace prefixsort

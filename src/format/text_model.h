@@ -19,6 +19,8 @@ class TextModel {
   explicit TextModel(std::string_view stored);
   ~TextModel();
 
+  bool has_chain() const;
+
   struct Tables;
   const Tables& tables() const { return *tables_; }
 

@@ -3,28 +3,40 @@
 #include <utility>
 
 namespace prefixsort {
+namespace {
+
+constexpr double kLeastLevel = 1.0 / 16;  // makes up for framing and for cutting keys in two
+
+}  // namespace
 
 void ModelShare::follow(double idle_share) {
   constexpr double kWantedIdle = 0.06;
   constexpr double kMostIdle = 0.15;  // so that one quiet moment does not undo the rest
+  constexpr double kAmpleIdle = 0.5;  // but this much leaves no doubt
   constexpr double kGain = 2;
   constexpr double kBusyStep = 0.25;
-  constexpr double kLeastLevel = 1.0 / 16;  // makes up for framing and for cutting keys in two
-  constexpr double kMostLevel = 1.75;
+  constexpr double kMostLevel = 3.5;
   // Cores that never idle do not tell how far off the share is, so the steps down grow.
   busy_periods_ = idle_share > 0 ? 0 : busy_periods_ + 1;
-  const double step =
-      idle_share > 0 ? kGain * (std::min(idle_share, kMostIdle) - kWantedIdle) : -kBusyStep * busy_periods_;
+  const double counted_idle = idle_share < kAmpleIdle ? std::min(idle_share, kMostIdle) : idle_share;
+  const double step = idle_share > 0 ? kGain * (counted_idle - kWantedIdle) : -kBusyStep * busy_periods_;
   level_ = std::clamp(level_ + step, kLeastLevel, kMostLevel);
+  has_idled_ = has_idled_ || idle_share > kMostIdle;
 }
 
-bool Effort::take_turn(int64_t now_ms) {
+double ModelShare::beside_chain() const { return has_idled_ ? std::min(level_ - kLeastLevel, 1.0) : 0; }
+
+// Every range needs every origin, so one with a queue holds up the whole cluster, whatever its cores do.
+bool Effort::has_queue() const {
+  constexpr int64_t kLongWaitMs = 250;
+  return last_wait_ms_ > kLongWaitMs;
+}
+
+bool Effort::take_turn(int64_t now_ms, bool has_chain) {
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
-  // Every range needs every origin, so one with a long queue holds up the whole cluster.
-  constexpr int64_t kLongWaitMs = 1000;
-  if (last_wait_ms_ > kLongWaitMs) return false;
-  owed_ += share_.get();
+  if (has_queue()) return false;
+  owed_ += has_chain ? share_.beside_chain() : share_.get();
   if (owed_ < 1) return false;
   owed_ -= 1;
   return true;
@@ -39,12 +51,11 @@ void Effort::adjust(int64_t now_ms) {
     return;
   }
   // Cores that others keep busy are no reason to hurry, if this node itself needs little of one and gets it.
-  constexpr int64_t kShortWaitMs = 200;
-  const bool needs_little =
-      3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms) && last_wait_ms_ < kShortWaitMs;
+  const bool needs_little = 3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms) && !has_queue();
+  constexpr double kSomeIdle = 0.25;
   const double idle =
       static_cast<double>(ticks_.idle - before.idle) / static_cast<double>(ticks_.all - before.all);
-  share_.follow(needs_little ? 1 : idle);
+  share_.follow(needs_little ? std::max(idle, kSomeIdle) : idle);
 }
 
 }  // namespace prefixsort

@@ -67,7 +67,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     note.set_sort_bytes(channel.sort_bytes());
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
-    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms()))
+    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.has_chain()))
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "

@@ -14,7 +14,8 @@ std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& sourc
 
 void SliceServer::choose_codec(Session& session) {
   if (session.adapts)
-    session.slice.set_codec(node_.effort.take_turn(steady_ms()) ? Codec::kSmall : Codec::kBalanced);
+    session.slice.set_codec(
+        node_.effort.take_turn(steady_ms(), session.slice.has_chain()) ? Codec::kSmall : Codec::kBalanced);
 }
 
 pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, Peer owner) {

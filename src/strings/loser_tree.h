@@ -79,7 +79,7 @@ class LoserTree {
 
   size_t parent_of_winner() const { return (cursors_.size() + source()) / 2; }
 
-  Player advance(size_t source) {
+  [[gnu::always_inline]] Player advance(size_t source) {
     Cursor& cursor = *cursors_[source];
     if (!cursor.next()) return kExhausted;
     const Entry& entry = cursor.entry();
