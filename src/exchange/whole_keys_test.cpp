@@ -53,6 +53,26 @@ TEST(WholeKeys, SegmentsEqualThoseMadeFromHeads) {
   EXPECT_GT(mixed_ranges, 20U);
 }
 
+TEST(WholeKeys, HundredsOfSlicesKeepTheirOrderWithOrWithoutHeadsAmongThem) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Origins origins(150 + (30 * seed));
+    for (KeyCounts& origin : origins) add_paths(origin, random);
+    if (seed >= 3) add_long_tails(origins[7] = {}, random);
+    TestExchange exchange(origins, seed, 4 << 10);
+    exchange.options.packet_bytes = 16 << 10;
+    const auto from_heads = exchange.pull();
+    exchange.options.packing.whole_keys = true;
+    TestChannel channel = exchange.channel();
+    const auto pulled = exchange.pull(channel);
+    EXPECT_EQ(count_calls(channel, 7, pb::SliceRequest::TAILS), seed >= 3 ? 1U : 0U);
+    EXPECT_EQ(count_calls(channel, 8, pb::SliceRequest::TAILS), 0U);
+    expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));
+    ASSERT_EQ(read_order(*pulled.segment), read_order(*from_heads.segment));
+  }
+}
+
 TEST(WholeKeys, OnlySlicesThatCanPayGoWholeAndAllOfThatIsSorting) {
   Random random(1);
   Origins origins(2);

@@ -28,6 +28,18 @@ TEST(ModelShare, FallsWithinThreeBusyPeriodsAndComesBack) {
   EXPECT_EQ(share.get(), 1);
 }
 
+TEST(ModelShare, BesideAChainCodeItWaitsForIdleCores) {
+  ModelShare share;
+  EXPECT_EQ(share.beside_chain(), 0);
+  follow(share, 0, 3);
+  follow(share, 0.1, 1);
+  EXPECT_EQ(share.beside_chain(), 0);
+  follow(share, 0.6, 1);
+  EXPECT_EQ(share.beside_chain(), 1);
+  follow(share, 0, 3);
+  EXPECT_EQ(share.beside_chain(), 0);
+}
+
 TEST(ModelShare, RidesOutShortBursts) {
   ModelShare share;
   for (int burst = 0; burst < 10; ++burst) {
