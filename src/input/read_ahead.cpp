@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <deque>
 #include <utility>
-#include <vector>
 
 #include "base/workers.h"
 #include "input/compression.h"
@@ -28,14 +28,13 @@ struct Stretch {
   uint64_t asked = 0;
   uint64_t end = 0;
 
-  // It really reads: advice to fetch gets small pages and many small requests. Failures are left for the
-  // reader to find.
+  // It really reads, though without a copy: advice to fetch gets small pages and many small requests.
+  // Failures are left for the reader to find.
   void fetch(uint64_t from, uint64_t to) const {
-    std::vector<char> discarded(kFetchBytes);
+    static const int nowhere = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
     for (uint64_t at = from; (at = std::max<uint64_t>(at, read)) < to; at += kFetchBytes) {
-      if (::pread(file.descriptor(), discarded.data(), std::min(kFetchBytes, to - at),
-                  static_cast<off_t>(at)) <= 0)
-        return;
+      auto offset = static_cast<off_t>(at);
+      if (::sendfile(nowhere, file.descriptor(), &offset, std::min(kFetchBytes, to - at)) <= 0) return;
     }
   }
 
