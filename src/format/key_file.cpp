@@ -106,6 +106,10 @@ struct KeyFile::State {
       fail_damaged(file, fmt::format("the bytes at {} fail their checksum", offset));
     return bytes;
   }
+
+  std::string first_key(const Slot& slot) const {
+    return content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+  }
 };
 
 KeyFile::KeyFile(std::unique_ptr<Medium> medium) : state_(new State{std::move(medium)}) {
@@ -121,8 +125,7 @@ uint64_t KeyFile::keys() const { return state_->contents.footer.keys; }
 uint64_t KeyFile::blocks() const { return state_->contents.footer.slots[kBlockList]; }
 
 std::string KeyFile::first_key(uint64_t block) const {
-  const Slot slot = state_->slot(kBlockList, block);
-  return state_->content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+  return state_->first_key(state_->slot(kBlockList, block));
 }
 
 std::vector<BlockSize> KeyFile::block_sizes(uint64_t first) const {
@@ -146,8 +149,21 @@ uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {
   if (key.empty()) return 0;
   if (among.begin == 0 && among.end >= blocks())
     among = state_->landmarks.narrow(key, blocks(), [&](uint64_t block) { return first_key(block); });
-  return last_not_past(among.begin, std::min(among.end, blocks()),
-                       [&](uint64_t block) { return first_key(block) > key; });
+  // Once the slots that are left lie close together, one read fetches them all.
+  constexpr uint64_t kNearSlots = 128;
+  uint64_t low = among.begin;
+  uint64_t high = std::min(among.end, blocks());
+  while (low + 1 < high && (high - low > kNearSlots || low / kSlotsPerPage != (high - 1) / kSlotsPerPage)) {
+    const uint64_t middle = low + ((high - low) / 2);
+    (first_key(middle) > key ? high : low) = middle;
+  }
+  if (low + 1 >= high) return low;
+  std::array<Slot, kNearSlots> slots;
+  state_->file.read_at(state_->slot_offset(kBlockList, low), reinterpret_cast<char*>(slots.data()),
+                       (high - low) * sizeof(Slot));
+  return last_not_past(low, high, [&](uint64_t block) {
+    return state_->first_key(state_->checked(slots[block - low], kBlockList, block)) > key;
+  });
 }
 
 uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {

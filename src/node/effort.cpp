@@ -3,28 +3,16 @@
 #include <utility>
 
 namespace prefixsort {
-namespace {
-
-constexpr double kLeastLevel = 1.0 / 16;  // makes up for framing and for cutting keys in two
-
-}  // namespace
 
 void ModelShare::follow(double idle_share) {
-  constexpr double kWantedIdle = 0.06;
-  constexpr double kMostIdle = 0.15;  // so that one quiet moment does not undo the rest
-  constexpr double kAmpleIdle = 0.5;  // but this much leaves no doubt
+  constexpr double kWantedIdle = 0.1;
   constexpr double kGain = 2;
-  constexpr double kBusyStep = 0.25;
-  constexpr double kMostLevel = 3.5;
-  // Cores that never idle do not tell how far off the share is, so the steps down grow.
+  constexpr double kMostLevel = 3;
+  // Cores that never idle do not tell how far off the share is, so from the third period the steps grow.
   busy_periods_ = idle_share > 0 ? 0 : busy_periods_ + 1;
-  const double counted_idle = idle_share < kAmpleIdle ? std::min(idle_share, kMostIdle) : idle_share;
-  const double step = idle_share > 0 ? kGain * (counted_idle - kWantedIdle) : -kBusyStep * busy_periods_;
-  level_ = std::clamp(level_ + step, kLeastLevel, kMostLevel);
-  has_idled_ = has_idled_ || idle_share > kMostIdle;
+  const double step = kGain * (idle_share - kWantedIdle) * std::max(1.0, busy_periods_ - 1);
+  level_ = std::clamp(level_ + step, least_level_, kMostLevel);
 }
-
-double ModelShare::beside_chain() const { return has_idled_ ? std::min(level_ - kLeastLevel, 1.0) : 0; }
 
 // Every range needs every origin, so one with a queue holds up the whole cluster, whatever its cores do.
 bool Effort::has_queue() const {
@@ -36,7 +24,7 @@ bool Effort::take_turn(int64_t now_ms, bool has_chain) {
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
   if (has_queue()) return false;
-  owed_ += has_chain ? share_.beside_chain() : share_.get();
+  owed_ += (has_chain ? beside_chain_ : beside_zstd_).get();
   if (owed_ < 1) return false;
   owed_ -= 1;
   return true;
@@ -47,7 +35,8 @@ void Effort::adjust(int64_t now_ms) {
   const int64_t passed_ms = now_ms - std::exchange(read_ms_, now_ms);
   const uint64_t cpu_before_ms = std::exchange(cpu_ms_, process_cpu_ms());
   if (passed_ms > 20 * period_ms_ || ticks_.all <= before.all) {
-    share_ = {};
+    beside_zstd_ = ModelShare::beside_zstd();
+    beside_chain_ = ModelShare::beside_chain();
     return;
   }
   // Cores that others keep busy are no reason to hurry, if this node itself needs little of one and gets it.
@@ -55,7 +44,8 @@ void Effort::adjust(int64_t now_ms) {
   constexpr double kSomeIdle = 0.25;
   const double idle =
       static_cast<double>(ticks_.idle - before.idle) / static_cast<double>(ticks_.all - before.all);
-  share_.follow(needs_little ? std::max(idle, kSomeIdle) : idle);
+  for (ModelShare* share : {&beside_zstd_, &beside_chain_})
+    share->follow(needs_little ? std::max(idle, kSomeIdle) : idle);
 }
 
 }  // namespace prefixsort

@@ -12,15 +12,21 @@ namespace prefixsort {
 // The share of packets that get the text model, as it follows the cores' idle time period by period.
 class ModelShare {
  public:
+  // zstd sends half as much again as the model, so the model starts with some credit, and a least share
+  // makes up for framing and for cutting keys in two.
+  static ModelShare beside_zstd() { return {1.5, 1.0 / 16}; }
+  // A chain code loses less and saves more CPU, so the model waits for idle cores.
+  static ModelShare beside_chain() { return {0, 0}; }
+
   void follow(double idle_share);
   double get() const { return std::min(level_, 1.0); }
-  // The same where the others get a chain code. That loses so little that the model waits for idle time.
-  double beside_chain() const;
 
  private:
-  double level_ = 1;         // what is above 1 lets a node that mostly idles ride out a burst
+  ModelShare(double level, double least_level) : level_(level), least_level_(least_level) {}
+
+  double level_;  // what is above 1 lets a node that mostly idles ride out a burst
+  double least_level_;
   double busy_periods_ = 0;  // in a row
-  bool has_idled_ = false;
 };
 
 // Decides which replies and spares get the text model, which saves a third of the bytes and costs the most
@@ -45,7 +51,8 @@ class Effort {
   int64_t read_ms_ = 0;
   uint64_t cpu_ms_ = 0;
   CoreTicks ticks_;
-  ModelShare share_;
+  ModelShare beside_zstd_ = ModelShare::beside_zstd();
+  ModelShare beside_chain_ = ModelShare::beside_chain();
   double owed_ = 0;
 };
 

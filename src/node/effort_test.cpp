@@ -18,8 +18,9 @@ void follow(ModelShare& share, double idle_share, int periods) {
   for (int period = 0; period < periods; ++period) share.follow(idle_share);
 }
 
-TEST(ModelShare, FallsWithinThreeBusyPeriodsAndComesBack) {
-  ModelShare share;
+TEST(ModelShare, FallsWithinFiveBusyPeriodsAndComesBack) {
+  ModelShare share = ModelShare::beside_zstd();
+  follow(share, 0, 2);
   EXPECT_EQ(share.get(), 1);
   follow(share, 0, 3);
   EXPECT_LT(share.get(), 0.1);
@@ -29,19 +30,26 @@ TEST(ModelShare, FallsWithinThreeBusyPeriodsAndComesBack) {
 }
 
 TEST(ModelShare, BesideAChainCodeItWaitsForIdleCores) {
-  ModelShare share;
-  EXPECT_EQ(share.beside_chain(), 0);
-  follow(share, 0, 3);
-  follow(share, 0.1, 1);
-  EXPECT_EQ(share.beside_chain(), 0);
-  follow(share, 0.6, 1);
-  EXPECT_EQ(share.beside_chain(), 1);
-  follow(share, 0, 3);
-  EXPECT_EQ(share.beside_chain(), 0);
+  ModelShare share = ModelShare::beside_chain();
+  follow(share, 0.05, 3);
+  EXPECT_EQ(share.get(), 0);
+  follow(share, 0.7, 1);
+  EXPECT_EQ(share.get(), 1);
+  follow(share, 0, 4);
+  EXPECT_EQ(share.get(), 0);
+}
+
+TEST(ModelShare, CountsAllIdleTimeHoweverUnevenlyItComes) {
+  ModelShare share = ModelShare::beside_zstd();
+  for (int burst = 0; burst < 10; ++burst) {
+    follow(share, 0.4, 1);
+    follow(share, 0, 2);
+    EXPECT_EQ(share.get(), 1);
+  }
 }
 
 TEST(ModelShare, RidesOutShortBursts) {
-  ModelShare share;
+  ModelShare share = ModelShare::beside_zstd();
   for (int burst = 0; burst < 10; ++burst) {
     follow(share, 0.3, 5);
     follow(share, 0, 2);
