@@ -134,7 +134,15 @@ Charge clearing_charge(const pb::JobRecord& job) {
 
 void store_report(Office& office, pb::Report report, Charge charge) {
   add_bookkeeping(report, office.host.self, office.host.network.meter().take_bookkeeping(charge.job));
-  office.records.write(Records::Change().put("report", charge.job, report), charge);
+  office.records.write(Records::Change().put_report(charge.job, report), charge);
+}
+
+void fold_bookkeeping(Office& office, uint64_t job) {
+  const std::map<NodeId, Traffic> by_peer = office.host.network.meter().take_bookkeeping(job);
+  std::optional<pb::Report> report = office.records.get<pb::Report>("report", job);
+  if (!report) return;
+  add_bookkeeping(*report, office.host.self, by_peer);
+  office.records.amend(Records::Change().put_report(job, *report));
 }
 
 pb::Report read_report(Office& office, uint64_t job) {

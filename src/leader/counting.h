@@ -25,6 +25,8 @@ Charge clearing_charge(const pb::JobRecord& job);
 // at the leader, so its meter has both directions. Storing a report takes them in, and reading one adds
 // what has come since.
 void store_report(Office& office, pb::Report report, Charge charge);
+// The meter has an entry for each node that was told to delete files. They take less room in the report.
+void fold_bookkeeping(Office& office, uint64_t job);
 pb::Report read_report(Office& office, uint64_t job);
 
 }  // namespace prefixsort

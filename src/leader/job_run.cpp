@@ -214,7 +214,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
   report_crash();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
-  change.put_job(record_).put("report", record_.id(), report_);
+  change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));
   log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
 

@@ -1,11 +1,13 @@
 #include "leader/records.h"
 
 #include "base/varint.h"
+#include "format/codec.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr char kVersion = 1;
+constexpr char kPackedVersion = 2;
 
 }  // namespace
 
@@ -14,6 +16,11 @@ std::string Records::key_of(std::string_view kind, uint64_t job) { return fmt::f
 Records::Change& Records::Change::put(std::string_view kind, uint64_t job,
                                       const google::protobuf::MessageLite& message) {
   values_[key_of(kind, job)] = kVersion + message.SerializeAsString();
+  return *this;
+}
+
+Records::Change& Records::Change::put_report(uint64_t job, const pb::Report& report) {
+  pack(report.SerializeAsString(), Codec::kBalanced, values_[key_of("report", job)] = kPackedVersion);
   return *this;
 }
 
@@ -29,22 +36,29 @@ Records::Change& Records::Change::point(bool dataset, const std::string& name, u
 }
 
 Records::Records(std::unique_ptr<Catalog::Term> term) : term_(std::move(term)) {
-  for (const auto& [key, value] : term_->take_records()) apply(key, value);
+  for (Catalog::Records stored = term_->take_records(); !stored.empty(); stored.erase(stored.begin()))
+    apply(stored.begin()->first, stored.begin()->second);
+}
+
+std::string Records::content_of(std::string_view value) {
+  if (value[0] == kVersion) return std::string(value.substr(1));
+  std::string content;
+  unpack(value.substr(1), kMaxMessageBytes, content);
+  return content;
 }
 
 void Records::apply(const std::string& key, std::string_view value) {
   const bool present = !value.empty();
-  if (present && value[0] != kVersion)
+  if (present && value[0] != kVersion && value[0] != kPackedVersion)
     fail(Fault::kCorrupt, "the record {} is of a later version; upgrade this node", key);
-  if (present) value.remove_prefix(1);
   if (key.starts_with("job/")) {
-    auto record = parse<pb::JobRecord>(value);
+    auto record = parse<pb::JobRecord>(content_of(value));
     jobs_[record.id()] = record;
   } else if (key.starts_with("table/") || key.starts_with("dataset/")) {
     auto& names = key.starts_with("table/") ? tables_ : datasets_;
     const std::string name = key.substr(key.find('/') + 1);
     names.erase(name);
-    if (present) names[name] = ByteReader(value).varint();
+    if (present) names[name] = ByteReader(value.substr(1)).varint();
   } else {
     values_.erase(key);
     if (present) values_[key] = value;
@@ -55,8 +69,12 @@ uint64_t Records::write(const Change& change, Charge charge) {
   in_doubt_ = true;
   const uint64_t etcd_bytes = term_->write(change.values_, charge);
   in_doubt_ = false;
-  for (const auto& [key, value] : change.values_) apply(key, value);
+  amend(change);
   return etcd_bytes;
+}
+
+void Records::amend(const Change& change) {
+  for (const auto& [key, value] : change.values_) apply(key, value);
 }
 
 const pb::JobRecord& Records::job(uint64_t id) const {

@@ -17,6 +17,8 @@ namespace prefixsort {
 //   chunks/ID     Dataset      report/ID     Report
 //   table/NAME    the id of the job that is the current version, as a varint; dataset/NAME likewise
 //   removals/0    Removals
+//
+// A report has lines for every node, so it is stored as the byte 2 and a packed block (format/codec.h).
 class Records {
  public:
   // Changes that are made all together or not at all.
@@ -24,6 +26,7 @@ class Records {
    public:
     Change& put_job(const pb::JobRecord& record) { return put("job", record.id(), record); }
     Change& put(std::string_view kind, uint64_t job, const google::protobuf::MessageLite& message);
+    Change& put_report(uint64_t job, const pb::Report& report);
     Change& drop(std::string_view kind, uint64_t job);
     Change& point(bool dataset, const std::string& name, uint64_t job);  // job 0 removes the name
 
@@ -41,6 +44,8 @@ class Records {
   bool sound() const { return !in_doubt_ && term_->holds(); }
   // Returns the bytes exchanged with etcd. If it throws, this leader's term is over.
   uint64_t write(const Change& change, Charge charge);
+  // Changes only this leader's copy.
+  void amend(const Change& change);
 
   const std::map<uint64_t, pb::JobRecord>& jobs() const { return jobs_; }
   const pb::JobRecord& job(uint64_t id) const;  // throws kMissing
@@ -52,11 +57,12 @@ class Records {
   template <typename Message>
   std::optional<Message> get(std::string_view kind, uint64_t job) const {
     const auto found = values_.find(key_of(kind, job));
-    return found == values_.end() ? std::nullopt : std::optional(parse<Message>(found->second));
+    return found == values_.end() ? std::nullopt : std::optional(parse<Message>(content_of(found->second)));
   }
 
  private:
   static std::string key_of(std::string_view kind, uint64_t job);
+  static std::string content_of(std::string_view value);
   void apply(const std::string& key, std::string_view value);
 
   std::unique_ptr<Catalog::Term> term_;
@@ -64,7 +70,7 @@ class Records {
   std::map<uint64_t, pb::JobRecord> jobs_;
   std::map<std::string, uint64_t> tables_;
   std::map<std::string, uint64_t> datasets_;
-  std::map<std::string, std::string> values_;  // the rest, unparsed
+  std::map<std::string, std::string> values_;  // the rest, as stored
 };
 
 }  // namespace prefixsort

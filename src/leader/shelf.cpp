@@ -110,6 +110,7 @@ void Shelf::recount(uint64_t job, bool mirrored, Roster::Done done) {
       merge_later_counts(*report, round);
       if (mirrored) report->set_mirrored_ms(age_ms);
       store_report(office_, *report, charge);
+      was_mirrored_.erase(job);
     }
     done();
   });
@@ -124,8 +125,11 @@ pb::MirrorState Shelf::mirror_state(const pb::JobRecord& job) {
       found != tables.end() && found->second == job.id()) {
     return kept(job.id()).mirror_recorded ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_RUNNING;
   }
-  const auto report = office_.records.get<pb::Report>("report", job.id());
-  return report && report->mirrored_ms() != 0 ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_NONE;
+  const auto [known, fresh] = was_mirrored_.try_emplace(job.id());
+  if (fresh)
+    known->second =
+        office_.records.get<pb::Report>("report", job.id()).value_or(pb::Report()).mirrored_ms() != 0;
+  return known->second ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_NONE;
 }
 
 // Files of a job that the catalogue has never heard of stay: a lost catalogue must not take the data along.
@@ -158,6 +162,7 @@ void Shelf::clear_away(const std::set<uint64_t>& needed) {
     if (!dead(job)) continue;
     office_.roster.remove(list_files(job, holdings.of_job(job)), clearing_charge(office_.records.job(job)));
     holdings.forget_if_empty(job);
+    office_.roster.after_deletions(job, [this, job] { fold_bookkeeping(office_, job); });
   }
 }
 

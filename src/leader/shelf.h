@@ -42,6 +42,8 @@ class Shelf {
   Office& office_;
   std::map<uint64_t, Kept> kept_;
   std::map<uint64_t, int64_t> pinned_ms_;
+  std::map<uint64_t, bool>
+      was_mirrored_;  // of replaced tables, so that listing jobs need not read their reports
   int64_t next_clearing_ms_ = 0;
 };
 
