@@ -4,7 +4,9 @@ The nemesis's faults heal within seconds, often before a large cluster has notic
 or two there. These jobs grow with the cluster, so that each has some dozens.
 """
 
+import shutil
 from collections.abc import Iterator
+from pathlib import Path
 from random import Random
 
 from .client import Client
@@ -38,6 +40,7 @@ class Outages:
         self.seed = seed
         self.dice = Random(f"outages {seed}")
         self.jobs: dict[str, str] = {}
+        self.inputs: dict[str, Path] = {}
         self.turns = self.take_turns()
 
     def take_turns(self) -> Iterator[tuple[str, str]]:
@@ -56,6 +59,7 @@ class Outages:
 
     def start(self, table: str, kind: str) -> tuple[str, str]:
         recipe = ("padded", self.dice.getrandbits(48), NODE_BYTES * len(self.bed.nodes))
+        self.inputs[table] = self.client.folder_of(recipe)
         options = ["--mirror", MIRROR_OF[table], "--part-size", recipe[2] // 200, "--detach"]
         return table, self.client.submit(table, recipe, kind, *options)["job"]
 
@@ -70,6 +74,7 @@ class Outages:
     def finish(self, table: str, job: str) -> None:
         expect(self.client.job("wait", job)["code"] == 0, f"job {job} did not commit")
         self.jobs[table] = job
+        shutil.rmtree(self.inputs[table])
 
     def holder(self, table: str) -> Node:
         """A node with some of the table, on another machine than the leader's."""
