@@ -38,6 +38,7 @@ void Connection::begin() {
   begun_ = true;
   deadline_ms_ = steady_ms() + kSilenceLimitMs;
   tune_connection(socket_);
+  round_trip_ms_ = path_state(socket_).round_trip_ms;
   std::string_view nothing;
   shake_hands(nothing);
   await_input();
@@ -68,6 +69,7 @@ void Connection::shut(const std::string& reason, bool damaged) {
   closed_ = true;
   const auto self = shared_from_this();
   count_received(kOpeningCall, handshake_ ? handshake_->charge() : last_charge_, uncounted_bytes_);
+  context_.throttle.forget(socket_.native_handle());
   close_socket(socket_);
   outbox_ = {};
   context_.connections.erase(self);
@@ -164,8 +166,21 @@ void Connection::write() {
   write_scheduled_ = false;
   for (int turn = 0; outbox_.prepare(); ++turn) {
     if (turn == kWritesPerTurn) return schedule_write();
-    if (!write_once()) return write_later();
+    const size_t staged_bytes = outbox_.staged_bytes();
+    const bool small = staged_bytes <= Throttle::kSmallBytes;
+    const size_t room = small ? staged_bytes : context_.throttle.room(socket_.native_handle());
+    if (room == 0) return await_room();
+    const bool taken = write_once(room);
+    if (!small)
+      context_.throttle.note_written(socket_.native_handle(), staged_bytes - outbox_.staged_bytes(),
+                                     round_trip_ms_);
+    if (!taken) return write_later();
   }
+}
+
+void Connection::await_room() {
+  write_scheduled_ = true;
+  context_.throttle.wait([self = shared_from_this()] { self->guarded(&Connection::write); });
 }
 
 void Connection::write_later() {
@@ -175,12 +190,13 @@ void Connection::write_later() {
   });
 }
 
-bool Connection::write_once() {
+bool Connection::write_once(size_t most_bytes) {
   const auto hold = context_.meter.hold();
-  return outbox_.write_to(socket_.native_handle(), [this](uint64_t call, Charge charge, uint64_t bytes) {
-    if (metered()) context_.meter.count_sent(charge, bytes, peer().node);
-    on_sent(call, bytes);
-  });
+  return outbox_.write_to(socket_.native_handle(), most_bytes,
+                          [this](uint64_t call, Charge charge, uint64_t bytes) {
+                            if (metered()) context_.meter.count_sent(charge, bytes, peer().node);
+                            on_sent(call, bytes);
+                          });
 }
 
 }  // namespace prefixsort

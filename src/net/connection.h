@@ -10,6 +10,7 @@
 #include "net/network.h"
 #include "net/outbox.h"
 #include "net/socket.h"
+#include "net/throttle.h"
 
 namespace prefixsort {
 
@@ -21,6 +22,7 @@ struct NetworkContext {
   // Shared with unanswered requests, which may outlive the Network.
   std::shared_ptr<boost::asio::io_context> io = std::make_shared<boost::asio::io_context>(1);
   Meter meter;
+  Throttle throttle{*io};
   Network::Handler handler;
   std::unordered_set<std::shared_ptr<Connection>> connections;
   std::atomic<uint64_t> connection_count = 0;
@@ -77,7 +79,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void schedule_write();
   void write();
   void write_later();
-  bool write_once();
+  void await_room();
+  bool write_once(size_t most_bytes = SIZE_MAX);
   bool metered() const;
 
   NetworkContext& context_;
@@ -87,7 +90,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool begun_ = false;
   bool write_scheduled_ = false;
   bool inside_frame_ = false;
-  int64_t deadline_ms_ = 0;  // for the connect, the handshake, or more of the frame being read
+  int64_t deadline_ms_ = 0;    // for the connect, the handshake, or more of the frame being read
+  int64_t round_trip_ms_ = 0;  // of the connect
   Peer peer_;
   Charge last_charge_;            // pays for bytes whose frame's header never came
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame

@@ -92,15 +92,16 @@ void Outbox::seal_more(std::string_view header) {
   if (sealed_bytes_ == sealing_->body.size()) sealing_.reset();
 }
 
-bool Outbox::write_to(int socket, const Written& written) {
+bool Outbox::write_to(int socket, size_t most_bytes, const Written& written) {
   std::array<iovec, kPiecesPerWrite> vectors{};
   msghdr message{.msg_iov = vectors.data()};
   size_t offered_bytes = 0;
   for (Piece& piece : pieces_) {
-    if (message.msg_iovlen == vectors.size()) break;
+    if (message.msg_iovlen == vectors.size() || offered_bytes == most_bytes) break;
     const size_t skip = message.msg_iovlen == 0 ? written_bytes_ : 0;
-    vectors[message.msg_iovlen++] = {piece.bytes.data() + skip, piece.bytes.size() - skip};
-    offered_bytes += piece.bytes.size() - skip;
+    const size_t bytes = std::min(piece.bytes.size() - skip, most_bytes - offered_bytes);
+    vectors[message.msg_iovlen++] = {piece.bytes.data() + skip, bytes};
+    offered_bytes += bytes;
   }
   const ssize_t result = sendmsg(socket, &message, MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN && errno != EINTR)

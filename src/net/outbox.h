@@ -26,8 +26,9 @@ class Outbox {
 
   // Encodes the next few frames, and says whether there is anything to write.
   bool prepare();
+  size_t staged_bytes() const { return staged_bytes_; }
   // Makes one write and reports whose bytes it took. False if the socket is full. Throws if it failed.
-  bool write_to(int socket, const Written& written);
+  bool write_to(int socket, size_t most_bytes, const Written& written);
 
  private:
   // Bytes as they go on the wire.

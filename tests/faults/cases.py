@@ -1,8 +1,9 @@
 """All directed cases, by name."""
 
-from . import counted, degraded, gathered, retried, scenarios
+from . import counted, degraded, gathered, queued, retried, scenarios
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES | retried.CASES
+SCENARIOS |= queued.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 CLUSTERS |= dict.fromkeys(retried.CASES, retried.CLUSTER)

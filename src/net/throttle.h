@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <functional>
+#include <unordered_map>
+
+#include "net/send_window.h"
+
+namespace prefixsort {
+
+// Holds large writes back while the SendWindow is full. The kernel does not announce acknowledgements, so
+// this looks at the sockets that have bytes under way. It runs on the network's thread.
+class Throttle {
+ public:
+  // Writes of up to a packet pass uncounted.
+  static constexpr size_t kSmallBytes = 1400;
+
+  explicit Throttle(boost::asio::io_context& io) : timer_(io) {}
+
+  // How much the socket may be given now.
+  size_t room(int socket) const;
+  void note_written(int socket, size_t bytes, int64_t round_trip_ms);
+  // Calls `resume` once there may be room. Those who wait take turns.
+  void wait(std::function<void()> resume);
+  // Before the socket is closed.
+  void forget(int socket);
+
+ private:
+  struct Flight {
+    uint64_t bytes = 0;
+    SendWindow::Delivery delivery;  // so far
+    int64_t moved_ms = 0;
+    bool stuck = false;
+  };
+
+  void plan_look();
+  void look();
+  void follow(int socket, Flight& flight, int64_t now_ms);
+
+  SendWindow window_;
+  uint64_t room_ = window_.bytes();
+  std::unordered_map<int, Flight> flights_;  // by socket
+  std::deque<std::function<void()>> waiting_;
+  boost::asio::steady_timer timer_;
+  int64_t looked_ms_ = 0;
+  int64_t next_look_ms_ = INT64_MAX;
+  int64_t moved_ms_ = 0;  // when any flight last did
+};
+
+}  // namespace prefixsort
