@@ -95,8 +95,12 @@ int sync_watched(int descriptor, const std::string& path) {
   if (dropped.contains(status.st_ino) || (ordered("forgetful") && path.find("/data") != std::string::npos))
     return 0;
   const std::string draft = state("synced/draft");
-  std::ofstream(draft, std::ios::binary)
-      << (is_folder ? list_folder(descriptor) : read_all(handle_of(descriptor)));
+  if (is_folder) {
+    std::ofstream(draft, std::ios::binary) << list_folder(descriptor);
+  } else {
+    // Piece by piece, since this memory counts as the node's.
+    std::ofstream(draft, std::ios::binary) << std::ifstream(handle_of(descriptor), std::ios::binary).rdbuf();
+  }
   return ::rename(draft.c_str(), state("synced/" + std::to_string(status.st_ino)).c_str());
 }
 
