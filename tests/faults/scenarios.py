@@ -360,7 +360,8 @@ def mirror_takes_no_keys_from_rotten_runs(bed: Testbed, client: Client) -> None:
     partner, dice = follower(bed), Random(0)
     bed.record.add("fault", name="rot_data", machines=[partner.machine])
     for path in 500 * [path for path in partner.disk.files() if path.name.startswith("run")]:
-        partner.disk.flip_bit(path, dice)
+        with contextlib.suppress(FileNotFoundError):
+            partner.disk.flip_bit(path, dice)
     expect_mirror_survives(bed, client, job, (partner.machine + 1) % 4)
     noticed = ("copy_not_restored", "own_keys_not_used", "file_damaged")
     expect(any(event in bed.log(partner) for event in noticed), "the damage went unnoticed")
