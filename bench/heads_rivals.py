@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import dataclasses
 import json
+import select
 import signal
 import statistics
 import subprocess
@@ -11,6 +12,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import IO
 
 from .rig.answers import check_parts
 from .rig.shell import BUILD, BenchError, Command, background
@@ -32,13 +34,15 @@ class Nodes:
             print(line, file=process.stdin, flush=True)
 
     def listen(self) -> list[str]:
-        lines = []
-        for process in self.processes:
-            assert process.stdout
-            lines.append(process.stdout.readline().strip())
-            if not lines[-1]:
-                raise BenchError(f"a node stopped:\n{self.log.read_text()}")
-        return lines
+        """A line from each. All are watched at once, since the others wait for ever for one that stops."""
+        outputs = [process.stdout for process in self.processes if process.stdout]
+        lines: dict[IO[str], str] = {}
+        while waiting := [output for output in outputs if output not in lines]:
+            for output in select.select(waiting, [], [])[0]:
+                lines[output] = output.readline().strip()
+                if not lines[output]:
+                    raise BenchError(f"a node stopped:\n{self.log.read_text()}")
+        return [lines[output] for output in outputs]
 
     def pause_last(self, after_s: float) -> None:
         time.sleep(after_s)
@@ -64,6 +68,8 @@ def _start(way: str, workload: Workload, ranges: int, bed: Testbed | None, folde
         nodes = Nodes(processes, folder / "log")
         nodes.say(" ".join(f"{host}:{port}" for host, port in zip(addresses, nodes.listen(), strict=True)))
         nodes.listen()
+        if bed:
+            stack.enter_context(bed.capped())
         yield nodes
 
 
@@ -121,7 +127,7 @@ def main() -> None:
     runs: dict[str, list[dict[str, float]]] = {way: [] for way in options.ways}
     with tempfile.TemporaryDirectory(prefix="psbench-") as work:
         workload = deal_shards(options.input.resolve(), options.nodes, Path(work) / "input")
-        with build_testbed([0] * options.nodes, links, Path(work)) as bed, bed.capped():
+        with build_testbed([0] * options.nodes, links, Path(work)) as bed:
             for way in options.ways * options.repeats:
                 runs[way].append(run_way(way, workload, options.ranges, bed, options.pause_at))
     for way, figures in runs.items():

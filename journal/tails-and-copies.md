@@ -14,7 +14,7 @@ system on 16 nodes, from its report.
 | Option | Modelled, `urls` / `cdx` | Measured | Verdict |
 |---|---|---|---|
 | Runs stay as copy one, heads fix the order, tails make copy two | 0.371 / 0.289 N | With zstd 1 alone, `urls`: 0.352 N at 8 GB. With the text model: 0.246 / 0.191 N | **Chosen** |
-| Whole keys once, all counted as sorting | 0.359 / 0.266 N, which is 3.4 D on `cdx` | Not built for `cdx`; `three-terabytes.md` has it for URLs. `bench/heads_rivals` models it: 3 to 13% fewer bytes on URLs, 4.5 D on `cdx` | Breaks the bound |
+| Whole keys once, all counted as sorting | 0.359 / 0.266 N, which is 3.4 D on `cdx` | `three-terabytes.md` has it for URLs, and `finding-heads.md` for other keys: 2.1 D on `cdx` and 7.6 D on `tails` | Breaks the bound |
 | Heads, then tails to two holders before commit | 0.686 / 0.519 N | As `--mirror before-commit`; see `mirror-modes.md`. A mirror added 0.344 / 0.268 N | Kept as an option |
 | Tails stay at the origin and a partner; commit only the order | As the first | Not built | Every reader would pay for the shuffle |
 | Merged heads, not runs, in copy one | 0.53 against 0.43 N at 1,000 origins | Not built | More bytes |
