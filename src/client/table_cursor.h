@@ -2,7 +2,6 @@
 
 #include "client/block_stream.h"
 #include "format/key_block.h"
-#include "strings/sort_keys.h"
 
 namespace prefixsort {
 
@@ -15,13 +14,7 @@ class TableCursor {
   bool next();
   const Entry& entry() const { return entry_; }
 
-  using Write = std::function<void(std::string_view)>;
-  // Hands over the remaining keys as lines, in pieces of bounded size however often a key repeats.
-  void write_lines(const Write& write);
-
  private:
-  bool advance();
-  void add_up_lines();
   bool next_batch();
   void check_range();
 
@@ -32,8 +25,6 @@ class TableCursor {
   Entry entry_;
   bool before_from_ = false;
   Totals range_totals_;
-  std::string lines_;
-  std::vector<KeyRef> unadded_;  // in `lines_`; hashing many at once is quicker
 };
 
 }  // namespace prefixsort

@@ -17,7 +17,8 @@ class TableRead {
   TableRead(ClusterClient& client, const std::string& name, const Selection& selection);
 
   const pb::TableSummary& summary() const { return table_.summary(); }
-  void write_lines(const TableCursor::Write& write) { cursor_.write_lines(write); }
+  // Hands over the keys as lines, in pieces of bounded size however often a key repeats.
+  void write_lines(const std::function<void(std::string_view)>& write);
 
  private:
   OpenTable table_;
