@@ -28,7 +28,12 @@ see it in the time (3.76, 3.84 and 3.78 s of CPU before, 3.26, 3.86 and 3.62 s a
 it is all that catches a copy whose blocks are well formed but wrong.
 
 The aim of 600 MB/s a core is met only when the output is thrown away and the nodes' CPU is left out. Writing
-to a file in memory brings it to about 500.
+to a file in memory brings it to about 500. The kernel then takes about half of the client's time, much of that to zero new pages.
+
+Wrong guess: hashing the keys of each 64 KiB of output together, grouped by length as the sorter does. Decoding, hashing
+and copying went from 1.32 to 1.47 times the samples in zstd's sequence decoder (two profiles each). It is in "Try hashing
+the keys of cat in batches of like length". Not built, since the profile puts each under 4%: not decoding a batch's last
+block twice, and sending blocks from a node's file without reading their slots or checking them there.
 
 ## Look-ups
 
@@ -49,8 +54,8 @@ and the CPU time say more than the median.
 | `sort` of 60 KB | 2.1 | 1.8 | 2.9 | 2.3 | 0.9, 1.2 |
 
 etcd was never on the path. The first HMAC made OpenSSL load all of its algorithms, so for a while the handshake computed it
-over plain SHA-256, as in this table. That helped only without TLS, and meant our own HMAC on deprecated calls, so the
-library's is back. The client asked three nodes for the leader and now asks one. Both commands
+over plain SHA-256, as in this table. That helped only without TLS, and meant our own HMAC on deprecated calls, so it
+now comes from libsodium ([start-up.md](start-up.md)). The client asked three nodes for the leader and now asks one. Both commands
 defined every other command's options. The guess that small sorts were slow for the same reasons held only at 60 KB: at 1 MB
 the time went to nine threads and to writing and merging runs.
 

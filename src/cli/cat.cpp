@@ -1,5 +1,7 @@
 #include <malloc.h>
 
+#include <cstdlib>
+
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -38,7 +40,10 @@ void define_cat(CLI::App& program) {
   command.callback([options, load_cluster = add_cluster_option(command)] {
     keep_freed_memory();
     ClusterClient client(load_cluster());
-    TableRead(client, options->table, options->selection).write_lines(write_to_output);
+    TableRead read(client, options->table, options->selection);
+    read.write_lines(write_to_output);
+    // Nothing is buffered, and stopping the threads in turn would take a twentieth of a look-up.
+    std::_Exit(0);
   });
 }
 
