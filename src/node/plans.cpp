@@ -12,24 +12,34 @@ std::shared_ptr<const Plans::Loaded> load(const std::string& stored) {
 
 }  // namespace
 
-std::shared_ptr<Plans::Slot> Plans::slot(uint64_t job, uint64_t epoch) {
-  const std::lock_guard lock(mutex_);
-  auto& slot = slots_[{job, epoch}];
-  if (!slot) slot = std::make_shared<Slot>();
-  return slot;
-}
-
 void Plans::put(uint64_t job, uint64_t epoch, const std::string& stored) {
-  const auto held = slot(job, epoch);
-  const std::lock_guard lock(held->mutex);
-  held->loaded = load(stored);
+  std::promise<std::shared_ptr<const Loaded>> promise;
+  promise.set_value(load(stored));
+  const std::lock_guard lock(mutex_);
+  slots_[{job, epoch}] = std::make_shared<const Slot>(promise.get_future());
 }
 
 std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, Tree tree) {
-  const auto held = slot(job, epoch);
-  const std::lock_guard lock(held->mutex);
-  if (!held->loaded) held->loaded = load(fetch(job, epoch, tree));
-  return held->loaded;
+  const std::pair key(job, epoch);
+  std::unique_lock lock(mutex_);
+  while (slots_.contains(key)) {
+    const Slot slot = *slots_.at(key);
+    lock.unlock();
+    if (slot.get()) return slot.get();
+    lock.lock();
+  }
+  std::promise<std::shared_ptr<const Loaded>> promise;
+  const auto slot = slots_[key] = std::make_shared<const Slot>(promise.get_future());
+  lock.unlock();
+  try {
+    promise.set_value(load(fetch(job, epoch, tree)));
+  } catch (...) {
+    lock.lock();
+    std::erase_if(slots_, [&](const auto& entry) { return entry.second == slot; });
+    promise.set_value(nullptr);
+    throw;
+  }
+  return slot->get();
 }
 
 std::string Plans::fetch(uint64_t job, uint64_t epoch, Tree tree) {
@@ -66,9 +76,8 @@ uint64_t Plans::latest_epoch(uint64_t job) {
   uint64_t epoch = 0;
   for (const auto& [key, slot] : slots_) {
     if (key.first != job) continue;
-    // One that is locked is being fetched, perhaps from a leader that is gone.
-    const std::unique_lock held(slot->mutex, std::try_to_lock);
-    if (held && slot->loaded) epoch = key.second;
+    // One that is not ready is being fetched, perhaps from a leader that is gone.
+    if (slot->wait_for(std::chrono::seconds(0)) == std::future_status::ready) epoch = key.second;
   }
   return epoch;
 }

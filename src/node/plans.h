@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -35,16 +36,14 @@ class Plans {
   uint64_t latest_epoch(uint64_t job);
 
  private:
-  struct Slot {
-    std::mutex mutex;
-    std::shared_ptr<const Loaded> loaded;
-  };
-  std::shared_ptr<Slot> slot(uint64_t job, uint64_t epoch);
+  // All who wait for a plan wake at once. Behind a lock, threads of low priority would hold up the rest.
+  // It is null if the fetch failed, and has then left `slots_`.
+  using Slot = std::shared_future<std::shared_ptr<const Loaded>>;
   std::string fetch(uint64_t job, uint64_t epoch, Tree tree);
 
   Network& network_;
   std::mutex mutex_;
-  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Slot>> slots_;
+  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<const Slot>> slots_;
 };
 
 }  // namespace prefixsort
