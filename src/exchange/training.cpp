@@ -68,9 +68,14 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   constexpr size_t kAheadBytes = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
   constexpr size_t kLongTailBytes = 128;
   constexpr size_t kGrowthBytes = 20;
-  const uint64_t place_bytes = std::min(128 * request.max_bytes(), sample_bytes) / kPlaces;
+  // Links wait for the training, so beyond this a larger sample pays only in a larger job.
+  constexpr uint64_t kGoodSampleBytes = 5 << 19;
+  const uint64_t useful_bytes =
+      std::max(std::min(128 * request.max_bytes(), kGoodSampleBytes), 32 * request.max_bytes());
+  const uint64_t place_bytes = std::min(useful_bytes, sample_bytes) / kPlaces;
   std::string heads;
   std::string tails;
+  (models.whole_keys() ? heads : tails).reserve((kPlaces + 16) * place_bytes);
   size_t long_tails = 0;
   visit_places(runs, kPlaces, place_bytes, [&](const Entry& entry, size_t prefix) {
     const size_t before_bytes = heads.size() + tails.size();
