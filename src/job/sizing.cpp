@@ -62,7 +62,7 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
   constexpr uint64_t kSamplesPerRange = 48;
   *sizing.sampling.mutable_sources() = lineup.set;
   sizing.sampling.set_root(true);
-  sizing.sampling.set_max_keys(4 * sizing.ranges + 1024);
+  sizing.sampling.set_max_keys(2 * sizing.ranges + 1024);
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
   // This also limits a splitter's length, and a node holds some twenty copies of those. From 256 MiB up there
   // is room for keys that part only near the end of the longest allowed.

@@ -24,7 +24,7 @@ class Gathered {
     const uint64_t keys =
         std::max(least_keys, 16 + (weight / std::max<uint64_t>(1, request_.bytes_per_key())));
     const uint64_t scale = request_.root() ? 4 : 1;  // the root's result is never sent
-    return {std::min(keys, scale * request_.max_keys()),
+    return {std::min(keys, (request_.root() ? kChildren : 1) * request_.max_keys()),
             std::min(scale * request_.max_bytes(), memory_bytes_ / 2), random_id(), request_.max_bytes()};
   }
 
