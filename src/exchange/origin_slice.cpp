@@ -41,28 +41,18 @@ void OriginSlice::spend(uint64_t bytes) {
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   PacketWriter out = start_reply(packing_.heads.get());
   Ledger ledger;
-  // Where CPU is dearer than bytes, a packet is packed only if the ledger cannot pay for it as it is.
-  const auto pack_if_owing = [&](size_t more_bytes) {
-    constexpr size_t kHeaderBytes = 64;
-    if (packing_.codec != Codec::kNone || local_ || waived_) return;
-    const uint64_t cost_bytes = call_cost_bytes(out.cost_bytes() + more_bytes + kHeaderBytes);
-    // Huffman codes can be trusted to take a quarter off a text.
-    const Codec codec = ledger.covers(cost_bytes - (out.open_bytes() / 4)) ? Codec::kLight : Codec::kQuick;
-    out.set_codec(ledger.covers(cost_bytes) ? Codec::kNone : codec);
-  };
+  if (packing_.codec == Codec::kNone && !local_ && !waived_)
+    out.pack_only_to_pay([&](uint64_t cost_bytes) { return ledger.covers(cost_bytes); });
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
-    if (out.open_bytes() + entry.key.size() + kMaxNumberBytesPerKey >= packet_bytes_)
-      pack_if_owing(entry.key.size());
     add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
     ledger.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
                                                         std::max<size_t>(entry.lcp, known)));
   }
-  pack_if_owing(0);
   out.finish();
   if (!local_ && !waived_ && !ledger.covers(out.cost_bytes())) return false;
   spend(out.cost_bytes());

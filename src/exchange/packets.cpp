@@ -27,15 +27,33 @@ std::string_view PacketWriter::folded(std::string_view key, size_t known) {
   return folded_;
 }
 
-void PacketWriter::flush() {
+std::string PacketWriter::packed(Codec codec) const {
   std::string packet;
   append_varint(packet, records_);
-  append_packed(flags_.view(), codec_, packet);
-  append_packed(numbers_.view(), codec_, packet);
+  append_packed(flags_.view(), codec, packet);
+  append_packed(numbers_.view(), codec, packet);
   // A model works in many times its text's size, and each thread keeps that room.
   const bool swollen = texts_.size() > packet_bytes_ + (64 << 10);
-  if (!texts_.empty()) pack(texts_.view(), codec_, packet, swollen ? nullptr : model_);
-  add_pieces(packet);
+  if (!texts_.empty()) pack(texts_.view(), codec, packet, swollen ? nullptr : model_);
+  return packet;
+}
+
+std::string PacketWriter::packed_to_pay() const {
+  constexpr size_t kHeaderBytes = 64;
+  const auto is_paid = [&](size_t bytes) {
+    return is_paid_(flushed_cost_bytes_ + call_cost_bytes(bytes + kHeaderBytes));
+  };
+  if (is_paid(open_bytes())) return packed(Codec::kNone);
+  // Huffman codes seldom take more than three eighths off a text.
+  if (is_paid(open_bytes() * 5 / 8)) {
+    std::string packet = packed(Codec::kLight);
+    if (is_paid(packet.size())) return packet;
+  }
+  return packed(Codec::kQuick);
+}
+
+void PacketWriter::flush() {
+  add_pieces(is_paid_ ? packed_to_pay() : packed(codec_));
   flags_.clear();
   numbers_.clear();
   texts_.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/byte_buffer.h"
@@ -35,8 +36,8 @@ class PacketWriter {
         model_(model),
         texts_(packet_bytes + 1024) {}
 
-  // For the open packet and those after it.
-  void set_codec(Codec codec) { codec_ = codec; }
+  // Where CPU is dearer than bytes: each packet gets the lightest codec with which the cost so far is paid.
+  void pack_only_to_pay(std::function<bool(uint64_t)> is_paid) { is_paid_ = std::move(is_paid); }
 
   [[gnu::always_inline]] void add_number(uint64_t number) { numbers_.add_varint(number); }
   [[gnu::always_inline]] void add_text(std::string_view text) {
@@ -56,9 +57,10 @@ class PacketWriter {
   // No less than what the records so far will cost on the socket.
   uint64_t cost_bytes() const { return flushed_cost_bytes_ + open_bytes(); }
 
-  size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
-
  private:
+  size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
+  std::string packed(Codec codec) const;
+  std::string packed_to_pay() const;
   std::string_view folded(std::string_view key, size_t known);
   void flush();
   void add_pieces(std::string_view packet);
@@ -67,6 +69,7 @@ class PacketWriter {
   size_t packet_bytes_;
   Codec codec_;
   const TextModel* model_;
+  std::function<bool(uint64_t)> is_paid_;
   ByteBuffer flags_;
   ByteBuffer numbers_;
   ByteBuffer texts_;
