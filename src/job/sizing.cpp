@@ -10,14 +10,17 @@ namespace prefixsort {
 namespace {
 
 // Many ranges balance well, but each talks to every origin, and a small slice is mostly overhead.
-uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_t memory_bytes) {
-  constexpr uint64_t kGoodSliceBytes = 128 << 10;
+uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_t memory_bytes,
+                       bool optimize_cpu) {
+  // Larger slices save CPU, but a fault then costs more.
+  const uint64_t good_slice_bytes =
+      optimize_cpu && (sources << 18) <= memory_bytes / 32 ? 256 << 10 : 128 << 10;
   constexpr uint64_t kLeastSliceBytes = 16 << 10;
   constexpr uint64_t kLeastRangeBytes = 256 << 10;
   // Eight turns for each slot, so that little is in flight when a fault strikes.
   const uint64_t plenty =
       std::max(8 * nodes * std::max(5U, range_slots(memory_bytes, 1, nodes)), bytes / (memory_bytes / 32));
-  const uint64_t with_good_slices = std::min(plenty, bytes / (sources * kGoodSliceBytes));
+  const uint64_t with_good_slices = std::min(plenty, bytes / (sources * good_slice_bytes));
   const uint64_t to_use_every_link =
       std::min(6 * nodes, bytes / std::max(sources * kLeastSliceBytes, kLeastRangeBytes));
   return std::max({uint64_t{1}, with_good_slices, to_use_every_link});
@@ -32,14 +35,15 @@ uint64_t bytes_left(const PlanBudget& budget, const Sizing& sizing, uint64_t sou
 
 }  // namespace
 
-Sizing size_job(const Lineup& lineup, ClusterShape cluster) {
+Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
   const auto [nodes, keepers, memory_bytes] = cluster;
   const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
   const uint64_t bytes = lineup.front_coded_bytes;
   const PlanBudget budget(lineup, cluster);
   Sizing sizing;
   // Each range costs the leader some hundred bytes of memory.
-  sizing.ranges = std::min(wanted_ranges(bytes, sources, nodes, memory_bytes), memory_bytes >> 13);
+  sizing.ranges =
+      std::min(wanted_ranges(bytes, sources, nodes, memory_bytes, optimize_cpu), memory_bytes >> 13);
 
   sizing.splitter_bytes = std::min(memory_bytes / 64, budget.bytes() / 2 / budget.splitter_copies());
   // Whether the budget is too tight to keep every link busy.

@@ -14,7 +14,7 @@ struct Sizing {
   pb::TakeSample sampling;
 };
 
-Sizing size_job(const Lineup& lineup, ClusterShape cluster);
+Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu = false);
 
 // Cuts as many of the wanted ranges as the job can pay for. The lineup's credit may have grown since
 // `sizing`.

@@ -107,7 +107,7 @@ void JobRun::start_planning(const Lineup& lineup) {
   report_.set_sorted_ms(age_ms());
   if (machine_.lineup()) *report_.mutable_input() = lineup.input;
   const bool optimize_cpu = record_.spec().optimize_cpu();
-  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape()));
+  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape(), record_.spec().optimize_cpu()));
   auto wanted = model_request(lineup, planning.sizing, optimize_cpu);
   planning.trained_early = training_ && wanted && !training_->failed &&
                            training_->request.serves_as(*wanted) &&
@@ -116,7 +116,7 @@ void JobRun::start_planning(const Lineup& lineup) {
     // The plan may spend an eighth of the credit, and the wrong guess has spent some of that.
     uint64_t& credit = planning.lineup.prefix_credit;
     credit -= std::min(credit, 8 * std::exchange(training_, nullptr)->request.cost_bytes());
-    planning.sizing = size_job(planning.lineup, shape());
+    planning.sizing = size_job(planning.lineup, shape(), record_.spec().optimize_cpu());
     wanted = model_request(lineup, planning.sizing, optimize_cpu);
   }
   if (wanted && !training_) train(std::move(*wanted));

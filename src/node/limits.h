@@ -29,6 +29,7 @@ struct Limits {
     // Among many nodes a call is dear, so a packet may hold a whole slice.
     const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 11, 64 << 10, 256 << 10);
     packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 10, 16 << 10, most_packet_bytes);
+    fast_packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 64, packet_bytes, 256 << 10);
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
@@ -47,9 +48,10 @@ struct Limits {
   uint64_t merge_bytes;  // for the current keys of one merge's inputs
   size_t long_key_bytes;
   size_t chunk_bytes;
-  size_t packet_bytes;  // before packing
-  size_t open_calls;    // for packets
-  size_t page_bytes;    // of a reply to a reader
+  size_t packet_bytes;       // before packing
+  size_t fast_packet_bytes;  // the same where no link's queue is in the way
+  size_t open_calls;         // for packets
+  size_t page_bytes;         // of a reply to a reader
 };
 
 }  // namespace prefixsort

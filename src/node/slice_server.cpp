@@ -26,8 +26,10 @@ pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, 
   Packing packing = whole ? Packing() : loaded->plan.packing;
   const bool local = owner.node == node_.self.node;
   const bool adapts = !local && packing.codec == Codec::kSmall;
-  const std::shared_ptr<Session> session(new Session{
-      job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), node_.limits.packet_bytes)});
+  const size_t packet_bytes =
+      packing.fast_network ? node_.limits.fast_packet_bytes : node_.limits.packet_bytes;
+  const std::shared_ptr<Session> session(
+      new Session{job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), packet_bytes)});
 
   if (local) session->slice.stay_local();
   if (request.past_bound()) session->slice.waive_ledger();
