@@ -34,7 +34,7 @@ void measure_connections(bool tls, uint16_t port) {
   std::vector<std::unique_ptr<Network>> callers;
   for (size_t index = 0; index < kConnections; ++index) {
     callers.push_back(std::make_unique<Network>(test_options(0, tls, port)));
-    callers.back()->call(1, "warms the thread's buffers", {.lane = Lane::kHeartbeat});
+    callers.back()->call(1, "warms the thread's buffers", {.lane = Lane::kControl});
   }
   const size_t before = mallinfo2().uordblks;
   const double seconds = seconds_of([&] {

@@ -45,6 +45,16 @@ def report(**changes):
     return command("report", 40, job="old", json=json)
 
 
+def declared(machine=1, before_verdict=True):
+    """A fault on machine 1, and a report that blames n1."""
+    loss = {"node": "n1", "machine": machine, "job": "old", "before_verdict": before_verdict}
+    return [
+        {"kind": "fault", "end": 0.1, "machines": [1]},
+        report(job="old", crash_free=False, declared_lost=["n1"]),
+        {"kind": "declared", "end": 0.2} | loss,
+    ]
+
+
 HISTORY = [
     command("submit", 0, job="old", recipe=RECIPES["old"]),
     command("submit", 10, job="new", recipe=RECIPES["new"], end=20),
@@ -56,6 +66,7 @@ def test_an_honest_record_passes():
     reads = [cat(2, KEYS["old"]), cat(11, KEYS["old"]), cat(13, KEYS["new"]), cat(12, KEYS["old"], end=50)]
     broken_off = cat(35, KEYS["new"][:9], code=1, errors="cannot read")
     assert Checker([*HISTORY, *reads, broken_off, report()]).check() == []
+    assert Checker(HISTORY + declared()).check() == []
 
 
 @pytest.mark.parametrize(
@@ -77,6 +88,9 @@ def test_an_honest_record_passes():
         ("report", [report(distinguishing_prefix_sum=PREFIX_SUM + 1)]),
         ("report", [report(bytes={"sort": BOUND + 1})]),
         ("report", [report(crash_free=False)]),
+        ("report", declared()[:2]),
+        ("report", declared(before_verdict=False)),
+        ("report", declared(machine=2)),
         ("parts", [command("ls", 2, json={"job": "old", "parts": [{"keys": 1, "bytes": 1}]})]),
         ("progress", [cat(2, [], code=1, errors="cannot read", must_succeed=True)]),
         ("progress", [{"kind": "exit", "node": "n0", "code": -6, "log": ""}]),

@@ -51,7 +51,7 @@ void print_summary(const Json& report) {
          format_count(report["dropped"]["headers"], "header line"));
   }
   for (const Json& node : report["declared_lost"]) {
-    tell("  {} was slow or failing and counts as lost: the bound had no room to do its work again",
+    tell("  {} was slow or failing, and was declared lost: the bound had no room to do its work again",
          node.get<std::string>());
   }
   if (!report["crash_free"].get<bool>()) tell("  a node was lost, so the bound does not apply");

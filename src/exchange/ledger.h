@@ -16,14 +16,28 @@ constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_by
 constexpr uint64_t kHandshakeBytes = 500;
 constexpr uint64_t kLedgerStartBytes = 300;  // so that a slice of a few keys can send ahead too
 
-// The most that one slice costs beyond what its own keys earn: its opening, and the framing of rounds in
-// which the tied heads are still too short to pay for it. The shortest grows at least every second round.
-constexpr uint64_t kSliceCostBytes = [] {
-  uint64_t bytes = call_cost_bytes(0) + 50 + kLedgerStartBytes;
+// The framing of a slice's rounds in which the tied heads are still too short to pay for it. The shortest
+// grows at least every second round. These calls have few fields, and leave enough over to close the slice.
+constexpr uint64_t kRoundsCostBytes = [] {
+  uint64_t bytes = 0;
   for (uint64_t head = 3; head / 8 < call_cost_bytes(0) + 3; head += least_growth_bytes(head))
     bytes += 2 * (call_cost_bytes(0) + 3 - (head / 8));
-  return bytes;
+  return bytes - call_cost_bytes(0);
 }();
+
+// The part of that for a slice's round, counted from 0.
+constexpr uint64_t round_cost_bytes(uint64_t round) {
+  constexpr uint64_t kMostBytes = call_cost_bytes(0) + 3;
+  return std::min(kMostBytes, kRoundsCostBytes - std::min(kRoundsCostBytes, round * kMostBytes));
+}
+
+// The most that one slice costs beyond what its own keys earn: its opening, its rounds and its closing.
+constexpr uint64_t kSliceCostBytes = (2 * call_cost_bytes(0)) + 50 + kLedgerStartBytes + kRoundsCostBytes;
+
+// The most that sending a file costs, and giving that up.
+constexpr uint64_t upload_cost_bytes(uint64_t file_bytes) {
+  return file_bytes + (file_bytes / 64) + kHandshakeBytes + (8 * call_cost_bytes(0));
+}
 
 // Where a head should end, between `wanted` and `most` bytes: after punctuation if there is some nearby,
 // because whole words pack better than their halves.

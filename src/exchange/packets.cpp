@@ -61,7 +61,7 @@ void PacketWriter::flush() {
 }
 
 void PacketWriter::add_pieces(std::string_view packet) {
-  const size_t piece_bytes = std::max<size_t>(packet_bytes_, 16 << 10) * 5 / 4;
+  const size_t piece_bytes = longest_piece_bytes(packet_bytes_);
   std::string start;
   if (packet.size() > piece_bytes) {
     append_varint(start, 0);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 
@@ -111,6 +112,11 @@ class PacketReader {
 };
 
 constexpr size_t kMaxPacketBytes = 512 << 10;  // before packing, and before a last long key
+
+// The most of one packet that a reply carries.
+constexpr size_t longest_piece_bytes(size_t packet_bytes) {
+  return std::max<size_t>(packet_bytes, 16 << 10) * 5 / 4;
+}
 
 // No less than what a request and its reply cost on the socket, if they carry this many bytes.
 constexpr uint64_t call_cost_bytes(uint64_t payload_bytes) {

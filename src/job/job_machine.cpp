@@ -3,10 +3,20 @@
 #include <algorithm>
 #include <numeric>
 
-#include "job/tally.h"
+#include "job/plan_budget.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
+
+JobMachine::JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {
+  job_.fund.add(PlanBudget::kNodeFundBytes * job_.record.nodes());
+}
+
+void JobMachine::plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes) {
+  job_.paid_sources = sources;
+  job_.fund.add(unspent_bytes);
+  job_.plan_bytes = plan_bytes;
+}
 
 void JobMachine::task_returned(uint64_t task) {
   if (scheduler_) scheduler_->free_slot(task);
@@ -58,7 +68,8 @@ void JobMachine::count_votes() {
   const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
   const NodeId named =
       most != votes.end() && most->second >= std::max<size_t>(2, voters / 2) ? most->first : kNoNode;
-  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = job_.now_ms;
+  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = suspect_silent_ms_ = job_.now_ms;
+  if (named != kNoNode && job_.world.nodes[named].overdue) suspect_silent_ms_ = job_.now_ms;
 }
 
 // One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
@@ -68,6 +79,11 @@ void JobMachine::find_straggler() {
   const NodeId named = suspect_;
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
   if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
+
+  // If replacing it may end in declaring it lost, it must be plain that this is no short pause.
+  const bool lasts = job_.now_ms - suspect_silent_ms_ > silence_limit_ms(nodes) * 3 / 2 ||
+                     job_.now_ms - suspect_since_ms_ > silence_limit_ms(nodes) * 5;
+  if (!lasts && !scheduler_->could_replace_origin()) return;
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;
@@ -81,7 +97,7 @@ void JobMachine::find_straggler() {
     return;
   }
   job_.picker.note_slow(named);
-  job_.spoilers.insert(named);
+  job_.fund.note_straggler(named);
   stragglers_.push_back(named);
   for (NodeId node = 0; node < nodes; ++node) {
     if (!scheduler_->busy(node)) continue;
@@ -103,20 +119,6 @@ void JobMachine::watch_patience() {
   if (!reason.empty() && waited_ms > job_.record.spec().patience_ms() && job_.failure.empty()) {
     job_.failure = fmt::format("gave up after {} s: {}", waited_ms / 1000, reason);
   }
-}
-
-// Work that was done again comes out of what the keys earned and did not spend. Only the counters can say
-// whether that was enough.
-std::set<NodeId> JobMachine::declare_losses(const pb::Report& report) {
-  if (job_.crashed || job_.spoilers.empty()) return {};
-  // For storing the report and clearing up, which are yet to come.
-  constexpr uint64_t kClosingBytesPerNode = 16 << 10;
-  constexpr uint64_t kClosingBytesPerRange = 500;
-  uint64_t bytes = (kClosingBytesPerNode * job_.record.nodes()) + (kClosingBytesPerRange * report.ranges());
-  for (const pb::NodeCounts& life : report.nodes()) bytes += life.sent(static_cast<int>(Counter::kSort));
-  if (bytes <= sort_bound(report.prefix_sum(), job_.record.nodes())) return {};
-  job_.crashed = true;
-  return job_.spoilers;
 }
 
 bool JobMachine::can_commit() const {

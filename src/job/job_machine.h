@@ -10,15 +10,16 @@ namespace prefixsort {
 // The coordinator of one job, as a pure state machine: events in, commands out.
 class JobMachine {
  public:
-  explicit JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {}
+  explicit JobMachine(JobSetting setting);
 
   // Events. Changes to the world and to the files need none: `advance` sees them.
   void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
   void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
   void note_crash() { job_.crashed = true; }
-  // At the verdict: returns the nodes that have spoilt more work than the bound has room for, if any. They
-  // count as lost.
-  std::set<NodeId> declare_losses(const pb::Report& report);
+  // What the plan for these sources has left of its budget, and its size as the nodes fetch it.
+  void plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes);
+  // For a command that the driver must send again.
+  bool pay(uint64_t bytes) { return job_.pay(bytes); }
   void task_returned(uint64_t task);
   void task_settled(const Outcome& outcome, int64_t now_ms);
 
@@ -26,6 +27,8 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   const std::string& failure() const { return job_.failure; }
+  // A node to declare lost, because the job cannot pay to do its work again. Call `note_crash` after that.
+  NodeId condemned() const { return job_.crashed ? kNoNode : job_.condemned; }
   // What to plan by: the lineup, or what is there of it if the rest stays away.
   const std::optional<Lineup>& plan_basis() const { return goes_ahead() ? sourcing_.present() : lineup(); }
   bool wants_plan() const {
@@ -54,6 +57,7 @@ class JobMachine {
   std::vector<NodeId> stragglers_;
   NodeId suspect_ = kNoNode;
   int64_t suspect_since_ms_ = 0;
+  int64_t suspect_silent_ms_ = 0;  // when it was last
   int64_t next_poll_ms_ = 0;
 };
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
+#include "job/fund.h"
 #include "job/job_files.h"
 #include "job/node_picker.h"
 
@@ -26,12 +26,19 @@ struct JobSetting {
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;
   bool crashed = false;  // a node died or was declared lost, so the bound on sorting bytes no longer holds
-  std::set<NodeId> spoilers;  // the nodes whose failures or slowness had work done again
-  std::string failure;        // once set, the job has failed
-  std::string blocked;        // why it cannot go on just now
+  std::string failure;   // once set, the job has failed
+  std::string blocked;   // why it cannot go on just now
+
+  Fund fund;
+  Ids paid_sources;            // those whose slices the plan or the fund has paid for
+  uint64_t plan_bytes = 0;     // as the nodes fetch it
+  NodeId condemned = kNoNode;  // the driver must declare it lost
 
   // Whether a fault has had work done again, which no plan allows for.
-  bool disturbed() const { return crashed || !spoilers.empty(); }
+  bool disturbed() const { return crashed || fund.troubled(); }
+  bool pay(uint64_t bytes) { return crashed || fund.take(bytes); }
+  // For work that must be done again, when the fund cannot pay and nothing is left to wait for.
+  void condemn();
 
   uint64_t issue(NodeCommand command) {
     command.task = ++last_task;

@@ -31,7 +31,7 @@ PlanBudget::PlanBudget(const Lineup& lineup, ClusterShape cluster)
   const uint64_t keys = lineup.input.totals().keys();
   const uint64_t debt_bytes =
       std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * sources_, 4 * keys);
-  const uint64_t cost_bytes = debt_bytes + (kNodeCostBytes * nodes_) +
+  const uint64_t cost_bytes = debt_bytes + ((kNodeCostBytes + kNodeFundBytes) * nodes_) +
                               ((kCatalogCopyCostBytes + (kReportLineBytes * nodes_)) * catalog_copies_) +
                               (kSplitListCopies * lineup.split_list_bytes);
   const uint64_t income_bytes = (kAllowanceBytes * nodes_) + (lineup.prefix_credit / 8);

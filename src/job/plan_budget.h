@@ -17,8 +17,10 @@ struct ClusterShape {
 class PlanBudget {
  public:
   // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.
-  static constexpr uint64_t kNodeCostBytes = 32 << 10;
+  static constexpr uint64_t kNodeCostBytes = 28 << 10;
   static constexpr uint64_t kCatalogCopyCostBytes = 16 << 10;
+  // What the fund for repeated work starts with.
+  static constexpr uint64_t kNodeFundBytes = 4 << 10;
   // A key that shares under two bytes with the one before it can cost half a byte more than it earns.
   static constexpr uint64_t kSourceDebtBytes = 33 << 10;
   // A key that two bytes tell from all others can cost two bytes more.

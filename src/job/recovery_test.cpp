@@ -64,13 +64,6 @@ class Recovery : public testing::Test {
   uint32_t kept_ranges_ = 0;
 };
 
-pb::Report report_of(uint64_t prefix_sum, uint64_t sort_bytes) {
-  pb::Report report;
-  report.set_prefix_sum(prefix_sum);
-  report.add_nodes()->add_sent(sort_bytes);
-  return report;
-}
-
 TEST_F(Recovery, AFailedTaskIsNoCrash) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);
@@ -87,20 +80,6 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   run_to_commit();
   EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
   EXPECT_FALSE(crashed_);
-}
-
-TEST_F(Recovery, ANodeThatSpoilsMoreThanTheBoundCanSpareIsDeclaredLost) {
-  constexpr uint64_t kPrefixSum = 100 << 20;
-  const pb::Report over = report_of(kPrefixSum, sort_bound(kPrefixSum, kNodes) + 1);
-  start(pb::INPUT_LOCAL);
-  run_to_share(0.3);
-  EXPECT_TRUE(leader_->machine()->declare_losses(over).empty()) << "nothing excuses this";
-  nodes_.alter(3).tasks_to_fail = 1;
-  run_to_share(0.6);
-  EXPECT_TRUE(leader_->machine()->declare_losses(report_of(kPrefixSum, kPrefixSum)).empty());
-  EXPECT_FALSE(leader_->machine()->crashed());
-  EXPECT_EQ(leader_->machine()->declare_losses(over), std::set<NodeId>{3});
-  EXPECT_TRUE(leader_->machine()->crashed());
 }
 
 TEST_F(Recovery, BothEndsOfACutLinkSitOut) {

@@ -49,6 +49,9 @@ void Scheduler::advance(const Lineup* lineup) {
     for (const uint32_t number : numbers) review(number, false);
   }
   recover(lineup != nullptr);
+  // Other ranges fill the fund as they finish.
+  if (std::exchange(unpaid_, false) && work_.empty() && pending_.empty()) job_.condemn();
+  if (lineup != nullptr && !accounts_.pay_for_lineup(*lineup, open_ranges())) return job_.condemn();
   if (lineup == nullptr) {
     lineup_since_ms_ = job_.now_ms;
     return;
@@ -81,9 +84,14 @@ void Scheduler::review(uint32_t number, bool new_world) {
   if (safe || !range.tasks.empty()) return;
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
-    pending_.insert(range.turn);
-    if (range.holder != kNoNode) job_.spoilers.insert(range.holder);
+    if (range.holder != kNoNode) job_.fund.note_trouble(std::exchange(range.holder, kNoNode));
+    if (paid(accounts_.pay_for_attempt(number))) {
+      pending_.insert(range.turn);
+    } else {
+      to_review_.insert(number);
+    }
   } else if (state.safety == Safety::kRebuildable) {
+    if (range.holder != kNoNode) job_.fund.note_trouble(std::exchange(range.holder, kNoNode));
     rebuildable_[number] = {best, std::move(state)};
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
@@ -118,11 +126,18 @@ void Scheduler::set_winner(Range& range, uint64_t attempt) {
   }
 }
 
+bool Scheduler::paid(bool success) {
+  unpaid_ = unpaid_ || !success;
+  return success;
+}
+
 bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {
+  const pb::SegmentNote& note = job_.files.attempts.at(attempt).note;
   if (state.safety == Safety::kRebuildable) {
-    start(rebuild_command(attempt, state.node, splitters_, number, job_.record.spec().layout(),
-                          Counter::kReplication),
-          number, attempt);
+    if (!paid(accounts_.pay_for_rebuild(note))) return false;
+    start(
+        rebuild_command(attempt, state.node, splitters_, number, job_.record.spec().layout(), Counter::kSort),
+        number, attempt);
     return true;
   }
   if (mirror_first_ || !job_.world.keeps(state.node)) {
@@ -133,9 +148,14 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
           number, attempt);
     return true;
   }
+  if (accounts_.spare_rests(number)) return false;
+  // A spare is missing though no call has failed: it was damaged, or its holder is being drained.
+  const NodeId holder = ranges_[number].spare_holder;
+  if (!job_.disturbed()) job_.fund.note_trouble(holder == kNoNode ? state.node : holder);
   std::optional<NodeCommand> command = protect_command(attempt, state, job_.picker, Counter::kReplication);
-  if (command) start(std::move(*command), number, attempt);
-  return command.has_value();
+  if (!command || !paid(accounts_.pay_for_spare(number, note, *command))) return false;
+  start(std::move(*command), number, attempt);
+  return true;
 }
 
 void Scheduler::call_off(Work& work) {
@@ -146,13 +166,14 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
   work.protects = command.request.has_protect();
   if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
+  if (command.target != kNoNode) ranges_[number].spare_holder = command.target;
   if (work.holds_slot) ++load_[work.node];
   const uint64_t task = job_.issue(std::move(command));
   ranges_[number].tasks.push_back(task);
   return work_[task] = work;
 }
 
-void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes) {
+void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds) {
   const uint64_t weight = ranges_[number].weight;
   NodeCommand command{.node = owner,
                       .target = mirror_first_ ? kNoNode : intake_->spare_target(owner, number, weight)};
@@ -166,8 +187,8 @@ void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineu
   *run.mutable_input() = lineup.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_spare_target(command.target);
-  run.set_cap_bytes(cap_bytes);
-  start(std::move(command), number, attempt);
+  *run.mutable_funds() = funds;
+  start(std::move(command), number, attempt).funds = funds;
 }
 
 // The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
@@ -199,7 +220,7 @@ void Scheduler::hand_out_gathered(const Lineup& lineup, const std::vector<NodeId
     const bool sound = job_.picker.trusted(claim.node) && job_.picker.reaches_all(claim.node);
     const bool full = load_[claim.node] >= job_.range_slots;
     if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.erase(turn) > 0) {
-      start_attempt(queue_[turn], claim.node, lineup, 0);
+      start_attempt(queue_[turn], claim.node, lineup, accounts_.open(queue_[turn]));
     }
     const bool behind =
         quiet && (full || claim.gathering) && job_.now_ms > lineup_since_ms_ + silence_limit_ms(load_.size());
@@ -225,7 +246,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
       next = std::find_if(next, pending_.end(), unclaimed);
       if (next == pending_.end()) return;
       if (load_[node] > level || !intake_->may_own(node, ranges_[queue_[*next]].weight)) continue;
-      start_attempt(queue_[*next], node, lineup, 0);
+      start_attempt(queue_[*next], node, lineup, accounts_.open(queue_[*next]));
       next = pending_.erase(next);
     }
   }
@@ -245,11 +266,18 @@ void Scheduler::settle(const Outcome& outcome) {
   Range& range = ranges_[work.range];
   std::erase(range.tasks, outcome.task);
   to_review_.insert(work.range);
+  for (const NodeId peer : outcome.troubled) job_.fund.note_trouble(work.node, peer);
+  if (work.funds) {
+    const auto made = job_.files.attempts.find(work.attempt);
+    const bool finished = !outcome.error && made != job_.files.attempts.end();
+    accounts_.close(work.range, range.weight, *work.funds, outcome.spending,
+                    finished ? &made->second.note : nullptr);
+  }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
-    if (outcome.culprit != kNoNode) job_.spoilers.insert(outcome.culprit);
     if (!work.protects) measure(work);
   } else if (!work.called_off) {
+    if (work.protects && !work.precaution) accounts_.note_failed_spare(work.range, *outcome.error);
     job_.note_failure(outcome, work.node, range.failures);
   }
 }

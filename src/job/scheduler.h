@@ -5,6 +5,7 @@
 
 #include "job/head_start.h"
 #include "job/intake.h"
+#include "job/range_accounts.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
 
@@ -31,6 +32,7 @@ class Scheduler {
   bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
   uint32_t kept_ranges() const;  // whose winner an earlier leader started
   double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
+  bool could_replace_origin() const { return accounts_.could_replace_origin(open_ranges()); }
   uint32_t races() const { return races_; }
 
  private:
@@ -42,7 +44,8 @@ class Scheduler {
     unsigned failures = 0;
     unsigned races = 0;
     bool measured = false;
-    NodeId holder = kNoNode;  // of its best segment so far
+    NodeId holder = kNoNode;        // of its best segment so far
+    NodeId spare_holder = kNoNode;  // the latest
   };
   struct Work {
     uint32_t range = 0;
@@ -53,15 +56,18 @@ class Scheduler {
     bool called_off = false;
     bool precaution = false;
     bool protects = false;
+    std::optional<pb::Funds> funds;  // of an attempt
   };
 
+  size_t open_ranges() const { return ranges_.size() - safe_ranges_; }
   void review(uint32_t number, bool new_world);
   void recover(bool has_lineup);
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
+  bool paid(bool success);
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
-  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, uint64_t cap_bytes);
+  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds);
   void hand_out(const Lineup& lineup);
   void hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
@@ -77,6 +83,8 @@ class Scheduler {
   HeadStart head_start_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
+  RangeAccounts accounts_{job_, ranges_.size()};
+  bool unpaid_ = false;          // some work of this turn had to wait for the fund
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
   std::set<uint32_t> to_review_;
@@ -94,8 +102,6 @@ class Scheduler {
   uint64_t measured_ranges_ = 0;
   uint64_t measured_weight_ = 0;
   uint64_t measured_ms_ = 0;
-  uint64_t measured_sort_bytes_ = 0;
-  uint64_t unspent_bytes_ = 0;  // of what they earned: all that races may cost
   uint32_t races_ = 0;
   NodeId doubted_ = kNoNode;
   int64_t next_race_ms_ = 0;

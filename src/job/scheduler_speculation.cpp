@@ -1,9 +1,8 @@
 // Work that may prove needless: races, and spares for a node that is not lost yet. It all counts as sorting,
-// and is paid from what finished ranges earned and did not spend.
+// and is paid from the job's fund.
 #include <algorithm>
 
 #include "exchange/ledger.h"
-#include "job/plan_budget.h"
 #include "job/scheduler.h"
 #include "protocol/timing.h"
 
@@ -36,36 +35,26 @@ void Scheduler::race(const Lineup& lineup) {
     const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);
     if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
 
-    // The first attempt spends the range's own credit, so a race is paid from what others left unspent.
-    const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
-    const uint64_t cap_bytes =
-        (3 * measured_sort_bytes_ * range.weight / measured_weight_ / sources) + kSliceCostBytes;
-    const uint64_t cost_bytes =
-        ((cap_bytes + kSliceCostBytes + kHandshakeBytes) * sources) + range_cost_bytes(lineup);
-    // A straggler is not waited for, whatever that costs.
-    const bool capped = !job_.crashed && !job_.picker.slow(latest.node);
-    if (capped && cost_bytes > unspent_bytes_) continue;
     const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
     if (racer == idle.end()) return;
-    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
+    const std::optional<pb::Funds> funds = accounts_.pay_for_race(number, range.weight, lineup);
+    // A straggler is not waited for, once nothing else can fill the fund.
+    if (!funds && quiet && job_.picker.slow(latest.node)) job_.condemn();
+    if (!funds) continue;
     ++range.races;
     ++races_;
-    start_attempt(number, *racer, lineup, capped ? cap_bytes : 0);
+    start_attempt(number, *racer, lineup, *funds);
     idle.erase(racer);
   }
 }
 
 void Scheduler::measure(const Work& work) {
   Range& range = ranges_[work.range];
-  const auto attempt = job_.files.attempts.find(work.attempt);
-  if (range.races > 0 || attempt == job_.files.attempts.end() || std::exchange(range.measured, true)) return;
-  const pb::SegmentNote& note = attempt->second.note;
+  if (range.races > 0 || !job_.files.attempts.contains(work.attempt) || std::exchange(range.measured, true))
+    return;
   ++measured_ranges_;
   measured_weight_ += range.weight;
   measured_ms_ += static_cast<uint64_t>(job_.now_ms - work.started_ms);
-  measured_sort_bytes_ += note.sort_bytes();
-  const uint64_t earned = note.prefix_sum() / 8 * 15;  // the last eighth is the planner's
-  unspent_bytes_ += earned - std::min(earned, note.sort_bytes());
 }
 
 void Scheduler::note_holdup(NodeId origin) {
@@ -100,12 +89,9 @@ void Scheduler::take_precautions(NodeId node) {
     const Assessment state = judge.assess(range.winner);
     if (mirror_first_ || state.safety != Safety::kExposed || state.spare_holder == kNoNode) continue;
     const uint64_t cap_bytes = (2 * ((its_bytes / total_weight_) + 1) * range.weight) + kSliceCostBytes;
-    const uint64_t cost_bytes = cap_bytes + (cap_bytes / 64) + kSliceCostBytes + kHandshakeBytes;
-    if (!job_.crashed && cost_bytes > unspent_bytes_) continue;
     std::optional<NodeCommand> command = protect_command(range.winner, state, job_.picker, Counter::kSort);
     if (!command || command->target != state.spare_holder) continue;
-    unspent_bytes_ -= std::min(unspent_bytes_, cost_bytes);
-    command->request.mutable_protect()->set_cap_bytes(cap_bytes);
+    if (!accounts_.pay_for_precaution(cap_bytes, *command)) continue;
     start(std::move(*command), number, range.winner).precaution = true;
   }
 }

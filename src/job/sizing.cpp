@@ -33,6 +33,12 @@ uint64_t bytes_left(const PlanBudget& budget, const Sizing& sizing, uint64_t sou
   return budget.bytes() - std::min(budget.bytes(), spent_bytes);
 }
 
+uint64_t plan_cost_bytes(const PlanBudget& budget, const Lineup& lineup, const pb::Plan& plan) {
+  const KeyList splitters(plan.splitters());
+  return budget.ranges_cost_bytes(splitters.size() + 1, Spread(lineup, splitters).slices()) +
+         (plan.splitters().size() * budget.splitter_copies());
+}
+
 }  // namespace
 
 Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
@@ -79,6 +85,13 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
   return sizing;
 }
 
+uint64_t unspent_bytes(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing,
+                       const pb::Plan& plan) {
+  const PlanBudget budget(lineup, cluster);
+  const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
+  return most_bytes - std::min(most_bytes, plan_cost_bytes(budget, lineup, plan));
+}
+
 pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing, const KeyList& sample) {
   const PlanBudget budget(lineup, cluster);
   const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
@@ -87,10 +100,8 @@ pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& siz
     const bool few = wanted < 3 * cluster.nodes;
     if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
     pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes, few);
-    const KeyList splitters(plan.splitters());
-    const uint64_t ranges = splitters.size() + 1;
-    const uint64_t cost_bytes = budget.ranges_cost_bytes(ranges, Spread(lineup, splitters).slices()) +
-                                (plan.splitters().size() * budget.splitter_copies());
+    const uint64_t ranges = plan.weights_size();
+    const uint64_t cost_bytes = plan_cost_bytes(budget, lineup, plan);
     if (cost_bytes <= most_bytes || ranges == 1) return plan;
     const double affordable = static_cast<double>(most_bytes) / static_cast<double>(cost_bytes);
     wanted = std::min(ranges - 1, static_cast<uint64_t>(static_cast<double>(ranges) * affordable));

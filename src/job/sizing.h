@@ -19,5 +19,8 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu = 
 // Cuts as many of the wanted ranges as the job can pay for. The lineup's credit may have grown since
 // `sizing`.
 pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing, const KeyList& sample);
+// What that plan leaves of the budget, at its worst.
+uint64_t unspent_bytes(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing,
+                       const pb::Plan& plan);
 
 }  // namespace prefixsort

@@ -113,7 +113,14 @@ TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   run.mutable_input()->set_header_bytes(kSize);
   run.mutable_layout()->set_part_bytes(UINT64_MAX);
   run.set_spare_target(kNumber);
-  run.set_cap_bytes(kSize);
+  command.set_serial(kSize);
+  run.mutable_funds()->set_allowance_bytes(kSize);
+  run.mutable_funds()->set_owed_bytes(kSize);
+  run.mutable_funds()->set_spare_repeats(true);
+  pb::RangeOutcome outcome;
+  outcome.mutable_spending()->set_sort_bytes(kSize);
+  outcome.mutable_spending()->set_tail_bytes(kSize);
+  outcome.mutable_spending()->set_spare_bytes(kSize);
 
   pb::Inventory listed;
   listed.set_version(kSize);
@@ -137,7 +144,8 @@ TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   // The segment and its spare are each listed, and at last named in an order to delete and in its outcome.
   const uint64_t file_bytes =
       call_cost_bytes(listed.ByteSizeLong()) + (2 * (holding.name().ByteSizeLong() + 2));
-  EXPECT_LE(call_cost_bytes(command.ByteSizeLong()) + (2 * file_bytes), range_cost_bytes({}));
+  EXPECT_LE(call_cost_bytes(command.ByteSizeLong() + outcome.ByteSizeLong()) + (2 * file_bytes),
+            range_cost_bytes({}));
 
   pb::Manifest::Range line;
   line.set_attempt(UINT64_MAX);

@@ -5,6 +5,13 @@
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+// The bound on sorting bytes has room for this many sorts a node. The fund pays for more.
+constexpr uint64_t kFreeGenerations = 3;
+constexpr uint64_t kNotesBytes = 2000;  // a task's calls, and a source's note but for its splits
+
+}  // namespace
 
 bool Sourcing::readable(uint64_t source) const {
   const auto found = job_.files.sources.find(source);
@@ -133,7 +140,15 @@ void Sourcing::assign(std::vector<bool> covered) {
   }
   if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
 
-  if (!shares.empty()) ++generation_;
+  if (!shares.empty()) start_sorts(std::move(shares));
+}
+
+void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
+  uint64_t price_bytes = 0;
+  for (const auto& [node, splits] : generation_ < kFreeGenerations ? std::map<NodeId, Ids>() : shares)
+    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kNotesBytes);
+  if (!job_.pay(price_bytes)) return job_.condemn();
+  ++generation_;
   for (auto& [node, splits] : shares) {
     const uint64_t source = source_id(job_.epoch, generation_, node);
     NodeCommand command{.node = node};
@@ -145,9 +160,7 @@ void Sourcing::assign(std::vector<bool> covered) {
 // When few sorts are left and they take far longer than the rest did, others race them.
 void Sourcing::mark_overdue() {
   if (splits_.local() || ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return;
-  constexpr uint64_t kMostGenerations =
-      3;  // the bound on sorting bytes has room for this many commands a node
-  if (!job_.disturbed() && generation_ >= kMostGenerations) return;
+  if (!job_.crashed && generation_ >= kFreeGenerations) return;
   const auto middle = ms_per_weight_.begin() + (std::ssize(ms_per_weight_) / 2);
   std::ranges::nth_element(ms_per_weight_, middle);
   // One race at a time: if the racers are as slow, the input is to blame.
@@ -185,7 +198,7 @@ void Sourcing::advance(bool wanted) {
   sync_sources();
   if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
   for (const uint64_t source : lineup_ ? members_ : Ids()) {
-    if (!readable(source)) job_.spoilers.insert(origin_of(source));
+    if (!readable(source)) job_.fund.note_trouble(origin_of(source));
   }
   lineup_.reset();
 
@@ -204,8 +217,9 @@ void Sourcing::advance(bool wanted) {
 bool Sourcing::settle(const Outcome& outcome) {
   if (const auto sync = syncs_.extract(outcome.task)) {
     sync_asked_.erase(sync.mapped());
-    job_.note_failure(outcome, origin_of(sync.mapped()),
-                      failures_[splits_.count() + origin_of(sync.mapped())]);
+    const NodeId origin = origin_of(sync.mapped());
+    job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
+    if (outcome.error && !job_.pay(kNotesBytes)) job_.condemn();
     return true;
   }
   const auto entry = sorts_.extract(outcome.task);

@@ -63,6 +63,7 @@ class Sourcing {
   void adopt(Ids sources);
   void note_present(Cover found);
   void assign(std::vector<bool> covered);
+  void start_sorts(std::map<NodeId, Ids> shares);
   void mark_overdue();
   void sync_sources();
 

@@ -19,6 +19,7 @@ struct SimulatedCatalog {
   std::optional<pb::Plan> plan;
   std::optional<pb::Manifest> manifest;
   std::set<NodeId> drained;
+  std::vector<NodeId> declared_lost;
   uint64_t epoch = 0;
   std::string failure;
 };
@@ -213,9 +214,15 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
       return;
     }
     catalog_.failure = machine_->failure();
+    if (const NodeId node = machine_->condemned(); node != kNoNode) {
+      catalog_.declared_lost.push_back(node);
+      lose(node);
+      machine_->note_crash();
+    }
     if (machine_->wants_plan() && !std::exchange(planning_, true)) {
       if (!catalog_.plan)
         machine_->set_plan(catalog_.plan.emplace(hooks_.make_plan(*machine_->plan_basis())));
+      machine_->plan_is_priced(machine_->plan_basis()->sources, 0, 0);
       time_.after(30, in_term([this] {
                     if (machine_) machine_->plan_is_shared(catalog_.epoch);
                   }));

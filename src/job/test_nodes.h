@@ -303,6 +303,12 @@ class SimulatedNodes {
     task->ended = true;
     nodes_[command.node].tasks.remove(task);
     Outcome outcome{command.task};
+    if (command.request.has_run_range()) {
+      const bool had_tails = task->pulling == nullptr && !command.request.run_range().funds().race();
+      outcome.spending.set_sort_bytes(costs_.split_bytes / 4);
+      outcome.spending.set_tail_bytes(had_tails ? costs_.split_bytes / 2 : 0);
+      outcome.spending.set_spare_bytes(fault ? 0 : costs_.split_bytes / 16);
+    }
     if (fault) {
       outcome.error = Error(*fault, fmt::format("fault {} on n{}", static_cast<int>(*fault), command.node));
       outcome.culprit = command.request.has_run_range() ? origin : command.target;

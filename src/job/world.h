@@ -47,7 +47,10 @@ struct NodeCommand {
 struct Outcome {
   uint64_t task = 0;
   std::optional<Error> error;
-  NodeId culprit = kNoNode;  // if not the node that ran the task; in a success, one that repeated work
+  NodeId culprit = kNoNode;  // if not the node that ran the task
+  // Of an attempt at a range:
+  std::vector<NodeId> troubled;  // the nodes that its calls failed to
+  pb::Spending spending;
 };
 
 }  // namespace prefixsort

@@ -118,7 +118,7 @@ void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, boo
     if (nodes.empty()) nodes.push_back(office.host.self);
     round->left = nodes.size();
     for (const NodeId node : nodes) {
-      office.roster.call(node, request, charge, 0, [round](const Reply& reply) {
+      office.roster.insist(node, request, charge, [round](const Reply& reply) {
         if (!reply.error) round->counts.push_back(parse<pb::Counts>(reply.body));
         if (--round->left == 0) round->done(round->counts);
       });

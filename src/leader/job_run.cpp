@@ -37,6 +37,7 @@ JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
   if (const uint64_t epoch = office.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
     machine_.plan_is_shared(epoch);
   if (inherited) machine_.note_crash();
+  office.roster.set_payer(record.id(), [this](uint64_t bytes) { return machine_.pay(bytes); });
 }
 
 int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms(); }
@@ -49,6 +50,7 @@ ClusterShape JobRun::shape() const {
 void JobRun::advance(int64_t now_ms) {
   if (phase_ >= Phase::kReporting) return;
   if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
+  if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
   for (NodeCommand& command : machine_.advance(now_ms)) {
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
@@ -74,6 +76,13 @@ void JobRun::advance(int64_t now_ms) {
   } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
     confirm();
   }
+}
+
+void JobRun::declare_lost(NodeId node) {
+  office_.roster.lose(node, fmt::format("job {} has too few sorting bytes left to do its work again",
+                                        job_name(record_.id())));
+  report_.add_declared_lost(node);
+  machine_.note_crash();
 }
 
 void JobRun::train_early() {
@@ -165,6 +174,8 @@ void JobRun::finish_planning() {
   if (!plan_) store_plan();
   shared.set_splitters(plan_->splitters());
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
+  const uint64_t unspent = unspent_bytes(planning_->lineup, shape(), planning_->sizing, *plan_);
+  machine_.plan_is_priced(planning_->lineup.sources, unspent, shared.ByteSizeLong());
   planning_.reset();
   office_.host.share_plan(record_.id(), office_.records.term().epoch(), shared.SerializeAsString());
   machine_.plan_is_shared(office_.records.term().epoch());
@@ -212,7 +223,8 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_error(error);
   record_.set_ended_unix_ms(unix_ms());
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
-  report_crash();
+  report_.set_crashed(machine_.crashed() || office_.roster.losses() != losses_at_start_);
+  office_.roster.set_payer(record_.id(), nullptr);
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));
@@ -222,23 +234,9 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   const Charge closing{record_.id(), Counter::kSort, true};
   collect_counts(office_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
     merge_counts(self->report_, round);
-    self->report_crash();
     store_report(self->office_, self->report_, closing);
     self->phase_ = Phase::kOver;
   });
-}
-
-void JobRun::report_crash() {
-  // Only a committed job knows its D, and so its bound.
-  const bool committed = record_.state() == pb::JOB_COMMITTED;
-  for (const NodeId node : committed ? machine_.declare_losses(report_) : std::set<NodeId>()) {
-    report_.add_declared_lost(node);
-    log("node_lost",
-        "{} is declared lost to job {}: the work that it spoilt cost more sorting bytes than the job could "
-        "spare",
-        office_.roster.world().nodes[node].name, job_name(record_.id()));
-  }
-  report_.set_crashed(machine_.crashed());
 }
 
 bool JobRun::waiting() const { return machine_.waiting(); }

@@ -37,6 +37,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool failed = false;
   };
 
+  void declare_lost(NodeId node);
   void train_early();
   void train(ModelRequest wanted);
   void start_planning(const Lineup& lineup);
@@ -46,7 +47,6 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void confirm();
   void commit(const Scheduler& scheduler);
   void end(pb::JobState state, const std::string& error, Records::Change change);
-  void report_crash();
   int64_t age_ms() const;
   ClusterShape shape() const;
   Charge charge() const { return {record_.id(), Counter::kSort}; }

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "exchange/ledger.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -111,7 +112,7 @@ void Roster::call_off_tasks_needing(NodeId node) {
   request.mutable_cancel()->add_needing(node);
   for (const NodeId other : nodes_up()) {
     for (const auto& [payer, count] : members_[other].tasks)
-      call(other, request, {payer.first, payer.second}, 0, [](const Reply&) {});
+      insist(other, request, {payer.first, payer.second}, [](const Reply&) {});
   }
 }
 
@@ -134,10 +135,44 @@ Ids Roster::lost_within(int64_t age_ms) const {
 void Roster::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
                   Network::Callback done) {
   request.set_epoch(epoch_);
-  network_.call(node, request.SerializeAsString(), {charge, timeout_ms},
+  network_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
                 [mailbox = mailbox_, done = std::move(done)](Reply reply) {
                   mailbox->post([done, reply = std::move(reply)]() mutable { done(std::move(reply)); });
                 });
+}
+
+void Roster::set_payer(uint64_t job, std::function<bool(uint64_t)> pay) {
+  payers_.erase(job);
+  if (pay) payers_[job] = std::move(pay);
+}
+
+bool Roster::pay(Charge charge, uint64_t bytes) {
+  const auto payer = payers_.find(charge.job);
+  return charge.counter != Counter::kSort || (payer != payers_.end() && payer->second(bytes));
+}
+
+void Roster::insist(NodeId node, pb::Request request, Charge charge, Network::Callback done, unsigned tries) {
+  constexpr unsigned kMostTries = 16;
+  constexpr uint64_t kUsualReplyBytes = 1000;
+  const Member& member = members_[node];
+  call(node, request, charge, 0,
+       [=, this, spell = member.spell, life = member.incarnation,
+        done = std::move(done)](Reply reply) mutable {
+         const bool stands = world_.up(node) && members_[node].spell == spell;
+         if (stands && tries > 0 && reply.body.size() > kUsualReplyBytes && !pay(charge, reply.body.size()))
+           lose(node, "its connections keep failing");
+         if (!stands || !reply.error || reply.outage == Outage::kNone) return done(std::move(reply));
+         // A task is worth a second wait on a silent link.
+         const bool hopeful = reply.outage == Outage::kBreak || (request.serial() != 0 && tries == 0);
+         if (hopeful && tries < kMostTries &&
+             pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
+           if (request.serial() != 0) request.set_repeated_for(life);
+           return insist(node, std::move(request), charge, std::move(done), tries + 1);
+         }
+         // Nobody could tell what the task goes on to do, or to spend.
+         if (request.serial() != 0) lose(node, reply.error->what());
+         done(std::move(reply));
+       });
 }
 
 void Roster::ask_inventory(NodeId node) {
@@ -148,7 +183,7 @@ void Roster::ask_inventory(NodeId node) {
   request.mutable_get_inventory()->set_since(member.version);
   if (member.version == 0)
     request.mutable_get_inventory()->mutable_open_jobs()->Assign(open_jobs_.begin(), open_jobs_.end());
-  call(node, request, member.next_charge, 0, [this, node, spell = member.spell](const Reply& reply) {
+  insist(node, request, member.next_charge, [this, node, spell = member.spell](const Reply& reply) {
     Member& answering = members_[node];
     if (answering.spell != spell) return;
     if (reply.error || reply.from.incarnation != answering.incarnation) {
@@ -204,25 +239,27 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
   ++members_[node].tasks[payer];
   ++members_[node].changes_due;
   if (command.target != kNoNode) ++members_[command.target].changes_due;
-  call(node, std::move(command.request), charge, 0,
-       [=, this, task = command.task, target = command.target, returned = std::move(returned),
-        settled = std::move(settled)](const Reply& reply) {
-         if (--members_[node].tasks[payer] == 0) members_[node].tasks.erase(payer);
-         --members_[node].changes_due;
-         if (target != kNoNode) --members_[target].changes_due;
-         if (task == 0) return;
-         returned();
-         Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
-         if (const auto range = parse<pb::RangeOutcome>(is_range ? reply.body : ""); !range.error().empty()) {
-           outcome = {task, Error(static_cast<Fault>(range.fault()), range.error()), range.culprit()};
-         } else if (range.has_retried()) {
-           outcome.culprit = range.retried();
-         }
-         std::vector<NodeId> involved = {node};
-         if (target != kNoNode) involved.push_back(target);
-         if (outcome.culprit != kNoNode && outcome.culprit != target) involved.push_back(outcome.culprit);
-         refresh(involved, charge, [settled, outcome] { settled(outcome); });
-       });
+  if (command.task != 0) command.request.set_serial(++last_serial_);
+  insist(node, std::move(command.request), charge,
+         [=, this, task = command.task, target = command.target, returned = std::move(returned),
+          settled = std::move(settled)](const Reply& reply) {
+           if (--members_[node].tasks[payer] == 0) members_[node].tasks.erase(payer);
+           --members_[node].changes_due;
+           if (target != kNoNode) --members_[target].changes_due;
+           if (task == 0) return;
+           returned();
+           Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
+           const auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
+           if (!range.error().empty())
+             outcome.error.emplace(static_cast<Fault>(range.fault()), range.error());
+           if (range.has_culprit()) outcome.culprit = range.culprit();
+           outcome.troubled.assign(range.troubled().begin(), range.troubled().end());
+           outcome.spending = range.spending();
+           std::vector<NodeId> involved = {node};
+           if (target != kNoNode) involved.push_back(target);
+           if (outcome.culprit != kNoNode && outcome.culprit != target) involved.push_back(outcome.culprit);
+           refresh(involved, charge, [settled, outcome] { settled(outcome); });
+         });
 }
 
 void Roster::remove(const std::vector<PlacedFile>& files, Charge charge) {
@@ -243,7 +280,7 @@ void Roster::order_deletion(NodeId node, pb::Request order, Charge charge) {
   order.mutable_delete_files()->set_fence(members_[node].fence);
   ++members_[node].changes_due;
   ++deletions_[charge.job].orders;
-  call(node, std::move(order), charge, 0, [=, this, spell = members_[node].spell](const Reply& reply) {
+  insist(node, std::move(order), charge, [=, this, spell = members_[node].spell](const Reply& reply) {
     --members_[node].changes_due;
     if (reply.error && members_[node].spell == spell) lose(node, reply.error->what());
     refresh({node}, charge, [this, job = charge.job] {

@@ -44,6 +44,13 @@ class Roster {
 
   // A call without a time limit ends at the latest when its node is declared lost.
   void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done);
+  // For a request that is safe to repeat. It is sent again if its connection breaks, as long as its job can
+  // pay.
+  void insist(NodeId node, pb::Request request, Charge charge, Network::Callback done, unsigned tries = 0);
+  // Takes sorting bytes from a running job, if it has that many. Null once it has ended.
+  void set_payer(uint64_t job, std::function<bool(uint64_t)> pay);
+  // Stops all of the node's work, and all work that needs it. It is up again once it has listed its files.
+  void lose(NodeId node, std::string_view why);
   // Learns what has changed on these nodes. One that does not answer is declared lost.
   void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done);
   std::vector<NodeId> nodes_up() const;
@@ -82,7 +89,7 @@ class Roster {
 
   void ask_inventory(NodeId node);
   void take_inventory(NodeId node, const pb::Inventory& inventory);
-  void lose(NodeId node, std::string_view why);
+  bool pay(Charge charge, uint64_t bytes);
   void call_off_tasks_needing(NodeId node);
   void order_deletion(NodeId node, pb::Request order, Charge charge);
 
@@ -97,7 +104,9 @@ class Roster {
   int64_t expired_ms_;
   bool assembled_ = false;
   bool complete_ = false;
-  std::map<uint64_t, Deletions> deletions_;  // by job
+  std::map<uint64_t, Deletions> deletions_;                   // by job
+  std::map<uint64_t, std::function<bool(uint64_t)>> payers_;  // by job
+  uint64_t last_serial_ = 0;
   uint64_t loading_job_ = 0;
   Ids open_jobs_;
   uint64_t losses_ = 0;

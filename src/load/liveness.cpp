@@ -30,8 +30,7 @@ void Liveness::check() {
   pb::Request request;
   request.mutable_find_leader();
   // On the other lane, so that a probe does not queue behind the data on a thin link.
-  for (const NodeId node : nodes_)
-    probes_.start(node, node, request, {charge_, kSilenceMs, Lane::kHeartbeat});
+  for (const NodeId node : nodes_) probes_.start(node, node, request, {charge_, kSilenceMs, Lane::kControl});
 }
 
 }  // namespace prefixsort

@@ -22,7 +22,7 @@ void LoadWatch::check() {
     next_ask_ms_ = steady_ms() + period_ms_;
     pb::Request request;
     request.mutable_watch_job()->set_job(job_);
-    calls_.start(0, leader, request, {{job_, Counter::kLoad}, 4 * period_ms_, Lane::kHeartbeat});
+    calls_.start(0, leader, request, {{job_, Counter::kLoad}, 4 * period_ms_, Lane::kControl});
   }
   if (ending_) fail(Fault::kCancelled, "the load has ended: {}", *ending_);
 }

@@ -70,7 +70,7 @@ class AcceptedConnection final : public Connection {
   }
 
   // Strangers are not logged: they could fill the disk.
-  void on_closed(const std::string& reason, bool damaged) override {
+  void on_closed(const std::string& reason, Outage /*outage*/, bool damaged) override {
     if (damaged && peer().node != kNoNode)
       log("connection_damaged", "closed a connection from node {}: {}", peer().node, reason);
   }

@@ -49,8 +49,9 @@ void Connection::watch(int64_t now_ms) {
   // If it was this process that stood still, the bytes are waiting.
   if (overdue() && begun_) guarded(&Connection::read);
   if (!overdue()) return;
-  if (!begun_) return close("it did not accept the connection in time");
-  close(handshake_ ? "it did not finish the handshake in time" : "it stopped in the middle of a message");
+  if (!begun_) return close("it did not accept the connection in time", Outage::kSilence);
+  close(handshake_ ? "it did not finish the handshake in time" : "it stopped in the middle of a message",
+        Outage::kSilence);
 }
 
 void Connection::guarded(void (Connection::*step)()) {
@@ -58,13 +59,13 @@ void Connection::guarded(void (Connection::*step)()) {
   try {
     (this->*step)();
   } catch (const Error& error) {
-    shut(error.what(), error.fault() == Fault::kCorrupt);
+    shut(error.what(), Outage::kBreak, error.fault() == Fault::kCorrupt);
   }
 }
 
-void Connection::close(const std::string& reason) { shut(reason, false); }
+void Connection::close(const std::string& reason, Outage outage) { shut(reason, outage, false); }
 
-void Connection::shut(const std::string& reason, bool damaged) {
+void Connection::shut(const std::string& reason, Outage outage, bool damaged) {
   if (closed_) return;
   closed_ = true;
   const auto self = shared_from_this();
@@ -74,7 +75,7 @@ void Connection::shut(const std::string& reason, bool damaged) {
   outbox_ = {};
   context_.connections.erase(self);
   --context_.connection_count;
-  on_closed(reason, damaged);
+  on_closed(reason, outage, damaged);
 }
 
 bool Connection::metered() const { return context_.options.self.node != kNoNode && peer().node != kNoNode; }

@@ -38,7 +38,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual ~Connection() = default;
 
   void send(Frame frame);
-  void close(const std::string& reason);
+  void close(const std::string& reason, Outage outage = Outage::kNone);
   bool closed() const { return closed_; }
   // Called about once a second. Closes the connection if it is stuck.
   virtual void watch(int64_t now_ms);
@@ -57,7 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Who pays for a frame whose header has arrived. Throws if nobody does.
   virtual Charge charge_of(const Frame& header) = 0;
   virtual void on_frame(Frame frame) = 0;
-  virtual void on_closed(const std::string& reason, bool damaged) = 0;
+  virtual void on_closed(const std::string& reason, Outage outage, bool damaged) = 0;
   virtual void on_sent(uint64_t /*call*/, uint64_t /*bytes*/) {}
   virtual void on_received(uint64_t /*call*/, uint64_t /*bytes*/) {}
 
@@ -70,7 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void guarded(void (Connection::*step)());
-  void shut(const std::string& reason, bool damaged);
+  void shut(const std::string& reason, Outage outage, bool damaged);
   void await_input();
   void read();
   void shake_hands(std::string_view& input);

@@ -66,7 +66,8 @@ void DialedConnection::connect(const Endpoint& endpoint) {
   }
   endpoint_ = endpoint;
   socket().async_connect(endpoint, [self = self()](boost::system::error_code error) {
-    if (error) self->close(error.message());
+    const bool refused = error == boost::asio::error::connection_refused;
+    if (error) self->close(error.message(), refused ? Outage::kNone : Outage::kSilence);
     if (!self->closed()) self->begin();
   });
 }
@@ -90,7 +91,8 @@ void DialedConnection::watch_path(int64_t now_ms) {
   const int64_t probe_ms = (limit_ms / 2) + (connected() ? 4 * path_state(socket()).round_trip_ms : 0);
   probe_ = PathProbe::start(*context().io, *endpoint_, probe_ms, [=, this](bool reachable) {
     const auto held = self();
-    if (!reachable && silent_ms(steady_ms()) >= probe_ms) close("nothing gets through to it");
+    if (!reachable && silent_ms(steady_ms()) >= probe_ms)
+      close("nothing gets through to it", Outage::kSilence);
     trusted_ms_ = steady_ms();
     probe_.reset();
   });
@@ -111,10 +113,10 @@ void DialedConnection::on_frame(Frame frame) {
   calls_.finish(frame.call, peer(), frame.fault, std::move(frame.body));
 }
 
-void DialedConnection::on_closed(const std::string& reason, bool damaged) {
+void DialedConnection::on_closed(const std::string& reason, Outage outage, bool damaged) {
   probe_.reset();
   if (damaged) log("connection_damaged", "closed the connection to {}: {}", address_, reason);
-  calls_.fail_all(unreachable(reason));
+  calls_.fail_all(unreachable(reason), outage);
 }
 
 void DialedConnection::on_sent(uint64_t call, uint64_t bytes) {

@@ -27,7 +27,7 @@ class DialedConnection final : public Connection {
 
   Charge charge_of(const Frame& header) override;
   void on_frame(Frame frame) override;
-  void on_closed(const std::string& reason, bool damaged) override;
+  void on_closed(const std::string& reason, Outage outage, bool damaged) override;
   void on_sent(uint64_t call, uint64_t bytes) override;
   void on_received(uint64_t call, uint64_t bytes) override;
 

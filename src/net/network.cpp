@@ -88,7 +88,7 @@ void Network::State::reject(const Error& error, Callback done) {
 }
 
 void Network::State::disconnect(NodeId peer) {
-  for (const Lane lane : {Lane::kMain, Lane::kHeartbeat}) {
+  for (const Lane lane : {Lane::kMain, Lane::kControl}) {
     const auto entry = dialed.extract({peer, lane});
     if (!entry) continue;
     if (const auto connection = entry.mapped().lock()) connection->close("this end gave up on it");

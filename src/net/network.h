@@ -22,8 +22,15 @@ struct NetworkOptions {
   int64_t dead_path_ms = 30'000;  // calls fail once the peer's kernel has not answered for about this long
 };
 
-// Heartbeats have a connection of their own, so that they never queue behind keys.
-enum class Lane : uint8_t { kMain, kHeartbeat };
+// Heartbeats and commands have a connection of their own, so that they never queue or break with keys.
+enum class Lane : uint8_t { kMain, kControl };
+
+// How a connection failed, if a new one may well get through. A peer that refuses it is gone.
+enum class Outage : uint8_t {
+  kNone,
+  kSilence,  // nothing came
+  kBreak,    // damaged bytes came, or the peer closed it
+};
 
 struct Reply {
   std::optional<Error> error;  // kUnreachable if the connection failed, or else the handler's own
@@ -31,6 +38,7 @@ struct Reply {
   Peer from;
   uint64_t request_wire_bytes = 0;  // what the request and the reply cost on the socket
   uint64_t reply_wire_bytes = 0;
+  Outage outage = Outage::kNone;
 };
 
 // A request being served. Answer once, from any thread and at any later time; dropping the last

@@ -158,7 +158,7 @@ TEST_P(NetworkTest, SmallFramesOvertakeLargeOnes) {
 
 TEST_P(NetworkTest, HeartbeatsHaveTheirOwnConnection) {
   caller->call(1, "hello", {});
-  caller->call(1, "hello", {.lane = Lane::kHeartbeat});
+  caller->call(1, "hello", {.lane = Lane::kControl});
   EXPECT_EQ(server->statistics().connections, 2);
 }
 

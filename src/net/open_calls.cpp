@@ -59,9 +59,10 @@ void OpenCalls::give_up(uint64_t number, const Error& error) {
   complete(*call);
 }
 
-void OpenCalls::fail_all(const Error& error) {
+void OpenCalls::fail_all(const Error& error, Outage outage) {
   for (auto& [number, call] : std::exchange(calls_, {})) {
     call.reply.error = error;
+    call.reply.outage = outage;
     complete(call);
   }
 }

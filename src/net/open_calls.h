@@ -32,7 +32,7 @@ class OpenCalls {
   // Fails the call but remembers it, because its late reply must still be charged.
   void give_up(uint64_t number, const Error& error);
   void forget(uint64_t number) { calls_.erase(number); }
-  void fail_all(const Error& error);
+  void fail_all(const Error& error, Outage outage = Outage::kNone);
 
  private:
   uint64_t next_number_ = 0;

@@ -53,7 +53,7 @@ struct NodeContext {
   Accounts accounts{network, self};
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
-  std::atomic<uint64_t> pulls = 0;
+  std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;

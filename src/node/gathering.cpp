@@ -21,7 +21,9 @@ void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& comman
   opening.set_range(command.range());
   opening.set_plan_epoch(command.plan_epoch());
   opening.set_past_bound(true);
-  RemoteSlices channel(node, task, job, sources, opening);
+  Purse purse(unlimited_funds(), sources.size());
+  pb::RangeOutcome unheeded;
+  RemoteSlices channel(node, task, job, sources, opening, {purse, unheeded, node.limits.fast_packet_bytes});
 
   SliceStep step{.positions = std::vector<size_t>(sources.size())};
   std::iota(step.positions.begin(), step.positions.end(), 0);

@@ -5,6 +5,7 @@
 
 #include "catalog/cluster_file.h"
 #include "exchange/packets.h"
+#include "exchange/plan.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -34,6 +35,10 @@ struct Limits {
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
+  }
+
+  size_t packet_bytes_for(const Packing& packing) const {
+    return packing.fast_network ? fast_packet_bytes : packet_bytes;
   }
 
   unsigned threads;

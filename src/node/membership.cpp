@@ -48,7 +48,7 @@ void Membership::send_heartbeat() {
   beat.set_input_bytes(node_.input_bytes);
   beat.mutable_sent()->Assign(traffic.sent.begin(), traffic.sent.end());
   beat.set_received(std::reduce(traffic.received.begin(), traffic.received.end()));
-  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kHeartbeat},
+  node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;
                        answered_ms_ = reply.error ? 0 : sent_ms;

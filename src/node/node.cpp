@@ -76,10 +76,12 @@ void Node::answer_on(Workers& workers, const Call& call, Work work) {
   workers.post([this, call, work = std::move(work)] { answer(call, work); });
 }
 
-void Node::receive(const Call& call) {
+void Node::receive(Call call) {
   try {
     const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
+    call = orders_.admit(*request, call);
+    if (!call) return;
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     if (!route_peer_request(call, request) && !route_command(call, request) &&
         !route_client_request(call, request)) {

@@ -2,6 +2,7 @@
 
 #include "base/workers.h"
 #include "node/membership.h"
+#include "node/orders.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
 
@@ -16,7 +17,7 @@ class Node {
 
  private:
   using Call = std::shared_ptr<Incoming>;
-  void receive(const Call& call);
+  void receive(Call call);
   void check_epoch(uint64_t epoch, NodeId sender);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
@@ -31,6 +32,7 @@ class Node {
   Catalog catalog_;
   Membership membership_{context_, catalog_};
   SliceServer slices_{context_};
+  Orders orders_{context_.self};
   UploadWatch uploads_{context_};
   uint64_t epoch_ = 0;  // only the network's thread uses it
 

@@ -24,11 +24,9 @@ Codec spare_codec(const Packing& packing) {
   return packing.tails ? Codec::kLight : Codec::kSmall;
 }
 
-}  // namespace
-
-pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
-                           const Task& task) {
-  task.check();
+// Notes in `outcome` whom it had trouble with.
+void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
+               Purse& purse, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
   const Packing& packing = loaded->plan.packing;
   const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
@@ -36,13 +34,13 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
   pb::SliceRequest opening;
   opening.set_range(command.range());
   opening.set_plan_epoch(epoch);
-  opening.set_cap_bytes(command.cap_bytes());
 
   const Draft segment(node.store.draft_path());
   const Draft spare(node.store.draft_path());
   std::optional<pb::Parcel> parcel;
-  RemoteSlices channel(node, task, job, lineup, opening);
-  try {
+  {
+    RemoteSlices channel(node, task, job, lineup, opening,
+                         {purse, outcome, node.limits.packet_bytes_for(packing)});
     GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), lineup, channel);
     RangePull pull(slices, node.tapes, packing, lineup.size(), command.attempt());
     const int64_t started_ms = steady_ms();
@@ -64,7 +62,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
     note.set_range(command.range());
     *note.mutable_lineup() = command.lineup();
     *note.mutable_input() = command.input();
-    note.set_sort_bytes(channel.sort_bytes());
+    note.set_sort_bytes(purse.spending().sort_bytes());
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
     if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.has_chain()))
@@ -75,32 +73,46 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, cons
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
         channel.longest_hold().origin, channel.longest_hold().ms, pull.whole_slices(), lineup.size(),
         packing.fold_cdx ? "; CDX lines were folded" : "");
-  } catch (const Error& error) {
-    if (channel.culprit() == kNoNode || error.fault() == Fault::kCancelled) throw;
-    pb::RangeOutcome outcome;
-    outcome.set_error(error.what());
-    outcome.set_fault(static_cast<uint32_t>(error.fault()));
-    outcome.set_culprit(channel.culprit());
-    return outcome;
+    for (const NodeId origin : outcome.troubled()) {
+      log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
+          command.range(), origin);
+    }
   }
 
   try {
     if (command.has_spare_target()) {
-      send_spare(node, spare, command.attempt(), command.spare_target(), {job, Counter::kReplication}, task,
+      send_spare(node, spare, command.attempt(), command.spare_target(), job, purse, task,
                  parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a spare, and name another holder.
     log("spare_not_sent", "{}", error.what());
+    if (error.fault() != Fault::kCancelled) outcome.add_troubled(command.spare_target());
   }
   task.check();
   node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
+}
+
+}  // namespace
+
+pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
+                           const Task& task) {
   pb::RangeOutcome outcome;
-  if (channel.retried() != kNoNode) {
-    outcome.set_retried(channel.retried());
-    log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
-        command.range(), channel.retried());
+  Purse purse(command.funds(), to_ids(command.lineup()).size());
+  bool lacks_plan = false;
+  try {
+    task.check();
+    lacks_plan = true;
+    node.plan(job, epoch);
+    lacks_plan = false;
+    own_range(node, job, epoch, command, task, purse, outcome);
+  } catch (const std::exception& error) {
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
+    outcome.set_fault(static_cast<uint32_t>(ours != nullptr ? ours->fault() : Fault::kFailed));
   }
+  *outcome.mutable_spending() = purse.spending();
+  outcome.mutable_spending()->set_lacked_plan(lacks_plan);
   return outcome;
 }
 

@@ -2,104 +2,215 @@
 
 #include <algorithm>
 
+#include "exchange/ledger.h"
+
 namespace prefixsort {
+namespace {
+
+// What a link that damages bytes is likely to let through.
+constexpr uint64_t kPieceBytes = 2 << 10;
+
+}  // namespace
 
 RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup,
-                           pb::SliceRequest opening, Counter copy_counter)
+                           pb::SliceRequest opening, Books books, Counter copy_counter)
     : node_(node),
       task_(task),
       job_(job),
       lineup_(std::move(lineup)),
       opening_(std::move(opening)),
+      purse_(books.purse),
+      outcome_(books.outcome),
+      longest_reply_bytes_(longest_piece_bytes(books.packet_bytes)),
       copy_counter_(copy_counter),
       origins_(lineup_.size()),
       calls_(node.network, [this] { check(); }) {}
 
 RemoteSlices::~RemoteSlices() {
-  for (size_t at = 0; at < origins_.size(); ++at) {
-    if (origins_[at].session == 0 || origins_[at].finished) continue;
-    pb::Request request;
-    request.mutable_slice()->set_step(pb::SliceRequest::CLOSE);
-    request.mutable_slice()->set_session(origins_[at].session);
-    calls_.start(at, origin_of(lineup_[at]), request, {{job_, origins_[at].counter}, 10'000});
+  for (const auto& [position, turn] : turns_) {
+    if (!turn.ticket) continue;
+    purse_.settle(*turn.ticket, call_cost_bytes(turn.need.request_bytes + worst_reply_bytes(turn)));
   }
+  for (size_t position = 0; position < origins_.size(); ++position) close(position);
+}
+
+void RemoteSlices::close(size_t position) {
+  Origin& origin = origins_[position];
+  if (!std::exchange(origin.open, false)) return;
+  pb::Request request;
+  request.mutable_slice()->set_step(pb::SliceRequest::CLOSE);
+  request.mutable_slice()->set_session(first_session_ + position);
+  node_.network.call(peer(position), request.SerializeAsString(), {{job_, origin.counter}, 10'000},
+                     [](const Reply&) {});
+  if (!local(position)) purse_.count(origin.counter, call_cost_bytes(0));
+}
+
+uint64_t RemoteSlices::worst_reply_bytes(const Turn& turn) const {
+  const uint64_t most_bytes = turn.request.most_bytes();
+  return most_bytes == 0 ? longest_reply_bytes_ : std::min(most_bytes, longest_reply_bytes_);
 }
 
 void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter counter) {
   Origin& origin = origins_[position];
-  if (origin.session == 0) {
+  if (origin.turns == 0) {
     request.MergeFrom(opening_);
     request.set_source(lineup_[position]);
   }
-  request.set_session(origin.session);
-  if (counter == Counter::kReplication) counter = copy_counter_;
-  origin.counter = counter;
-  origin.step = request.step();
-  origin.calling = true;
-  pb::Request wrapped;
-  *wrapped.mutable_slice() = std::move(request);
-  const NodeId peer = origin_of(lineup_[position]);
-  if (peer == node_.self.node) {
-    calls_.start(position, peer, wrapped, {{job_, counter}});
-  } else {
-    calls_.start(position, peer, wrapped, {{job_, counter}}, node_.window, {rank_, wrapped.slice().step()});
-  }
+  request.set_session(first_session_ + position);
+  request.set_turn(origin.turns++);
+  const bool copies = counter == Counter::kReplication;
+  const bool round = request.step() == pb::SliceRequest::MORE;
+  Turn& turn = turns_[position] = {std::move(request), copies};
+  turn.need = {.counter = copies ? copy_counter_ : counter,
+               .repeat = origin.reopened && !copies,
+               .fee_bytes = round ? round_cost_bytes(origin.rounds++) : 0};
+  if (!call(position, turn)) held_.push_back(position);
 }
 
-// Giving up throws away what all the other origins have sent. So the more there are, the more often a slice
-// that has not begun is asked for again.
-Calls::Finished RemoteSlices::next_reply() {
-  constexpr size_t kOriginsPerRetry = 64;
-  for (;;) {
-    Calls::Finished finished = calls_.next();
-    Origin& origin = origins_[finished.tag];
-    const std::optional<Error>& error = finished.reply.error;
-    if (!error || error->fault() != Fault::kUnreachable || origin.session != 0 ||
-        origin.retries >= lineup_.size() / kOriginsPerRetry) {
-      return finished;
-    }
-    ++origin.retries;
-    retried_ = origin_of(lineup_[finished.tag]);
-    pb::SliceRequest request;
-    request.set_step(origin.step);
-    start(finished.tag, std::move(request), origin.counter);
+bool RemoteSlices::call(size_t position, Turn& turn) {
+  Origin& origin = origins_[position];
+  turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong();
+  turn.need.most_reply_bytes = origin.fragile ? kPieceBytes : 0;
+  if (!local(position)) {
+    turn.ticket = purse_.draw(turn.need);
+    if (!turn.ticket) return false;
+    turn.need.fee_bytes = 0;
+    turn.request.set_most_bytes(static_cast<uint32_t>(turn.ticket->most_reply_bytes));
   }
+  origin.open = true;
+  origin.counter = turn.ticket ? turn.ticket->counter : turn.need.counter;
+  pb::Request wrapped;
+  *wrapped.mutable_slice() = turn.request;
+  const CallOptions options{{job_, origin.counter}};
+  if (local(position)) {
+    calls_.start(position, peer(position), wrapped, options);
+  } else {
+    calls_.start(position, peer(position), wrapped, options, node_.window,
+                 {first_session_, turn.request.step()});
+  }
+  return true;
+}
+
+void RemoteSlices::call_held() {
+  if (held_.empty()) return;
+  const int64_t now_ms = steady_ms();
+  bool resting = false;
+  std::erase_if(held_, [&](size_t position) {
+    Turn& turn = turns_.at(position);
+    resting = resting || turn.due_ms > now_ms;
+    return turn.due_ms <= now_ms && call(position, turn);
+  });
+  if (resting || calls_.in_flight() > 0) return;
+  const char* reason = "the range has no sorting bytes left to go on with";
+  for (const size_t position : held_) {
+    if (const auto& error = turns_.at(position).error)
+      give_up(position, {error->fault(), fmt::format("{}; {}", error->what(), reason)});
+  }
+  if (outcome_.troubled().empty()) throw Error(Fault::kCancelled, reason);
+  outcome_.set_culprit(*outcome_.troubled().rbegin());
+  throw Error(Fault::kUnreachable, reason);
 }
 
 SliceChannel::Answer RemoteSlices::next() {
-  const auto [position, reply] = next_reply();
-  Origin& origin = origins_[position];
-  origin.calling = false;
-  if (std::exchange(last_position_, position) != position) last_change_ms_ = steady_ms();
-  if (origin.counter == Counter::kSort) sort_bytes_ += reply.request_wire_bytes + reply.reply_wire_bytes;
-  if (reply.error) {
-    culprit_ = origin_of(lineup_[position]);
-    throw Error(*reply.error);
+  constexpr int64_t kTickMs = 50;
+  for (;;) {
+    call_held();
+    const std::optional<Calls::Finished> finished = calls_.next_within(kTickMs);
+    if (!finished) continue;
+    if (finished->reply.error) {
+      take_failure(finished->tag, finished->reply);
+    } else if (std::optional<Answer> answer = take_reply(finished->tag, finished->reply)) {
+      return std::move(*answer);
+    }
   }
+}
+
+void RemoteSlices::give_up(size_t position, const Error& error) {
+  outcome_.set_culprit(peer(position));
+  throw Error(error);
+}
+
+void RemoteSlices::take_failure(size_t position, const Reply& reply) {
+  Turn& turn = turns_.at(position);
+  // A request that never left has cost nothing, and goes again as if for the first time.
+  const bool lost = reply.outage != Outage::kNone && reply.request_wire_bytes > 0;
+  if (const std::optional<Purse::Ticket> ticket = std::exchange(turn.ticket, std::nullopt)) {
+    const uint64_t reply_bytes = lost ? call_cost_bytes(worst_reply_bytes(turn)) : reply.reply_wire_bytes;
+    purse_.settle(*ticket, reply.request_wire_bytes + reply_bytes);
+    if (lost && !turn.need.repeat) turn.guess = {ticket->counter, worst_reply_bytes(turn)};
+  }
+  const Error error = reply.error.value_or(Error(Fault::kFailed, ""));
+  if (reply.outage == Outage::kNone) give_up(position, error);
+
+  if (std::ranges::count(outcome_.troubled(), peer(position)) == 0) outcome_.add_troubled(peer(position));
+  const int64_t now_ms = steady_ms();
+  if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
+  if (now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size()))
+    give_up(position, error);
+  turn.error = error;
+  turn.due_ms = now_ms + (turn.failures == 1 ? 0 : 25 << std::min(turn.failures, 6U));
+  if (lost) {
+    turn.need.repeat = true;
+    turn.need.fee_bytes = kHandshakeBytes;  // whichever call opens the next connection
+    purse_.count(Counter::kSort, kHandshakeBytes);
+    origins_[position].fragile |= reply.outage == Outage::kBreak;
+  }
+  held_.push_back(position);
+}
+
+std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, const Reply& reply) {
+  Origin& origin = origins_[position];
+  Turn& turn = turns_.at(position);
+  if (const std::optional<Purse::Ticket> ticket = std::exchange(turn.ticket, std::nullopt))
+    purse_.settle(*ticket, reply.request_wire_bytes + reply.reply_wire_bytes);
+  if (std::exchange(last_position_, position) != position) last_change_ms_ = steady_ms();
   Answer answer{position, parse<pb::SliceReply>(reply.body)};
-  if (origin_of(lineup_[position]) != node_.self.node) node_.window.note_held(answer.reply.held_ms());
-  if (answer.reply.held_ms() >= longest_hold_.ms)
-    longest_hold_ = {origin_of(lineup_[position]), answer.reply.held_ms()};
-  if (origin.session == 0) origin.session = answer.reply.session();
-  const bool last_step = origin.counter == copy_counter_ || answer.reply.whole();
-  origin.finished = origin.session == 0 || (last_step && !answer.reply.more());
+  pb::SliceReply& piece = answer.reply;
+  if (!local(position)) node_.window.note_held(piece.held_ms());
+  if (piece.held_ms() >= longest_hold_.ms) longest_hold_ = {peer(position), piece.held_ms()};
+  origin.open = piece.kept();
+  turn.failures = 0;
+
+  if (const auto guess = std::exchange(turn.guess, std::nullopt)) {
+    // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
+    const bool anew = !piece.again() && turn.request.turn() == 0;
+    const uint64_t lost_bytes = anew ? guess->second : piece.packet().size() + piece.bytes_left();
+    purse_.uncount(guess->first, guess->second - std::min(guess->second, lost_bytes));
+    origin.reopened |= anew && !piece.whole();
+  }
+  if (piece.bytes_left() > 0 || !turn.packet.empty()) {
+    turn.packet += piece.packet();
+    if (piece.bytes_left() > 0) {
+      pb::SliceRequest rest;
+      rest.set_session(turn.request.session());
+      rest.set_turn(turn.request.turn());
+      rest.set_from_byte(static_cast<uint32_t>(turn.packet.size()));
+      turn.request = std::move(rest);
+      // A ledger pays for one call a packet.
+      if (origin.fragile && !turn.need.repeat && !turn.copies) turn.need.fee_bytes = call_cost_bytes(0);
+      held_.push_back(position);
+      return std::nullopt;
+    }
+    piece.set_packet(std::move(turn.packet));
+  }
+  origin.finished = !piece.kept() || ((turn.copies || piece.whole()) && !piece.more());
+  if (origin.finished) close(position);
+  turns_.erase(position);
   return answer;
 }
 
 void RemoteSlices::check() {
   task_.check();
   node_.window.pump();
-  for (const NodeId peer : task_.abandoned_peers()) {
+  for (const NodeId abandoned : task_.abandoned_peers()) {
     for (size_t at = 0; at < lineup_.size(); ++at) {
-      if (origin_of(lineup_[at]) == peer && !origins_[at].finished) task_.check(peer);
+      if (peer(at) == abandoned && !origins_[at].finished) task_.check(abandoned);
     }
   }
   // If most owners name the same origin for a while, the leader has its input sorted elsewhere.
   constexpr int64_t kHeldUpMs = 700;
-  if (calls_.in_flight() == 1 && steady_ms() - last_change_ms_ > kHeldUpMs) {
-    const auto slowest = std::ranges::find_if(origins_, &Origin::calling) - origins_.begin();
-    node_.waiting_on = origin_of(lineup_[static_cast<size_t>(slowest)]);
-  }
+  if (turns_.size() != 1 || steady_ms() - last_change_ms_ <= kHeldUpMs) return;
+  if (const size_t at = turns_.begin()->first; !origins_[at].fragile) node_.waiting_on = peer(at);
 }
 
 }  // namespace prefixsort

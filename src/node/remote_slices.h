@@ -1,28 +1,34 @@
 #pragma once
 
+#include <map>
+
+#include "exchange/purse.h"
 #include "exchange/slice_channel.h"
 #include "node/context.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
 
-// The channel to a lineup's origins over the network.
+// The channel to a lineup's origins over the network. A call whose connection fails is made again, as far as
+// the purse can pay, while the calls to the other origins go on.
 class RemoteSlices : public SliceChannel {
  public:
+  // These outlive the channel, which settles with them as it ends.
+  struct Books {
+    Purse& purse;
+    pb::RangeOutcome& outcome;  // gets the origins whose connections failed, and the one that ended the pull
+    size_t packet_bytes = 0;    // of the job, to price a reply that was lost
+  };
+
   // `opening` has the fields of the first request that are the same for all origins.
-  // `copy_counter` pays for the steps that only copy keys: after commit they are repair, not replication.
+  // `copy_counter` pays for the steps that only copy keys: in a rebuild they are not replication.
   RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup, pb::SliceRequest opening,
-               Counter copy_counter = Counter::kReplication);
-  ~RemoteSlices() override;  // closes the sessions that are still open
+               Books books, Counter copy_counter = Counter::kReplication);
+  ~RemoteSlices() override;  // closes the sessions that are still open, and settles their calls
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
 
-  uint64_t sort_bytes() const { return sort_bytes_; }
-  // The origin whose failure ended the pull, if one did.
-  NodeId culprit() const { return culprit_; }
-  // An origin that was asked again, and so may have sent its slice twice.
-  NodeId retried() const { return retried_; }
   // Of all calls, the one that spent longest at its origin.
   struct Hold {
     NodeId origin = kNoNode;
@@ -32,14 +38,38 @@ class RemoteSlices : public SliceChannel {
 
  private:
   struct Origin {
-    uint32_t session = 0;
-    Counter counter = Counter::kSort;
-    pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
-    size_t retries = 0;
-    bool calling = false;
+    uint32_t turns = 0;
+    uint32_t rounds = 0;
+    Counter counter = Counter::kSort;  // of its latest step
+    bool open = false;                 // it may have a session
     bool finished = false;
+    bool reopened = false;  // so its ledger may have been spent before
+    bool fragile = false;   // its connection has broken, so packets come in pieces
   };
-  Calls::Finished next_reply();
+  // One request, until all of its reply is here.
+  struct Turn {
+    pb::SliceRequest request;
+    bool copies = false;
+    Purse::Need need;
+    std::optional<Purse::Ticket> ticket;  // while a call is open
+    std::string packet;
+    // The reply to the first call is counted at its worst if it was lost, until its size is known.
+    std::optional<std::pair<Counter, uint64_t>> guess;
+    unsigned failures = 0;  // since anything last came
+    int64_t failing_since_ms = 0;
+    int64_t due_ms = 0;
+    std::optional<Error> error;
+  };
+
+  NodeId peer(size_t position) const { return origin_of(lineup_[position]); }
+  bool local(size_t position) const { return peer(position) == node_.self.node; }
+  uint64_t worst_reply_bytes(const Turn& turn) const;
+  bool call(size_t position, Turn& turn);
+  void call_held();
+  void take_failure(size_t position, const Reply& reply);
+  std::optional<Answer> take_reply(size_t position, const Reply& reply);
+  [[noreturn]] void give_up(size_t position, const Error& error);
+  void close(size_t position);
   void check();
 
   NodeContext& node_;
@@ -47,13 +77,15 @@ class RemoteSlices : public SliceChannel {
   uint64_t job_;
   Ids lineup_;
   pb::SliceRequest opening_;
+  Purse& purse_;
+  pb::RangeOutcome& outcome_;
+  uint64_t longest_reply_bytes_;
   Counter copy_counter_;
   std::vector<Origin> origins_;
+  std::map<size_t, Turn> turns_;  // by position
+  std::vector<size_t> held_;      // those that wait for their time, or for money
   Calls calls_;
-  uint64_t rank_ = ++node_.pulls;  // older pulls go first
-  uint64_t sort_bytes_ = 0;
-  NodeId retried_ = kNoNode;
-  NodeId culprit_ = kNoNode;
+  uint64_t first_session_ = node_.sessions.fetch_add(lineup_.size());  // older pulls go first
   Hold longest_hold_;
   size_t last_position_ = 0;
   int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one

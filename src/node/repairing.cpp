@@ -25,13 +25,14 @@ void pack_draft(NodeContext& node, uint64_t job, const Draft& spare, const pb::P
 
 }  // namespace
 
-void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
-                const Task& task, const pb::Parcel* parcel) {
+void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
+                Purse& purse, const Task& task, const pb::Parcel* parcel) {
   const Draft packed(node.store.draft_path());
-  if (parcel != nullptr) pack_draft(node, charge.job, spare, *parcel, packed);
+  if (parcel != nullptr) pack_draft(node, job, spare, *parcel, packed);
+  const File file = File::open((parcel != nullptr ? packed : spare).path());
+  const Charge charge{job, purse.pay_for_spare(file.size())};
   send_file(
-      node.network, File::open((parcel != nullptr ? packed : spare).path()), target,
-      new_spare_name(charge.job, attempt), charge, [&] { task.check(target); }, parcel);
+      node.network, file, target, new_spare_name(job, attempt), charge, [&] { task.check(target); }, parcel);
 }
 
 void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
@@ -83,7 +84,11 @@ void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& comman
   const pb::SegmentNote original = read_note(*spares.front()).segment();
   pb::SliceRequest opening;
   *opening.mutable_bounds() = command.bounds();
-  RemoteSlices channel(node, task, job, to_ids(original.lineup()), opening, charge.counter);
+  const Ids lineup = to_ids(original.lineup());
+  Purse purse(charge.counter == Counter::kSort ? pb::Funds() : unlimited_funds(), lineup.size());
+  pb::RangeOutcome unheeded;
+  RemoteSlices channel(node, task, job, lineup, opening, {purse, unheeded, node.limits.packet_bytes},
+                       charge.counter);
 
   const Draft segment(node.store.draft_path());
   SegmentWriter writer(File::create(segment.path()), {.bounds = Bounds::of_message(command.bounds()),

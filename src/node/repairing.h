@@ -1,12 +1,13 @@
 #pragma once
 
+#include "exchange/purse.h"
 #include "node/context.h"
 
 namespace prefixsort {
 
 // Packs it as `parcel` first, if that is given.
-void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, Charge charge,
-                const Task& task, const pb::Parcel* parcel);
+void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
+                Purse& purse, const Task& task, const pb::Parcel* parcel);
 
 // Sends another spare of a segment, for sources that no longer count as a second copy.
 void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);

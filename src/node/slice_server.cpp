@@ -14,76 +14,113 @@ std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& sourc
 
 void SliceServer::choose_codec(Session& session) {
   if (session.adapts)
-    session.slice.set_codec(
-        node_.effort.take_turn(steady_ms(), session.slice.has_chain()) ? Codec::kSmall : Codec::kBalanced);
+    session.slice->set_codec(
+        node_.effort.take_turn(steady_ms(), session.slice->has_chain()) ? Codec::kSmall : Codec::kBalanced);
 }
 
-pb::SliceReply SliceServer::open(const pb::SliceRequest& request, uint64_t job, Peer owner) {
+void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
   const bool whole = request.step() == pb::SliceRequest::WHOLE;
-  const auto loaded = whole ? nullptr : node_.plan(job, request.plan_epoch());
+  const auto loaded = whole ? nullptr : node_.plan(session.job, request.plan_epoch());
   const Bounds bounds = whole ? Bounds::of_message(request.bounds())
                               : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
-  const bool local = owner.node == node_.self.node;
-  const bool adapts = !local && packing.codec == Codec::kSmall;
-  const size_t packet_bytes =
-      packing.fast_network ? node_.limits.fast_packet_bytes : node_.limits.packet_bytes;
-  const std::shared_ptr<Session> session(
-      new Session{job, owner, adapts, OriginSlice(node_.tapes, std::move(packing), packet_bytes)});
+  const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
+  session.adapts = !local && packing.codec == Codec::kSmall;
+  OriginSlice& slice = session.slice.emplace(node_.tapes, std::move(packing), packet_bytes);
 
-  if (local) session->slice.stay_local();
-  if (request.past_bound()) session->slice.waive_ledger();
-  choose_codec(*session);
-  const pb::FileName source = file_name(job, pb::KIND_SOURCE, request.source());
+  if (local) slice.stay_local();
+  if (request.past_bound()) slice.waive_ledger();
+  choose_codec(session);
+  const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {
     const auto held = runs_of(source);
     const SourceRuns& runs = *held;
     if (whole) {
-      session->slice.open_whole(runs, bounds);
+      slice.open_whole(runs, bounds);
     } else {
-      session->slice.open_heads(runs, bounds, request.cap_bytes());
+      slice.open_heads(runs, bounds, 0);
     }
   });
-  pb::SliceReply reply = session->slice.answer(request);
-  if (!session->slice.finished()) {
-    const std::lock_guard lock(mutex_);
-    do {
-      last_session_ = (last_session_ % kSessionNumbers) + 1;
-    } while (!sessions_.try_emplace(last_session_, session).second);
-    reply.set_session(last_session_);
+}
+
+std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const pb::SliceRequest& request,
+                                                        uint64_t job) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sessions_.find(name);
+  if (found != sessions_.end() && found->second->job == job) return found->second;
+  if (request.step() != pb::SliceRequest::HEADS && request.step() != pb::SliceRequest::WHOLE)
+    fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
+  return sessions_[name] = std::make_shared<Session>(job, node_.tapes);
+}
+
+pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& request, bool local) {
+  if (request.turn() + 1 == session.turns) {
+    pb::SliceReply reply = session.reply;
+    if (Tape::Reader packet(session.packet); packet.more())
+      reply.set_packet(std::string(packet.fields().sized()));
+    reply.set_again(true);
+    return reply;
   }
+  if (request.turn() != session.turns || request.from_byte() != 0)
+    fail(Fault::kCorrupt, "an owner asked out of turn");
+  if (!session.slice) open(session, request, local);
+  if (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS)
+    choose_codec(session);
+  session.packet.clear();
+  pb::SliceReply reply = session.slice->answer(request);
+  // A slice that fits one reply can be made anew, which saves its owner the call to close it.
+  const bool cut = request.most_bytes() != 0 && reply.packet().size() > request.most_bytes();
+  session.kept = !session.slice->finished() || (!local && (session.turns > 0 || cut));
+  if (!session.kept) return reply;
+  ++session.turns;
+  if (local) return reply;
+  std::string packet = std::move(*reply.mutable_packet());
+  session.packet.add_text(packet);
+  session.packet.seal();
+  reply.clear_packet();
+  session.reply = reply;
+  reply.set_packet(std::move(packet));
   return reply;
 }
 
 pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job, Peer owner) {
-  if (request.step() == pb::SliceRequest::HEADS || request.step() == pb::SliceRequest::WHOLE) {
-    return open(request, job, owner);
-  }
-  std::unique_lock lock(mutex_);
-  const auto found = sessions_.find(request.session());
-  if (found == sessions_.end() || found->second->owner != owner || found->second->job != job) {
-    fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
-  }
-  const std::shared_ptr<Session> session = found->second;
-  lock.unlock();
-
+  const Name name(owner, request.session());
   const auto close = [&] {
-    lock.lock();
-    sessions_.erase(request.session());
+    const std::lock_guard lock(mutex_);
+    sessions_.erase(name);
   };
+  if (request.step() == pb::SliceRequest::CLOSE) {
+    close();
+    return {};
+  }
+  std::shared_ptr<Session> session = find(name, request, job);
+  std::unique_lock session_lock(session->mutex);
+  // The same request, from a connection that has failed since, was ahead of this one and ended the session.
+  while (session->slice && !session->kept) {
+    session_lock.unlock();
+    session = find(name, request, job);
+    session_lock = std::unique_lock(session->mutex);
+  }
+  // So may an earlier one be behind it.
+  if (request.turn() + 1 < session->turns) fail(Fault::kStale, "the request has been answered");
+  session->used_ms = steady_ms();
+  pb::SliceReply reply;
   try {
-    const std::lock_guard session_lock(session->mutex);
-    session->used_ms = steady_ms();
-    if (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS)
-      choose_codec(*session);
-    const bool closing = request.step() == pb::SliceRequest::CLOSE;
-    pb::SliceReply reply = closing ? pb::SliceReply() : session->slice.answer(request);
-    if (closing || session->slice.finished()) close();
-    return reply;
-  } catch (const Error&) {
+    reply = take_turn(*session, request, owner.node == node_.self.node);
+  } catch (const std::exception&) {
+    session->kept = false;
     close();
     throw;
   }
+  if (!session->kept) close();
+  reply.set_kept(session->kept);
+  std::string& packet = *reply.mutable_packet();
+  packet.erase(0, request.from_byte());
+  if (request.most_bytes() != 0 && packet.size() > request.most_bytes()) {
+    reply.set_bytes_left(static_cast<uint32_t>(packet.size() - request.most_bytes()));
+    packet.resize(request.most_bytes());
+  }
+  return reply;
 }
 
 void SliceServer::close_job(uint64_t job) {

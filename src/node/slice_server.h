@@ -9,10 +9,11 @@
 
 namespace prefixsort {
 
-// Serves owners' pulls from this node's sources. Thread-safe.
+// Serves owners' pulls from this node's sources. A session keeps its latest reply on a tape, to give it again
+// if the connection fails. Thread-safe.
 class SliceServer {
  public:
-  explicit SliceServer(NodeContext& node) : node_(node), last_session_(random_id() % kSessionNumbers) {}
+  explicit SliceServer(NodeContext& node) : node_(node) {}
 
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
   void close_job(uint64_t job);
@@ -20,26 +21,33 @@ class SliceServer {
   void close_idle();
 
  private:
-  static constexpr uint32_t kSessionNumbers = (1 << 21) - 1;  // three bytes on the wire
+  using Name = std::pair<Peer, uint64_t>;  // the owner, and its number for the session
   struct Session {
-    uint64_t job;
-    Peer owner;
-    bool adapts;  // its codec to the cores that are free
-    OriginSlice slice;
+    Session(uint64_t its_job, TapeBudget& budget) : job(its_job), scratch(budget) {}
+
+    const uint64_t job;
     std::atomic<int64_t> used_ms = steady_ms();
     std::mutex mutex;
+    bool adapts = false;  // its codec to the cores that are free
+    std::optional<OriginSlice> slice;
+    uint32_t turns = 0;
+    bool kept = false;     // until its owner closes it
+    pb::SliceReply reply;  // the latest, without its packet
+    Scratch scratch;
+    Tape packet{scratch};
   };
-  pb::SliceReply open(const pb::SliceRequest& request, uint64_t job, Peer owner);
 
+  std::shared_ptr<Session> find(const Name& name, const pb::SliceRequest& request, uint64_t job);
+  void open(Session& session, const pb::SliceRequest& request, bool local);
+  pb::SliceReply take_turn(Session& session, const pb::SliceRequest& request, bool local);
   std::shared_ptr<const SourceRuns> runs_of(const pb::FileName& source);
 
   void choose_codec(Session& session);
 
   NodeContext& node_;
   std::mutex mutex_;
-  std::map<uint32_t, std::shared_ptr<Session>> sessions_;
+  std::map<Name, std::shared_ptr<Session>> sessions_;
   std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
-  uint32_t last_session_;
 };
 
 }  // namespace prefixsort

@@ -33,7 +33,7 @@ void UploadWatch::probe(uint64_t id, Upload& upload) {
   pb::Request request;
   request.mutable_find_leader();
   const CallOptions options{upload.charge, silence_limit_ms(node_.cluster.get()->nodes.size()),
-                            Lane::kHeartbeat};
+                            Lane::kControl};
   node_.network.call(upload.sender.node, request.SerializeAsString(), options,
                      [this, id, page_ms = upload.page_ms](const Reply& reply) {
                        const std::lock_guard lock(mutex_);

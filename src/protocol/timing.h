@@ -13,6 +13,10 @@ constexpr int64_t heartbeat_ms(size_t nodes) {
 // A node that has been silent for this long is declared lost.
 constexpr int64_t silence_limit_ms(size_t nodes) { return 2400 + (4 * heartbeat_ms(nodes)); }
 
+// How long an owner goes on calling an origin after the first failure, if nothing comes. On a dead link each
+// call takes nearly the silence limit to fail.
+constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes) * 3 / 2; }
+
 // How often the coordinator goes through all of a job's sources or ranges when nothing has changed.
 constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
 

@@ -42,11 +42,6 @@ def verdict_of(event: Event) -> str | None:
     return state if state in VERDICTS else None
 
 
-def closing_bytes(report: Event) -> int:
-    """What the verdict must allow for storing the report and clearing up."""
-    return int((16 << 10) * report["nodes"] + 500 * report["ranges"])
-
-
 def found_no_table(event: Event) -> bool:
     return event["code"] == 1 and "there is no table named" in event["errors"]
 
@@ -112,10 +107,21 @@ class Checker:
         bound = 2 * due["distinguishing_prefix_sum"] + OVERHEAD_BYTES_PER_NODE * report["nodes"]
         if report["crash_free"] and report["bytes"]["sort"] > bound:
             yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
-        if report.get("declared_lost") and report["bytes"]["sort"] < bound - closing_bytes(report):
-            yield f"{report['declared_lost']} were declared lost, though the bound had room"
+        for name in report.get("declared_lost", []):
+            yield from self.check_declared_loss(name, event)
         if not report["crash_free"] and all(f["end"] > event["end"] for f in self.of_kind("fault", "loss")):
             yield "it is not called crash-free, though nothing had failed"
+
+    def check_declared_loss(self, name: str, event: Event) -> Findings:
+        """A loss that a job declares must be a real one, before its verdict, and of a node at fault."""
+        report = event["json"]
+        losses = [one for one in self.of_kind("declared") if (one["node"], one["job"]) == (name, report["job"])]
+        if report["crash_free"] or not any(one["before_verdict"] for one in losses):
+            yield f"{name} is listed as lost, but was not lost while the job ran"
+        for loss in losses:
+            faults = [one for one in self.of_kind("fault", "far_end") if one["end"] < loss["end"]]
+            if not any(loss["machine"] in fault["machines"] for fault in faults):
+                yield f"{name} was declared lost, though its machine had no fault"
 
     def check_parts(self) -> Findings:
         for event in self.of_kind("ls"):

@@ -59,7 +59,7 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> S
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
-        # A straggler may be given up, if the report says so. A pause or a garbled link is never a reason.
+        # A straggler may be declared lost, which the checker looks into. A pause or a garbled link is never a reason.
         given_up = hold_up is slow_link and report["declared_lost"]
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
         expect(
@@ -90,5 +90,4 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
     for hold_up in (short_pauses, longer_pauses, slow_link)
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
 }
-# The product sometimes fails this one: see the byte bound among the known limits in docs/promises.md.
 CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)

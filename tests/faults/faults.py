@@ -95,6 +95,7 @@ def cannot_be_dialled(bed: Testbed, node: Node, dice: Random) -> Healing:
 
 def cut_pair(bed: Testbed, node: Node, dice: Random) -> Healing:
     other = dice.choice([machine for machine in bed.machines if machine != node.machine])
+    bed.record.add("far_end", machines=[other])
     pair = f"{{ {address(node.machine)}, {address(other)} }}"
     with bed.network.filtering(f"ip saddr {pair} ip daddr {pair} drop"):
         yield

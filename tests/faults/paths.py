@@ -5,8 +5,9 @@ from collections import Counter
 
 from .testbed import Testbed
 
-# A loss that a job declares at its verdict, only for the bytes that it cost, is no sign of a fault.
-LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"(?!.*declared lost to job)'
+# A loss that a job declares, only for the bytes that it would cost, is no sign of a fault.
+DECLARED = r'"unix_ms":(\d+),"event":"node_lost","message":"(\w+) is declared lost: job (\w+) has too few'
+LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"(?!.*has too few sorting bytes)'
 
 SIGNS = {
     "ranges": r"range_done",
@@ -15,7 +16,7 @@ SIGNS = {
     "ranges folded": r"CDX lines were folded",
     "ranges that asked again": r"slice_asked_again",
     "copies repacked": r"copy_repacked",
-    "losses declared for their bytes": r"declared lost to job",
+    "losses declared for their bytes": DECLARED,
 }
 
 

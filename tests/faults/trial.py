@@ -12,7 +12,7 @@ from .cases import CLUSTERS, SCENARIOS
 from .checker import Checker
 from .client import Client
 from .outages import run_outages
-from .paths import LOSS, count_paths
+from .paths import DECLARED, LOSS, count_paths
 from .record import Event, Stalled
 from .scenarios import Unmet
 from .seeded import run_seed
@@ -20,6 +20,14 @@ from .testbed import Setup, Testbed
 
 # Nodes and machines, by seed.
 SMALL_CLUSTERS = ((4, 4), (3, 3), (6, 3), (5, 5), (7, 7), (8, 4), (4, 4))
+
+
+def record_declared_losses(bed: Testbed, log: str) -> None:
+    for loss in re.finditer(DECLARED, log):
+        at_ms, name, job = loss.groups()
+        machine = next(node.machine for node in bed.nodes if node.name == name)
+        early = f'"job_ended","message":"{job}' not in log[: loss.start()]
+        bed.record.add("declared", end=int(at_ms) / 1000, node=name, machine=machine, job=job, before_verdict=early)
 
 
 def play(bed: Testbed, name: str, options: Event) -> None:
@@ -43,6 +51,7 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     for node in bed.nodes:
         for at_ms in re.findall(LOSS, bed.log(node)):
             bed.record.add("loss", end=int(at_ms) / 1000, seen_by=node.name)
+        record_declared_losses(bed, bed.log(node))
 
 
 def count(checker: Checker) -> Counter[str]:

@@ -1,0 +1,82 @@
+#include "exchange/purse.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "exchange/ledger.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kLeastReplyBytes = 512;
+
+// Many calls are open at once, so none takes all that there is.
+std::optional<Purse::Ticket> take(uint64_t& left_bytes, const Purse::Need& need, Purse::Pocket pocket,
+                                  Counter counter) {
+  const auto price = [&](uint64_t reply_bytes) {
+    return call_cost_bytes(need.request_bytes + reply_bytes) + kHandshakeBytes;
+  };
+  uint64_t reply_bytes = std::clamp<uint64_t>(left_bytes / 8, 8 * kLeastReplyBytes, 2 * kMaxPacketBytes);
+  if (need.most_reply_bytes != 0) reply_bytes = std::min(reply_bytes, need.most_reply_bytes);
+  while (reply_bytes > kLeastReplyBytes && price(reply_bytes) > left_bytes) reply_bytes /= 2;
+  if (price(reply_bytes) > left_bytes) return std::nullopt;
+  left_bytes -= price(reply_bytes);
+  return Purse::Ticket{pocket, counter, reply_bytes, price(reply_bytes)};
+}
+
+}  // namespace
+
+pb::Funds unlimited_funds() {
+  pb::Funds funds;
+  funds.set_allowance_bytes(kNoLimitBytes);
+  return funds;
+}
+
+Purse::Purse(const pb::Funds& funds, uint64_t slices)
+    : race_(funds.race()),
+      spare_repeats_(funds.race() || funds.spare_repeats()),
+      allowance_bytes_(funds.allowance_bytes() + (race_ ? 0 : slices * kRoundsCostBytes)),
+      owed_bytes_(funds.owed_bytes()) {}
+
+std::optional<Purse::Ticket> Purse::draw(const Need& need) {
+  if (need.fee_bytes > allowance_bytes_) return std::nullopt;
+  allowance_bytes_ -= need.fee_bytes;
+  const bool copies = need.counter == Counter::kReplication;
+  std::optional<Ticket> ticket = Ticket{Pocket::kNone, need.counter, need.most_reply_bytes};
+  if (need.repeat || race_) {
+    ticket = take(allowance_bytes_, need, Pocket::kAllowance, copies ? Counter::kSort : need.counter);
+  } else if (copies) {
+    const std::optional<Ticket> owed = take(owed_bytes_, need, Pocket::kOwed, Counter::kSort);
+    if (owed || owed_tickets_ > 0) ticket = owed;
+    owed_tickets_ += owed ? 1 : 0;
+  }
+  if (!ticket) allowance_bytes_ += need.fee_bytes;
+  return ticket;
+}
+
+void Purse::settle(const Ticket& ticket, uint64_t spent_bytes) {
+  count(ticket.counter, spent_bytes);
+  const uint64_t change_bytes = ticket.paid_bytes - std::min(ticket.paid_bytes, spent_bytes);
+  (ticket.pocket == Pocket::kOwed ? owed_bytes_ : allowance_bytes_) += change_bytes;
+  owed_tickets_ -= ticket.pocket == Pocket::kOwed ? 1 : 0;
+}
+
+void Purse::count(Counter counter, uint64_t bytes) {
+  if (counter == Counter::kSort) spending_.set_sort_bytes(spending_.sort_bytes() + bytes);
+  if (counter == Counter::kReplication) spending_.set_tail_bytes(spending_.tail_bytes() + bytes);
+}
+
+void Purse::uncount(Counter counter, uint64_t bytes) { count(counter, -bytes); }
+
+Counter Purse::pay_for_spare(uint64_t file_bytes) {
+  spending_.set_spare_bytes(file_bytes);
+  if (!spare_repeats_) return Counter::kReplication;
+  const uint64_t price_bytes = upload_cost_bytes(file_bytes);
+  if (price_bytes > allowance_bytes_)
+    fail(Fault::kCancelled, "the attempt has too little left to pay for it");
+  allowance_bytes_ -= price_bytes;
+  count(Counter::kSort, price_bytes);
+  return Counter::kSort;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,166 @@
+#include "job/range_accounts.h"
+
+#include <algorithm>
+
+#include "exchange/ledger.h"
+#include "exchange/purse.h"
+#include "job/plan_budget.h"
+
+namespace prefixsort {
+namespace {
+
+// A source's place in an attempt's command and notes, and its slice.
+constexpr uint64_t kAddedSliceBytes = kSliceCostBytes + 64;
+
+}  // namespace
+
+uint64_t RangeAccounts::source_price_bytes(size_t open_ranges) const {
+  return PlanBudget::kSourceDebtBytes + (open_ranges * kAddedSliceBytes) +
+         (std::min(open_ranges, job_.world.nodes.size()) * kHandshakeBytes);
+}
+
+bool RangeAccounts::pay_for_lineup(const Lineup& lineup, size_t open_ranges) {
+  if (job_.crashed) return true;
+  command_bytes_ = range_cost_bytes(lineup);
+  if (lineup.sources == job_.paid_sources) return true;
+  const size_t added = std::ranges::count_if(lineup.sources, [&](uint64_t source) {
+    return !std::ranges::binary_search(job_.paid_sources, source);
+  });
+  if (!job_.pay(added * source_price_bytes(open_ranges))) return false;
+  job_.paid_sources = lineup.sources;
+  added_sources_ += added;
+  return true;
+}
+
+bool RangeAccounts::pay_for_attempt(uint32_t range) {
+  Account& account = accounts_[range];
+  if (account.due_bytes == 0) return true;
+  // A range that was finished when sources were added has not paid for their slices.
+  const uint64_t slices_bytes = (added_sources_ - account.added_sources) * kAddedSliceBytes;
+  if (!job_.pay(account.due_bytes + account.tail_bytes + slices_bytes)) return false;
+  account.due_bytes = 0;
+  return true;
+}
+
+pb::Funds RangeAccounts::open(uint32_t range) {
+  constexpr uint64_t kMostGrantBytes = 4 << 20;
+  Account& account = accounts_[range];
+  account.added_sources = added_sources_;
+  const uint64_t at_once = std::min<uint64_t>(accounts_.size(), job_.world.nodes.size() * job_.range_slots);
+  const uint64_t share_bytes = (job_.fund.bytes() + granted_bytes_) / 4 * 3 / at_once;
+  const uint64_t grant_bytes = std::min({share_bytes, job_.fund.bytes(), kMostGrantBytes});
+  pb::Funds funds = unlimited_funds();
+  if (!job_.crashed && job_.pay(grant_bytes)) {
+    funds.set_allowance_bytes(grant_bytes);
+    granted_bytes_ += grant_bytes;
+  }
+  ++open_attempts_;
+  funds.set_owed_bytes(account.tail_bytes);
+  funds.set_spare_repeats(account.spare_repeats);
+  return funds;
+}
+
+// Work that may prove needless leaves as much again for work that must be done.
+bool RangeAccounts::speculate(uint64_t bytes) {
+  return job_.crashed || (2 * bytes <= job_.fund.bytes() && job_.pay(bytes));
+}
+
+std::optional<pb::Funds> RangeAccounts::pay_for_race(uint32_t range, uint64_t weight, const Lineup& lineup) {
+  pb::Funds funds = unlimited_funds();
+  if (!job_.crashed) {
+    if (measured_weight_ == 0) return std::nullopt;
+    const double usual_bytes = static_cast<double>(measured_bytes_) / static_cast<double>(measured_weight_);
+    funds.set_allowance_bytes(static_cast<uint64_t>(2 * usual_bytes * static_cast<double>(weight)) +
+                              (lineup.sources.size() * kSliceCostBytes));
+    // Closing its slices needs no ticket.
+    const uint64_t closing_bytes = lineup.sources.size() * call_cost_bytes(0);
+    if (!speculate(funds.allowance_bytes() + closing_bytes + command_bytes_)) return std::nullopt;
+  }
+  funds.set_race(true);
+  accounts_[range].spare_repeats = true;
+  return funds;
+}
+
+void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& funds,
+                          const pb::Spending& spending, const pb::SegmentNote* note) {
+  Account& account = accounts_[range];
+  account.tail_bytes += spending.tail_bytes();
+  account.spare_bytes = std::max(account.spare_bytes, spending.spare_bytes());
+  account.spare_repeats |= spending.spare_bytes() > 0;
+  open_attempts_ -= funds.race() ? 0 : 1;
+  if (job_.crashed) return;
+
+  uint64_t income_bytes = funds.allowance_bytes() + funds.owed_bytes();
+  // Each of its two tries may have lost the plan.
+  const uint64_t spent_bytes = spending.sort_bytes() + (spending.lacked_plan() ? 2 * job_.plan_bytes : 0);
+  if (!funds.race()) {
+    granted_bytes_ -= funds.allowance_bytes();
+    account.due_bytes += command_bytes_;
+  }
+  if (!funds.race() && note != nullptr) {
+    // The last eighth of the prefixes is the planner's.
+    const uint64_t earned_bytes =
+        (note->prefix_sum() / 8 * 15) + (to_ids(note->lineup()).size() * kSliceCostBytes);
+    income_bytes += earned_bytes;
+    account.due_bytes += earned_bytes;
+    ++measured_attempts_;
+    measured_weight_ += weight;
+    measured_bytes_ += spending.sort_bytes() + spending.tail_bytes() + spending.spare_bytes();
+  }
+  job_.fund.add(income_bytes - std::min(income_bytes, spent_bytes));
+  if (!funds.race()) account.due_bytes += spent_bytes - std::min(income_bytes, spent_bytes);
+}
+
+bool RangeAccounts::pay_for_spare(uint32_t range, const pb::SegmentNote& note, NodeCommand& command) {
+  Account& account = accounts_[range];
+  pb::Protect& protect = *command.request.mutable_protect();
+  if (job_.crashed) return true;
+  // One that adds other keys to a spare that stands is no repeat.
+  const bool adds = protect.parcel().without_order() && account.failed_spares == 0;
+  if (adds || !account.spare_repeats) {
+    if (!job_.pay(command_bytes_)) return false;
+    account.spare_repeats = true;
+    return true;
+  }
+  if (account.spare_bytes == 0) account.spare_bytes = note.read().bytes() / job_.world.nodes.size();
+  const uint64_t cap_bytes = (account.spare_bytes / 8 * 9) + kSliceCostBytes;
+  if (!job_.pay(upload_cost_bytes(cap_bytes) + command_bytes_)) return false;
+  protect.set_cap_bytes(cap_bytes);
+  command.counter = Counter::kSort;
+  return true;
+}
+
+void RangeAccounts::note_failed_spare(uint32_t range, const Error& error) {
+  Account& account = accounts_[range];
+  ++account.failed_spares;
+  if (error.fault() == Fault::kCancelled) {
+    account.spare_bytes = (2 * account.spare_bytes) + kSliceCostBytes;  // it was over its cap
+  } else {
+    account.spare_due_ms = job_.now_ms + (int64_t{1000} << std::min(account.failed_spares, 4U));
+  }
+}
+
+bool RangeAccounts::pay_for_precaution(uint64_t cap_bytes, NodeCommand& command) {
+  command.request.mutable_protect()->set_cap_bytes(cap_bytes);
+  return speculate(upload_cost_bytes(cap_bytes) + command_bytes_);
+}
+
+// A rebuild has no cap, so it pays as if nothing could be packed.
+bool RangeAccounts::pay_for_rebuild(const pb::SegmentNote& note) {
+  constexpr uint64_t kRecordBytes = 5;
+  const uint64_t raw_bytes = note.read().bytes() + (kRecordBytes * note.read().keys());
+  const uint64_t slice_bytes =
+      kSliceCostBytes + kHandshakeBytes + (2 * (note.first().length() + note.last().length()));
+  return job_.pay(upload_cost_bytes(raw_bytes) + (to_ids(note.lineup()).size() * slice_bytes) +
+                  command_bytes_);
+}
+
+bool RangeAccounts::could_replace_origin(size_t open_ranges) const {
+  if (job_.crashed) return true;
+  if (measured_attempts_ == 0) return false;
+  return (job_.world.nodes.size() * source_price_bytes(open_ranges)) +
+             (open_attempts_ * (measured_bytes_ / measured_attempts_)) <=
+         job_.fund.bytes() + granted_bytes_;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "job/sourcing.h"
+
+namespace prefixsort {
+
+// Pays for a job's repeated work on ranges from its fund, and fills the fund as ranges finish.
+//
+// A range's keys and its share of the plan pay for one attempt, its *own*. If that fails, what it spent is
+// paid back from the fund, and the next attempt is the range's own again. A race runs beside it, so all that
+// the race may spend is taken beforehand. The functions named `pay` take nothing if they fail.
+class RangeAccounts {
+ public:
+  RangeAccounts(JobSetting& job, size_t ranges) : job_(job), accounts_(ranges) {}
+
+  // For the slices of sources that the plan did not know.
+  bool pay_for_lineup(const Lineup& lineup, size_t open_ranges);
+  // For the range's earlier attempts, if any. Must succeed before `open`.
+  bool pay_for_attempt(uint32_t range);
+  pb::Funds open(uint32_t range);
+  std::optional<pb::Funds> pay_for_race(uint32_t range, uint64_t weight, const Lineup& lineup);
+  // `note` is that of the attempt's segment, if it has made one.
+  void close(uint32_t range, uint64_t weight, const pb::Funds& funds, const pb::Spending& spending,
+             const pb::SegmentNote* note);
+
+  // Both set the command's counter and cap.
+  bool pay_for_spare(uint32_t range, const pb::SegmentNote& note, NodeCommand& command);
+  bool pay_for_precaution(uint64_t cap_bytes, NodeCommand& command);
+  // A spare cannot resume, so each failure is followed by a longer rest.
+  bool spare_rests(uint32_t range) const {
+    return !job_.crashed && job_.now_ms < accounts_[range].spare_due_ms;
+  }
+  void note_failed_spare(uint32_t range, const Error& error);
+  bool pay_for_rebuild(const pb::SegmentNote& note);
+
+  // Whether there is likely enough to stop all attempts, and sort one origin's input on all other nodes.
+  bool could_replace_origin(size_t open_ranges) const;
+
+ private:
+  struct Account {
+    uint64_t due_bytes = 0;   // before its next attempt
+    uint64_t tail_bytes = 0;  // that its attempts have had as replication
+    uint64_t spare_bytes = 0;
+    bool spare_repeats = false;
+    unsigned failed_spares = 0;
+    int64_t spare_due_ms = 0;
+    size_t added_sources = 0;  // how many of them it has paid for
+  };
+
+  uint64_t source_price_bytes(size_t open_ranges) const;
+  bool speculate(uint64_t bytes);
+
+  JobSetting& job_;
+  std::vector<Account> accounts_;
+  uint64_t command_bytes_ = 0;  // the most that an attempt's command and notes cost
+  size_t added_sources_ = 0;
+  size_t open_attempts_ = 0;
+  uint64_t granted_bytes_ = 0;  // to those
+
+  // Of the attempts that finished.
+  uint64_t measured_attempts_ = 0;
+  uint64_t measured_weight_ = 0;
+  uint64_t measured_bytes_ = 0;
+};
+
+}  // namespace prefixsort
