@@ -28,7 +28,7 @@ class OriginSlice {
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
-  bool has_chain() const { return packing_.has_chain(); }
+  Fallback fallback() const { return packing_.fallback(); }
 
   // For an owner on this node. Nothing crosses the network, so nothing is packed or paid for.
   void stay_local() {

@@ -30,7 +30,7 @@ struct Packing {
   bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
   bool fold_cdx = false;      // tails and whole keys go folded
 
-  bool has_chain() const { return tails && tails->has_chain(); }
+  Fallback fallback() const { return tails ? tails->fallback() : Fallback::kZstd; }
 };
 
 // What origins and owners must agree on.

@@ -27,7 +27,7 @@ constexpr unsigned kMethodBits = 3;
 constexpr size_t kLeastPackedBytes = 12;
 constexpr int kLz4Acceleration = 4;
 
-bool has_chain(const TextModel* model) { return model != nullptr && model->has_chain(); }
+bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
 
 // What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
 size_t unrepeated_thousandths(std::string_view raw) {

@@ -6,6 +6,13 @@
 
 namespace prefixsort {
 
+// What packs a text in its model's place when CPU is short.
+enum class Fallback {
+  kChain,
+  kZstd,
+  kHardlyFaster,  // zstd, beside a model that need not look for copies
+};
+
 // What a job's keys look like, learnt once from a sample and shared by all nodes, so that even small
 // blocks pack well. Immutable and thread-safe.
 class TextModel {
@@ -19,7 +26,7 @@ class TextModel {
   explicit TextModel(std::string_view stored);
   ~TextModel();
 
-  bool has_chain() const;
+  Fallback fallback() const;
 
   struct Tables;
   const Tables& tables() const { return *tables_; }

@@ -20,11 +20,13 @@ bool Effort::has_queue() const {
   return last_wait_ms_ > kLongWaitMs;
 }
 
-bool Effort::take_turn(int64_t now_ms, bool has_chain) {
+bool Effort::take_turn(int64_t now_ms, Fallback fallback) {
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
   if (has_queue()) return false;
-  owed_ += (has_chain ? beside_chain_ : beside_zstd_).get();
+  // The bytes that zstd would add cost about as much CPU to send as it would save.
+  if (fallback == Fallback::kHardlyFaster) return true;
+  owed_ += (fallback == Fallback::kChain ? beside_chain_ : beside_zstd_).get();
   if (owed_ < 1) return false;
   owed_ -= 1;
   return true;

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/usage.h"
+#include "format/text_model.h"
 
 namespace prefixsort {
 
@@ -37,7 +38,7 @@ class Effort {
   explicit Effort(int64_t period_ms) : period_ms_(period_ms) {}
 
   // Whether the next one should be packed as small as it can be.
-  bool take_turn(int64_t now_ms, bool has_chain = false);
+  bool take_turn(int64_t now_ms, Fallback fallback = Fallback::kZstd);
   // For each request: how long it waited for a thread.
   void note_wait(int64_t waited_ms) { last_wait_ms_ = waited_ms; }
 

@@ -14,6 +14,14 @@ TEST(Effort, ALongQueueGetsNoTextModelUntilItIsGone) {
   EXPECT_TRUE(effort.take_turn(3));
 }
 
+TEST(Effort, OnlyAQueueStopsAModelThatIsAboutAsFastAsZstd) {
+  Effort effort(1000);
+  EXPECT_FALSE(effort.take_turn(1, Fallback::kChain));
+  EXPECT_TRUE(effort.take_turn(1, Fallback::kHardlyFaster));
+  effort.note_wait(3000);
+  EXPECT_FALSE(effort.take_turn(2, Fallback::kHardlyFaster));
+}
+
 void follow(ModelShare& share, double idle_share, int periods) {
   for (int period = 0; period < periods; ++period) share.follow(idle_share);
 }

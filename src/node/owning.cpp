@@ -65,7 +65,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     note.set_sort_bytes(purse.spending().sort_bytes());
     note.set_tie_rounds(pull.tie_rounds());
     writer.finish(note);
-    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.has_chain()))
+    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.fallback()))
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "

@@ -15,7 +15,7 @@ std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& sourc
 void SliceServer::choose_codec(Session& session) {
   if (session.adapts)
     session.slice->set_codec(
-        node_.effort.take_turn(steady_ms(), session.slice->has_chain()) ? Codec::kSmall : Codec::kBalanced);
+        node_.effort.take_turn(steady_ms(), session.slice->fallback()) ? Codec::kSmall : Codec::kBalanced);
 }
 
 void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {

@@ -17,7 +17,6 @@ namespace {
 constexpr size_t kPlaces = 128;  // the commonest bytes have one each, and the others share the last
 constexpr size_t kOther = kPlaces - 1;
 constexpr size_t kMostHomes = 32;
-constexpr size_t kRounds = 4;
 constexpr uint32_t kLeastUses = 16;  // of a transition that is judged
 
 using Counts = std::array<uint32_t, kPlaces>;
@@ -206,10 +205,10 @@ std::string Trainer::stored() {
 
 }  // namespace
 
-std::string train_chain(std::string_view sample) {
+std::string train_chain(std::string_view sample, size_t rounds) {
   Trainer trainer(sample);
   // The last round adds none, so that other transitions find the newest states.
-  for (size_t left = kRounds; left-- > 0;)
+  for (size_t left = rounds; left-- > 0;)
     trainer.improve(left == 0 ? 0 : (kMostChainStates - trainer.states()) / left);
   return trainer.stored();
 }
