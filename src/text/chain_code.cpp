@@ -218,7 +218,7 @@ ChainCode::ChainCode(std::string_view stored) {
 void ChainCode::add_state(size_t state, std::string_view alphabet, std::string_view bits,
                           std::string_view nexts) {
   const std::vector<uint32_t> codes = codes_of(bits);
-  const uint32_t escape_bits = bits.back();
+  const uint32_t escape_bits = static_cast<uint8_t>(bits.back());
   if (escape_bits == 0) fail_to_load();
   const auto home_of = [&](uint32_t byte) { return state_of(steps_[kLiteralState * kRow + byte]); };
   for (uint32_t byte = 0; byte < kRow; ++byte) {
