@@ -25,6 +25,7 @@ struct JobSetting {
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;
+  std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   bool crashed = false;  // a node died or was declared lost, so the bound on sorting bytes no longer holds
   std::string failure;   // once set, the job has failed
   std::string blocked;   // why it cannot go on just now

@@ -40,6 +40,7 @@ uint32_t Scheduler::kept_ranges() const {
 
 void Scheduler::advance(const Lineup* lineup) {
   load_.resize(job_.world.nodes.size());
+  pace_.update(total_weight_ - safe_weight_, total_weight_);
   const std::pair versions(job_.world.version, job_.files.sources_removed);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
@@ -167,7 +168,10 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   work.protects = command.request.has_protect();
   if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
   if (command.target != kNoNode) ranges_[number].spare_holder = command.target;
-  if (work.holds_slot) ++load_[work.node];
+  if (work.holds_slot) {
+    ++load_[work.node];
+    pace_.note_start(work.node, ranges_[number].weight);
+  }
   const uint64_t task = job_.issue(std::move(command));
   ranges_[number].tasks.push_back(task);
   return work_[task] = work;
@@ -245,7 +249,9 @@ void Scheduler::hand_out(const Lineup& lineup) {
     for (const NodeId node : nodes) {
       next = std::find_if(next, pending_.end(), unclaimed);
       if (next == pending_.end()) return;
-      if (load_[node] > level || !intake_->may_own(node, ranges_[queue_[*next]].weight)) continue;
+      const uint64_t weight = ranges_[queue_[*next]].weight;
+      if (load_[node] > level || !intake_->may_own(node, weight) || !pace_.may_own(node, load_[node], weight))
+        continue;
       start_attempt(queue_[*next], node, lineup, accounts_.open(queue_[*next]));
       next = pending_.erase(next);
     }
@@ -254,7 +260,10 @@ void Scheduler::hand_out(const Lineup& lineup) {
 
 void Scheduler::free_slot(uint64_t task) {
   const auto found = work_.find(task);
-  if (found != work_.end() && std::exchange(found->second.holds_slot, false)) --load_[found->second.node];
+  if (found == work_.end() || !std::exchange(found->second.holds_slot, false)) return;
+  const Work& work = found->second;
+  --load_[work.node];
+  pace_.note_end(work.node, ranges_[work.range].weight);
 }
 
 void Scheduler::settle(const Outcome& outcome) {
@@ -275,6 +284,7 @@ void Scheduler::settle(const Outcome& outcome) {
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
+    if (work.funds) pace_.note_finish(work.node, range.weight);
     if (!work.protects) measure(work);
   } else if (!work.called_off) {
     if (work.protects && !work.precaution) accounts_.note_failed_spare(work.range, *outcome.error);

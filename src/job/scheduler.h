@@ -5,6 +5,7 @@
 
 #include "job/head_start.h"
 #include "job/intake.h"
+#include "job/owner_pace.h"
 #include "job/range_accounts.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
@@ -81,6 +82,7 @@ class Scheduler {
   KeyList splitters_;
   std::optional<Intake> intake_;
   HeadStart head_start_{job_};
+  OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
   RangeAccounts accounts_{job_, ranges_.size()};

@@ -23,7 +23,7 @@ void Scheduler::race(const Lineup& lineup) {
   const bool quiet = mostly_idle();
   const uint64_t slack = quiet ? 1 : 2;
   std::vector<NodeId> idle = owners();
-  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0; });
+  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0 || pace_.lags(node); });
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     Range& range = ranges_[number];
     if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
@@ -32,7 +32,8 @@ void Scheduler::race(const Lineup& lineup) {
     if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
     const uint64_t usual_ms =
         std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const uint64_t limit_ms = job_.picker.slow(latest.node) ? 0 : patience_ms + (slack * usual_ms);
+    const bool lagging = job_.picker.slow(latest.node) || (latest.holds_slot && pace_.lags(latest.node));
+    const uint64_t limit_ms = lagging ? 0 : patience_ms + (slack * usual_ms);
     if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
 
     const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });

@@ -227,6 +227,7 @@ bool Sourcing::settle(const Outcome& outcome) {
   const Sort& sort = entry.mapped();
   job_.note_failure(outcome, sort.node, failures_[sort.splits.front()]);
   if (!outcome.error) {
+    job_.sort_ms.try_emplace(sort.node, job_.now_ms - sort.started_ms);
     uint64_t weight = 1;
     for (const uint64_t split : sort.splits) weight += splits_.weight(split);
     ms_per_weight_.push_back(static_cast<double>(job_.now_ms - sort.started_ms) /

@@ -42,6 +42,7 @@ void Roster::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
   member.heard_ms = at_ms;
   member.heartbeat = heartbeat;
   world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
+  world_.nodes[peer.node].serving_wait_ms = heartbeat.serving_wait_ms();
   // A running task's changes are fetched when it ends, and charged to its job.
   const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;
   if (!member.asking && (!world_.up(peer.node) || behind)) {

@@ -57,6 +57,7 @@ struct NodeContext {
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;
+  std::atomic<int64_t> serving_wait_ms = 0;
 };
 
 }  // namespace prefixsort

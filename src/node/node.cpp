@@ -103,7 +103,7 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
   switch (request->body_case()) {
     case pb::Request::kSlice:
       answer_on(serving_, call, [=, this, arrived_ms = steady_ms()] {
-        context_.effort.note_wait(steady_ms() - arrived_ms);
+        context_.effort.note_wait(context_.serving_wait_ms = steady_ms() - arrived_ms);
         pb::SliceReply reply = slices_.answer(request->slice(), job, call->from);
         reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
         return reply;
