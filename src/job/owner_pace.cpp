@@ -71,7 +71,7 @@ void OwnerPace::note_finish(NodeId node, uint64_t weight) {
 
 int64_t OwnerPace::calm_periods(NodeId node) const {
   const std::optional<int64_t>& strained_ms = owners_[node].strained_ms;
-  return strained_ms ? (job_.now_ms - *strained_ms) / (3 * heartbeat_ms(owners_.size())) : INT64_MAX;
+  return strained_ms ? (job_.now_ms - *strained_ms) / overdue_limit_ms(owners_.size()) : INT64_MAX;
 }
 
 // A strained node gets its slots back one by one. At the end, each has its own share of what is left.
@@ -81,7 +81,8 @@ bool OwnerPace::may_own(NodeId node, unsigned load, uint64_t weight) const {
   constexpr double kSlack = 1.3;
   const Owner& owner = owners_[node];
   const double share = static_cast<double>(owner.finished_weight) / static_cast<double>(finished_weight_);
-  return static_cast<double>(owner.open_weight + weight) <= kSlack * share * static_cast<double>(unsafe_weight_);
+  return static_cast<double>(owner.open_weight + weight) <=
+         kSlack * share * static_cast<double>(unsafe_weight_);
 }
 
 bool OwnerPace::lags(NodeId node) const {

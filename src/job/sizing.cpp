@@ -9,12 +9,14 @@
 namespace prefixsort {
 namespace {
 
+constexpr uint64_t kFewSources = 24;
+
 // Many ranges balance well, but each talks to every origin, and a small slice is mostly overhead.
 uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_t memory_bytes,
                        bool optimize_cpu) {
-  // Larger slices save CPU, but a fault then costs more.
-  const uint64_t good_slice_bytes =
-      optimize_cpu && (sources << 18) <= memory_bytes / 32 ? 256 << 10 : 128 << 10;
+  // Larger slices save CPU, but a fault then costs more. Among many sources, calls are a quarter of the CPU.
+  const bool saves_cpu = sources > kFewSources || (optimize_cpu && (sources << 18) <= memory_bytes / 32);
+  const uint64_t good_slice_bytes = saves_cpu ? 256 << 10 : 128 << 10;
   constexpr uint64_t kLeastSliceBytes = 16 << 10;
   constexpr uint64_t kLeastRangeBytes = 256 << 10;
   // Eight turns for each slot, so that little is in flight when a fault strikes.
@@ -66,7 +68,6 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
-  constexpr uint64_t kFewSources = 24;
   sizing.whole_keys = sources > kFewSources;
 
   constexpr uint64_t kSamplesPerRange = 48;

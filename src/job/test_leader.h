@@ -100,7 +100,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   }
 
   void tick(size_t number) {
-    const auto ticks = static_cast<size_t>(heartbeat_ms(nodes_.size()) / kTickMs);
+    const auto ticks = static_cast<size_t>(heartbeat_gap_ms(nodes_.size()) / kTickMs);
     for (auto node = static_cast<NodeId>(number % ticks); node < nodes_.size(); node += ticks) hear(node);
     advance();
     time_.after(kTickMs, in_term([=, this] { tick(number + 1); }));
@@ -108,7 +108,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
 
   void hear(NodeId node) {
     Member& member = members_[node];
-    world_.nodes[node].overdue = time_.now_ms() - member.heard_ms > 3 * heartbeat_ms(nodes_.size());
+    world_.nodes[node].overdue = time_.now_ms() - member.heard_ms > overdue_limit_ms(nodes_.size());
     if (!nodes_[node].answers()) {
       if (time_.now_ms() - member.heard_ms > silence_limit_ms(nodes_.size())) lose(node);
       return;

@@ -21,7 +21,7 @@ struct NodeView {
   // These change without a new version.
   NodeId waiting_on = kNoNode;
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
-  bool overdue = false;  // it has missed some heartbeats
+  bool overdue = false;         // it has missed some heartbeats
 
   // Whether a file here counts as a copy, and new work may go here.
   bool keeps() const { return up && !drained; }

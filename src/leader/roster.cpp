@@ -61,7 +61,7 @@ void Roster::expire(int64_t now_ms) {
     Member& member = members_[node];
     member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
     if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
-    world_.nodes[node].overdue = now_ms - member.heard_ms > 3 * heartbeat_ms(members_.size());
+    world_.nodes[node].overdue = now_ms - member.heard_ms > overdue_limit_ms(members_.size());
     if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }

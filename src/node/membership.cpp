@@ -33,7 +33,7 @@ void Membership::send_heartbeat() {
   const NodeId leader = leader_;
   const size_t nodes = node_.cluster.get()->nodes.size();
   if (leader == kNoNode || steady_ms() < next_heartbeat_ms_) return;
-  next_heartbeat_ms_ = steady_ms() + heartbeat_ms(nodes);
+  next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
 
   pb::Request request;
   pb::Heartbeat& beat = *request.mutable_heartbeat();
@@ -64,7 +64,8 @@ void Membership::follow_election() {
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
-  if (steady_ms() - answered_ms_ < 1000 + (2 * period_ms) || steady_ms() < next_election_ms_) return;
+  const int64_t trust_ms = 1000 + heartbeat_gap_ms(cluster->nodes.size()) + period_ms;
+  if (steady_ms() - answered_ms_ < trust_ms || steady_ms() < next_election_ms_) return;
   next_election_ms_ =
       steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
   if (leader_ != kNoNode) last_leader_ = leader_;

@@ -5,13 +5,24 @@
 
 namespace prefixsort {
 
-// Heartbeats slow down in a large cluster, so that the leader takes at most 500 a second.
+// The unit of a cluster's waits: time enough for the leader to hear once from every node.
 constexpr int64_t heartbeat_ms(size_t nodes) {
   return std::max<int64_t>(400, 2 * static_cast<int64_t>(nodes));
 }
 
-// A node that has been silent for this long is declared lost.
-constexpr int64_t silence_limit_ms(size_t nodes) { return 2400 + (4 * heartbeat_ms(nodes)); }
+// The leader takes at most 200 heartbeats a second. It is an origin too, and the slowest one sets a job's
+// pace.
+constexpr int64_t heartbeat_gap_ms(size_t nodes) {
+  return std::max<int64_t>(400, 5 * static_cast<int64_t>(nodes));
+}
+
+// A node that has been silent for this long is doubted, and then declared lost.
+constexpr int64_t overdue_limit_ms(size_t nodes) {
+  return heartbeat_gap_ms(nodes) + (2 * heartbeat_ms(nodes));
+}
+constexpr int64_t silence_limit_ms(size_t nodes) {
+  return overdue_limit_ms(nodes) + 2400 + heartbeat_ms(nodes);
+}
 
 // How long an owner goes on calling an origin after the first failure, if nothing comes. On a dead link each
 // call takes nearly the silence limit to fail.
