@@ -46,3 +46,92 @@ were back at 0.161 N or more, and took 9.5 s against 8.8. Their cause was not fo
 What is left between the two modes is, by estimate from the profiles: packing for the wire 0.2 s, packing segments
 0.17 s, the rounds of heads 0.2 s, and 0.09 s of waiting for the models. Unpacked segments would nearly double a
 table's disk and its mirror on a fast link. Whole keys would pass the goal for sorting bytes. Neither suits a default.
+
+## Less CPU for each byte (0.3.0)
+
+On 978 slow machines the cores were the limit too ([three-terabytes.md](three-terabytes.md)), and there every byte on
+the wire costs CPU in a tunnel. So the exchange had to get cheaper without sending more.
+
+A key was packed twice and unpacked once. In a default job zstd had over a quarter of the busy time.
+zstd's search is slowest on just the keys where it gains least: their repeats are a syllable or two long.
+
+The machine was shared, and its speed moved by a factor of two from minute to minute. So only figures in one row, or
+from one run in turns, can be compared. `build/exchange_cpu` runs origins and owners in one process; below, the old and
+the new build shared one core at the same time. Its keys were a 104 MB stretch of 8 GB of `urls`, and 172 MB of `cdx`.
+
+| CPU s a GB, without network or spares | 0.2.0 | 0.3.0 | Wire / N | Stored / N |
+|---|---|---|---|---|
+| `urls`, 1,000 whole slices, busy cores | 20.1 | **8.4** | 0.431 to 0.352 | 0.388 to 0.440 |
+| The same with the text model | 24.8 | 21.8 | 0.255 | 0.388 to 0.440 |
+| `urls`, 16 origins, heads, busy cores | 19.5 | **11.7** | 0.387 to 0.320 | 0.381 to 0.432 |
+| `urls`, 16 origins, `--optimize cpu` | 7.7 | 5.8 | 0.500 to 0.534 | 0.626 to 0.637 |
+| `cdx`, 16 origins, heads, text model | 15.0 | 14.1 | 0.160 to 0.161 | 0.289 to 0.292 |
+| Real URLs, 4 origins, heads, busy cores | 4.9 | 4.8 | 0.100 | 0.074 to 0.078 |
+
+Sharing a core is harder on the build that needs more cache. On a core each, the first row was 15.9 against 8.4 s with
+the new codecs alone. **Keys with long repeats gain next to nothing**, as they keep zstd.
+
+### The wire: a chain code
+
+`src/text/chain_code.h` is an automaton of 128 states, each with a prefix code for the next byte. It is trained with the
+text model and takes 4 KB. It is kept only if it beats zstd level 1 on unseen text. A 2 KB probe with LZ4 sends a block
+that repeats itself to zstd after all.
+
+| Front-coded text in blocks of 64 KB | `urls` | Real URLs | ns a byte to pack, to unpack |
+|---|---|---|---|
+| zstd level 1 | 0.540 | **0.369** | 4.0, 0.9 |
+| Entropy of a byte alone; after one byte; after two | 0.655; 0.518; 0.421 | 0.645; 0.484; 0.368 | |
+| 64 states | 0.466 | 0.463 | |
+| **128 states**, 4 rounds on 256 KB: 6 ms | **0.448** | 0.442 | 1.0, 0.8 |
+| The same, 8 rounds on 1 MB: 48 ms. **For long jobs** | 0.435 | 0.435 | |
+| The same, 16 rounds | 0.436 | 0.436 | |
+| 256 states, 4 rounds on 256 KB | 0.447 | 0.436 | |
+
+The first packer put each code as it found it, and took a third of zstd's time. Rows of 256 codes were suspected of
+sharing cache sets, but turning the table round gave no clear gain. Finding a stretch of codes first and joining them four
+at a time with vectors brought it to a quarter.
+
+### The disk: Huffman codes alone
+
+A segment's block gets zstd's Huffman codes with no search, unless the same probe finds repeats. That costs an eighth
+more disk on `urls`. No packing at all would cost two thirds more, and on a machine with 4 GiB it would push runs out of
+the page cache. Storing what arrived would tie a table to its job's models, which readers do not have. Repacking in idle
+time would give an immutable file a second form. Neither was built. An order tries the slow coders only if it has under
+3 bits an entry.
+
+### The merge
+
+With 1,000 slices the loser tree had 18% of the time, and over half of that was waiting for keys' bytes.
+
+| Owner's merge and segment, over the origins' time in the same run | |
+|---|---|
+| One merge of 1,000 | 1.3 on a quiet core, 1.5 on a shared one |
+| The same on huge pages | 1.5, shared: so the misses are of the cache, not of the page tables |
+| Two levels of 40, both after the last slice | 1.2, on either |
+
+**Slices are now joined 32 at a time as they arrive**, while they are still in the cache. With the other changes for each
+key, the owner's 7.1 s a GB became 5.4. Those changes: appends are inlined, an origin copies a key once for its head and
+tail, and a tie round no longer touches the texts that it passes over, which had been 5% on `cdx`.
+
+### When to give up the text model
+
+| Model against zstd level 1, whole exchange, one core | CPU s a GB | Wire / N |
+|---|---|---|
+| `cdx`: its model looks for no copies | 12.8 against 11.1 | 0.160 against 0.257 |
+| Real URLs: theirs does | 9.8 against 5.5 | 0.077 against 0.100 |
+
+So a model without copies is now kept however busy the cores are, unless there is a chain code. Beside a chain code the
+model starts off, and waits for idle time. The share used to count at most 15% of a period as idle, and stepped down
+hard after each busy one. With cores 10 to 25% idle, `cdx` then sent 0.209 N where the model sends 0.16. Now all idle
+time counts. The two rules on queues became one: after a request has waited 250 ms, no reply gets the model.
+
+### Slices and packets
+
+| `--optimize cpu`, 8 nodes, 1 GB: CPU s a GB, median of three | Packets of 64 KB | Of 256 KB |
+|---|---|---|
+| 512 ranges | 11.5 | 11.1 |
+| 192 ranges | 10.6 | **10.3** |
+| 128 ranges | | 10.6 |
+
+That mode now has slices and packets of 256 KB. By default, half as many ranges took 2.30 s against 2.45, but a fault
+would cost more, so that stays. ThinLTO was not tried again; the calls that it would inline now are inlined.
