@@ -36,7 +36,7 @@ class LocalCluster:
         return answer
 
 
-def _status_number(pid: int, field: str) -> int:
+def status_number(pid: int, field: str) -> int:
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     return next((int(line.split()[1]) for line in lines if line.startswith(field)), 0)
 
@@ -122,7 +122,7 @@ def _sort(cluster: LocalCluster, shards: Path, kill_machine: bool) -> Figures:
             _kill_at_half(cluster, job, [node["pid"] for node in doomed])
         run(cluster.command("job", "wait", job))
     figures["etcd_cpu_seconds"] = sum(_cpu_seconds(member["pid"]) for member in status["etcd"]) - etcd_before
-    figures["threads"] = sum(_status_number(pid, "Threads") for pid in survivors)
+    figures["threads"] = sum(status_number(pid, "Threads") for pid in survivors)
     figures |= _from_report(cluster.ask("job", "report", job), leader["name"])
 
     run(cluster.command("job", "wait", job, "--mirrored"))
@@ -130,11 +130,11 @@ def _sort(cluster: LocalCluster, shards: Path, kill_machine: bool) -> Figures:
     figures |= {"parts": report["parts"], "mirrored_seconds": report["phases"]["mirrored"]}
     figures["mirror_bytes"] = report["bytes"]["mirror"]
     # The kernel's own high-water marks, over the start, the job and the mirror.
-    peaks = sorted(_status_number(pid, "VmHWM") << 10 for pid in survivors)
+    peaks = sorted(status_number(pid, "VmHWM") << 10 for pid in survivors)
     return figures | {
         "most_memory_bytes": peaks[-1],
         "median_memory_bytes": peaks[len(peaks) // 2],
-        "leader_memory_bytes": _status_number(leader["pid"], "VmHWM") << 10,
+        "leader_memory_bytes": status_number(leader["pid"], "VmHWM") << 10,
     }
 
 
