@@ -30,6 +30,34 @@ void merge_life(pb::NodeCounts& into, const pb::NodeCounts& from) {
   into.set_sample_bytes(larger(into.sample_bytes(), from.sample_bytes()));
 }
 
+void add_senders(std::map<Peer, pb::NodeCounts>& sums, const pb::Counts& counts) {
+  for (const pb::NodeCounts& sender : counts.senders()) {
+    pb::NodeCounts& sum = sums[peer_of(sender)];
+    sum.set_node(sender.node());
+    sum.set_incarnation(sender.incarnation());
+    combine(*sum.mutable_sent(), sender.sent(), std::plus());
+  }
+}
+
+// After a restart of the cluster, every node names all that sent to it. So those lists are summed as they
+// come.
+class Round {
+ public:
+  void add(const pb::Counts& counts) {
+    add_senders(senders_, counts);
+    *counts_.emplace_back().mutable_own() = counts.own();
+  }
+
+  std::vector<pb::Counts> take() {
+    for (auto& [peer, sum] : senders_) *counts_.front().add_senders() = std::move(sum);
+    return std::move(counts_);
+  }
+
+ private:
+  std::vector<pb::Counts> counts_;
+  std::map<Peer, pb::NodeCounts> senders_;
+};
+
 // Bookkeeping is entered as one more life of each node, which no round of counts ever names.
 void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, Traffic>& by_peer) {
   constexpr uint64_t kIncarnation = UINT64_MAX;
@@ -63,14 +91,7 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
   std::map<Peer, pb::NodeCounts> lives;
   for (const pb::NodeCounts& counts : report.nodes()) lives[peer_of(counts)] = counts;
   std::map<Peer, pb::NodeCounts> heard;
-  for (const pb::Counts& counts : round) {
-    for (const pb::NodeCounts& sender : counts.senders()) {
-      pb::NodeCounts& sum = heard.try_emplace(peer_of(sender)).first->second;
-      sum.set_node(sender.node());
-      sum.set_incarnation(sender.incarnation());
-      combine(*sum.mutable_sent(), sender.sent(), std::plus());
-    }
-  }
+  for (const pb::Counts& counts : round) add_senders(heard, counts);
   for (const auto& [peer, counts] : heard) {
     const bool known = lives.contains(peer);
     pb::NodeCounts& life = lives[peer];
@@ -102,12 +123,12 @@ void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
 
 void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, bool job_over,
                     std::function<void(const std::vector<pb::Counts>&)> done) {
-  struct Round {
-    std::vector<pb::Counts> counts;
+  struct Pending {
+    Round counts;
     size_t left = 0;
     std::function<void(const std::vector<pb::Counts>&)> done;
   };
-  const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
+  const auto round = std::make_shared<Pending>(Pending{.done = std::move(done)});
   pb::Request request;
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
@@ -119,8 +140,8 @@ void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, boo
     round->left = nodes.size();
     for (const NodeId node : nodes) {
       office.roster.insist(node, request, charge, [round](const Reply& reply) {
-        if (!reply.error) round->counts.push_back(parse<pb::Counts>(reply.body));
-        if (--round->left == 0) round->done(round->counts);
+        if (!reply.error) round->counts.add(parse<pb::Counts>(reply.body));
+        if (--round->left == 0) round->done(round->counts.take());
       });
     }
   });
