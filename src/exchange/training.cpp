@@ -60,7 +60,8 @@ bool is_worth_folding(const SourceRuns& runs) {
 
 pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
   pb::Models models;
-  models.set_whole_keys(should_keys_go_whole(runs, request.wants_whole_keys()));
+  const bool only_heads = request.share() == pb::TrainModels::HEADS;
+  models.set_whole_keys(!only_heads && should_keys_go_whole(runs, request.wants_whole_keys()));
   if (request.max_bytes() == 0) return models;
   models.set_fold_cdx(is_worth_folding(runs));
 
@@ -93,8 +94,10 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
     if (grown < size) add(grown, size, models.fold_cdx(), tails);
     return heads.size() + tails.size() - before_bytes;
   });
-  models.set_heads(TextModel::train(heads, request.max_bytes(), true));
-  if (!models.whole_keys()) models.set_tails(TextModel::train(tails, request.max_bytes(), true));
+  if (models.whole_keys() || request.share() != pb::TrainModels::ALL_BUT_HEADS)
+    models.set_heads(TextModel::train(heads, request.max_bytes(), true));
+  if (!models.whole_keys() && !only_heads)
+    models.set_tails(TextModel::train(tails, request.max_bytes(), true));
   return models;
 }
 

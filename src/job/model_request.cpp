@@ -32,9 +32,11 @@ std::optional<ModelRequest> early_model_request(uint64_t source, const pb::Sourc
   // A little low, since a model that is larger than the job allows cannot be used.
   guess.front_coded_bytes = cluster.nodes * note.front_coded_bytes() / 10 * 9;
   guess.prefix_credit = cluster.nodes * note.prefix_credit() / 10 * 9;
-  const auto request = model_request(guess, size_job(guess, cluster), optimize_cpu);
+  auto request = model_request(guess, size_job(guess, cluster), optimize_cpu);
   constexpr uint64_t kCallBytes = 1000;
   if (!request || note.prefix_credit() / 8 < 4 * (request->cost_bytes() + kCallBytes)) return std::nullopt;
+  if (request->command.max_bytes() > 0 && !request->command.wants_whole_keys())
+    request->command.set_share(pb::TrainModels::ALL_BUT_HEADS);
   return request;
 }
 

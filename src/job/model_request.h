@@ -11,7 +11,7 @@ struct ModelRequest {
   pb::TrainModels command;
   uint64_t source_bytes = 0;  // front-coded
 
-  // The most that the answer costs on its way to the leader.
+  // The most that the models cost on their way to the leader.
   uint64_t cost_bytes() const { return 2 * command.max_bytes(); }
   // Whether the answer to this will do for `wanted`, and fits what the plan sets aside for that.
   bool serves_as(const ModelRequest& wanted) const;
@@ -22,6 +22,7 @@ std::optional<ModelRequest> model_request(const Lineup& lineup, const Sizing& si
 
 // An origin that finishes its sort before the others can train while it waits. This is the request for a job
 // whose nodes all turn out like that one. Nothing unless the source's own credit could pay for a wrong guess.
+// It may leave the heads' model to a second origin.
 std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceNote& note,
                                                 ClusterShape cluster, bool optimize_cpu);
 

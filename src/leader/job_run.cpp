@@ -68,8 +68,8 @@ void JobRun::advance(int64_t now_ms) {
     end(pb::JOB_FAILED, machine_.failure(), {});
   } else if (const auto& lineup = machine_.plan_basis(); lineup && machine_.wants_plan() && !planning_) {
     start_planning(*lineup);
-  } else if (!plan_ && !planning_ && !training_) {
-    train_early();
+  } else if (!plan_ && !planning_) {
+    training_.guess(shape(), resume_planning());
   } else if (phase_ == Phase::kConfirmed) {
     phase_ = Phase::kRunning;
     if (scheduler && machine_.can_commit()) commit(*scheduler);
@@ -85,30 +85,8 @@ void JobRun::declare_lost(NodeId node) {
   machine_.note_crash();
 }
 
-void JobRun::train_early() {
-  // If none of the first few is large enough, the job is too small to gain.
-  constexpr size_t kMostLookedAt = 32;
-  const auto& sources = office_.roster.holdings().of_job(record_.id()).sources;
-  if (sources.size() > kMostLookedAt) return;
-  for (const auto& [source, note] : sources) {
-    if (!office_.roster.world().up(origin_of(source))) continue;
-    if (auto request = early_model_request(source, note, shape(), record_.spec().optimize_cpu()))
-      return train(std::move(*request));
-  }
-}
-
-void JobRun::train(ModelRequest wanted) {
-  pb::Request request;
-  *request.mutable_train_models() = wanted.command;
-  const NodeId origin = origin_of(wanted.command.source());
-  training_ = std::make_shared<Training>(std::move(wanted));
-  office_.roster.call(origin, request, charge(), silence_limit_ms(record_.nodes()),
-                      [self = shared_from_this(), training = training_](const Reply& reply) {
-                        if (reply.error) log("planning_degraded", "{}", reply.error->what());
-                        training->failed = reply.error.has_value();
-                        training->models = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
-                        self->finish_planning();
-                      });
+ModelTraining::Answered JobRun::resume_planning() {
+  return [self = shared_from_this()] { self->finish_planning(); };
 }
 
 // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
@@ -116,19 +94,15 @@ void JobRun::start_planning(const Lineup& lineup) {
   report_.set_sorted_ms(age_ms());
   if (machine_.lineup()) *report_.mutable_input() = lineup.input;
   const bool optimize_cpu = record_.spec().optimize_cpu();
-  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape(), record_.spec().optimize_cpu()));
-  auto wanted = model_request(lineup, planning.sizing, optimize_cpu);
-  planning.trained_early = training_ && wanted && !training_->failed &&
-                           training_->request.serves_as(*wanted) &&
-                           std::ranges::binary_search(lineup.sources, training_->request.command.source());
-  if (training_ && !planning.trained_early) {
-    // The plan may spend an eighth of the credit, and the wrong guess has spent some of that.
-    uint64_t& credit = planning.lineup.prefix_credit;
-    credit -= std::min(credit, 8 * std::exchange(training_, nullptr)->request.cost_bytes());
-    planning.sizing = size_job(planning.lineup, shape(), record_.spec().optimize_cpu());
-    wanted = model_request(lineup, planning.sizing, optimize_cpu);
+  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape(), optimize_cpu));
+  const auto wanted = [&] { return model_request(lineup, planning.sizing, optimize_cpu); };
+  if (const uint64_t wasted_bytes = training_.check_guess(lineup, wanted()); wasted_bytes > 0) {
+    // The plan may spend an eighth of the credit.
+    planning.lineup.prefix_credit -= std::min(lineup.prefix_credit, 8 * wasted_bytes);
+    planning.sizing = size_job(planning.lineup, shape(), optimize_cpu);
   }
-  if (wanted && !training_) train(std::move(*wanted));
+  planning.trained_early = training_.has_guess();
+  training_.complete(wanted(), resume_planning());
 
   planning.sampling = !plan_ && planning.sizing.ranges > 1;
   if (planning.sampling) {
@@ -163,15 +137,14 @@ void JobRun::store_plan() {
 
 void JobRun::finish_planning() {
   if (!planning_ || planning_->sampling || phase_ >= Phase::kReporting) return;
-  if (training_ && !training_->models) {
-    // A job that could pay for a guess can do without what smaller models would leave over.
-    if (!plan_ && planning_->trained_early) store_plan();
-    return;
-  }
+  std::optional<pb::Models> models = training_.models();
+  // Ranges get what the models leave over, but a job that could pay for a guess need not wait for that.
+  if (models && !planning_->trained_early)
+    planning_->sizing.model_bytes = (models->heads().size() + models->tails().size() + 1) / 2;
+  if (!plan_ && (models || planning_->trained_early)) store_plan();
+  if (!models) return;
   pb::SharedPlan shared;
-  if (training_) *shared.mutable_models() = *std::exchange(training_, nullptr)->models;
-  planning_->sizing.model_bytes = (shared.models().heads().size() + shared.models().tails().size() + 1) / 2;
-  if (!plan_) store_plan();
+  *shared.mutable_models() = std::move(*models);
   shared.set_splitters(plan_->splitters());
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
   const uint64_t unspent = unspent_bytes(planning_->lineup, shape(), planning_->sizing, *plan_);

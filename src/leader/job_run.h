@@ -3,7 +3,8 @@
 #include <memory>
 
 #include "job/job_machine.h"
-#include "job/model_request.h"
+#include "job/sizing.h"
+#include "leader/model_training.h"
 #include "leader/office.h"
 
 namespace prefixsort {
@@ -31,15 +32,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool sampling = false;
     bool trained_early = false;
   };
-  struct Training {
-    ModelRequest request;
-    std::optional<pb::Models> models;  // once the call has ended
-    bool failed = false;
-  };
 
   void declare_lost(NodeId node);
-  void train_early();
-  void train(ModelRequest wanted);
+  ModelTraining::Answered resume_planning();
   void start_planning(const Lineup& lineup);
   void take_sample(const Reply& reply);
   void store_plan();
@@ -56,7 +51,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   JobMachine machine_;
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
-  std::shared_ptr<Training> training_;
+  ModelTraining training_{office_, record_};
   Phase phase_ = Phase::kRunning;
   pb::Report report_;
   uint64_t losses_at_start_;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "job/model_request.h"
+#include "leader/office.h"
+
+namespace prefixsort {
+
+// Has a job's text models trained, if possible by origins that wait for the others to finish sorting.
+// A failed call costs only bytes: the job then goes without that model.
+class ModelTraining {
+ public:
+  ModelTraining(Office& office, const pb::JobRecord& record) : office_(office), record_(record) {}
+
+  using Answered = std::function<void()>;
+  // While the sort runs: starts on a guess of what the job will want.
+  void guess(ClusterShape cluster, const Answered& answered);
+  // Once it has ended: drops a guess that does not serve, and returns the bytes that it has wasted.
+  uint64_t check_guess(const Lineup& lineup, const std::optional<ModelRequest>& wanted);
+  bool has_guess() const { return main_ != nullptr; }
+  // Asks for whatever is still missing.
+  void complete(const std::optional<ModelRequest>& wanted, const Answered& answered);
+  // Nothing while a call is open that matters.
+  std::optional<pb::Models> models() const;
+
+ private:
+  struct Call {
+    ModelRequest request;
+    std::optional<pb::Models> answer;  // once it has ended
+    bool failed = false;
+  };
+  std::shared_ptr<Call> start(ModelRequest request, const Answered& answered);
+  bool lacks_heads() const;
+  void start_heads(uint64_t source, const Answered& answered);
+
+  Office& office_;
+  const pb::JobRecord& record_;
+  std::shared_ptr<Call> main_;
+  std::shared_ptr<Call> heads_;  // a second origin's share
+};
+
+}  // namespace prefixsort
