@@ -141,7 +141,7 @@ class RivalNode {
     OriginSlice& slice = entry->second;
     if (fresh && local) slice.stay_local();
     if (fresh && way_ == "whole") slice.waive_ledger();
-    if (fresh) slice.open_heads(runs_, bounds, 0);
+    if (fresh) slice.open_heads(runs_, bounds);
     return slice.answer(request);
   }
 

@@ -49,11 +49,8 @@ fail, the calls fail, and the leader gives that owner no ranges for a while. Wit
 
 ## What counts as a crash
 
-A failed task or a straggler used to turn `crash_free` false, because repeated work is outside the ledger. Paying for
-each retry beforehand, as for a race, would mean caps that skewed slices hit, and waiting for credit that the first
-ranges have not earned yet. Instead the work is simply done again, and the counters decide at the verdict: only if
-the bound would be broken are the nodes at fault declared lost. That is a judgement after the fact, not a guarantee.
-With a follower slowed tenfold, sorting bytes rose from 181 MB to at most 206 MB, an eighth of the bound.
+A failed task or a straggler used to turn `crash_free` false. In 0.2.0 the work was simply done again, and the
+counters decided at the verdict. [repeated-work.md](repeated-work.md) says why that was replaced.
 
 ## While the only copy of some input is away
 

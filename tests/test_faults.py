@@ -35,6 +35,11 @@ def test_directed_faults_break_no_promise(tmp_path):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+def test_a_garbled_link_is_paid_for_within_the_byte_bound(tmp_path):
+    done = run_harness(tmp_path, "no_crash_garbled_wire_local")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
 def test_a_skipped_fsync_is_caught(tmp_path):
     done = run_harness(tmp_path, "blackout_never", "--skip-fsync")
     assert done.returncode == 1

@@ -138,24 +138,5 @@ TEST(Ledger, AwkwardSlicesStayWithinWhatTheyEarn) {
   }
 }
 
-TEST(Ledger, ARaceStopsAtItsCap) {
-  Random random(1);
-  Origins origins(2);
-  for (int left = 3000; left > 0; --left) {
-    const std::string stem = random_text(random, 200);
-    for (KeyCounts& origin : origins) ++origin[stem + random_text(random, 5)];
-  }
-  for (const uint64_t cap_bytes : {5'000, 50'000, 200'000}) {
-    TestExchange exchange(origins, cap_bytes);
-    exchange.options.packet_bytes = 16 << 10;
-    exchange.options.cap_bytes = cap_bytes;
-    TestChannel channel = exchange.channel();
-    EXPECT_THROW(exchange.pull(channel), Error);
-    uint64_t spent_bytes = 0;
-    for (const auto& call : channel.calls) spent_bytes += call.wire_bytes;
-    EXPECT_LE(spent_bytes, origins.size() * cap_bytes);
-  }
-}
-
 }  // namespace
 }  // namespace prefixsort

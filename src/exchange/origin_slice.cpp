@@ -30,13 +30,6 @@ PacketWriter OriginSlice::start_reply(const TextModel* model) {
   return {reply_, packet_bytes_, packing_.codec, model};
 }
 
-void OriginSlice::spend(uint64_t bytes) {
-  spent_bytes_ += bytes;
-  if (cap_bytes_ != 0 && spent_bytes_ > cap_bytes_) {
-    fail(Fault::kCancelled, "the race would cost more sorting bytes than the job can spare");
-  }
-}
-
 // What the keys cost is known only once they are packed, so this packs them and then looks at the ledger.
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   PacketWriter out = start_reply(packing_.heads.get());
@@ -55,12 +48,11 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   }
   out.finish();
   if (!local_ && !waived_ && !ledger.covers(out.cost_bytes())) return false;
-  spend(out.cost_bytes());
+  spent_bytes_ += out.cost_bytes();
   return true;
 }
 
-void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes) {
-  cap_bytes_ = local_ ? 0 : cap_bytes;
+void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   whole_keys_ = last_step_ = packing_.whole_keys && try_whole_keys(runs, bounds);
   if (whole_keys_) return;
   PacketWriter out = start_reply(packing_.heads.get());
@@ -86,7 +78,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds, uint6
   }
   unsent_.seal();
   out.finish();
-  spend(out.cost_bytes());
+  spent_bytes_ += out.cost_bytes();
 }
 
 void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
@@ -122,7 +114,7 @@ void OriginSlice::extend_heads() {
   grown_ = std::move(grown);
   asks_.clear();
   out.finish();
-  spend(out.cost_bytes());
+  spent_bytes_ += out.cost_bytes();
 }
 
 void OriginSlice::send_tails() {
@@ -146,7 +138,8 @@ pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
   }
   if (asks) {
     asks_.add_text(request.asks());
-    spend(step == pb::SliceRequest::ASKS ? call_cost_bytes(request.asks().size()) : request.asks().size());
+    spent_bytes_ +=
+        step == pb::SliceRequest::ASKS ? call_cost_bytes(request.asks().size()) : request.asks().size();
   }
   if (step == pb::SliceRequest::MORE) extend_heads();
   if (step == pb::SliceRequest::TAILS) send_tails();

@@ -40,7 +40,7 @@ class OriginSlice {
   void waive_ledger() { packing_.whole_keys = waived_ = true; }
 
   // Both prepare the reply to the request that opens the session.
-  void open_heads(const SourceRuns& runs, const Bounds& bounds, uint64_t cap_bytes);
+  void open_heads(const SourceRuns& runs, const Bounds& bounds);
   void open_whole(const SourceRuns& runs, const Bounds& bounds);
 
   // Takes the step, and answers with the first or next packet of its reply.
@@ -52,7 +52,6 @@ class OriginSlice {
   void extend_heads();
   void send_tails();
   PacketWriter start_reply(const TextModel* model);
-  void spend(uint64_t bytes);
 
   Packing packing_;
   size_t packet_bytes_;
@@ -64,7 +63,6 @@ class OriginSlice {
   std::optional<Tape::Reader> reply_reader_;
   Ledger ledger_;
   uint64_t spent_bytes_ = 0;
-  uint64_t cap_bytes_ = 0;
   bool local_ = false;
   bool waived_ = false;
   bool whole_keys_ = false;

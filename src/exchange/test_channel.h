@@ -21,7 +21,6 @@ class TestChannel : public SliceChannel {
     Bounds bounds;
     Packing packing;
     size_t packet_bytes = 0;
-    uint64_t cap_bytes = 0;
   };
 
   TestChannel(const std::vector<SourceRuns>& sources, TapeBudget& budget, Options options)
@@ -42,7 +41,7 @@ class TestChannel : public SliceChannel {
     if (fresh && call.request.step() == pb::SliceRequest::WHOLE) {
       origin.open_whole(sources_[call.position], options_.bounds);
     } else if (fresh) {
-      origin.open_heads(sources_[call.position], options_.bounds, options_.cap_bytes);
+      origin.open_heads(sources_[call.position], options_.bounds);
     }
     pb::SliceReply reply = origin.answer(call.request);
     if (change_reply) change_reply(call, reply);

@@ -27,7 +27,7 @@ class Recovery : public testing::Test {
     };
     leader_ = std::make_shared<SimulatedLeader>(
         time_, nodes_, catalog_,
-        SimulatedLeader::Hooks{.make_plan = [](const Lineup&) { return even_plan(kRanges, 1 << 20); },
+        SimulatedLeader::Hooks{.make_plan = [this](const Lineup&) { return even_plan(ranges_, 1 << 20); },
                                .commanded = [this](const NodeCommand& one) { commands_.push_back(one); },
                                .committed = committed});
     leader_->start();
@@ -60,6 +60,7 @@ class Recovery : public testing::Test {
   SimulatedCatalog catalog_;
   std::shared_ptr<SimulatedLeader> leader_;
   std::vector<NodeCommand> commands_;
+  uint32_t ranges_ = kRanges;
   bool crashed_ = false;
   uint32_t kept_ranges_ = 0;
 };
@@ -80,6 +81,54 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   run_to_commit();
   EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
   EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  nodes_.alter(3).tasks_to_fail = 1;
+  run_until([&] { return nodes_[3].tasks_to_fail == 0; });
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kRunRange), kRanges + 1);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, ANodeIsDeclaredLostBeforeWorkThatCannotBePaidIsDoneAgain) {
+  ranges_ = 1;
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  const NodeId owner = commands_.back().node;
+  nodes_.alter(owner).tasks_to_fail = 1;
+  run_until([&] { return !catalog_.declared_lost.empty(); });
+  EXPECT_EQ(catalog_.declared_lost, std::vector{owner});
+  EXPECT_FALSE(leader_->world().up(owner));
+  EXPECT_EQ(commands(pb::Request::kRunRange), 1U);
+  commands_.clear();
+  // It has the only copy of its input, so the job still needs it as an origin.
+  run_to_commit();
+  EXPECT_TRUE(crashed_);
+  for (const NodeCommand& command : commands_)
+    EXPECT_FALSE(command.request.has_run_range() && command.node == owner);
+}
+
+TEST_F(Recovery, TailsThatAnAttemptHasHadAreOwedByTheNext) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.5);
+  nodes_.alter(3).tasks_to_fail_late = 1;
+  run_to_commit();
+  const auto owing = std::ranges::count_if(
+      commands_, [](const NodeCommand& one) { return one.request.run_range().funds().owed_bytes() > 0; });
+  EXPECT_EQ(owing, 1);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST(Fund, BlamesTheEndOfABadLinkThatHasOtherTroubleToo) {
+  Fund fund;
+  for (const NodeId peer : {1, 2, 4}) fund.note_trouble(3, peer);
+  EXPECT_EQ(fund.at_fault(), 3U);
+  for (const NodeId owner : {0, 1, 2, 3, 4}) fund.note_trouble(owner, 5);
+  fund.note_trouble(5, 6);
+  EXPECT_EQ(fund.at_fault(), 5U);
 }
 
 TEST_F(Recovery, BothEndsOfACutLinkSitOut) {

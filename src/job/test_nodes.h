@@ -39,6 +39,7 @@ class SimulatedNodes {
     bool paused = false;
     bool slow = false;
     unsigned tasks_to_fail = 0;
+    unsigned tasks_to_fail_late = 0;  // once they have pulled
     uint64_t life = 1;
     Disk disk;
     std::set<FileKey> changed;  // since the leader last asked
@@ -164,6 +165,9 @@ class SimulatedNodes {
       end(task, Fault::kDisk);
     } else if (task->pulling != nullptr) {
       pull(task);
+    } else if (node.tasks_to_fail_late > 0) {
+      --node.tasks_to_fail_late;
+      end(task, Fault::kDisk);
     } else {
       end(task, finish(task->command));
     }

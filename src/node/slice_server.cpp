@@ -38,7 +38,7 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
     if (whole) {
       slice.open_whole(runs, bounds);
     } else {
-      slice.open_heads(runs, bounds, 0);
+      slice.open_heads(runs, bounds);
     }
   });
 }

@@ -44,12 +44,12 @@ def garbled_wire(bed: Testbed, node: Node) -> None:
         time.sleep(15)
 
 
-def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> Scenario:
+def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int, kind: str = "shared") -> Scenario:
     def play(bed: Testbed, client: Client) -> None:
         node = follower(bed)
         for machine in bed.machines:
             bed.network.cap(machine, 40 // len(bed.machines))
-        job = client.submit("t", (shape, 7, mib << 20), "shared", "--mirror", "never", "--detach")["job"]
+        job = client.submit("t", (shape, 7, mib << 20), kind, "--mirror", "never", "--detach")["job"]
         await_phase(client, job, "exchanging")
         time.sleep(3)
         bed.record.add("fault", name=hold_up.__name__, machines=[node.machine])
@@ -66,6 +66,9 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int) -> S
             report["crash_free"] or lost_any(bed) or given_up,
             f"no node was lost, yet it is not crash-free: {sent}",
         )
+        # These keys do not pack. Those from another node of the owner's machine go into its spare as well.
+        copies = report["bytes"]["replication"] / report["input_bytes"]
+        expect(copies < 1.05 or not report["crash_free"], f"replication is {copies:.2f} copies of the keys")
 
     return play
 
@@ -91,3 +94,4 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
 }
 CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)
+CASES["no_crash_garbled_wire_local"] = held_up(garbled_wire, "stub", 32, "local")

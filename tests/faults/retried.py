@@ -1,4 +1,4 @@
-"""A link that is dead for a moment, among so many origins that an owner asks again and keeps its range."""
+"""A link that is dead for a moment, among many origins. An owner asks again and keeps its range."""
 
 import re
 import time
@@ -15,7 +15,7 @@ from .scenarios import Scenario, expect, expect_table
 from .seeded import await_repair, learn_verdicts, lose_power_and_machine
 from .testbed import Testbed
 
-# Nodes and machines. An owner asks again only from 64 origins up.
+# Nodes and machines.
 CLUSTER = (72, 8)
 DEAD_PATH_S = 4  # for up to 200 nodes
 
