@@ -61,6 +61,11 @@ void Purse::settle(const Ticket& ticket, uint64_t spent_bytes) {
   owed_tickets_ -= ticket.pocket == Pocket::kOwed ? 1 : 0;
 }
 
+void Purse::add(uint64_t bytes) {
+  allowance_bytes_ += bytes;
+  spending_.set_added_bytes(spending_.added_bytes() + bytes);
+}
+
 void Purse::count(Counter counter, uint64_t bytes) {
   if (counter == Counter::kSort) spending_.set_sort_bytes(spending_.sort_bytes() + bytes);
   if (counter == Counter::kReplication) spending_.set_tail_bytes(spending_.tail_bytes() + bytes);

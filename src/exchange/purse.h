@@ -39,6 +39,9 @@ class Purse {
   // Nothing if there is too little, at least until other tickets are settled.
   std::optional<Ticket> draw(const Need& need);
   void settle(const Ticket& ticket, uint64_t spent_bytes);
+  // A race makes do with what it has.
+  bool may_ask_for_more() const { return !race_; }
+  void add(uint64_t bytes);
   // For a call that needs no ticket.
   void count(Counter counter, uint64_t bytes);
   // Takes back a worst case, once the truth is known.

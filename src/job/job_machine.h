@@ -18,7 +18,7 @@ class JobMachine {
   void note_crash() { job_.crashed = true; }
   // What the plan for these sources has left of its budget, and its size as the nodes fetch it.
   void plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes);
-  // For a command that the driver must send again.
+  // For a command that the driver must send again, or an owner that asks for more.
   bool pay(uint64_t bytes) { return job_.pay(bytes); }
   void task_returned(uint64_t task);
   void task_settled(const Outcome& outcome, int64_t now_ms);

@@ -43,17 +43,9 @@ bool RangeAccounts::pay_for_attempt(uint32_t range) {
 }
 
 pb::Funds RangeAccounts::open(uint32_t range) {
-  constexpr uint64_t kMostGrantBytes = 4 << 20;
   Account& account = accounts_[range];
   account.added_sources = added_sources_;
-  const uint64_t at_once = std::min<uint64_t>(accounts_.size(), job_.world.nodes.size() * job_.range_slots);
-  const uint64_t share_bytes = (job_.fund.bytes() + granted_bytes_) / 4 * 3 / at_once;
-  const uint64_t grant_bytes = std::min({share_bytes, job_.fund.bytes(), kMostGrantBytes});
-  pb::Funds funds = unlimited_funds();
-  if (!job_.crashed && job_.pay(grant_bytes)) {
-    funds.set_allowance_bytes(grant_bytes);
-    granted_bytes_ += grant_bytes;
-  }
+  pb::Funds funds = job_.crashed ? unlimited_funds() : pb::Funds();
   ++open_attempts_;
   funds.set_owed_bytes(account.tail_bytes);
   funds.set_spare_repeats(account.spare_repeats);
@@ -90,13 +82,10 @@ void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& fund
   open_attempts_ -= funds.race() ? 0 : 1;
   if (job_.crashed) return;
 
-  uint64_t income_bytes = funds.allowance_bytes() + funds.owed_bytes();
+  uint64_t income_bytes = funds.allowance_bytes() + funds.owed_bytes() + spending.added_bytes();
   // Each of its two tries may have lost the plan.
   const uint64_t spent_bytes = spending.sort_bytes() + (spending.lacked_plan() ? 2 * job_.plan_bytes : 0);
-  if (!funds.race()) {
-    granted_bytes_ -= funds.allowance_bytes();
-    account.due_bytes += command_bytes_;
-  }
+  if (!funds.race()) account.due_bytes += command_bytes_;
   if (!funds.race() && note != nullptr) {
     // The last eighth of the prefixes is the planner's.
     const uint64_t earned_bytes =
@@ -160,7 +149,7 @@ bool RangeAccounts::could_replace_origin(size_t open_ranges) const {
   if (measured_attempts_ == 0) return false;
   return (job_.world.nodes.size() * source_price_bytes(open_ranges)) +
              (open_attempts_ * (measured_bytes_ / measured_attempts_)) <=
-         job_.fund.bytes() + granted_bytes_;
+         job_.fund.bytes();
 }
 
 }  // namespace prefixsort

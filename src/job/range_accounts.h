@@ -58,7 +58,6 @@ class RangeAccounts {
   uint64_t command_bytes_ = 0;  // the most that an attempt's command and notes cost
   size_t added_sources_ = 0;
   size_t open_attempts_ = 0;
-  uint64_t granted_bytes_ = 0;  // to those
 
   // Of the attempts that finished.
   uint64_t measured_attempts_ = 0;

@@ -51,6 +51,7 @@ void JobRun::advance(int64_t now_ms) {
   if (phase_ >= Phase::kReporting) return;
   if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
   if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
+  answer_askers(now_ms);
   for (NodeCommand& command : machine_.advance(now_ms)) {
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
@@ -75,6 +76,24 @@ void JobRun::advance(int64_t now_ms) {
     if (scheduler && machine_.can_commit()) commit(*scheduler);
   } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
     confirm();
+  }
+}
+
+void JobRun::ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call) {
+  if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
+  askers_.push_back({bytes, std::move(call), steady_ms() + funds_patience_ms(record_.nodes())});
+}
+
+void JobRun::answer_askers(int64_t now_ms) {
+  for (; !askers_.empty(); askers_.pop_front()) {
+    const Asker& asker = askers_.front();
+    if (machine_.pay(asker.bytes)) {
+      asker.call->answer({});
+    } else if (now_ms > asker.deadline_ms) {
+      asker.call->refuse({Fault::kCancelled, "the job has none"});
+    } else {
+      return;
+    }
   }
 }
 
@@ -198,6 +217,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
   report_.set_crashed(machine_.crashed() || office_.roster.losses() != losses_at_start_);
   office_.roster.set_payer(record_.id(), nullptr);
+  askers_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "job/job_machine.h"
@@ -17,6 +18,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   void advance(int64_t now_ms);
   void cancel();
+  // Answers once the job's fund can pay, or refuses if that takes too long.
+  void ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call);
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const;
@@ -33,6 +36,13 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool trained_early = false;
   };
 
+  struct Asker {
+    uint64_t bytes = 0;
+    std::shared_ptr<Incoming> call;
+    int64_t deadline_ms = 0;
+  };
+
+  void answer_askers(int64_t now_ms);
   void declare_lost(NodeId node);
   ModelTraining::Answered resume_planning();
   void start_planning(const Lineup& lineup);
@@ -52,6 +62,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
   ModelTraining training_{office_, record_};
+  std::deque<Asker> askers_;
   Phase phase_ = Phase::kRunning;
   pb::Report report_;
   uint64_t losses_at_start_;

@@ -115,6 +115,8 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return answer([&] { desk_.submit(request.submit()); });
     case pb::Request::kWatchJob:
       return hand_over([&] { desk_.watch(request.watch_job(), call); });
+    case pb::Request::kAskFunds:
+      return hand_over([&] { desk_.ask_funds(request.ask_funds(), call); });
     case pb::Request::kCancelJob:
       return answer([&] { return desk_.cancel(request.cancel_job()); });
     case pb::Request::kListJobs:

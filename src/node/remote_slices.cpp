@@ -9,6 +9,7 @@ namespace {
 
 // What a link that damages bytes is likely to let through.
 constexpr uint64_t kPieceBytes = 2 << 10;
+constexpr uint64_t kAskedBytes = 16 << 10;
 
 }  // namespace
 
@@ -100,7 +101,30 @@ void RemoteSlices::call_held() {
     resting = resting || turn.due_ms > now_ms;
     return turn.due_ms <= now_ms && call(position, turn);
   });
-  if (resting || calls_.in_flight() > 0) return;
+  if (!resting && calls_.in_flight() == 0) ask_for_funds();
+}
+
+// Giving up would cost the job all that the other origins have sent, so the leader is asked first.
+void RemoteSlices::ask_for_funds() {
+  if (!purse_.may_ask_for_more()) give_up_unpaid();
+  asked_ms_ = steady_ms();
+  pb::Request request;
+  request.set_ask_funds(kAskedBytes);
+  calls_.start(lineup_.size(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
+}
+
+void RemoteSlices::take_funds(const Reply& reply) {
+  const uint64_t call_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
+  if (reply.error) {
+    purse_.count(Counter::kSort, call_bytes);
+    give_up_unpaid();
+  }
+  purse_.add(kAskedBytes - std::min(kAskedBytes, call_bytes));
+  // The wait was not the origins' doing.
+  for (auto& [position, turn] : turns_) turn.failing_since_ms += steady_ms() - asked_ms_;
+}
+
+void RemoteSlices::give_up_unpaid() {
   const char* reason = "the range has no sorting bytes left to go on with";
   for (const size_t position : held_) {
     if (const auto& error = turns_.at(position).error)
@@ -117,7 +141,9 @@ SliceChannel::Answer RemoteSlices::next() {
     call_held();
     const std::optional<Calls::Finished> finished = calls_.next_within(kTickMs);
     if (!finished) continue;
-    if (finished->reply.error) {
+    if (finished->tag == lineup_.size()) {
+      take_funds(finished->reply);
+    } else if (finished->reply.error) {
       take_failure(finished->tag, finished->reply);
     } else if (std::optional<Answer> answer = take_reply(finished->tag, finished->reply)) {
       return std::move(*answer);

@@ -66,6 +66,9 @@ class RemoteSlices : public SliceChannel {
   uint64_t worst_reply_bytes(const Turn& turn) const;
   bool call(size_t position, Turn& turn);
   void call_held();
+  void ask_for_funds();
+  void take_funds(const Reply& reply);
+  [[noreturn]] void give_up_unpaid();
   void take_failure(size_t position, const Reply& reply);
   std::optional<Answer> take_reply(size_t position, const Reply& reply);
   [[noreturn]] void give_up(size_t position, const Error& error);
@@ -84,8 +87,9 @@ class RemoteSlices : public SliceChannel {
   std::vector<Origin> origins_;
   std::map<size_t, Turn> turns_;  // by position
   std::vector<size_t> held_;      // those that wait for their time, or for money
-  Calls calls_;
+  Calls calls_;                   // tagged by position; after the last comes the leader
   uint64_t first_session_ = node_.sessions.fetch_add(lineup_.size());  // older pulls go first
+  int64_t asked_ms_ = 0;                                               // for funds
   Hold longest_hold_;
   size_t last_position_ = 0;
   int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one

@@ -28,6 +28,9 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
 // call takes nearly the silence limit to fail.
 constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes) * 3 / 2; }
 
+// How long an owner's request for funds may wait for other ranges to finish.
+constexpr int64_t funds_patience_ms(size_t nodes) { return 4 * silence_limit_ms(nodes); }
+
 // How often the coordinator goes through all of a job's sources or ranges when nothing has changed.
 constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
 
