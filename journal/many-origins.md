@@ -54,7 +54,7 @@ up to a key's last slash, and the owner asks for the folders that it has not yet
 
 Release 0.2.0 samples 256 places, each at the start of a block of a run. A source under 4 MB has fewer blocks, so the same
 stretches come up many times. Training then sees no unknown word, and the part that it holds back is not unseen.
-The remedy is to take no more places than there are blocks, and more from each. Tried on real URLs:
+Since 0.3.0 it takes no more places than there are blocks, and more from each. On real URLs:
 
 | Bytes / N | No model | 256 places | A place for each block |
 |---|---|---|---|

@@ -65,7 +65,10 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   if (request.max_bytes() == 0) return models;
   models.set_fold_cdx(is_worth_folding(runs));
 
-  constexpr uint64_t kPlaces = 256;
+  // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
+  uint64_t blocks = 0;
+  for (const auto& run : runs) blocks += run->blocks();
+  const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
   constexpr size_t kAheadBytes = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
   constexpr size_t kLongTailBytes = 128;
   constexpr size_t kGrowthBytes = 20;
@@ -73,12 +76,12 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   constexpr uint64_t kGoodSampleBytes = 5 << 19;
   const uint64_t useful_bytes =
       std::max(std::min(128 * request.max_bytes(), kGoodSampleBytes), 32 * request.max_bytes());
-  const uint64_t place_bytes = std::min(useful_bytes, sample_bytes) / kPlaces;
+  const uint64_t place_bytes = std::min(useful_bytes, sample_bytes) / places;
   std::string heads;
   std::string tails;
-  (models.whole_keys() ? heads : tails).reserve((kPlaces + 16) * place_bytes);
+  (models.whole_keys() ? heads : tails).reserve((places + 16) * place_bytes);
   size_t long_tails = 0;
-  visit_places(runs, kPlaces, place_bytes, [&](const Entry& entry, size_t prefix) {
+  visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
     const size_t before_bytes = heads.size() + tails.size();
     const size_t size = entry.key.size();
     const size_t head =
