@@ -53,6 +53,12 @@ class Recovery : public testing::Test {
   size_t commands(pb::Request::BodyCase kind) const {
     return std::ranges::count(commands_, kind, [](const auto& one) { return one.request.body_case(); });
   }
+  bool repeats_a_range() const {
+    std::set<uint32_t> seen;
+    return std::ranges::any_of(commands_, [&](const NodeCommand& one) {
+      return one.request.has_run_range() && !seen.insert(one.request.run_range().range()).second;
+    });
+  }
 
   // Three at a time on each node, the ranges take about 11 s.
   Timeline time_{1};
@@ -86,8 +92,9 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
 TEST_F(Recovery, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
   start(pb::INPUT_LOCAL);
   run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  nodes_.alter(3).tasks_to_fail = 1;
-  run_until([&] { return nodes_[3].tasks_to_fail == 0; });
+  nodes_.alter(3).pulls_to_fail = 1;
+  run_until([&] { return repeats_a_range(); });
+  EXPECT_GT(leader_->machine()->scheduler()->share_done(), 0);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kRunRange), kRanges + 1);
   EXPECT_FALSE(crashed_);
@@ -98,7 +105,7 @@ TEST_F(Recovery, ANodeIsDeclaredLostBeforeWorkThatCannotBePaidIsDoneAgain) {
   start(pb::INPUT_LOCAL);
   run_until([&] { return commands(pb::Request::kRunRange) > 0; });
   const NodeId owner = commands_.back().node;
-  nodes_.alter(owner).tasks_to_fail = 1;
+  nodes_.alter(owner).pulls_to_fail = 1;
   run_until([&] { return !catalog_.declared_lost.empty(); });
   EXPECT_EQ(catalog_.declared_lost, std::vector{owner});
   EXPECT_FALSE(leader_->world().up(owner));

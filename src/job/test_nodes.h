@@ -39,6 +39,7 @@ class SimulatedNodes {
     bool paused = false;
     bool slow = false;
     unsigned tasks_to_fail = 0;
+    unsigned pulls_to_fail = 0;       // as they begin, whatever other tasks the node has
     unsigned tasks_to_fail_late = 0;  // once they have pulled
     uint64_t life = 1;
     Disk disk;
@@ -162,6 +163,9 @@ class SimulatedNodes {
       later(task, 50);
     } else if (node.tasks_to_fail > 0) {
       --node.tasks_to_fail;
+      end(task, Fault::kDisk);
+    } else if (task->pulling != nullptr && node.pulls_to_fail > 0) {
+      --node.pulls_to_fail;
       end(task, Fault::kDisk);
     } else if (task->pulling != nullptr) {
       pull(task);
