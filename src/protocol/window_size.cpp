@@ -14,7 +14,10 @@ double WindowSize::bytes() const {
   constexpr double kMostQueueBytes = 300 << 10;
   constexpr double kLeastQueueBytes = 80 << 10;
   constexpr double kQueueMs = 50;
-  const double path_bytes = std::clamp(peak_bytes_per_ms_ * kQueueMs, kLeastQueueBytes, kMostQueueBytes) +
+  // Origins' links are busy by chance, so with only a few large replies on their way this one often idles.
+  constexpr double kEnoughReplies = 12;
+  const double most_bytes = std::max(kMostQueueBytes, kEnoughReplies * any_reply_bytes_);
+  const double path_bytes = std::clamp(peak_bytes_per_ms_ * kQueueMs, kLeastQueueBytes, most_bytes) +
                             (peak_bytes_per_ms_ * static_cast<double>(std::max<int64_t>(round_trip_ms_, 0)));
   // A call that waits at a busy origin is no burden to the link, so more calls make up for that time.
   const double travelling_share = std::clamp((took_ms_ - held_ms_ + 1) / (took_ms_ + 1), 1.0 / 16, 1.0);
@@ -33,6 +36,7 @@ void WindowSize::note_reply(int kind, size_t reply_bytes, int64_t started_ms, in
   follow(took_ms_, static_cast<double>(std::min(took_ms, kLapseMs)));
   follow(reply_bytes_.try_emplace(kind, expected_bytes(kind)).first->second,
          static_cast<double>(reply_bytes));
+  follow(any_reply_bytes_, static_cast<double>(reply_bytes));
 
   constexpr int64_t kPeriodMs = 200;
   constexpr double kFade = 0.95;

@@ -29,6 +29,7 @@ class WindowSize {
   double period_bytes_ = 0;
   // Running means over the last few dozen replies.
   std::map<int, double> reply_bytes_;  // by kind
+  double any_reply_bytes_ = 0;
   double took_ms_ = 0;
   double held_ms_ = 0;
 };

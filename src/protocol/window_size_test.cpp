@@ -8,12 +8,13 @@ namespace {
 constexpr size_t kReplyBytes = 24'000;
 
 // After a while of replies that come every `gap_ms`. The first one meets an idle path.
-WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms) {
+WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms,
+                         size_t reply_bytes = kReplyBytes) {
   constexpr int64_t kQueuedMs = 20;
   WindowSize size;
-  size.note_reply(0, kReplyBytes, 0, round_trip_ms);
+  size.note_reply(0, reply_bytes, 0, round_trip_ms);
   for (int64_t now_ms = 1000; now_ms < 20'000; now_ms += gap_ms) {
-    size.note_reply(0, kReplyBytes, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
+    size.note_reply(0, reply_bytes, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
     size.note_held(held_ms);
   }
   return size;
@@ -22,6 +23,11 @@ WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms)
 TEST(WindowSize, AThinLinkGetsAShortWindow) {
   EXPECT_NEAR(after_replies(2, 0, 0).bytes(), 300 << 10, 1000);
   EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 80 << 10, 1000);
+}
+
+TEST(WindowSize, ADozenLargeRepliesFitIfTheLinkClearsThemSoon) {
+  EXPECT_NEAR(after_replies(2, 0, 0, 60'000).bytes(), 12 * 60'000, 1000);
+  EXPECT_NEAR(after_replies(10, 0, 0, 60'000).bytes(), 5 * 60'000, 1000);
 }
 
 TEST(WindowSize, ALongPathAddsWhatItHolds) {
