@@ -118,6 +118,28 @@ TEST_F(Recovery, ANodeIsDeclaredLostBeforeWorkThatCannotBePaidIsDoneAgain) {
     EXPECT_FALSE(command.request.has_run_range() && command.node == owner);
 }
 
+TEST_F(Recovery, LastingTroubleEndsInALossBeforeEveryRangeHasFailedInTurn) {
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = kRanges;
+  run_until([&] { return !catalog_.declared_lost.empty(); });
+  EXPECT_LT(commands(pb::Request::kRunRange), kRanges / 3);
+  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = 0;
+  run_to_commit();
+}
+
+TEST_F(Recovery, NodesThatReportInOneByOneCostTheFundNothing) {
+  catalog_.record.mutable_spec()->set_input(std::string(4096, 'x'));
+  for (NodeId node = 1; node < kNodes; ++node) {
+    nodes_.alter(node).paused = true;
+    time_.after(int64_t{450} * node, [this, node] { nodes_.alter(node).paused = false; });
+  }
+  start(pb::INPUT_LOCAL);
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
+  EXPECT_FALSE(crashed_);
+}
+
 TEST_F(Recovery, TailsThatAnAttemptHasHadAreOwedByTheNext) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);

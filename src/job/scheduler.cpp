@@ -50,8 +50,7 @@ void Scheduler::advance(const Lineup* lineup) {
     for (const uint32_t number : numbers) review(number, false);
   }
   recover(lineup != nullptr);
-  // Other ranges fill the fund as they finish.
-  if (std::exchange(unpaid_, false) && work_.empty() && pending_.empty()) job_.condemn();
+  watch_unpaid();
   if (lineup != nullptr && !accounts_.pay_for_lineup(*lineup, open_ranges())) return job_.condemn();
   if (lineup == nullptr) {
     lineup_since_ms_ = job_.now_ms;
@@ -128,8 +127,15 @@ void Scheduler::set_winner(Range& range, uint64_t attempt) {
 }
 
 bool Scheduler::paid(bool success) {
-  unpaid_ = unpaid_ || !success;
+  unpaid_ranges_ += success ? 0 : 1;
   return success;
+}
+
+// Other ranges fill the fund as they finish. But after two full waves that wait for it, the trouble is a
+// lasting one, and every range that is left would only fail in turn.
+void Scheduler::watch_unpaid() {
+  const size_t unpaid = std::exchange(unpaid_ranges_, 0);
+  if (unpaid > (work_.empty() && pending_.empty() ? 0 : 2 * load_.size() * job_.range_slots)) job_.condemn();
 }
 
 bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {

@@ -66,6 +66,7 @@ class Scheduler {
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   bool paid(bool success);
+  void watch_unpaid();
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
   void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds);
@@ -86,7 +87,7 @@ class Scheduler {
   bool mirror_first_;
   std::vector<Range> ranges_;
   RangeAccounts accounts_{job_, ranges_.size()};
-  bool unpaid_ = false;          // some work of this turn had to wait for the fund
+  size_t unpaid_ranges_ = 0;     // whose work had to wait for the fund in this turn
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
   std::set<uint32_t> to_review_;

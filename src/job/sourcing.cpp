@@ -145,11 +145,15 @@ void Sourcing::assign(std::vector<bool> covered) {
 
 void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   uint64_t price_bytes = 0;
-  for (const auto& [node, splits] : generation_ < kFreeGenerations ? std::map<NodeId, Ids>() : shares)
+  for (const auto& [node, splits] : shares) {
+    // Nodes that report in one by one get their first sorts late.
+    if (generation_ < kFreeGenerations || (splits_.local() && !sorters_.contains(node))) continue;
     price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kNotesBytes);
+  }
   if (!job_.pay(price_bytes)) return job_.condemn();
   ++generation_;
   for (auto& [node, splits] : shares) {
+    sorters_.insert(node);
     const uint64_t source = source_id(job_.epoch, generation_, node);
     NodeCommand command{.node = node};
     *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);

@@ -76,6 +76,7 @@ class Sourcing {
   std::map<uint64_t, Sort> sorts_;      // by task
   std::map<uint64_t, uint64_t> syncs_;  // task to source
   std::set<uint64_t> sync_asked_;
+  std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts
   uint64_t generation_ = 0;

@@ -187,10 +187,10 @@ void JobDesk::submit(const pb::Submit& request) {
   open_.push_back({.job = job, .listing = upload});
 }
 
-void JobDesk::ask_funds(uint64_t bytes, const Call& call) {
+JobRun& JobDesk::run_of(const Call& call) {
   const Open* open = find_open(call->charge.job);
   if (open == nullptr || !open->run) fail(Fault::kCancelled, "the job is not running");
-  open->run->ask_funds(bytes, call);
+  return *open->run;
 }
 
 pb::JobView JobDesk::cancel(uint64_t job) {

@@ -26,7 +26,8 @@ class JobDesk {
   void fail_load(const pb::FailLoad& request);
   void submit(const pb::Submit& request);
   void watch(const pb::WatchJob& request, const Call& call);
-  void ask_funds(uint64_t bytes, const Call& call);
+  // The running job that an owner's call is charged to.
+  JobRun& run_of(const Call& call);
   pb::JobView cancel(uint64_t job);
   pb::JobList list();
 

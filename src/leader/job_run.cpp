@@ -52,6 +52,7 @@ void JobRun::advance(int64_t now_ms) {
   if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
   if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
   answer_askers(now_ms);
+  answer_cut_owners();
   for (NodeCommand& command : machine_.advance(now_ms)) {
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
@@ -95,6 +96,18 @@ void JobRun::answer_askers(int64_t now_ms) {
       return;
     }
   }
+}
+
+void JobRun::note_cut(NodeId origin, std::shared_ptr<Incoming> call) {
+  if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
+  // Its heartbeats arrive even if nobody can call it.
+  office_.roster.refresh({origin}, charge(), [] {});
+  cut_owners_.push_back(std::move(call));
+}
+
+void JobRun::answer_cut_owners() {
+  if (const auto& scheduler = machine_.scheduler(); scheduler && scheduler->needs_lineup()) return;
+  for (const auto& call : std::exchange(cut_owners_, {})) call->answer({});
 }
 
 void JobRun::declare_lost(NodeId node) {
@@ -218,6 +231,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   report_.set_crashed(machine_.crashed() || office_.roster.losses() != losses_at_start_);
   office_.roster.set_payer(record_.id(), nullptr);
   askers_.clear();
+  cut_owners_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));

@@ -20,6 +20,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void cancel();
   // Answers once the job's fund can pay, or refuses if that takes too long.
   void ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call);
+  // An owner cannot reach the origin. Answers once no range waits for an owner: until then, the link may
+  // return at no cost to the job.
+  void note_cut(NodeId origin, std::shared_ptr<Incoming> call);
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const;
@@ -43,6 +46,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   };
 
   void answer_askers(int64_t now_ms);
+  void answer_cut_owners();
   void declare_lost(NodeId node);
   ModelTraining::Answered resume_planning();
   void start_planning(const Lineup& lineup);
@@ -63,6 +67,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   std::optional<Planning> planning_;
   ModelTraining training_{office_, record_};
   std::deque<Asker> askers_;
+  std::vector<std::shared_ptr<Incoming>> cut_owners_;
   Phase phase_ = Phase::kRunning;
   pb::Report report_;
   uint64_t losses_at_start_;

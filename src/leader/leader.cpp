@@ -116,7 +116,9 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
     case pb::Request::kWatchJob:
       return hand_over([&] { desk_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:
-      return hand_over([&] { desk_.ask_funds(request.ask_funds(), call); });
+      return hand_over([&] { desk_.run_of(call).ask_funds(request.ask_funds(), call); });
+    case pb::Request::kCutFrom:
+      return hand_over([&] { desk_.run_of(call).note_cut(request.cut_from(), call); });
     case pb::Request::kCancelJob:
       return answer([&] { return desk_.cancel(request.cancel_job()); });
     case pb::Request::kListJobs:

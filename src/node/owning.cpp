@@ -40,7 +40,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
   std::optional<pb::Parcel> parcel;
   {
     RemoteSlices channel(node, task, job, lineup, opening,
-                         {purse, outcome, node.limits.packet_bytes_for(packing)});
+                         {purse, outcome, node.limits.packet_bytes_for(packing), !command.funds().race()});
     GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), lineup, channel);
     RangePull pull(slices, node.tapes, packing, lineup.size(), command.attempt());
     const int64_t started_ms = steady_ms();

@@ -24,6 +24,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
       outcome_(books.outcome),
       longest_reply_bytes_(longest_piece_bytes(books.packet_bytes)),
       copy_counter_(copy_counter),
+      patient_(books.patient),
       origins_(lineup_.size()),
       calls_(node.network, [this] { check(); }) {}
 
@@ -101,7 +102,7 @@ void RemoteSlices::call_held() {
     resting = resting || turn.due_ms > now_ms;
     return turn.due_ms <= now_ms && call(position, turn);
   });
-  if (!resting && calls_.in_flight() == 0) ask_for_funds();
+  if (!resting && calls_.in_flight() == (cut_reported_ ? 1 : 0)) ask_for_funds();
 }
 
 // Giving up would cost the job all that the other origins have sent, so the leader is asked first.
@@ -110,7 +111,7 @@ void RemoteSlices::ask_for_funds() {
   asked_ms_ = steady_ms();
   pb::Request request;
   request.set_ask_funds(kAskedBytes);
-  calls_.start(lineup_.size(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
+  calls_.start(funds_tag(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
 }
 
 void RemoteSlices::take_funds(const Reply& reply) {
@@ -141,8 +142,10 @@ SliceChannel::Answer RemoteSlices::next() {
     call_held();
     const std::optional<Calls::Finished> finished = calls_.next_within(kTickMs);
     if (!finished) continue;
-    if (finished->tag == lineup_.size()) {
+    if (finished->tag == funds_tag()) {
       take_funds(finished->reply);
+    } else if (finished->tag == cut_tag()) {
+      stop_waiting();
     } else if (finished->reply.error) {
       take_failure(finished->tag, finished->reply);
     } else if (std::optional<Answer> answer = take_reply(finished->tag, finished->reply)) {
@@ -154,6 +157,32 @@ SliceChannel::Answer RemoteSlices::next() {
 void RemoteSlices::give_up(size_t position, const Error& error) {
   outcome_.set_culprit(peer(position));
   throw Error(error);
+}
+
+bool RemoteSlices::outlasts_patience(const Turn& turn) const {
+  return turn.failures > 0 &&
+         turn.failed_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
+}
+
+// Giving up throws away what all other origins have sent, and gains nothing while no owner is idle.
+bool RemoteSlices::may_wait_on(size_t position, const Turn& turn) {
+  if (!patient_ || turn.failed_ms - turn.failing_since_ms > kLongestCutMs) return false;
+  if (cut_reported_) return true;
+  // For this call, and the leader's to the origin.
+  constexpr uint64_t kFeeBytes = 2 * (kHandshakeBytes + call_cost_bytes(100));
+  if (!purse_.draw({.fee_bytes = kFeeBytes})) return false;
+  purse_.count(Counter::kSort, kFeeBytes);
+  pb::Request request;
+  request.set_cut_from(peer(position));
+  calls_.start(cut_tag(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
+  return cut_reported_ = true;
+}
+
+void RemoteSlices::stop_waiting() {
+  cut_reported_ = false;
+  for (const auto& [position, turn] : turns_) {
+    if (turn.error && outlasts_patience(turn)) give_up(position, *turn.error);
+  }
 }
 
 void RemoteSlices::take_failure(size_t position, const Reply& reply) {
@@ -171,8 +200,8 @@ void RemoteSlices::take_failure(size_t position, const Reply& reply) {
   if (std::ranges::count(outcome_.troubled(), peer(position)) == 0) outcome_.add_troubled(peer(position));
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
-  if (now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size()))
-    give_up(position, error);
+  turn.failed_ms = now_ms;
+  if (outlasts_patience(turn) && !may_wait_on(position, turn)) give_up(position, error);
   turn.error = error;
   turn.due_ms = now_ms + (turn.failures == 1 ? 0 : 25 << std::min(turn.failures, 6U));
   if (lost) {

@@ -18,6 +18,7 @@ class RemoteSlices : public SliceChannel {
     Purse& purse;
     pb::RangeOutcome& outcome;  // gets the origins whose connections failed, and the one that ended the pull
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
+    bool patient = false;       // it sits out a long cut, if the leader can spare it
   };
 
   // `opening` has the fields of the first request that are the same for all origins.
@@ -57,11 +58,14 @@ class RemoteSlices : public SliceChannel {
     std::optional<std::pair<Counter, uint64_t>> guess;
     unsigned failures = 0;  // since anything last came
     int64_t failing_since_ms = 0;
+    int64_t failed_ms = 0;
     int64_t due_ms = 0;
     std::optional<Error> error;
   };
 
   NodeId peer(size_t position) const { return origin_of(lineup_[position]); }
+  size_t funds_tag() const { return lineup_.size(); }
+  size_t cut_tag() const { return lineup_.size() + 1; }
   bool local(size_t position) const { return peer(position) == node_.self.node; }
   uint64_t worst_reply_bytes(const Turn& turn) const;
   bool call(size_t position, Turn& turn);
@@ -69,6 +73,9 @@ class RemoteSlices : public SliceChannel {
   void ask_for_funds();
   void take_funds(const Reply& reply);
   [[noreturn]] void give_up_unpaid();
+  bool outlasts_patience(const Turn& turn) const;
+  bool may_wait_on(size_t position, const Turn& turn);
+  void stop_waiting();
   void take_failure(size_t position, const Reply& reply);
   std::optional<Answer> take_reply(size_t position, const Reply& reply);
   [[noreturn]] void give_up(size_t position, const Error& error);
@@ -84,10 +91,12 @@ class RemoteSlices : public SliceChannel {
   pb::RangeOutcome& outcome_;
   uint64_t longest_reply_bytes_;
   Counter copy_counter_;
+  bool patient_;
+  bool cut_reported_ = false;  // and the leader has yet to answer
   std::vector<Origin> origins_;
   std::map<size_t, Turn> turns_;  // by position
   std::vector<size_t> held_;      // those that wait for their time, or for money
-  Calls calls_;                   // tagged by position; after the last comes the leader
+  Calls calls_;                   // tagged by position; then come the two calls to the leader
   uint64_t first_session_ = node_.sessions.fetch_add(lineup_.size());  // older pulls go first
   int64_t asked_ms_ = 0;                                               // for funds
   Hold longest_hold_;

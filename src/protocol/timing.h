@@ -28,6 +28,9 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
 // call takes nearly the silence limit to fail.
 constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes) * 3 / 2; }
 
+// And how long at most, if the job has other ranges to get on with.
+constexpr int64_t kLongestCutMs = 120'000;
+
 // How long an owner's request for funds may wait for other ranges to finish.
 constexpr int64_t funds_patience_ms(size_t nodes) { return 4 * silence_limit_ms(nodes); }
 

@@ -1,4 +1,4 @@
-"""A link that is dead for a moment, among many origins. An owner asks again and keeps its range."""
+"""A link that is dead for a while. An owner asks again and keeps its range."""
 
 import re
 import time
@@ -15,25 +15,23 @@ from .scenarios import Scenario, expect, expect_table
 from .seeded import await_repair, learn_verdicts, lose_power_and_machine
 from .testbed import Testbed
 
-# Nodes and machines.
-CLUSTER = (72, 8)
 DEAD_PATH_S = 4  # for up to 200 nodes
 
 
-def cut_in_mid_job(bed: Testbed, client: Client) -> tuple[str, list[int]]:
-    """Returns the job and the two machines. Each slice fits one packet, so no call is in mid-slice."""
+def cut_in_mid_job(bed: Testbed, client: Client, keys: tuple[str, int, int], cut_s: int) -> tuple[str, list[int]]:
+    """Returns the job and the two machines."""
     # The exchange must outlast the cut, or idle nodes would race the ranges that wait.
     for machine in bed.machines:
         bed.network.cap(machine, 2)
-    job = client.submit("t", ("page", 9, 96 << 20), "local", "--mirror", "never", "--detach")["job"]
-    # `job status` would wait in the links' queues until the exchange, of about 14 MB, is over.
+    job = client.submit("t", keys, "local", "--mirror", "never", "--detach")["job"]
+    # `job status` would wait in the links' queues until the exchange is over.
     mark_bytes = bed.network.sent_bytes() + (3 << 20)
     await_true(lambda: bed.network.sent_bytes() > mark_bytes, "the exchange to be under way", 0.05)
     pair = [machine for machine in bed.machines if machine != bed.leader().machine][-2:]
     hosts = f"{{ {', '.join(map(address, pair))} }}"
     bed.record.add("fault", name="cut_pair", machines=pair)
     with bed.network.filtering(f"ip saddr {hosts} ip daddr {hosts} drop"):
-        time.sleep(DEAD_PATH_S + 1)
+        time.sleep(cut_s)
     bed.record.add("healed", name="cut_pair")
     expect(client.job("wait", job)["code"] == 0, "the job did not commit")
     for machine in bed.machines:
@@ -56,7 +54,8 @@ def brief_cut_among_many_origins(bed: Testbed, client: Client) -> None:
     with ThreadPoolExecutor(2) as pool:
         users = [pool.submit(load.submitter, 0), pool.submit(load.reader, 0)]
         try:
-            job, pair = cut_in_mid_job(bed, client)
+            # Each slice fits one packet, so no call is in mid-slice.
+            job, pair = cut_in_mid_job(bed, client, ("page", 9, 96 << 20), DEAD_PATH_S + 1)
         finally:
             load.over.set()
         for user in users:
@@ -72,4 +71,15 @@ def brief_cut_among_many_origins(bed: Testbed, client: Client) -> None:
     expect(asked_across(bed, job, pair), "no range was finished after asking again")
 
 
-CASES: dict[str, Scenario] = {"brief_cut_among_many_origins": brief_cut_among_many_origins}
+def long_cut_while_ranges_wait(bed: Testbed, client: Client) -> None:
+    """On keys that earn too little to do a range again."""
+    job, pair = cut_in_mid_job(bed, client, ("stub", 9, 192 << 20), 30)
+    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+    expect("task_failed" not in bed.log(bed.leader()) or lost_any(bed), "an owner gave its range up")
+    expect(asked_across(bed, job, pair), "no range was finished after asking again")
+    expect_table(client, "t", job)
+
+
+CASES: dict[str, Scenario] = {case.__name__: case for case in (brief_cut_among_many_origins, long_cut_while_ranges_wait)}
+# Nodes and machines.
+CLUSTERS = {"brief_cut_among_many_origins": (72, 8), "long_cut_while_ranges_wait": (8, 8)}
