@@ -68,8 +68,7 @@ void JobMachine::count_votes() {
   const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
   const NodeId named =
       most != votes.end() && most->second >= std::max<size_t>(2, voters / 2) ? most->first : kNoNode;
-  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = suspect_silent_ms_ = job_.now_ms;
-  if (named != kNoNode && job_.world.nodes[named].overdue) suspect_silent_ms_ = job_.now_ms;
+  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = job_.now_ms;
 }
 
 // One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
@@ -79,11 +78,6 @@ void JobMachine::find_straggler() {
   const NodeId named = suspect_;
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
   if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
-
-  // If replacing it may end in declaring it lost, it must be plain that this is no short pause.
-  const bool lasts = job_.now_ms - suspect_silent_ms_ > silence_limit_ms(nodes) * 3 / 2 ||
-                     job_.now_ms - suspect_since_ms_ > silence_limit_ms(nodes) * 5;
-  if (!lasts && !scheduler_->could_replace_origin()) return;
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;
@@ -96,14 +90,13 @@ void JobMachine::find_straggler() {
       !sourcing_.can_do_without(named)) {
     return;
   }
+  // The bound comes before speed: while the fund cannot pay, the job goes at the straggler's pace.
+  const bool paid = scheduler_->do_without(named, *current);
+  if (!paid && !job_.out_of_patience(suspect_since_ms_)) return;
   job_.picker.note_slow(named);
   job_.fund.note_straggler(named);
   stragglers_.push_back(named);
-  for (NodeId node = 0; node < nodes; ++node) {
-    if (!scheduler_->busy(node)) continue;
-    job_.commands.push_back({.node = node});
-    job_.commands.back().request.mutable_cancel()->add_needing(named);
-  }
+  if (!paid) job_.condemn();
 }
 
 void JobMachine::watch_patience() {
@@ -115,9 +108,8 @@ void JobMachine::watch_patience() {
   }
   if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms;
   waiting_for_ = reason;
-  const auto waited_ms = static_cast<uint64_t>(job_.now_ms - waiting_since_ms_);
-  if (!reason.empty() && waited_ms > job_.record.spec().patience_ms() && job_.failure.empty()) {
-    job_.failure = fmt::format("gave up after {} s: {}", waited_ms / 1000, reason);
+  if (!reason.empty() && job_.out_of_patience(waiting_since_ms_) && job_.failure.empty()) {
+    job_.failure = fmt::format("gave up after {} s: {}", (job_.now_ms - waiting_since_ms_) / 1000, reason);
   }
 }
 

@@ -57,7 +57,6 @@ class JobMachine {
   std::vector<NodeId> stragglers_;
   NodeId suspect_ = kNoNode;
   int64_t suspect_since_ms_ = 0;
-  int64_t suspect_silent_ms_ = 0;  // when it was last
   int64_t next_poll_ms_ = 0;
 };
 

@@ -38,6 +38,9 @@ struct JobSetting {
   // Whether a fault has had work done again, which no plan allows for.
   bool disturbed() const { return crashed || fund.troubled(); }
   bool pay(uint64_t bytes) { return crashed || fund.take(bytes); }
+  bool out_of_patience(int64_t since_ms) const {
+    return static_cast<uint64_t>(now_ms - since_ms) > record.spec().patience_ms();
+  }
   // For work that must be done again, when the fund cannot pay and nothing is left to wait for.
   void condemn();
 

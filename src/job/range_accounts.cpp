@@ -1,6 +1,8 @@
 #include "job/range_accounts.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 #include "exchange/ledger.h"
 #include "exchange/purse.h"
@@ -14,6 +16,11 @@ constexpr uint64_t kAddedSliceBytes = kSliceCostBytes + 64;
 
 }  // namespace
 
+RangeAccounts::RangeAccounts(JobSetting& job, const pb::Plan& plan)
+    : job_(job),
+      accounts_(plan.weights_size()),
+      total_weight_(std::reduce(plan.weights().begin(), plan.weights().end())) {}
+
 uint64_t RangeAccounts::source_price_bytes(size_t open_ranges) const {
   return PlanBudget::kSourceDebtBytes + (open_ranges * kAddedSliceBytes) +
          (std::min(open_ranges, job_.world.nodes.size()) * kHandshakeBytes);
@@ -26,6 +33,7 @@ bool RangeAccounts::pay_for_lineup(const Lineup& lineup, size_t open_ranges) {
   const size_t added = std::ranges::count_if(lineup.sources, [&](uint64_t source) {
     return !std::ranges::binary_search(job_.paid_sources, source);
   });
+  job_.fund.add(std::exchange(lineup_reserve_bytes_, 0));
   if (!job_.pay(added * source_price_bytes(open_ranges))) return false;
   job_.paid_sources = lineup.sources;
   added_sources_ += added;
@@ -37,6 +45,7 @@ bool RangeAccounts::pay_for_attempt(uint32_t range) {
   if (account.due_bytes == 0) return true;
   // A range that was finished when sources were added has not paid for their slices.
   const uint64_t slices_bytes = (added_sources_ - account.added_sources) * kAddedSliceBytes;
+  job_.fund.add(std::exchange(account.reserved_bytes, 0));
   if (!job_.pay(account.due_bytes + account.tail_bytes + slices_bytes)) return false;
   account.due_bytes = 0;
   return true;
@@ -46,7 +55,6 @@ pb::Funds RangeAccounts::open(uint32_t range) {
   Account& account = accounts_[range];
   account.added_sources = added_sources_;
   pb::Funds funds = job_.crashed ? unlimited_funds() : pb::Funds();
-  ++open_attempts_;
   funds.set_owed_bytes(account.tail_bytes);
   funds.set_spare_repeats(account.spare_repeats);
   return funds;
@@ -61,9 +69,7 @@ std::optional<pb::Funds> RangeAccounts::pay_for_race(uint32_t range, uint64_t we
   pb::Funds funds = unlimited_funds();
   if (!job_.crashed) {
     if (measured_weight_ == 0) return std::nullopt;
-    const double usual_bytes = static_cast<double>(measured_bytes_) / static_cast<double>(measured_weight_);
-    funds.set_allowance_bytes(static_cast<uint64_t>(2 * usual_bytes * static_cast<double>(weight)) +
-                              (lineup.sources.size() * kSliceCostBytes));
+    funds.set_allowance_bytes(ample_bytes(weight, lineup));
     // Closing its slices needs no ticket.
     const uint64_t closing_bytes = lineup.sources.size() * call_cost_bytes(0);
     if (!speculate(funds.allowance_bytes() + closing_bytes + command_bytes_)) return std::nullopt;
@@ -79,12 +85,12 @@ void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& fund
   account.tail_bytes += spending.tail_bytes();
   account.spare_bytes = std::max(account.spare_bytes, spending.spare_bytes());
   account.spare_repeats |= spending.spare_bytes() > 0;
-  open_attempts_ -= funds.race() ? 0 : 1;
   if (job_.crashed) return;
 
   uint64_t income_bytes = funds.allowance_bytes() + funds.owed_bytes() + spending.added_bytes();
   // Each of its two tries may have lost the plan.
   const uint64_t spent_bytes = spending.sort_bytes() + (spending.lacked_plan() ? 2 * job_.plan_bytes : 0);
+  if (note != nullptr) job_.fund.add(std::exchange(account.reserved_bytes, 0));
   if (!funds.race()) account.due_bytes += command_bytes_;
   if (!funds.race() && note != nullptr) {
     // The last eighth of the prefixes is the planner's.
@@ -92,7 +98,6 @@ void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& fund
         (note->prefix_sum() / 8 * 15) + (to_ids(note->lineup()).size() * kSliceCostBytes);
     income_bytes += earned_bytes;
     account.due_bytes += earned_bytes;
-    ++measured_attempts_;
     measured_weight_ += weight;
     measured_bytes_ += spending.sort_bytes() + spending.tail_bytes() + spending.spare_bytes();
   }
@@ -144,12 +149,31 @@ bool RangeAccounts::pay_for_rebuild(const pb::SegmentNote& note) {
                   command_bytes_);
 }
 
-bool RangeAccounts::could_replace_origin(size_t open_ranges) const {
-  if (job_.crashed) return true;
-  if (measured_attempts_ == 0) return false;
-  return (job_.world.nodes.size() * source_price_bytes(open_ranges)) +
-             (open_attempts_ * (measured_bytes_ / measured_attempts_)) <=
-         job_.fund.bytes();
+uint64_t RangeAccounts::ample_bytes(uint64_t weight, const Lineup& lineup) const {
+  const bool measured = measured_weight_ > 0;
+  const double usual_bytes = static_cast<double>(measured ? measured_bytes_ : lineup.front_coded_bytes) /
+                             static_cast<double>(measured ? measured_weight_ : total_weight_);
+  return static_cast<uint64_t>(2 * usual_bytes * static_cast<double>(weight)) +
+         (lineup.sources.size() * kSliceCostBytes);
+}
+
+// Leaves enough for the commands of one more sort on each node.
+bool RangeAccounts::reserve(uint64_t bytes, uint64_t also_bytes) {
+  const uint64_t sorts_bytes = 2 * PlanBudget::kNodeFundBytes * job_.world.nodes.size();
+  return job_.crashed || (bytes + also_bytes + sorts_bytes <= job_.fund.bytes() && job_.pay(bytes));
+}
+
+bool RangeAccounts::reserve_for_lineup(size_t open_ranges, uint64_t also_bytes) {
+  const uint64_t price_bytes = job_.world.nodes.size() * source_price_bytes(open_ranges);
+  if (!reserve(price_bytes, also_bytes)) return false;
+  lineup_reserve_bytes_ += price_bytes;
+  return true;
+}
+
+bool RangeAccounts::reserve_for_attempts(const std::vector<uint32_t>& ranges, uint64_t bytes) {
+  if (!reserve(bytes, 0)) return false;
+  for (const uint32_t range : ranges) accounts_[range].reserved_bytes += bytes / ranges.size();
+  return true;
 }
 
 }  // namespace prefixsort

@@ -14,7 +14,7 @@ namespace prefixsort {
 // the race may spend is taken beforehand. The functions named `pay` take nothing if they fail.
 class RangeAccounts {
  public:
-  RangeAccounts(JobSetting& job, size_t ranges) : job_(job), accounts_(ranges) {}
+  RangeAccounts(JobSetting& job, const pb::Plan& plan);
 
   // For the slices of sources that the plan did not know.
   bool pay_for_lineup(const Lineup& lineup, size_t open_ranges);
@@ -36,13 +36,19 @@ class RangeAccounts {
   void note_failed_spare(uint32_t range, const Error& error);
   bool pay_for_rebuild(const pb::SegmentNote& note);
 
-  // Whether there is likely enough to stop all attempts, and sort one origin's input on all other nodes.
-  bool could_replace_origin(size_t open_ranges) const;
+  // Before the job chooses to do work again, these set its likely price aside, so that the choice cannot end
+  // in a loss. The first is for sorting one origin's input on all other nodes, and fails unless `also_bytes`
+  // are left.
+  bool reserve_for_lineup(size_t open_ranges, uint64_t also_bytes);
+  bool reserve_for_attempts(const std::vector<uint32_t>& ranges, uint64_t bytes);
+  // Twice what an attempt usually moves.
+  uint64_t ample_bytes(uint64_t weight, const Lineup& lineup) const;
 
  private:
   struct Account {
     uint64_t due_bytes = 0;   // before its next attempt
     uint64_t tail_bytes = 0;  // that its attempts have had as replication
+    uint64_t reserved_bytes = 0;
     uint64_t spare_bytes = 0;
     bool spare_repeats = false;
     unsigned failed_spares = 0;
@@ -52,15 +58,16 @@ class RangeAccounts {
 
   uint64_t source_price_bytes(size_t open_ranges) const;
   bool speculate(uint64_t bytes);
+  bool reserve(uint64_t bytes, uint64_t also_bytes);
 
   JobSetting& job_;
   std::vector<Account> accounts_;
+  uint64_t total_weight_;
   uint64_t command_bytes_ = 0;  // the most that an attempt's command and notes cost
   size_t added_sources_ = 0;
-  size_t open_attempts_ = 0;
+  uint64_t lineup_reserve_bytes_ = 0;
 
   // Of the attempts that finished.
-  uint64_t measured_attempts_ = 0;
   uint64_t measured_weight_ = 0;
   uint64_t measured_bytes_ = 0;
 };

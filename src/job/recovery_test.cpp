@@ -15,7 +15,7 @@ class Recovery : public testing::Test {
     catalog_.record.set_id(kSimulatedJob);
     catalog_.record.set_nodes(kNodes);
     catalog_.record.mutable_spec()->set_input_kind(kind);
-    catalog_.record.mutable_spec()->set_patience_ms(600'000);
+    catalog_.record.mutable_spec()->set_patience_ms(patience_ms_);
     *catalog_.record.mutable_local_nodes() = to_id_set({0, 1, 2, 3, 4, 5, 6, 7});
     elect();
   }
@@ -67,6 +67,7 @@ class Recovery : public testing::Test {
   std::shared_ptr<SimulatedLeader> leader_;
   std::vector<NodeCommand> commands_;
   uint32_t ranges_ = kRanges;
+  uint64_t patience_ms_ = 600'000;
   bool crashed_ = false;
   uint32_t kept_ranges_ = 0;
 };
@@ -87,6 +88,28 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   run_to_commit();
   EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
   EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, AStragglerThatTheFundCannotReplaceIsWaitedFor) {
+  ranges_ = 6 * kNodes;
+  nodes_.leave_nothing_over();
+  start(pb::INPUT_SHARED);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  nodes_.alter(3).slow = true;
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, AStragglerIsDeclaredLostWhenTheJobsPatienceEnds) {
+  ranges_ = 6 * kNodes;
+  nodes_.leave_nothing_over();
+  patience_ms_ = 1000;
+  start(pb::INPUT_SHARED);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  nodes_.alter(3).slow = true;
+  run_to_commit();
+  EXPECT_EQ(catalog_.declared_lost, std::vector<NodeId>{3});
 }
 
 TEST_F(Recovery, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {

@@ -13,6 +13,7 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
       splitters_(plan.splitters()),
       mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT),
       ranges_(splitters_.size() + 1),
+      accounts_(job, plan),
       queue_(ranges_.size()) {
   for (size_t number = 0; number < ranges_.size(); ++number) {
     total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));

@@ -21,6 +21,9 @@ class Scheduler {
   void advance(const Lineup* lineup);
   // Names the origin that holds up most owners, or kNoNode.
   void note_holdup(NodeId origin);
+  // Stops the attempts that wait for a slow origin, as far and as soon as the fund can pay to repeat them.
+  // Returns false, and does nothing, if it cannot pay for a lineup without that origin.
+  bool do_without(NodeId origin, const Lineup& lineup);
   // Has the pending ranges' slices of these sources fetched ahead.
   void gather(const Lineup& present) { head_start_.advance(present, pending_, queue_, owners()); }
   void free_slot(uint64_t task);
@@ -33,7 +36,6 @@ class Scheduler {
   bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
   uint32_t kept_ranges() const;  // whose winner an earlier leader started
   double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
-  bool could_replace_origin() const { return accounts_.could_replace_origin(open_ranges()); }
   uint32_t races() const { return races_; }
 
  private:
@@ -60,6 +62,14 @@ class Scheduler {
     std::optional<pb::Funds> funds;  // of an attempt
   };
 
+  // A node's attempts that began before a straggler was found.
+  struct HeldUp {
+    std::vector<uint64_t> tasks;
+    uint64_t price_bytes = 0;
+    std::set<NodeId> stragglers;
+    int64_t since_ms = 0;
+  };
+
   size_t open_ranges() const { return ranges_.size() - safe_ranges_; }
   void review(uint32_t number, bool new_world);
   void recover(bool has_lineup);
@@ -75,6 +85,7 @@ class Scheduler {
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const Lineup& lineup);
+  void release_held_up();
   void measure(const Work& work);
   void take_precautions(NodeId node);
 
@@ -86,7 +97,7 @@ class Scheduler {
   OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
-  RangeAccounts accounts_{job_, ranges_.size()};
+  RangeAccounts accounts_;
   size_t unpaid_ranges_ = 0;     // whose work had to wait for the fund in this turn
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
@@ -106,6 +117,7 @@ class Scheduler {
   uint64_t measured_weight_ = 0;
   uint64_t measured_ms_ = 0;
   uint32_t races_ = 0;
+  std::map<NodeId, HeldUp> held_up_;
   NodeId doubted_ = kNoNode;
   int64_t next_race_ms_ = 0;
 };

@@ -1,5 +1,5 @@
-// Work that may prove needless: races, and spares for a node that is not lost yet. It all counts as sorting,
-// and is paid from the job's fund.
+// Work that may prove needless: races, doing without a straggler, and spares for a node that is not lost yet.
+// It all counts as sorting, and is paid from the job's fund.
 #include <algorithm>
 
 #include "exchange/ledger.h"
@@ -39,14 +39,53 @@ void Scheduler::race(const Lineup& lineup) {
     const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
     if (racer == idle.end()) return;
     const std::optional<pb::Funds> funds = accounts_.pay_for_race(number, range.weight, lineup);
-    // A straggler is not waited for, once nothing else can fill the fund.
-    if (!funds && quiet && job_.picker.slow(latest.node)) job_.condemn();
+    if (!funds && job_.picker.slow(latest.node) && job_.out_of_patience(latest.started_ms)) job_.condemn();
     if (!funds) continue;
     ++range.races;
     ++races_;
     start_attempt(number, *racer, lineup, *funds);
     idle.erase(racer);
   }
+}
+
+bool Scheduler::do_without(NodeId origin, const Lineup& lineup) {
+  std::map<NodeId, HeldUp> held_up;
+  for (const auto& [task, work] : work_) {
+    if (!work.funds) continue;
+    HeldUp& held = held_up[work.node];
+    held.tasks.push_back(task);
+    held.price_bytes += work.funds->race() ? 0 : accounts_.ample_bytes(ranges_[work.range].weight, lineup);
+  }
+  uint64_t least_bytes = held_up.empty() ? 0 : UINT64_MAX;
+  for (auto& [node, held] : held_up) {
+    least_bytes = std::min(least_bytes, held.price_bytes);
+    if (held_up_.contains(node)) held.stragglers = held_up_[node].stragglers;
+    held.stragglers.insert(origin);
+    held.since_ms = job_.now_ms;
+  }
+  if (!accounts_.reserve_for_lineup(open_ranges(), least_bytes)) return false;
+  held_up_ = std::move(held_up);
+  return true;
+}
+
+// An attempt that waits has moved little, so most of its reserve is soon back for the next node's.
+void Scheduler::release_held_up() {
+  std::erase_if(held_up_, [&](const auto& entry) {
+    const auto& [node, held] = entry;
+    std::vector<uint32_t> numbers;
+    for (const uint64_t task : held.tasks) {
+      if (const auto found = work_.find(task); found != work_.end()) numbers.push_back(found->second.range);
+    }
+    if (numbers.empty()) return true;
+    if (!accounts_.reserve_for_attempts(numbers, held.price_bytes / held.tasks.size() * numbers.size())) {
+      if (job_.out_of_patience(held.since_ms)) job_.condemn();
+      return false;
+    }
+    job_.commands.push_back({.node = node});
+    job_.commands.back().request.mutable_cancel()->mutable_needing()->Assign(held.stragglers.begin(),
+                                                                             held.stragglers.end());
+    return true;
+  });
 }
 
 void Scheduler::measure(const Work& work) {
@@ -59,6 +98,7 @@ void Scheduler::measure(const Work& work) {
 }
 
 void Scheduler::note_holdup(NodeId origin) {
+  release_held_up();
   const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
   if (silent(doubted_)) return;
   if (job_.world.up(doubted_)) {

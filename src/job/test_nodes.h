@@ -87,6 +87,8 @@ class SimulatedNodes {
     cut_from_[one] = other;
     cut_from_[other] = one;
   }
+  // From now on, a range's keys earn only what it spends.
+  void leave_nothing_over() { thrifty_ = true; }
   void cancel_all(NodeId node) {
     end_tasks(node, Fault::kCancelled, [](const Task&) { return true; });
   }
@@ -264,7 +266,7 @@ class SimulatedNodes {
     *note.mutable_input() = run.input();
     if (run.range() == 0) *note.mutable_read() = run.input().totals();
     note.set_parts(1);
-    note.set_prefix_sum(costs_.split_bytes);
+    note.set_prefix_sum(costs_.split_bytes * (thrifty_ ? 2 : 15) / 15);
     note.set_sort_bytes(costs_.split_bytes / 4);
     if (run.has_spare_target())
       send_spare(run.spare_target(), holding, to_id_set(neighbours(command.node, run)));
@@ -329,6 +331,7 @@ class SimulatedNodes {
   Costs costs_;
   std::vector<Node> nodes_;
   std::map<NodeId, NodeId> cut_from_;
+  bool thrifty_ = false;
   uint64_t last_serial_ = 0;
   // Ten thousand sources are too many to go through for every task.
   std::map<Ids, Ids> lineups_;

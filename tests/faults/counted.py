@@ -59,13 +59,8 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int, kind
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
-        # A straggler may be declared lost, which the checker looks into. A pause or a garbled link is never a reason.
-        given_up = hold_up is slow_link and report["declared_lost"]
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
-        expect(
-            report["crash_free"] or lost_any(bed) or given_up,
-            f"no node was lost, yet it is not crash-free: {sent}",
-        )
+        expect(report["crash_free"] or lost_any(bed), f"no node was lost, yet it is not crash-free: {sent}")
         # These keys do not pack. Those from another node of the owner's machine go into its spare as well.
         copies = report["bytes"]["replication"] / report["input_bytes"]
         expect(copies < 1.05 or not report["crash_free"], f"replication is {copies:.2f} copies of the keys")

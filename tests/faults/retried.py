@@ -18,7 +18,9 @@ from .testbed import Testbed
 DEAD_PATH_S = 4  # for up to 200 nodes
 
 
-def cut_in_mid_job(bed: Testbed, client: Client, keys: tuple[str, int, int], cut_s: int) -> tuple[str, list[int]]:
+def cut_in_mid_job(
+    bed: Testbed, client: Client, keys: tuple[str, int, int], cut_s: int
+) -> tuple[str, list[int]]:
     """Returns the job and the two machines."""
     # The exchange must outlast the cut, or idle nodes would race the ranges that wait.
     for machine in bed.machines:
@@ -80,6 +82,8 @@ def long_cut_while_ranges_wait(bed: Testbed, client: Client) -> None:
     expect_table(client, "t", job)
 
 
-CASES: dict[str, Scenario] = {case.__name__: case for case in (brief_cut_among_many_origins, long_cut_while_ranges_wait)}
+CASES: dict[str, Scenario] = {
+    case.__name__: case for case in (brief_cut_among_many_origins, long_cut_while_ranges_wait)
+}
 # Nodes and machines.
 CLUSTERS = {"brief_cut_among_many_origins": (72, 8), "long_cut_while_ranges_wait": (8, 8)}
