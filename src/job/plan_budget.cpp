@@ -14,9 +14,9 @@ constexpr uint64_t kManifestLineBytes = 64;  // and the range's weight in the pl
 }  // namespace
 
 uint64_t range_cost_bytes(const Lineup& lineup) {
-  constexpr uint64_t kCallsBytes = 1000;
-  constexpr uint64_t kCoveredSourceBytes = 4;
-  return kCallsBytes + (3 * lineup.set.ByteSizeLong()) + (kCoveredSourceBytes * lineup.sources.size());
+  constexpr uint64_t kCallsBytes = 1500;
+  constexpr uint64_t kCoveredSourceBytes = 8;
+  return kCallsBytes + (5 * lineup.set.ByteSizeLong()) + (kCoveredSourceBytes * lineup.sources.size());
 }
 
 PlanBudget::PlanBudget(const Lineup& lineup, ClusterShape cluster)

@@ -44,7 +44,8 @@ class PlanBudget {
   uint64_t bytes_;
 };
 
-// The most that one attempt's command and its two files' notes cost.
+// The most that one attempt's command and its two files' notes cost. A note can come in a receipt and
+// again in an inventory.
 uint64_t range_cost_bytes(const Lineup& lineup);
 
 }  // namespace prefixsort

@@ -141,7 +141,15 @@ TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   note.mutable_first()->set_splitter_lcp(kNumber);
   *note.mutable_last() = note.first();
 
-  // The segment and its spare are each listed, and at last named in an order to delete and in its outcome.
+  pb::Receipt& receipt = *outcome.add_receipts();
+  receipt.set_node(kNumber);
+  receipt.set_incarnation(UINT64_MAX);
+  receipt.set_version(kSize);
+  *receipt.mutable_holding() = holding;
+  *outcome.add_receipts() = receipt;
+
+  // The segment and its spare are each listed as well, and at last named in an order to delete and in its
+  // outcome.
   const uint64_t file_bytes =
       call_cost_bytes(listed.ByteSizeLong()) + (2 * (holding.name().ByteSizeLong() + 2));
   EXPECT_LE(call_cost_bytes(command.ByteSizeLong() + outcome.ByteSizeLong()) + (2 * file_bytes),

@@ -213,6 +213,18 @@ void Roster::take_inventory(NodeId node, const pb::Inventory& inventory) {
   for (const pb::Holding& holding : inventory.added()) holdings_.add(node, holding);
 }
 
+// Only the very next change is taken, so a receipt can never hide a removal or undo one.
+bool Roster::take_receipt(const pb::Receipt& receipt) {
+  if (!world_.up(receipt.node())) return false;
+  Member& member = members_[receipt.node()];
+  if (receipt.incarnation() != member.incarnation) return false;
+  if (receipt.version() <= member.version) return true;
+  if (member.asking || receipt.version() != member.version + 1) return false;
+  member.version = receipt.version();
+  holdings_.add(receipt.node(), receipt.holding());
+  return true;
+}
+
 void Roster::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
   const Done count_down = [left = std::make_shared<size_t>(nodes.size() + 1),
                            done = std::make_shared<Done>(std::move(done))] {
@@ -250,7 +262,9 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
            if (task == 0) return;
            returned();
            Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
-           const auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
+           auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
+           if (!is_range && !reply.error && !reply.body.empty())
+             *range.add_receipts() = parse<pb::Receipt>(reply.body);
            if (!range.error().empty())
              outcome.error.emplace(static_cast<Fault>(range.fault()), range.error());
            if (range.has_culprit()) outcome.culprit = range.culprit();
@@ -259,6 +273,12 @@ void Roster::run(uint64_t job, NodeCommand command, Done returned,
            std::vector<NodeId> involved = {node};
            if (target != kNoNode) involved.push_back(target);
            if (outcome.culprit != kNoNode && outcome.culprit != target) involved.push_back(outcome.culprit);
+           for (const pb::Receipt& receipt : range.receipts()) {
+             if (!take_receipt(receipt)) continue;
+             // The sender of a copy or a spare has changed nothing of its own.
+             std::erase_if(involved, [&](NodeId one) { return !is_range || one == receipt.node(); });
+           }
+           if (involved.empty()) return settled(outcome);
            refresh(involved, charge, [settled, outcome] { settled(outcome); });
          });
 }

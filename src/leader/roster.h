@@ -89,6 +89,8 @@ class Roster {
 
   void ask_inventory(NodeId node);
   void take_inventory(NodeId node, const pb::Inventory& inventory);
+  // False if the node must be asked after all.
+  bool take_receipt(const pb::Receipt& receipt);
   bool pay(Charge charge, uint64_t bytes);
   void call_off_tasks_needing(NodeId node);
   void order_deletion(NodeId node, pb::Request order, Charge charge);

@@ -12,7 +12,7 @@ namespace {
 constexpr NodeId kNodes = 4;
 constexpr int64_t kStartMs = 1'000'000;
 
-// Node 0 leads, after node 3. The nodes answer everything at once, except orders to copy.
+// Node 0 leads, after node 3. The nodes answer everything at once, except copies and ranges.
 class RosterTest : public testing::Test {
  protected:
   RosterTest() {
@@ -32,7 +32,8 @@ class RosterTest : public testing::Test {
     const auto request = parse<pb::Request>(call->body);
     const std::lock_guard lock(mutex_);
     charges_[request.body_case()] = call->charge;
-    if (request.has_copy_file()) return unanswered_.push_back(call);
+    if (request.has_get_inventory()) ++inventories_;
+    if (request.has_copy_file() || request.has_run_range()) return unanswered_.push_back(call);
     pb::Inventory inventory;
     inventory.set_version(1);
     call->answer(inventory.SerializeAsString());
@@ -57,7 +58,33 @@ class RosterTest : public testing::Test {
     }
   }
 
+  static pb::Receipt receipt(NodeId node, pb::Kind kind, uint64_t version) {
+    pb::Receipt made;
+    made.set_node(node);
+    made.set_incarnation(test_options(node, false).self.incarnation);
+    made.set_version(version);
+    *made.mutable_holding()->mutable_name() = file_name(7, kind, 1);
+    return made;
+  }
+
+  // Node 1 finishes a range, with its spare on node 2. Returns how many inventories that took.
+  unsigned finish_range(const pb::Receipt& spare) {
+    NodeCommand command{.task = 1, .node = 1, .target = 2};
+    command.request.mutable_run_range();
+    const unsigned before = inventories_;
+    bool settled = false;
+    roster_->run(7, command, [] {}, [&](const Outcome&) { settled = true; });
+    EXPECT_TRUE(soon([&] { return !unanswered_.empty(); }));
+    pb::RangeOutcome outcome;
+    *outcome.add_receipts() = spare;
+    *outcome.add_receipts() = receipt(1, pb::KIND_SEGMENT, 2);
+    std::exchange(unanswered_, {}).at(0)->answer(outcome.SerializeAsString());
+    EXPECT_TRUE(soon([&] { return settled; }));
+    return inventories_ - before;
+  }
+
   std::mutex mutex_;
+  std::atomic<unsigned> inventories_ = 0;
   std::map<int, Charge> charges_;  // of the last request of each kind
   std::vector<std::shared_ptr<Incoming>> unanswered_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
@@ -82,6 +109,28 @@ TEST_F(RosterTest, OneLateNodeIsNoSignOfTheLeadersOwnLink) {
   EXPECT_TRUE(roster_->hears_most_late(now_ms_));
   pass(2500, {0, 1, 2, 3});
   EXPECT_FALSE(roster_->hears_most_late(now_ms_));
+}
+
+TEST_F(RosterTest, ReceiptsStandInForInventories) {
+  pass(100, {0, 1, 2, 3});
+  EXPECT_EQ(finish_range(receipt(2, pb::KIND_SPARE, 2)), 0U);
+  EXPECT_EQ(roster_->holdings().files_on(1), 1U);
+  EXPECT_EQ(roster_->holdings().files_on(2), 1U);
+}
+
+TEST_F(RosterTest, AReceiptAfterAGapOrFromAnotherLifeIsNotBelieved) {
+  pass(100, {0, 1, 2, 3});
+  EXPECT_EQ(finish_range(receipt(2, pb::KIND_SPARE, 3)), 1U);
+  pb::Receipt stale = receipt(2, pb::KIND_SPARE, 2);
+  stale.set_incarnation(stale.incarnation() + 1);
+  EXPECT_EQ(finish_range(stale), 1U);
+  EXPECT_EQ(roster_->holdings().files_on(2), 0U);
+}
+
+TEST_F(RosterTest, ALateReceiptDoesNotBringBackAFileThatIsGone) {
+  pass(100, {0, 1, 2, 3});
+  EXPECT_EQ(finish_range(receipt(2, pb::KIND_SPARE, 1)), 0U);
+  EXPECT_EQ(roster_->holdings().files_on(2), 0U);
 }
 
 TEST_F(RosterTest, CallingOffACopyCountsAsTheCopyDoes) {

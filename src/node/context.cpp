@@ -24,4 +24,11 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                    },
                .dead_path_ms = silence_limit_ms(file.nodes.size())}) {}
 
+pb::Receipt NodeContext::receipt(const pb::FileName& file) const {
+  pb::Receipt receipt = store.receipt(file);
+  receipt.set_node(self.node);
+  receipt.set_incarnation(self.incarnation);
+  return receipt;
+}
+
 }  // namespace prefixsort

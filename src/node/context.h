@@ -30,6 +30,8 @@ struct NodeContext {
     return plans.get(job, plan_epoch, {self.node, commander, cluster.get()->nodes.size()});
   }
 
+  pb::Receipt receipt(const pb::FileName& file) const;
+
   ClusterWatch cluster;
   const Peer self;
   const std::string name;

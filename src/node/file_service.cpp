@@ -41,24 +41,36 @@ pb::Written write_upload(NodeContext& node, const pb::WriteFile& request) {
   return written;
 }
 
-void seal_upload(NodeContext& node, const pb::SealFile& request) {
+pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
   node.restorer.close(request.upload());
   const Draft draft(upload_path(node, request.upload()));
   File file = File::open(draft.path());
   if (file.size() != request.bytes()) fail(Fault::kCorrupt, "{} arrived cut short", draft.path().string());
   if (request.name().kind() == pb::KIND_SOURCE) fail(Fault::kUsage, "a source cannot be uploaded");
-  if (request.has_parcel()) return store_parcel(node, KeyFile(std::move(file)), request);
-  file.start_sync();
-  check_file(std::move(file), request.name().kind());
-  node.store.publish(draft.path(), request.name());
+  if (request.has_parcel()) {
+    store_parcel(node, KeyFile(std::move(file)), request);
+  } else {
+    file.start_sync();
+    check_file(std::move(file), request.name().kind());
+    node.store.publish(draft.path(), request.name());
+  }
+  pb::Receipt receipt = node.receipt(request.name());
+  receipt.mutable_holding()->clear_segment();
+  receipt.mutable_holding()->clear_covers();
+  return receipt;
 }
 
-void copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
+pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
+                             const Task& task) {
   const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
+  const pb::Holding holding = node.store.holding(command.name());
   const auto check = [&] { task.check(command.target()); };
   CopyRepacker repacker(node, command, charge, check);
   try {
-    send_file(node.network, file, command.target(), command.name(), charge, check, nullptr, &repacker);
+    pb::Receipt receipt =
+        send_file(node.network, file, command.target(), command.name(), charge, check, nullptr, &repacker);
+    *receipt.mutable_holding() = holding;
+    return receipt;
   } catch (const Error& error) {
     // The target checks what it gets, so the damage may be here.
     if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());

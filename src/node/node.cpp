@@ -118,7 +118,7 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kSealFile:
       uploads_.forget(request->seal_file().upload());
-      answer_on(syncing_, call, [=, this] { seal_upload(context_, request->seal_file()); });
+      answer_on(syncing_, call, [=, this] { return seal_upload(context_, request->seal_file()); });
       return true;
     case pb::Request::kGetPlan:
       answer_on(planning_, call,
@@ -173,17 +173,17 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       return true;
     case pb::Request::kProtect:
       answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
-        protect_range(context_, charge, request->protect(), *task);
+        return protect_range(context_, charge, request->protect(), *task);
       });
       return true;
     case pb::Request::kCopyFile:
       answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
-        copy_stored_file(context_, charge, request->copy_file(), *task);
+        return copy_stored_file(context_, charge, request->copy_file(), *task);
       });
       return true;
     case pb::Request::kRebuild:
       answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
-        rebuild_segment(context_, charge, request->rebuild(), *task);
+        return rebuild_segment(context_, charge, request->rebuild(), *task);
       });
       return true;
     case pb::Request::kCancel:

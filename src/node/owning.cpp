@@ -24,7 +24,7 @@ Codec spare_codec(const Packing& packing) {
   return packing.tails ? Codec::kLight : Codec::kSmall;
 }
 
-// Notes in `outcome` whom it had trouble with.
+// Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
                Purse& purse, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
@@ -81,8 +81,8 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 
   try {
     if (command.has_spare_target()) {
-      send_spare(node, spare, command.attempt(), command.spare_target(), job, purse, task,
-                 parcel ? &*parcel : nullptr);
+      *outcome.add_receipts() = send_spare(node, spare, command.attempt(), command.spare_target(), job, purse,
+                                           task, parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a spare, and name another holder.
@@ -90,7 +90,9 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     if (error.fault() != Fault::kCancelled) outcome.add_troubled(command.spare_target());
   }
   task.check();
-  node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
+  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  node.store.publish(segment.path(), name);
+  *outcome.add_receipts() = node.receipt(name);
 }
 
 }  // namespace

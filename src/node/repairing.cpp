@@ -23,19 +23,25 @@ void pack_draft(NodeContext& node, uint64_t job, const Draft& spare, const pb::P
               {node.tapes, packing.tails.get(), packing.fold_cdx}, File::create(out.path()));
 }
 
+pb::Receipt with_note(const Draft& spare, pb::Receipt receipt) {
+  receipt.mutable_holding()->MergeFrom(read_note(KeyFile(File::open(spare.path()))));
+  return receipt;
+}
+
 }  // namespace
 
-void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
-                Purse& purse, const Task& task, const pb::Parcel* parcel) {
+pb::Receipt send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
+                       Purse& purse, const Task& task, const pb::Parcel* parcel) {
   const Draft packed(node.store.draft_path());
   if (parcel != nullptr) pack_draft(node, job, spare, *parcel, packed);
   const File file = File::open((parcel != nullptr ? packed : spare).path());
   const Charge charge{job, purse.pay_for_spare(file.size())};
-  send_file(
-      node.network, file, target, new_spare_name(job, attempt), charge, [&] { task.check(target); }, parcel);
+  const auto check = [&] { task.check(target); };
+  return with_note(
+      spare, send_file(node.network, file, target, new_spare_name(job, attempt), charge, check, parcel));
 }
 
-void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
+pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
   task.check(command.target());
   const auto name = file_name(charge.job, pb::KIND_SEGMENT, command.attempt());
   const Draft spare(node.store.draft_path());
@@ -50,9 +56,10 @@ void protect_range(NodeContext& node, Charge charge, const pb::Protect& command,
   if (command.cap_bytes() != 0 && parcel.size() > command.cap_bytes()) {
     fail(Fault::kCancelled, "the spare would cost more sorting bytes than the job can spare");
   }
-  send_file(
-      node.network, parcel, command.target(), new_spare_name(charge.job, command.attempt()), charge,
-      [&] { task.check(command.target()); }, &command.parcel());
+  const auto check = [&] { task.check(command.target()); };
+  return with_note(
+      spare, send_file(node.network, parcel, command.target(), new_spare_name(charge.job, command.attempt()),
+                       charge, check, &command.parcel()));
 }
 
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {
@@ -70,7 +77,7 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
   node.store.publish(spare.path(), name);
 }
 
-void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
+pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
   task.check();
   const uint64_t job = charge.job;
   std::vector<std::unique_ptr<KeyFile>> files;
@@ -98,7 +105,9 @@ void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& comman
                                                       .check = [&] { task.check(); }});
   rebuild_range(spares, channel, node.tapes, writer);
   writer.finish(original);
-  node.store.publish(segment.path(), file_name(job, pb::KIND_SEGMENT, command.attempt()));
+  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  node.store.publish(segment.path(), name);
+  return node.receipt(name);
 }
 
 }  // namespace prefixsort

@@ -6,14 +6,14 @@
 namespace prefixsort {
 
 // Packs it as `parcel` first, if that is given.
-void send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
-                Purse& purse, const Task& task, const pb::Parcel* parcel);
+pb::Receipt send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
+                       Purse& purse, const Task& task, const pb::Parcel* parcel);
 
 // Sends another spare of a segment, for sources that no longer count as a second copy.
-void protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
+pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
 // The other end of that.
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request);
 
-void rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task);
+pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task);
 
 }  // namespace prefixsort

@@ -168,12 +168,19 @@ void Store::sync_source(const pb::FileName& name) {
   }
 }
 
-pb::Holding Store::holding(const pb::FileName& name) const {
+pb::Receipt Store::receipt(const pb::FileName& name) const {
   const Path path = path_of(name);
   const std::lock_guard lock(mutex_);
   const auto found = files_.find(to_key(name));
   if (found == files_.end()) fail(Fault::kMissing, "there is no {}", path.string());
-  return found->second.holding;
+  pb::Receipt receipt;
+  receipt.set_version(found->second.version);
+  *receipt.mutable_holding() = found->second.holding;
+  return receipt;
+}
+
+pb::Holding Store::holding(const pb::FileName& name) const {
+  return std::move(*receipt(name).mutable_holding());
 }
 
 File Store::open(const pb::FileName& name) const { return File::open(path_of(holding(name).name())); }

@@ -53,6 +53,7 @@ class Store {
   void sync_source(const pb::FileName& name);
 
   // These throw kMissing.
+  pb::Receipt receipt(const pb::FileName& name) const;  // without the node
   pb::Holding holding(const pb::FileName& name) const;
   File open(const pb::FileName& name) const;
   SourceRuns open_runs(const pb::FileName& source) const;

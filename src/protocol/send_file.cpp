@@ -41,7 +41,7 @@ class Upload {
     calls_.start(0, target_, request, {charge_});
   }
 
-  void seal(const pb::FileName& name, const pb::Parcel* parcel) {
+  pb::Receipt seal(const pb::FileName& name, const pb::Parcel* parcel) {
     pb::Request request;
     pb::SealFile& seal = *request.mutable_seal_file();
     seal.set_upload(id_);
@@ -49,7 +49,7 @@ class Upload {
     seal.set_bytes(size_);
     if (parcel != nullptr) *seal.mutable_parcel() = *parcel;
     calls_.start(0, target_, request, {charge_});
-    calls_.next_success();
+    return parse<pb::Receipt>(calls_.next_success().reply.body);
   }
 
  private:
@@ -121,8 +121,9 @@ class Upload {
 
 }  // namespace
 
-void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
-               const std::function<void()>& check, const pb::Parcel* parcel, Repacker* repacker) {
+pb::Receipt send_file(Network& network, const File& file, NodeId target, const pb::FileName& name,
+                      Charge charge, const std::function<void()>& check, const pb::Parcel* parcel,
+                      Repacker* repacker) {
   Upload upload(network, file, target, charge, check, repacker);
   try {
     upload.send_pages();
@@ -130,7 +131,7 @@ void send_file(Network& network, const File& file, NodeId target, const pb::File
     upload.give_up();
     throw;
   }
-  upload.seal(name, parcel);
+  return upload.seal(name, parcel);
 }
 
 }  // namespace prefixsort

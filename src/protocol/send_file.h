@@ -25,9 +25,9 @@ class Repacker {
 };
 
 // Copies a file to a node, and returns once it is checked and durable there under `name`.
-// `check` is called often, and may throw to stop.
-void send_file(Network& network, const File& file, NodeId target, const pb::FileName& name, Charge charge,
-               const std::function<void()>& check, const pb::Parcel* parcel = nullptr,
-               Repacker* repacker = nullptr);
+// The receipt lacks the file's note, which the sender has. `check` is called often, and may throw to stop.
+pb::Receipt send_file(Network& network, const File& file, NodeId target, const pb::FileName& name,
+                      Charge charge, const std::function<void()>& check, const pb::Parcel* parcel = nullptr,
+                      Repacker* repacker = nullptr);
 
 }  // namespace prefixsort
