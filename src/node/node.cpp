@@ -40,8 +40,9 @@ Node::Node(const ClusterFile& cluster, NodeId id)
                   constexpr int64_t kTimeoutMs = 10'000;
                   pb::Request request;
                   request.set_catalog(std::move(body));
-                  context_.network.call(peer, request.SerializeAsString(), {charge, kTimeoutMs},
-                                        std::move(done));
+                  // Behind a range's keys, an answer can take longer than the leader waits for its keepers.
+                  context_.network.call(peer, request.SerializeAsString(),
+                                        {charge, kTimeoutMs, Lane::kControl}, std::move(done));
                 }}) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
