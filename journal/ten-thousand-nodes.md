@@ -47,7 +47,7 @@ The rest is **on paper**, from the constants in the code.
 - **A second failure before the mirror is done** makes nearly every unmirrored range unreadable, unless the first
   has been repaired by then. This, not the leader, is the real limit. Such a cluster needs lineups
   confined to groups of machines, which means two levels and a second trip for the keys.
-- **Noticing.** Heartbeats slow to one in 20 s, so a silent node is declared lost only after 82 s, and it holds
+- **Noticing.** Heartbeats slow to one in 50 s, so a silent node is declared lost only after 112 s, and it holds
   up every range meanwhile. A node that refuses connections is noticed at once.
 
 ## The same simulation as a test
