@@ -94,6 +94,7 @@ void JobMachine::find_straggler() {
   const bool paid = scheduler_->do_without(named, *current);
   if (!paid && !job_.out_of_patience(suspect_since_ms_)) return;
   job_.picker.note_slow(named);
+  sourcing_.look_again();
   job_.fund.note_straggler(named);
   stragglers_.push_back(named);
   if (!paid) job_.condemn();

@@ -31,6 +31,8 @@ class Sourcing {
 
   // `wanted` is whether any range still needs a lineup.
   void advance(bool wanted);
+  // For a change that no version shows.
+  void look_again() { next_look_ms_ = 0; }
   // Returns false if the task is not one of its own.
   bool settle(const Outcome& outcome);
 
