@@ -65,6 +65,7 @@ void Roster::expire(int64_t now_ms) {
     if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }
+  if (now_ms >= next_announcement_ms_) announce_losses();
   // One absent machine is to be expected: it is why there is a new leader.
   const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;
   complete_ = absent_machines.empty();
@@ -104,13 +105,17 @@ void Roster::lose(NodeId node, std::string_view why) {
   ++losses_;
   complete_ = false;
   last_loss_ms_ = steady_ms();
-  call_off_tasks_needing(node);
+  unannounced_.push_back(node);
+  if (expired_ms_ >= next_announcement_ms_) announce_losses();
 }
 
-// Tasks that wait for a paused node would otherwise wait for ever.
-void Roster::call_off_tasks_needing(NodeId node) {
+// Tasks that wait for a paused node would otherwise wait for ever. This calls every busy node, so losses
+// that come close together share a round.
+void Roster::announce_losses() {
+  if (unannounced_.empty()) return;
+  next_announcement_ms_ = expired_ms_ + static_cast<int64_t>(members_.size());
   pb::Request request;
-  request.mutable_cancel()->add_needing(node);
+  for (const NodeId node : std::exchange(unannounced_, {})) request.mutable_cancel()->add_needing(node);
   for (const NodeId other : nodes_up()) {
     for (const auto& [payer, count] : members_[other].tasks)
       insist(other, request, {payer.first, payer.second}, [](const Reply&) {});
@@ -202,6 +207,8 @@ void Roster::ask_inventory(NodeId node) {
 void Roster::take_inventory(NodeId node, const pb::Inventory& inventory) {
   Member& member = members_[node];
   if (member.version == 0) {
+    // Later, that would stop tasks which count on its return.
+    if (std::ranges::count(unannounced_, node) > 0) announce_losses();
     holdings_.clear(node);
     member.fence = inventory.fence();
     member.started_ms = steady_ms() - static_cast<int64_t>(inventory.uptime_ms());

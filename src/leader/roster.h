@@ -92,7 +92,7 @@ class Roster {
   // False if the node must be asked after all.
   bool take_receipt(const pb::Receipt& receipt);
   bool pay(Charge charge, uint64_t bytes);
-  void call_off_tasks_needing(NodeId node);
+  void announce_losses();
   void order_deletion(NodeId node, pb::Request order, Charge charge);
 
   Network& network_;
@@ -113,6 +113,8 @@ class Roster {
   Ids open_jobs_;
   uint64_t losses_ = 0;
   int64_t last_loss_ms_;
+  std::vector<NodeId> unannounced_;  // lost
+  int64_t next_announcement_ms_ = 0;
 };
 
 }  // namespace prefixsort

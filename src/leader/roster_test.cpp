@@ -32,6 +32,8 @@ class RosterTest : public testing::Test {
     const auto request = parse<pb::Request>(call->body);
     const std::lock_guard lock(mutex_);
     charges_[request.body_case()] = call->charge;
+    if (request.has_cancel())
+      cancels_.emplace_back(request.cancel().needing().begin(), request.cancel().needing().end());
     if (request.has_get_inventory()) ++inventories_;
     if (request.has_copy_file() || request.has_run_range()) return unanswered_.push_back(call);
     pb::Inventory inventory;
@@ -84,6 +86,7 @@ class RosterTest : public testing::Test {
   }
 
   std::mutex mutex_;
+  std::vector<Ids> cancels_;  // the nodes that each names
   std::atomic<unsigned> inventories_ = 0;
   std::map<int, Charge> charges_;  // of the last request of each kind
   std::vector<std::shared_ptr<Incoming>> unanswered_;
@@ -131,6 +134,17 @@ TEST_F(RosterTest, ALateReceiptDoesNotBringBackAFileThatIsGone) {
   pass(100, {0, 1, 2, 3});
   EXPECT_EQ(finish_range(receipt(2, pb::KIND_SPARE, 1)), 0U);
   EXPECT_EQ(roster_->holdings().files_on(2), 0U);
+}
+
+TEST_F(RosterTest, LossesThatComeTogetherAreAnnouncedTogether) {
+  pass(100, {0, 1, 2, 3});
+  NodeCommand range{.task = 1, .node = 0};
+  range.request.mutable_run_range();
+  roster_->run(7, range, [] {}, [](const Outcome&) {});
+  for (const NodeId node : {1, 2, 3}) roster_->lose(node, "its machine has failed");
+  pass(100, {0});
+  ASSERT_TRUE(soon([&] { return cancels_.size() >= 2; }));
+  EXPECT_EQ(cancels_, (std::vector<Ids>{{1}, {2, 3}}));
 }
 
 TEST_F(RosterTest, CallingOffACopyCountsAsTheCopyDoes) {
