@@ -67,6 +67,7 @@ void OwnerPace::note_end(NodeId node, uint64_t weight) {
 void OwnerPace::note_finish(NodeId node, uint64_t weight) {
   owners_[node].finished_weight += weight;
   finished_weight_ += weight;
+  ++finished_ranges_;
 }
 
 int64_t OwnerPace::calm_periods(NodeId node) const {
@@ -86,7 +87,10 @@ bool OwnerPace::may_own(NodeId node, unsigned load, uint64_t weight) const {
 }
 
 bool OwnerPace::lags(NodeId node) const {
-  return calm_periods(node) == 0 || 2 * owners_[node].finished_weight * owners_.size() < finished_weight_;
+  if (calm_periods(node) == 0) return true;
+  // Until there is a finished range for each node, having none is no sign of anything.
+  return finished_ranges_ >= owners_.size() &&
+         2 * owners_[node].finished_weight * owners_.size() < finished_weight_;
 }
 
 }  // namespace prefixsort

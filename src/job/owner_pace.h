@@ -39,6 +39,7 @@ class OwnerPace {
   std::vector<Owner> owners_;
   int64_t next_survey_ms_ = 0;
   size_t open_ranges_ = 0;
+  size_t finished_ranges_ = 0;
   uint64_t finished_weight_ = 0;
   uint64_t unsafe_weight_ = 0;
   bool ending_ = false;

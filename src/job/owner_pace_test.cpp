@@ -57,6 +57,16 @@ TEST_F(Pace, ASlowSorterSitsOutTheFirstRanges) {
   EXPECT_EQ(slots(9), 5);
 }
 
+TEST_F(Pace, WithFewerRangesThanNodesTheFirstToFinishMakesNobodyALaggard) {
+  pass_ms(0);
+  for (const NodeId node : {0, 1, 2}) pace_.note_start(node, 300);
+  pace_.note_end(0, 300);
+  pace_.note_finish(0, 300);
+  pass_ms(1000, 700);
+  EXPECT_FALSE(pace_.lags(1));
+  EXPECT_FALSE(pace_.lags(9));
+}
+
 TEST_F(Pace, ASlowOwnerGetsNoRangeThatWouldOutlastTheRest) {
   pass_ms(0);
   for (NodeId node = 0; node < kNodes; ++node) {
