@@ -46,6 +46,7 @@ class Round {
   void add(const pb::Counts& counts) {
     add_senders(senders_, counts);
     *counts_.emplace_back().mutable_own() = counts.own();
+    counts_.back().set_inventory_version(counts.inventory_version());
   }
 
   std::vector<pb::Counts> take() {

@@ -193,7 +193,7 @@ void JobRun::confirm() {
   phase_ = Phase::kConfirming;
   collect_counts(office_, record_, charge(), false, [self = shared_from_this()](const auto& round) {
     merge_counts(self->report_, round);
-    self->office_.roster.refresh(self->office_.roster.nodes_up(), self->charge(), [self] {
+    self->office_.roster.refresh(self->office_.roster.nodes_in_doubt(round), self->charge(), [self] {
       if (self->phase_ != Phase::kConfirming) return;
       self->phase_ = Phase::kConfirmed;
       self->advance(steady_ms());

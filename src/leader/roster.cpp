@@ -130,6 +130,18 @@ std::vector<NodeId> Roster::nodes_up() const {
   return nodes;
 }
 
+std::vector<NodeId> Roster::nodes_in_doubt(const std::vector<pb::Counts>& round) const {
+  std::set<NodeId> current;
+  for (const pb::Counts& counts : round) {
+    const Member& member = members_.at(counts.own().node());
+    if (counts.own().incarnation() == member.incarnation && counts.inventory_version() == member.version)
+      current.insert(counts.own().node());
+  }
+  std::vector<NodeId> nodes = nodes_up();
+  std::erase_if(nodes, [&](NodeId node) { return current.contains(node); });
+  return nodes;
+}
+
 Ids Roster::lost_within(int64_t age_ms) const {
   Ids nodes;
   for (NodeId node = 0; node < members_.size(); ++node) {

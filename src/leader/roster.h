@@ -54,6 +54,8 @@ class Roster {
   // Learns what has changed on these nodes. One that does not answer is declared lost.
   void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done);
   std::vector<NodeId> nodes_up() const;
+  // Those that are up, but for the ones whose counts show that they hold just what they have listed.
+  std::vector<NodeId> nodes_in_doubt(const std::vector<pb::Counts>& round) const;
   // `returned` is called as the node answers, and `settled` once its effects are in the holdings.
   void run(uint64_t job, NodeCommand command, Done returned, std::function<void(const Outcome&)> settled);
   // Forgets the files at once, so that nothing counts on them, and has them deleted.

@@ -136,6 +136,18 @@ TEST_F(RosterTest, ALateReceiptDoesNotBringBackAFileThatIsGone) {
   EXPECT_EQ(roster_->holdings().files_on(2), 0U);
 }
 
+TEST_F(RosterTest, OnlyCountsOfTheSameLifeAndVersionVouchForANode) {
+  pass(100, {0, 1, 2, 3});
+  std::vector<pb::Counts> round(3);
+  for (NodeId node = 0; node < round.size(); ++node) {
+    round[node].mutable_own()->set_node(node);
+    round[node].mutable_own()->set_incarnation(test_options(node, false).self.incarnation +
+                                               (node == 1 ? 1 : 0));
+    round[node].set_inventory_version(node == 2 ? 2 : 1);
+  }
+  EXPECT_EQ(roster_->nodes_in_doubt(round), (std::vector<NodeId>{1, 2, 3}));
+}
+
 TEST_F(RosterTest, LossesThatComeTogetherAreAnnouncedTogether) {
   pass(100, {0, 1, 2, 3});
   NodeCommand range{.task = 1, .node = 0};

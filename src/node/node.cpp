@@ -200,7 +200,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           slices_.close_job(get.job());
           files_.post([] { ::malloc_trim(0); });
         }
-        return context_.accounts.counts(get);
+        pb::Counts counts = context_.accounts.counts(get);
+        counts.set_inventory_version(context_.store.version());
+        return counts;
       });
       return true;
     case pb::Request::kDeleteFiles:
