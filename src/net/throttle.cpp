@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -29,8 +30,13 @@ size_t Throttle::room(int socket) const {
 void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
   const int64_t now_ms = steady_ms();
   if (flights_.empty() && waiting_.empty()) moved_ms_ = looked_ms_ = now_ms;
-  const Flight fresh{.delivery = {.round_trip_ms = round_trip_ms}, .moved_ms = now_ms};
-  flights_.try_emplace(socket, fresh).first->second.bytes += bytes;
+  const Flight fresh{.delivery = {.round_trip_ms = round_trip_ms},
+                     .moved_ms = now_ms,
+                     .timed_ms = now_ms,
+                     .timed_bytes = bytes};
+  Flight& flight = flights_.try_emplace(socket, fresh).first->second;
+  flight.bytes += bytes;
+  flight.written_ms = now_ms;
   room_ -= std::min(room_, bytes);
   plan_look();
 }
@@ -80,20 +86,28 @@ void Throttle::look() {
   if (!waiting_.empty() || !flights_.empty()) plan_look();
 }
 
-// A peer that is cut off or paused must not hold up the others. It gets no more, and its bytes take no room.
+// A peer that is cut off, paused or slow must not hold up the others. It gets no more for now, and its bytes
+// take no room. Bytes that later ones have overtaken do not wait for this link, so they say nothing about it.
 void Throttle::follow(int socket, Flight& flight, int64_t now_ms) {
   const uint64_t left_bytes = bytes_under_way(socket);
+  const bool overtaken =
+      passed_ms_ - flight.timed_ms > SendWindow::kQueueMs + (2 * flight.delivery.round_trip_ms);
   // A late look may mean that this process stood still.
   flight.delivery.waited_byte_ms +=
       left_bytes * static_cast<uint64_t>(std::min(now_ms - looked_ms_, 2 * kLookEveryMs));
   if (left_bytes < flight.bytes) {
     flight.delivery.bytes = flight.bytes - left_bytes;
-    window_.note(flight.delivery, now_ms);
+    if (!overtaken) window_.note(flight.delivery, now_ms);
+    flight.timed_bytes -= std::min(flight.timed_bytes, flight.delivery.bytes);
     flight.delivery.waited_byte_ms = 0;
     moved_ms_ = flight.moved_ms = now_ms;
   }
   flight.bytes = left_bytes;
-  flight.stuck = now_ms - flight.moved_ms > 4 * SendWindow::kQueueMs;
+  if (flight.timed_bytes == 0) {
+    passed_ms_ = std::max(passed_ms_, std::exchange(flight.timed_ms, flight.written_ms));
+    flight.timed_bytes = left_bytes;
+  }
+  flight.stuck = overtaken || now_ms - flight.moved_ms > 4 * SendWindow::kQueueMs;
 }
 
 }  // namespace prefixsort

@@ -31,6 +31,10 @@ class Throttle {
     uint64_t bytes = 0;
     SendWindow::Delivery delivery;  // so far
     int64_t moved_ms = 0;
+    int64_t written_ms = 0;  // of its latest write
+    // One write at a time is timed: when it was made, and how much must still arrive.
+    int64_t timed_ms = 0;
+    uint64_t timed_bytes = 0;
     bool stuck = false;
   };
 
@@ -45,7 +49,8 @@ class Throttle {
   boost::asio::steady_timer timer_;
   int64_t looked_ms_ = 0;
   int64_t next_look_ms_ = INT64_MAX;
-  int64_t moved_ms_ = 0;  // when any flight last did
+  int64_t moved_ms_ = 0;   // when any flight last did
+  int64_t passed_ms_ = 0;  // of the latest timed write that has arrived
 };
 
 }  // namespace prefixsort
