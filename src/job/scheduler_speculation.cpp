@@ -81,6 +81,10 @@ void Scheduler::release_held_up() {
       if (job_.out_of_patience(held.since_ms)) job_.condemn();
       return false;
     }
+    // A straggler's own ranges may no longer need its keys.
+    for (const uint64_t task : held.stragglers.contains(node) ? held.tasks : Ids()) {
+      if (const auto found = work_.find(task); found != work_.end()) call_off(found->second);
+    }
     job_.commands.push_back({.node = node});
     job_.commands.back().request.mutable_cancel()->mutable_needing()->Assign(held.stragglers.begin(),
                                                                              held.stragglers.end());
