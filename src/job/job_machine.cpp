@@ -81,17 +81,19 @@ void JobMachine::find_straggler() {
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;
+  size_t its_splits = 0;
   for (const uint64_t source : current->sources) {
     const auto note = job_.files.sources.find(source);
-    if (origin_of(source) == named && note != job_.files.sources.end())
-      its_bytes += note->second.front_coded_bytes();
+    if (origin_of(source) != named || note == job_.files.sources.end()) continue;
+    its_bytes += note->second.front_coded_bytes();
+    its_splits += to_ids(note->second.splits()).size();
   }
   if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
       !sourcing_.can_do_without(named)) {
     return;
   }
   // The bound comes before speed: while the fund cannot pay, the job goes at the straggler's pace.
-  const bool paid = scheduler_->do_without(named, *current);
+  const bool paid = scheduler_->do_without(named, std::min(its_splits, nodes), *current);
   if (!paid && !job_.out_of_patience(suspect_since_ms_)) return;
   job_.picker.note_slow(named);
   sourcing_.look_again();

@@ -163,8 +163,8 @@ bool RangeAccounts::reserve(uint64_t bytes, uint64_t also_bytes) {
   return job_.crashed || (bytes + also_bytes + sorts_bytes <= job_.fund.bytes() && job_.pay(bytes));
 }
 
-bool RangeAccounts::reserve_for_lineup(size_t open_ranges, uint64_t also_bytes) {
-  const uint64_t price_bytes = job_.world.nodes.size() * source_price_bytes(open_ranges);
+bool RangeAccounts::reserve_for_lineup(size_t new_sources, size_t open_ranges, uint64_t also_bytes) {
+  const uint64_t price_bytes = new_sources * source_price_bytes(open_ranges);
   if (!reserve(price_bytes, also_bytes)) return false;
   lineup_reserve_bytes_ += price_bytes;
   return true;

@@ -37,9 +37,8 @@ class RangeAccounts {
   bool pay_for_rebuild(const pb::SegmentNote& note);
 
   // Before the job chooses to do work again, these set its likely price aside, so that the choice cannot end
-  // in a loss. The first is for sorting one origin's input on all other nodes, and fails unless `also_bytes`
-  // are left.
-  bool reserve_for_lineup(size_t open_ranges, uint64_t also_bytes);
+  // in a loss. The first fails unless `also_bytes` are left.
+  bool reserve_for_lineup(size_t new_sources, size_t open_ranges, uint64_t also_bytes);
   bool reserve_for_attempts(const std::vector<uint32_t>& ranges, uint64_t bytes);
   // Twice what an attempt usually moves.
   uint64_t ample_bytes(uint64_t weight, const Lineup& lineup) const;

@@ -23,7 +23,7 @@ class Scheduler {
   void note_holdup(NodeId origin);
   // Stops the attempts that wait for a slow origin, as far and as soon as the fund can pay to repeat them.
   // Returns false, and does nothing, if it cannot pay for a lineup without that origin.
-  bool do_without(NodeId origin, const Lineup& lineup);
+  bool do_without(NodeId origin, size_t new_sources, const Lineup& lineup);
   // Has the pending ranges' slices of these sources fetched ahead.
   void gather(const Lineup& present) { head_start_.advance(present, pending_, queue_, owners()); }
   void free_slot(uint64_t task);

@@ -48,7 +48,7 @@ void Scheduler::race(const Lineup& lineup) {
   }
 }
 
-bool Scheduler::do_without(NodeId origin, const Lineup& lineup) {
+bool Scheduler::do_without(NodeId origin, size_t new_sources, const Lineup& lineup) {
   std::map<NodeId, HeldUp> held_up;
   for (const auto& [task, work] : work_) {
     if (!work.funds) continue;
@@ -63,7 +63,7 @@ bool Scheduler::do_without(NodeId origin, const Lineup& lineup) {
     held.stragglers.insert(origin);
     held.since_ms = job_.now_ms;
   }
-  if (!accounts_.reserve_for_lineup(open_ranges(), least_bytes)) return false;
+  if (!accounts_.reserve_for_lineup(new_sources, open_ranges(), least_bytes)) return false;
   held_up_ = std::move(held_up);
   return true;
 }
