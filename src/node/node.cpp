@@ -63,8 +63,18 @@ void Node::run() {
     slices_.close_idle();
     context_.restorer.close_idle();
     uploads_.sweep();
+    give_back_memory();
     scrubber.step();
   });
+}
+
+// This locks the heap for a while, so it waits until the job's client has its report.
+void Node::give_back_memory() {
+  constexpr int64_t kDelayMs = 200;
+  int64_t ended_ms = job_ended_ms_;
+  if (ended_ms == 0 || steady_ms() - ended_ms < kDelayMs) return;
+  job_ended_ms_.compare_exchange_strong(ended_ms, 0);
+  ::malloc_trim(0);
 }
 
 template <typename Work>
@@ -198,7 +208,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.plans.forget(get.job());
           context_.gathered.forget(get.job());
           slices_.close_job(get.job());
-          files_.post([] { ::malloc_trim(0); });
+          job_ended_ms_ = steady_ms();
         }
         pb::Counts counts = context_.accounts.counts(get);
         counts.set_inventory_version(context_.store.version());

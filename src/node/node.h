@@ -17,6 +17,7 @@ class Node {
 
  private:
   using Call = std::shared_ptr<Incoming>;
+  void give_back_memory();
   void receive(Call call);
   void check_epoch(uint64_t epoch, NodeId sender);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
@@ -34,7 +35,8 @@ class Node {
   SliceServer slices_{context_};
   Orders orders_{context_.self};
   UploadWatch uploads_{context_};
-  uint64_t epoch_ = 0;  // only the network's thread uses it
+  uint64_t epoch_ = 0;                     // only the network's thread uses it
+  std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock.
   Workers sorting_{1};
