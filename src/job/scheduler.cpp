@@ -184,7 +184,8 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   return work_[task] = work;
 }
 
-void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds) {
+void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds,
+                              uint64_t bytes_ahead) {
   const uint64_t weight = ranges_[number].weight;
   NodeCommand command{.node = owner,
                       .target = mirror_first_ ? kNoNode : intake_->spare_target(owner, number, weight)};
@@ -199,6 +200,7 @@ void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineu
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_spare_target(command.target);
   *run.mutable_funds() = funds;
+  run.set_bytes_ahead(bytes_ahead);
   start(std::move(command), number, attempt).funds = funds;
 }
 
@@ -252,6 +254,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
   const uint64_t range_bytes = 1 + (lineup.front_coded_bytes / ranges_.size());
   const uint64_t slots =
       std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
+  const bool first = last_attempt_ == 0;
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       next = std::find_if(next, pending_.end(), unclaimed);
@@ -259,7 +262,8 @@ void Scheduler::hand_out(const Lineup& lineup) {
       const uint64_t weight = ranges_[queue_[*next]].weight;
       if (load_[node] > level || !intake_->may_own(node, weight) || !pace_.may_own(node, load_[node], weight))
         continue;
-      start_attempt(queue_[*next], node, lineup, accounts_.open(queue_[*next]));
+      start_attempt(queue_[*next], node, lineup, accounts_.open(queue_[*next]),
+                    first ? load_[node] * range_bytes : 0);
       next = pending_.erase(next);
     }
   }

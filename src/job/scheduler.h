@@ -79,7 +79,8 @@ class Scheduler {
   void watch_unpaid();
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
-  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds);
+  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds,
+                     uint64_t bytes_ahead = 0);
   void hand_out(const Lineup& lineup);
   void hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;

@@ -1,5 +1,7 @@
 #include "node/owning.h"
 
+#include <thread>
+
 #include "base/log.h"
 #include "exchange/range_pull.h"
 #include "node/remote_slices.h"
@@ -24,11 +26,21 @@ Codec spare_codec(const Packing& packing) {
   return packing.tails ? Codec::kLight : Codec::kSmall;
 }
 
+// Ranges that start together stay in step: all the cores make heads, which leave the links half empty, and
+// then all wait for tails. So each gives those before it the time to make their heads.
+void let_earlier_ranges_start(uint64_t bytes_ahead, unsigned threads) {
+  constexpr uint64_t kBytesPerMs = 250'000;
+  constexpr uint64_t kLongestMs = 350;
+  std::this_thread::sleep_for(
+      std::chrono::milliseconds(std::min(bytes_ahead / kBytesPerMs / threads, kLongestMs)));
+}
+
 // Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
                Purse& purse, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
   const Packing& packing = loaded->plan.packing;
+  if (!packing.whole_keys) let_earlier_ranges_start(command.bytes_ahead(), node.limits.threads);
   const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
   const Ids lineup = to_ids(command.lineup());
   pb::SliceRequest opening;
