@@ -52,13 +52,30 @@ inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {
   return wanted;
 }
 
+// How far beyond its proven prefix a head should go. Where neighbours share much more or less from key to
+// key, so will other origins' keys, and a short head is often tied. Where keys go on at random, more is
+// wasted.
+class HeadWish {
+ public:
+  // `unknown_bytes` is what the key's proven prefix adds to its LCP with the key before.
+  size_t next(size_t unknown_bytes) {
+    constexpr size_t kLeastBytes = 6;
+    constexpr size_t kMostBytes = 14;
+    sum_ += std::min(unknown_bytes, 2 * kMostBytes) - (sum_ / kKeys);
+    return std::clamp(3 * sum_ / kKeys, kLeastBytes, kMostBytes);
+  }
+
+ private:
+  static constexpr size_t kKeys = 64;
+  size_t sum_ = 0;  // fading, over about that many keys
+};
+
 // Decides how much of each key one slice sends as head. What must be sent pays for itself out of the
 // distinguishing prefix that it proves, unless that is very short. Anything more is paid from what is left.
 // Both functions return how many bytes of `unsent` to send. `spent` is the cost of all sent so far.
 class Ledger {
  public:
   static constexpr size_t kFirstStepBytes = 2;  // beyond the proven prefix, always
-  static constexpr size_t kFirstWishBytes = 6;  // and beyond that, if it can be paid for
 
   // A key's first head. The owner can work out the `known` bytes before `unsent`, and `proven` is the
   // key's distinguishing prefix within the slice.

@@ -5,6 +5,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr size_t kFastWishBytes = 24;  // a round is dearer than bytes
+
 [[gnu::always_inline]] inline void end_with_count(PacketWriter& out, uint64_t count) {
   if (count > 1) out.add_number(count);
   out.end_record(count > 1);
@@ -57,7 +59,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   if (whole_keys_) return;
   PacketWriter out = start_reply(packing_.heads.get());
   SliceCursor cursor(runs, bounds);
-  const size_t wish = packing_.fast_network ? 4 * Ledger::kFirstWishBytes : Ledger::kFirstWishBytes;
+  HeadWish wishes;
   bool more = cursor.next();
   last_step_ = !more;
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
@@ -68,6 +70,8 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
     more = cursor.next();
     const size_t next_lcp = more ? cursor.entry().lcp : 0;
     key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));
+    const size_t wish =
+        packing_.fast_network ? kFastWishBytes : wishes.next(key.proven - std::min(key.proven, known));
     const std::string_view head = key.rest().substr(
         0, ledger_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes()));
     key.sent += head.size();

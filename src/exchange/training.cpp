@@ -69,7 +69,6 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   uint64_t blocks = 0;
   for (const auto& run : runs) blocks += run->blocks();
   const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
-  constexpr size_t kAheadBytes = Ledger::kFirstStepBytes + Ledger::kFirstWishBytes;
   constexpr size_t kLongTailBytes = 128;
   constexpr size_t kGrowthBytes = 20;
   // Links wait for the training, so beyond this a larger sample pays only in a larger job.
@@ -81,11 +80,12 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   std::string tails;
   (models.whole_keys() ? heads : tails).reserve((places + 16) * place_bytes);
   size_t long_tails = 0;
+  HeadWish wishes;
   visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
     const size_t before_bytes = heads.size() + tails.size();
     const size_t size = entry.key.size();
-    const size_t head =
-        models.whole_keys() ? size : end_of_word(entry.key, std::min(size, prefix + kAheadBytes), size);
+    const size_t wanted = prefix + Ledger::kFirstStepBytes + wishes.next(prefix - entry.lcp);
+    const size_t head = models.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
     const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
       append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
     };

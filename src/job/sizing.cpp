@@ -15,8 +15,9 @@ constexpr uint64_t kFewSources = 24;
 uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_t memory_bytes,
                        bool optimize_cpu) {
   // Larger slices save CPU, but a fault then costs more. Among many sources, calls are a quarter of the CPU.
-  const bool saves_cpu = sources > kFewSources || (optimize_cpu && (sources << 18) <= memory_bytes / 32);
-  const uint64_t good_slice_bytes = saves_cpu ? 256 << 10 : 128 << 10;
+  const uint64_t least_good_bytes = sources > kFewSources ? 256 << 10 : 128 << 10;
+  const uint64_t good_slice_bytes =
+      std::clamp<uint64_t>(optimize_cpu ? memory_bytes / 32 / sources : 0, least_good_bytes, 512 << 10);
   constexpr uint64_t kLeastSliceBytes = 16 << 10;
   constexpr uint64_t kLeastRangeBytes = 256 << 10;
   // Eight turns for each slot, so that little is in flight when a fault strikes.

@@ -13,10 +13,12 @@ namespace {
 JobSetting setting_for(Office& office, const pb::JobRecord& record) {
   const auto cluster = office.host.cluster.get();
   Holdings& holdings = office.roster.holdings();
+  const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
   return {.record = record,
           .dataset = office.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
           .epoch = office.records.term().epoch(),
-          .range_slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size()),
+          .range_slots =
+              record.spec().optimize_cpu() ? std::min(slots, fast_range_slots(cluster->threads)) : slots,
           .world = office.roster.world(),
           .files = holdings.of_job(record.id()),
           .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),

@@ -44,6 +44,9 @@ constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads, size_t n
   return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + more));
 }
 
+// Where the cores are the limit, more ranges only push each other out of the cache.
+constexpr unsigned fast_range_slots(unsigned threads) { return threads + 3; }
+
 constexpr unsigned kJobsAtOnce = 3;
 
 }  // namespace prefixsort
