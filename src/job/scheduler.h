@@ -120,6 +120,7 @@ class Scheduler {
   uint32_t races_ = 0;
   std::map<NodeId, HeldUp> held_up_;
   NodeId doubted_ = kNoNode;
+  int64_t started_ms_ = job_.now_ms;
   int64_t next_race_ms_ = 0;
 };
 

@@ -22,6 +22,8 @@ void Scheduler::race(const Lineup& lineup) {
   // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
   const bool quiet = mostly_idle();
   const uint64_t slack = quiet ? 1 : 2;
+  // A node's first ranges end at about the same time, so in a short job a sound one may seem far behind.
+  const bool paces_tell = job_.now_ms - started_ms_ > silence_limit_ms(load_.size());
   std::vector<NodeId> idle = owners();
   std::erase_if(idle, [&](NodeId node) { return load_[node] > 0 || pace_.lags(node); });
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
@@ -32,7 +34,8 @@ void Scheduler::race(const Lineup& lineup) {
     if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
     const uint64_t usual_ms =
         std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const bool lagging = job_.picker.slow(latest.node) || (latest.holds_slot && pace_.lags(latest.node));
+    const bool lagging =
+        job_.picker.slow(latest.node) || (paces_tell && latest.holds_slot && pace_.lags(latest.node));
     const uint64_t limit_ms = lagging ? 0 : patience_ms + (slack * usual_ms);
     if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
 
