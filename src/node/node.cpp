@@ -68,6 +68,14 @@ void Node::run() {
   });
 }
 
+void Node::end_job(uint64_t job) {
+  context_.tasks.cancel_job(job);
+  context_.plans.forget(job);
+  context_.gathered.forget(job);
+  slices_.close_job(job);
+  job_ended_ms_ = steady_ms();
+}
+
 // This locks the heap for a while, so it waits until the job's client has its report.
 void Node::give_back_memory() {
   constexpr int64_t kDelayMs = 200;
@@ -203,13 +211,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kGetCounts:
       answer(call, [&] {
         const pb::GetCounts& get = request->get_counts();
-        if (get.job_over()) {
-          context_.tasks.cancel_job(get.job());
-          context_.plans.forget(get.job());
-          context_.gathered.forget(get.job());
-          slices_.close_job(get.job());
-          job_ended_ms_ = steady_ms();
-        }
+        if (get.job_over()) end_job(get.job());
         pb::Counts counts = context_.accounts.counts(get);
         counts.set_inventory_version(context_.store.version());
         return counts;

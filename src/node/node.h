@@ -17,6 +17,7 @@ class Node {
 
  private:
   using Call = std::shared_ptr<Incoming>;
+  void end_job(uint64_t job);
   void give_back_memory();
   void receive(Call call);
   void check_epoch(uint64_t epoch, NodeId sender);
