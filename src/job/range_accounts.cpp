@@ -40,13 +40,20 @@ bool RangeAccounts::pay_for_lineup(const Lineup& lineup, size_t open_ranges) {
   return true;
 }
 
+// From the range's reserve first.
+bool RangeAccounts::pay(Account& account, uint64_t bytes) {
+  const uint64_t reserved_bytes = std::min(bytes, account.reserved_bytes);
+  if (!job_.pay(bytes - reserved_bytes)) return false;
+  account.reserved_bytes -= reserved_bytes;
+  return true;
+}
+
 bool RangeAccounts::pay_for_attempt(uint32_t range) {
   Account& account = accounts_[range];
   if (account.due_bytes == 0) return true;
   // A range that was finished when sources were added has not paid for their slices.
   const uint64_t slices_bytes = (added_sources_ - account.added_sources) * kAddedSliceBytes;
-  job_.fund.add(std::exchange(account.reserved_bytes, 0));
-  if (!job_.pay(account.due_bytes + account.tail_bytes + slices_bytes)) return false;
+  if (!pay(account, account.due_bytes + account.tail_bytes + slices_bytes)) return false;
   account.due_bytes = 0;
   return true;
 }
@@ -90,7 +97,6 @@ void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& fund
   uint64_t income_bytes = funds.allowance_bytes() + funds.owed_bytes() + spending.added_bytes();
   // Each of its two tries may have lost the plan.
   const uint64_t spent_bytes = spending.sort_bytes() + (spending.lacked_plan() ? 2 * job_.plan_bytes : 0);
-  if (note != nullptr) job_.fund.add(std::exchange(account.reserved_bytes, 0));
   if (!funds.race()) account.due_bytes += command_bytes_;
   if (!funds.race() && note != nullptr) {
     // The last eighth of the prefixes is the planner's.
@@ -112,13 +118,13 @@ bool RangeAccounts::pay_for_spare(uint32_t range, const pb::SegmentNote& note, N
   // One that adds other keys to a spare that stands is no repeat.
   const bool adds = protect.parcel().without_order() && account.failed_spares == 0;
   if (adds || !account.spare_repeats) {
-    if (!job_.pay(command_bytes_)) return false;
+    if (!pay(account, command_bytes_)) return false;
     account.spare_repeats = true;
     return true;
   }
   if (account.spare_bytes == 0) account.spare_bytes = note.read().bytes() / job_.world.nodes.size();
   const uint64_t cap_bytes = (account.spare_bytes / 8 * 9) + kSliceCostBytes;
-  if (!job_.pay(upload_cost_bytes(cap_bytes) + command_bytes_)) return false;
+  if (!pay(account, upload_cost_bytes(cap_bytes) + command_bytes_)) return false;
   protect.set_cap_bytes(cap_bytes);
   command.counter = Counter::kSort;
   return true;
@@ -149,6 +155,7 @@ bool RangeAccounts::pay_for_rebuild(const pb::SegmentNote& note) {
                   command_bytes_);
 }
 
+// Twice what an attempt usually moves.
 uint64_t RangeAccounts::ample_bytes(uint64_t weight, const Lineup& lineup) const {
   const bool measured = measured_weight_ > 0;
   const double usual_bytes = static_cast<double>(measured ? measured_bytes_ : lineup.front_coded_bytes) /
@@ -170,9 +177,16 @@ bool RangeAccounts::reserve_for_lineup(size_t new_sources, size_t open_ranges, u
   return true;
 }
 
-bool RangeAccounts::reserve_for_attempts(const std::vector<uint32_t>& ranges, uint64_t bytes) {
-  if (!reserve(bytes, 0)) return false;
-  for (const uint32_t range : ranges) accounts_[range].reserved_bytes += bytes / ranges.size();
+// A small range's weight rests on a few samples, and may be far too low.
+uint64_t RangeAccounts::repeat_price_bytes(uint64_t weight, const Lineup& lineup) const {
+  return ample_bytes(std::max(weight, total_weight_ / accounts_.size()), lineup);
+}
+
+bool RangeAccounts::reserve_for_attempts(const std::map<uint32_t, uint64_t>& bytes_by_range) {
+  uint64_t sum_bytes = 0;
+  for (const auto& [range, bytes] : bytes_by_range) sum_bytes += bytes;
+  if (!reserve(sum_bytes, 0)) return false;
+  for (const auto& [range, bytes] : bytes_by_range) accounts_[range].reserved_bytes += bytes;
   return true;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "job/sourcing.h"
@@ -39,9 +41,11 @@ class RangeAccounts {
   // Before the job chooses to do work again, these set its likely price aside, so that the choice cannot end
   // in a loss. The first fails unless `also_bytes` are left.
   bool reserve_for_lineup(size_t new_sources, size_t open_ranges, uint64_t also_bytes);
-  bool reserve_for_attempts(const std::vector<uint32_t>& ranges, uint64_t bytes);
-  // Twice what an attempt usually moves.
-  uint64_t ample_bytes(uint64_t weight, const Lineup& lineup) const;
+  bool reserve_for_attempts(const std::map<uint32_t, uint64_t>& bytes_by_range);
+  uint64_t repeat_price_bytes(uint64_t weight, const Lineup& lineup) const;
+  bool has_reserve(uint32_t range) const { return accounts_[range].reserved_bytes > 0; }
+  // The range is safe, so the rest of its reserve goes back.
+  void release(uint32_t range) { job_.fund.add(std::exchange(accounts_[range].reserved_bytes, 0)); }
 
  private:
   struct Account {
@@ -56,6 +60,8 @@ class RangeAccounts {
   };
 
   uint64_t source_price_bytes(size_t open_ranges) const;
+  uint64_t ample_bytes(uint64_t weight, const Lineup& lineup) const;
+  bool pay(Account& account, uint64_t bytes);
   bool speculate(uint64_t bytes);
   bool reserve(uint64_t bytes, uint64_t also_bytes);
 

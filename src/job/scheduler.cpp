@@ -74,6 +74,7 @@ void Scheduler::review(uint32_t number, bool new_world) {
   }
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
   set_winner(range, safe ? best : 0);
+  if (safe) accounts_.release(number);
   pending_.erase(range.turn);
   rebuildable_.erase(number);
   if (state.safety <= Safety::kExposed) range.holder = state.node;
@@ -83,8 +84,10 @@ void Scheduler::review(uint32_t number, bool new_world) {
     if (work.attempt != best || (new_world && work.protects)) call_off(work);
   }
   if (safe || !range.tasks.empty()) return;
-  // A range that will not rebuild can still be done afresh.
-  if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
+  // A range that will not rebuild can still be done afresh. So is one that was stopped when only its spare
+  // was on the way, since that is what its reserve is for.
+  const bool afresh = range.failures >= 10 || accounts_.has_reserve(number);
+  if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && afresh)) {
     if (range.holder != kNoNode) job_.fund.note_trouble(std::exchange(range.holder, kNoNode));
     if (paid(accounts_.pay_for_attempt(number))) {
       pending_.insert(range.turn);
@@ -136,6 +139,7 @@ bool Scheduler::paid(bool success) {
 // lasting one, and every range that is left would only fail in turn.
 void Scheduler::watch_unpaid() {
   const size_t unpaid = std::exchange(unpaid_ranges_, 0);
+  in_arrears_ = unpaid > 0;
   if (unpaid > (work_.empty() && pending_.empty() ? 0 : 2 * load_.size() * job_.range_slots)) job_.condemn();
 }
 

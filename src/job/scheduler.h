@@ -64,8 +64,7 @@ class Scheduler {
 
   // A node's attempts that began before a straggler was found.
   struct HeldUp {
-    std::vector<uint64_t> tasks;
-    uint64_t price_bytes = 0;
+    std::map<uint64_t, uint64_t> prices;  // of doing each again, by task
     std::set<NodeId> stragglers;
     int64_t since_ms = 0;
   };
@@ -86,7 +85,7 @@ class Scheduler {
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const Lineup& lineup);
-  void release_held_up();
+  bool release(NodeId node, HeldUp& held);
   void measure(const Work& work);
   void take_precautions(NodeId node);
 
@@ -99,6 +98,7 @@ class Scheduler {
   bool mirror_first_;
   std::vector<Range> ranges_;
   RangeAccounts accounts_;
+  bool in_arrears_ = false;      // some range's work waits for the fund
   size_t unpaid_ranges_ = 0;     // whose work had to wait for the fund in this turn
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue

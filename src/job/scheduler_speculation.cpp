@@ -55,44 +55,40 @@ bool Scheduler::do_without(NodeId origin, size_t new_sources, const Lineup& line
   std::map<NodeId, HeldUp> held_up;
   for (const auto& [task, work] : work_) {
     if (!work.funds) continue;
-    HeldUp& held = held_up[work.node];
-    held.tasks.push_back(task);
-    held.price_bytes += work.funds->race() ? 0 : accounts_.ample_bytes(ranges_[work.range].weight, lineup);
+    held_up[work.node].prices[task] =
+        work.funds->race() ? 0 : accounts_.repeat_price_bytes(ranges_[work.range].weight, lineup);
   }
   uint64_t least_bytes = held_up.empty() ? 0 : UINT64_MAX;
   for (auto& [node, held] : held_up) {
-    least_bytes = std::min(least_bytes, held.price_bytes);
+    uint64_t its_bytes = 0;
+    for (const auto& [task, bytes] : held.prices) its_bytes += bytes;
+    least_bytes = std::min(least_bytes, its_bytes);
     if (held_up_.contains(node)) held.stragglers = held_up_[node].stragglers;
     held.stragglers.insert(origin);
     held.since_ms = job_.now_ms;
   }
-  if (!accounts_.reserve_for_lineup(new_sources, open_ranges(), least_bytes)) return false;
+  if (in_arrears_ || !accounts_.reserve_for_lineup(new_sources, open_ranges(), least_bytes)) return false;
   held_up_ = std::move(held_up);
   return true;
 }
 
-// An attempt that waits has moved little, so most of its reserve is soon back for the next node's.
-void Scheduler::release_held_up() {
-  std::erase_if(held_up_, [&](const auto& entry) {
-    const auto& [node, held] = entry;
-    std::vector<uint32_t> numbers;
-    for (const uint64_t task : held.tasks) {
-      if (const auto found = work_.find(task); found != work_.end()) numbers.push_back(found->second.range);
-    }
-    if (numbers.empty()) return true;
-    if (!accounts_.reserve_for_attempts(numbers, held.price_bytes / held.tasks.size() * numbers.size())) {
-      if (job_.out_of_patience(held.since_ms)) job_.condemn();
-      return false;
-    }
-    // A straggler's own ranges may no longer need its keys.
-    for (const uint64_t task : held.stragglers.contains(node) ? held.tasks : Ids()) {
-      if (const auto found = work_.find(task); found != work_.end()) call_off(found->second);
-    }
-    job_.commands.push_back({.node = node});
-    job_.commands.back().request.mutable_cancel()->mutable_needing()->Assign(held.stragglers.begin(),
-                                                                             held.stragglers.end());
-    return true;
-  });
+// Returns whether the node's attempts are dealt with.
+bool Scheduler::release(NodeId node, HeldUp& held) {
+  std::erase_if(held.prices, [&](const auto& price) { return !work_.contains(price.first); });
+  if (held.prices.empty()) return true;
+  std::map<uint32_t, uint64_t> bytes_by_range;
+  for (const auto& [task, bytes] : held.prices) bytes_by_range[work_.at(task).range] += bytes;
+  if (in_arrears_ || !accounts_.reserve_for_attempts(bytes_by_range)) {
+    if (job_.out_of_patience(held.since_ms)) job_.condemn();
+    return false;
+  }
+  // A straggler's own ranges may no longer need its keys.
+  for (const auto& [task, bytes] : held.prices) {
+    if (held.stragglers.contains(node)) call_off(work_.at(task));
+  }
+  pb::Cancel& cancel = *job_.commands.emplace_back(NodeCommand{.node = node}).request.mutable_cancel();
+  cancel.mutable_needing()->Assign(held.stragglers.begin(), held.stragglers.end());
+  return true;
 }
 
 void Scheduler::measure(const Work& work) {
@@ -105,7 +101,8 @@ void Scheduler::measure(const Work& work) {
 }
 
 void Scheduler::note_holdup(NodeId origin) {
-  release_held_up();
+  for (auto held = held_up_.begin(); held != held_up_.end();)
+    held = release(held->first, held->second) ? held_up_.erase(held) : std::next(held);
   const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
   if (silent(doubted_)) return;
   if (job_.world.up(doubted_)) {
