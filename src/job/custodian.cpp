@@ -11,12 +11,7 @@ constexpr unsigned kTasksPerNode = 3;
 }  // namespace
 
 Custodian::Custodian(Subject subject, const World& world, JobFiles& files)
-    : subject_(std::move(subject)),
-      world_(world),
-      files_(files),
-      judge_(world, files),
-      picker_(world),
-      in_work_(items()) {}
+    : subject_(std::move(subject)), world_(world), files_(files), judge_(world, files), in_work_(items()) {}
 
 size_t Custodian::items() const {
   return static_cast<size_t>(subject_.manifest.ranges_size()) +
@@ -87,9 +82,9 @@ NodeId Custodian::choose_partner(const pb::FileName& name, NodeId from) {
     if (std::ranges::count(attempt.spares, node, &JobFiles::Spare::node) == 0) return 2 * incoming_[node];
     return (2 * incoming_[node]) - (to_ids(attempt.note.lineup()).size() <= kFewSources ? 5 : 1);
   };
-  NodeId best = picker_.mirror_target(from);
+  NodeId best = picker_->mirror_target(from);
   for (int draw = 1; draw < kDraws && best != kNoNode; ++draw) {
-    if (const NodeId next = picker_.mirror_target(from); cost(next) < cost(best)) best = next;
+    if (const NodeId next = picker_->mirror_target(from); cost(next) < cost(best)) best = next;
   }
   return best;
 }
@@ -103,7 +98,7 @@ std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& stat
   // While most of the runs remain, a spare makes a range safe for a fraction of a whole copy's bytes.
   if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
       2 * state.needed.size() < to_ids(files_.attempts.at(name.id()).note.lineup()).size()) {
-    return protect_command(name.id(), state, picker_, Counter::kMirror);
+    return protect_command(name.id(), state, *picker_, Counter::kMirror);
   }
   const NodeId target = choose_partner(name, state.node);
   if (target == kNoNode) return std::nullopt;
@@ -112,7 +107,6 @@ std::optional<NodeCommand> Custodian::remedy(size_t item, const Assessment& stat
 }
 
 std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
-  picker_.update(now_ms);
   // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
   if (rebuilds_ > 0) effort = Effort::kReadable;
   const Versions now(world_.version, files_.version);
@@ -126,11 +120,18 @@ std::vector<NodeCommand> Custodian::advance(int64_t now_ms, Effort effort) {
   for (const uint32_t range : std::exchange(files_.changed_ranges, {})) {
     if (range < items()) enqueue(range);
   }
+  if (!to_visit_.empty()) return start_work(now_ms);
+  if (work_.empty()) picker_.reset();
+  return {};
+}
 
+std::vector<NodeCommand> Custodian::start_work(int64_t now_ms) {
+  if (!picker_) picker_.emplace(world_);
+  picker_->update(now_ms);
   std::vector<NodeCommand> commands;
   for (const NodeId node : std::exchange(to_visit_, {})) {
     std::deque<size_t>& queue = queues_[node];
-    for (; !queue.empty() && load_[node] < kTasksPerNode && picker_.rested(node); queue.pop_front()) {
+    for (; !queue.empty() && load_[node] < kTasksPerNode && picker_->rested(node); queue.pop_front()) {
       const size_t item = queue.front();
       const Assessment state = assess(item);
       if (in_work_[item] || !needs_work(state)) continue;
@@ -154,16 +155,16 @@ void Custodian::settle(const Outcome& outcome, int64_t now_ms) {
   const auto entry = work_.extract(outcome.task);
   if (!entry) return;
   const Work& work = entry.mapped();
-  picker_.update(now_ms);
+  picker_->update(now_ms);
   --load_[work.node];
   --incoming_[work.target];
   rebuilds_ -= work.rebuilds ? 1 : 0;
   to_visit_.insert(work.node);
   in_work_[work.item] = false;
   if (outcome.error) {
-    picker_.note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
+    picker_->note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
   } else {
-    picker_.note_success(work.node);
+    picker_->note_success(work.node);
   }
   enqueue(work.item);
 }

@@ -49,6 +49,7 @@ class Custodian {
     NodeId target = kNoNode;
   };
   size_t items() const;
+  std::vector<NodeCommand> start_work(int64_t now_ms);
   pb::FileName name_of(size_t item) const;
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
@@ -60,7 +61,7 @@ class Custodian {
   const World& world_;
   JobFiles& files_;
   SafetyJudge judge_;
-  NodePicker picker_;
+  std::optional<NodePicker> picker_;  // only while there is work, as it grows with the cluster
   Effort effort_ = Effort::kReadable;
   std::map<NodeId, std::deque<size_t>> queues_;
   std::set<NodeId> to_visit_;  // may have both work and room for it

@@ -19,6 +19,7 @@ struct JobSetting {
   JobFiles& files;
   const JobFiles& chunk_files;
   uint64_t memory_bytes = 0;  // a node's
+  NodeId leader = kNoNode;
 
   NodePicker picker{world};
   int64_t now_ms = 0;

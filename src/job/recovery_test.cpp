@@ -72,6 +72,17 @@ class Recovery : public testing::Test {
   uint32_t kept_ranges_ = 0;
 };
 
+TEST_F(Recovery, ALeaderThatIsShortOfMemoryOwnsNoRange) {
+  catalog_.leader = 3;
+  start(pb::INPUT_SHARED);
+  run_to_commit();
+  std::set<NodeId> owners;
+  for (const NodeCommand& command : commands_) {
+    if (command.request.has_run_range()) owners.insert(command.node);
+  }
+  EXPECT_EQ(owners, (std::set<NodeId>{0, 1, 2, 4, 5, 6, 7}));
+}
+
 TEST_F(Recovery, AFailedTaskIsNoCrash) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);

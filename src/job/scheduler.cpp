@@ -214,9 +214,12 @@ std::vector<NodeId> Scheduler::owners() const {
   std::vector<NodeId> nodes;
   size_t keeping = 0;
   size_t whole = 0;
+  // What the leader knows of a large cluster can take the memory that ranges would have on its node.
+  constexpr uint64_t kLeaderBytesPerNode = 32 << 10;
+  const bool leader_is_full = load_.size() * kLeaderBytesPerNode > job_.memory_bytes / 4;
   for (size_t step = 0; step < load_.size(); ++step) {
     const auto node = static_cast<NodeId>((job_.record.id() + step) % load_.size());
-    if (!job_.picker.trusted(node)) continue;
+    if (!job_.picker.trusted(node) || (leader_is_full && node == job_.leader)) continue;
     ++keeping;
     whole += job_.picker.reaches_all(node) ? 1 : 0;
     if (load_[node] < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);

@@ -14,6 +14,7 @@ namespace prefixsort {
 
 // What outlives a leader.
 struct SimulatedCatalog {
+  NodeId leader = kNoNode;  // if set, that node has no memory for ranges
   pb::JobRecord record;
   pb::Dataset dataset;
   std::optional<pb::Plan> plan;
@@ -51,8 +52,8 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     if (catalog_.manifest) {
       start_custodian();
     } else {
-      machine_.emplace(
-          JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_, chunks_});
+      machine_.emplace(JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_,
+                                  chunks_, 0, catalog_.leader});
       if (catalog_.plan) machine_->set_plan(*catalog_.plan);
       if (catalog_.epoch > 1) machine_->note_crash();
     }

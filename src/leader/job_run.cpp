@@ -22,7 +22,8 @@ JobSetting setting_for(Office& office, const pb::JobRecord& record) {
           .world = office.roster.world(),
           .files = holdings.of_job(record.id()),
           .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
-          .memory_bytes = cluster->memory_bytes};
+          .memory_bytes = cluster->memory_bytes,
+          .leader = office.host.self};
 }
 
 }  // namespace

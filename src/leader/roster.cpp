@@ -216,7 +216,7 @@ void Roster::ask_inventory(NodeId node) {
   });
 }
 
-void Roster::take_inventory(NodeId node, const pb::Inventory& inventory) {
+void Roster::take_inventory(NodeId node, pb::Inventory inventory) {
   Member& member = members_[node];
   if (member.version == 0) {
     // Later, that would stop tasks which count on its return.
@@ -229,7 +229,18 @@ void Roster::take_inventory(NodeId node, const pb::Inventory& inventory) {
   }
   member.version = inventory.version();
   for (const pb::FileName& name : inventory.removed()) holdings_.remove(node, name);
-  for (const pb::Holding& holding : inventory.added()) holdings_.add(node, holding);
+  for (pb::Holding& holding : *inventory.mutable_added()) {
+    if (std::ranges::count(open_jobs_, holding.name().job()) == 0) holding.clear_source();
+    holdings_.add(node, holding);
+  }
+}
+
+// Of a job that has ended, it matters only which sources are left.
+void Roster::set_open_jobs(Ids jobs) {
+  for (const uint64_t job : std::exchange(open_jobs_, std::move(jobs))) {
+    if (std::ranges::count(open_jobs_, job) > 0) continue;
+    for (auto& [source, note] : holdings_.of_job(job).sources) note = pb::SourceNote();
+  }
 }
 
 // Only the very next change is taken, so a receipt can never hide a removal or undo one.

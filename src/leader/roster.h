@@ -64,8 +64,8 @@ class Roster {
   void after_deletions(uint64_t job, Done done);
   // Files that turn up unasked are this load's, and it pays for listing them. 0 for none.
   void expect_uploads(uint64_t job) { loading_job_ = job; }
-  // Nodes that report in keep these jobs' plans.
-  void set_open_jobs(Ids jobs) { open_jobs_ = std::move(jobs); }
+  // Nodes that report in keep these jobs' plans, and the leader keeps the notes of their sources.
+  void set_open_jobs(Ids jobs);
 
  private:
   struct Member {
@@ -90,7 +90,7 @@ class Roster {
   };
 
   void ask_inventory(NodeId node);
-  void take_inventory(NodeId node, const pb::Inventory& inventory);
+  void take_inventory(NodeId node, pb::Inventory inventory);
   // False if the node must be asked after all.
   bool take_receipt(const pb::Receipt& receipt);
   bool pay(Charge charge, uint64_t bytes);

@@ -38,6 +38,7 @@ class RosterTest : public testing::Test {
     if (request.has_copy_file() || request.has_run_range()) return unanswered_.push_back(call);
     pb::Inventory inventory;
     inventory.set_version(1);
+    inventory.mutable_added()->Add(listed_.begin(), listed_.end());
     call->answer(inventory.SerializeAsString());
   }
 
@@ -86,6 +87,7 @@ class RosterTest : public testing::Test {
   }
 
   std::mutex mutex_;
+  std::vector<pb::Holding> listed_;
   std::vector<Ids> cancels_;  // the nodes that each names
   std::atomic<unsigned> inventories_ = 0;
   std::map<int, Charge> charges_;  // of the last request of each kind
@@ -146,6 +148,20 @@ TEST_F(RosterTest, OnlyCountsOfTheSameLifeAndVersionVouchForANode) {
     round[node].set_inventory_version(node == 2 ? 2 : 1);
   }
   EXPECT_EQ(roster_->nodes_in_doubt(round), (std::vector<NodeId>{1, 2, 3}));
+}
+
+TEST_F(RosterTest, OnlyOpenJobsKeepTheNotesOfTheirSources) {
+  for (const uint64_t job : {7, 8}) {
+    *listed_.emplace_back().mutable_name() = file_name(job, pb::KIND_SOURCE, 1);
+    listed_.back().mutable_source()->set_runs(3);
+  }
+  const auto runs = [&](uint64_t job) { return roster_->holdings().of_job(job).sources.at(1).runs(); };
+  roster_->set_open_jobs({7});
+  pass(100, {0});
+  EXPECT_EQ(runs(7), 3U);
+  EXPECT_EQ(runs(8), 0U);
+  roster_->set_open_jobs({9});
+  EXPECT_EQ(runs(7), 0U);
 }
 
 TEST_F(RosterTest, LossesThatComeTogetherAreAnnouncedTogether) {

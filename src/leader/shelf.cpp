@@ -89,13 +89,12 @@ void Shelf::tend(uint64_t job, Custodian::Effort effort, int64_t now_ms) {
   if (!entry.custodian->idle()) return;
   office_.roster.remove(entry.custodian->take_garbage(), clearing_charge(office_.records.job(job)));
   const bool newly_mirrored = !entry.mirror_recorded && entry.custodian->mirrored();
-  if (entry.recording || !(newly_mirrored || entry.recount_due)) return;
-  entry.recording = true;
+  if (recording_ || !(newly_mirrored || entry.recount_due)) return;
+  recording_ = true;
   entry.recount_due = false;
   recount(job, newly_mirrored, [this, job, newly_mirrored] {
-    if (!has(job)) return;
-    kept(job).recording = false;
-    kept(job).mirror_recorded |= newly_mirrored;
+    recording_ = false;
+    if (has(job)) kept(job).mirror_recorded |= newly_mirrored;
   });
 }
 

@@ -32,7 +32,6 @@ class Shelf {
   struct Kept {
     std::shared_ptr<Custodian> custodian;
     bool mirror_recorded = false;
-    bool recording = false;
     bool recount_due = false;
   };
   Kept& kept(uint64_t job);
@@ -45,6 +44,7 @@ class Shelf {
   std::map<uint64_t, bool>
       was_mirrored_;  // of replaced tables, so that listing jobs need not read their reports
   int64_t next_clearing_ms_ = 0;
+  bool recording_ = false;  // one table at a time, since each calls every node
 };
 
 }  // namespace prefixsort
