@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -62,7 +63,7 @@ class Meter {
  private:
   struct Job {
     Traffic traffic;
-    std::map<Peer, ByteCounts> senders;
+    boost::container::flat_map<Peer, ByteCounts> senders;  // at the leader, every node for dozens of jobs
   };
 
   Traffic& bookkeeping_with(uint64_t job, NodeId peer);
