@@ -25,7 +25,11 @@ void Scheduler::race(const Lineup& lineup) {
   // A node's first ranges end at about the same time, so in a short job a sound one may seem far behind.
   const bool paces_tell = job_.now_ms - started_ms_ > silence_limit_ms(load_.size());
   std::vector<NodeId> idle = owners();
-  std::erase_if(idle, [&](NodeId node) { return load_[node] > 0 || pace_.lags(node); });
+  // An origin that an owner waits on may be the other end of a dead link, and would fare no better.
+  std::set<NodeId> awaited;
+  for (const NodeView& node : job_.world.nodes) awaited.insert(node.up ? node.waiting_on : kNoNode);
+  std::erase_if(idle,
+                [&](NodeId node) { return load_[node] > 0 || pace_.lags(node) || awaited.contains(node); });
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     Range& range = ranges_[number];
     if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
