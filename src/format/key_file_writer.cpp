@@ -67,6 +67,8 @@ struct KeyFileWriter::State {
               .content_checksum = checksum(block.first_key())};
     const size_t raw_bytes = block.front_coded_bytes();
     front_coded_bytes += raw_bytes;
+    // Or it would be copied again and again as it grows.
+    if (block.is_full()) pending.reserve(kWriteBytes + options.block_bytes + 4096);
     block.finish_block(plain_blocks_left > 0 ? Codec::kNone : options.codec, pending);
     slot.bytes = static_cast<uint32_t>(offset() - slot.offset);
     // LZ4 takes as long as all the rest of sorting, which is worth it only where it saves a third, or two

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "base/usage.h"
 
 namespace prefixsort {
 
@@ -22,7 +23,17 @@ Pages::Pages(size_t bytes) : size_(bytes) {
   if (bytes > kHugePageBytes) ::madvise(data_ + kEndBytes, bytes - (2 * kEndBytes), MADV_HUGEPAGE);
 }
 
-void Pages::populate(size_t bytes) const { ::madvise(data_, std::min(bytes, size_), MADV_POPULATE_WRITE); }
+// The host of a virtual machine may take free huge pages away, and one then takes milliseconds to get back.
+// Small pages were mostly in use a moment ago.
+void Pages::populate(size_t bytes) const {
+  constexpr uint64_t kDearMs = 3;
+  bytes = std::min(bytes, size_);
+  for (size_t at = 0; at < bytes; at += kHugePageBytes) {
+    const uint64_t before_ms = thread_cpu_ms();
+    ::madvise(data_ + at, std::min(kHugePageBytes, bytes - at), MADV_POPULATE_WRITE);
+    if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
+  }
+}
 
 Pages::~Pages() { ::munmap(data_, size_); }
 

@@ -63,6 +63,9 @@ ChunkPlan plan_for(const RunOptions& options, uint64_t memory_bytes, const RunSt
   plan.adds_up = true;
   const size_t preferred_runs = (kPreferredRuns + plan.threads - 1) / plan.threads * plan.threads;
   const size_t runs = std::clamp<size_t>(options.max_runs, 1, preferred_runs);
+  // A larger chunk needs huge pages at any price, and the disk should not wait for them.
+  constexpr uint64_t kMostExpectedBytes = 128 << 20;
+  if (expected_bytes / runs <= kMostExpectedBytes) plan.expected_bytes = expected_bytes / runs;
   // Chunks are even while the hint holds. Past it they grow with what has been read, to keep runs few.
   plan.goal_bytes = [=, threads = plan.threads](uint64_t read_bytes) {
     if (read_bytes < expected_bytes) return std::max(kLeastGoalBytes, (expected_bytes / runs) + 1);

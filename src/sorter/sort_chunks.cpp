@@ -26,7 +26,10 @@ std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
   crew.run(plan.threads, [&] {
     std::unique_ptr<Chunk> chunk = first_taken.exchange(true) ? nullptr : std::move(first);
     bool filled = chunk != nullptr;
-    if (!filled) chunk = std::make_unique<Chunk>(plan.chunk_memory_bytes, plan.adds_up);
+    if (!filled) {
+      chunk = std::make_unique<Chunk>(plan.chunk_memory_bytes, plan.adds_up);
+      chunk->expect(plan.expected_bytes);
+    }
     while (!crew.has_failed() &&
            (std::exchange(filled, false) || chunk->fill(readers, plan.goal_bytes(read_bytes)))) {
       read_bytes += chunk->bytes();

@@ -19,7 +19,8 @@ struct ChunkPlan {
   size_t threads = 1;
   uint64_t chunk_memory_bytes = 0;                          // for each thread
   std::function<uint64_t(uint64_t read_bytes)> goal_bytes;  // of the next chunk's text
-  bool adds_up = false;                                     // see Chunk
+  uint64_t expected_bytes = 0;  // of each chunk's text, to be made resident at once
+  bool adds_up = false;         // see Chunk
 };
 
 // Divides memory among as many threads as it is enough for, each of which also needs `own_bytes`.
