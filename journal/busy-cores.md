@@ -133,5 +133,46 @@ time counts. The two rules on queues became one: after a request has waited 250 
 | 192 ranges | 10.6 | **10.3** |
 | 128 ranges | | 10.6 |
 
-That mode now has slices and packets of 256 KB. By default, half as many ranges took 2.30 s against 2.45, but a fault
+That mode got slices and packets of 256 KB. By default, half as many ranges took 2.30 s against 2.45, but a fault
 would cost more, so that stays. ThinLTO was not tried again; the calls that it would inline now are inlined.
+
+## End to end (0.3.0)
+
+The changes above took 2 GB of `urls` from 2.00 to 1.48 s by default, and from 1.19 to 1.09 s with `--optimize cpu` (medians of three).
+Other work on the machine moved all times by up to a third, so again only variants that ran in turns compare.
+
+With `--optimize cpu` the kernel had 45% of the busy time: 9% to clear the sort's pages, 9% to write files, 8% to read them, 7% for
+TCP and 4% for the heap's page faults. No function of ours had over 5%.
+
+| Variant | Result | Kept |
+|---|---|---|
+| Copies and comparisons of keys with AVX-512 masks, to spare `memmove`'s branches | `exchange_cpu`: 2.02 to 2.08, 4.45 to 4.84 and 4.01 to 3.94 s a GB. **The guess was wrong** | No, and not committed |
+| `--optimize cpu`, 8 ranges at once; 3; 3 with slices of 512 KB; 4 with those; 8 with those | 0.73; 0.66; 0.64; 0.69; 0.72 s after the plan (medians of seven) | Four, as a real disk's syncs need cover |
+| By default, slices of 128 KB; 256 KB, 4 at once; 512 KB in larger packets, 3 at once | 1.56; 1.37; 1.30 s (medians of five) | No: see below |
+| First heads 14 bytes beyond the least, not 6 | 1.30 to 1.18 s after the plan, and fewer sorting bytes | Where it pays: see below |
+| 3 or 12 runs, not 6; blocks of 8 KiB; one serving thread; `SCHED_BATCH`; huge pages for the heap; no bound on bytes under way | None clearly better than 0.72-0.95 s | No |
+| Ranges at the same priority as serving | 1.51 to 1.88 s | No |
+
+**Larger slices lose on thin links.** At 100 Mbit/s the same 2 GB took 3.52 to 3.59 s with slices of 256 KB, against 3.36 s. A plan does
+not know the links' speed, and the default is for thin ones.
+
+**Longer first heads cost fewer sorting bytes**, as each tie is a round in which a head grows generously. At 100 Mbit/s, 6, 10, 14 and 20
+bytes gave 0.232, 0.212, 0.213 and 0.231 D, at the same total. The first try sent 4% more in all, because the models were still trained
+on short heads. On random tails every further byte would be waste, so the length follows how much LCPs vary within the slice. `tails` stayed
+at 0.35 D, and uncapped `urls` fell from 0.289 to 0.257 D.
+
+**Needless races** had taken uncapped `cdx` to 0.65-0.73 D, over its goal of 0.62. An owner with under half of the mean work done was
+raced at once, but with ten ranges a node, eight of which end together, that was any owner. Pace now counts only after the
+silence limit: 0.45 D, and no races.
+
+**Huge pages were the slow ones.** Clearing one takes 0.03 s a GB, and small pages 0.3. But on a fresh cluster it took about 3 s a GB,
+probably because the host takes free huge pages away from this virtual machine.
+
+| Seconds until all have sorted | 2 GB of `urls` | 8 GB of `cdx` |
+|---|---|---|
+| Huge pages | 0.32-0.36 | 0.98-1.04 |
+| Small pages | 0.27-0.30 | 0.85-0.89 |
+| Huge pages, and twice as many runs | 0.29-0.30 | 0.79-0.95 |
+| Later: huge pages; **small ones once a huge one has been slow** | 0.36-0.46; **0.29-0.33** | |
+
+More runs would cost the merge what they save here. Small pages alone would lose where memory is at hand.

@@ -72,8 +72,34 @@ Spares are pushed outside the window of calls, and about 2% of segments are sent
 | 300 and 48 KiB | 7.67 | 12,480 |
 | 450 and 48 KiB | 7.85 | 21,878 |
 
+## The start and the end (0.3.0)
+
+Before these changes 8 GB of `cdx` took 8.47 s (8.25-8.53), against 9.09 s (8.86-9.76) for 0.2.0, so the new bound on bytes
+under way had cost nothing that shows. A chart of each core's work every 20 ms showed two gaps.
+
+- **For 0.2 s after the plan, all cores made heads**, for eight ranges each. Heads are a fifth of the bytes.
+- **After the commit, each node gave its memory back** for 40 to 100 ms. That locks the heap, so the client's report waited.
+  It now happens a moment later.
+
+The machine was busy with other work, so each block of rows ran in turns. Times are from the plan to the client's exit.
+
+| 8 GB of `cdx` at 100 Mbit/s | Seconds, mean of two |
+|---|---|
+| All eight first ranges at once | 7.68 |
+| **Each 40 ms after the last** | **7.32** |
+| Five ranges at once | 7.88 |
+| Packets of 32 KiB | 7.93 |
+| A window 1.4 times as large; 0.7 times | 7.68; 7.39 |
+| Later, staggered: a window of 300 KiB (kept); 210 KiB; 210 KiB with room for 8 replies, not 12 | 7.60; 7.44; 7.77 |
+
+The gap is now the time to make a range's heads at 250 MB/s, so a small job hardly waits. Whole keys need none. The earlier
+gates failed because they also held back tie rounds; this acts once.
+
+A smaller window gained 1 to 5% in four of five comparisons here, on `cdx` and `urls`. The rig's ports queue 250 KB, so that
+may only fit the rig, and the window was left alone. Links still carry about 90 of 100 Mbit/s.
+
 ## Not tried
 
-- Starting the exchange before the sort ends. The links idle for the first second of about 12.
-- Training the models while the sort runs, which would save 0.09 s.
+- Starting the exchange before the sort ends. The links idle for the first 0.5 to 1.3 s.
+- Pacing each connection, to smooth the bursts that overflow a port.
 - Folding CDX lines in the mirror.

@@ -138,5 +138,17 @@ TEST(Ledger, AwkwardSlicesStayWithinWhatTheyEarn) {
   }
 }
 
+TEST(HeadWish, IsLongOnlyWhileLcpsVary) {
+  HeadWish wishes;
+  const auto settled = [&](size_t one_bytes, size_t other_bytes) {
+    for (int key = 0; key < 500; ++key) wishes.next(key % 2 == 0 ? one_bytes : other_bytes);
+    return wishes.next(one_bytes);
+  };
+  EXPECT_EQ(settled(1, 2), 6U);
+  EXPECT_EQ(settled(1, 20), 14U);
+  EXPECT_EQ(settled(1, 2), 6U);
+  EXPECT_LE(wishes.next(kMaxKeyBytes), 7U);
+}
+
 }  // namespace
 }  // namespace prefixsort

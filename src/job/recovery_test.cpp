@@ -83,6 +83,19 @@ TEST_F(Recovery, ALeaderThatIsShortOfMemoryOwnsNoRange) {
   EXPECT_EQ(owners, (std::set<NodeId>{0, 1, 2, 4, 5, 6, 7}));
 }
 
+TEST_F(Recovery, OnlyAnOwnersFirstRangesAreStaggered) {
+  start(pb::INPUT_LOCAL);
+  run_to_commit();
+  std::vector<uint64_t> ahead;
+  for (const NodeCommand& one : commands_) {
+    if (one.node == 3 && one.request.has_run_range()) ahead.push_back(one.request.run_range().bytes_ahead());
+  }
+  ASSERT_GT(ahead.size(), 3U);
+  EXPECT_GT(ahead[1], 0U);
+  EXPECT_EQ(ahead[2], 2 * ahead[1]);
+  EXPECT_EQ(std::ranges::count(ahead, 0), std::ssize(ahead) - 2);
+}
+
 TEST_F(Recovery, AFailedTaskIsNoCrash) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);

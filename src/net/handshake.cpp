@@ -1,4 +1,4 @@
-// The handshake, version 2. It takes one round trip, with or without TLS.
+// The handshake, version 3. It takes one round trip, with or without TLS.
 //
 //   hello:    "ps" | version (1) | size of the rest (1) | tls | node + 1 | incarnation (8) | target node |
 //             counter | job | nonce (8) | proof (8)                      then TLS's ClientHello
