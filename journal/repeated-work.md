@@ -45,7 +45,7 @@ the reserve soon comes back for the next owner. Four things went wrong on the wa
 | The last 8 s of a job waited for eight ranges | They went out again in the 100 ms before the straggler left the lineup | It leaves at once |
 | All links ran at about half for 13 s | The straggler was still an owner. Replies to it filled each origin's send window, and their wait shrank the window | Bytes that later ones have overtaken do not count. A straggler's own ranges stop too. `urls`: 82.5 s, then 77.4 and 76.8 |
 | A loss was declared in 2 of 20 runs | Our first guess: the reserve was an average, and went back to the fund too soon | Each range keeps its own until it is safe. Still 2 of 20 |
-| The same | A stopped attempt's spare can arrive after all. The range then waited for a rebuild, which its reserve did not cover | It is done afresh. None in 40 |
+| The same | A stopped attempt's spare can arrive after all. The range then waited for a rebuild, which its reserve did not cover | It is done afresh. None in 45 |
 
 ## A dead link
 
@@ -65,3 +65,20 @@ A longer fixed patience was the other way. It would add its whole length to a jo
 | The node that is declared lost has the only copy of its input | It is back with its next heartbeat, and serves as an origin |
 | That node is slow | It is never a straggler, since nothing can replace it. It is only kept from owning ranges |
 | Nodes with `--local` input report in one by one | Each arrival counted as another round of sorts, which the fund had to pay for. A node's first sort is now free |
+
+## Runs
+
+| Case | Crash-free | Sorting bytes / bound |
+|---|---|---|
+| `no_crash_garbled_wire_local` | 25 of 25 | 0.45 to 0.66 |
+| `no_crash_garbled_wire_wide` | 25 of 25 | 0.48 to 0.56 |
+| `no_crash_slow_link_tail` | 25 of 25 | 0.26 |
+| `no_crash_slow_link_wide` | 25 of 25 | 0.46 to 0.58 |
+| `no_crash_slow_link_stub`, after the last fix above | 44 of 45 | 0.47 to 0.74 |
+
+In the first four rows, five runs are of the final code and 20 from before the last two fixes of the reserve. In the one
+run that was not crash-free, the leader's lease ran out 4 s after the link of an etcd member was slowed. We suspect that
+this member led etcd, and have not fixed it. `tests/attack_bound.py` reached at most 0.55 of the bound, in 69 jobs on 7
+and 26 nodes.
+
+Small jobs cannot pay for much: in 100 seeds of mixed faults, 14 of 2,979 jobs declared a loss.

@@ -115,7 +115,9 @@ class Checker:
     def check_declared_loss(self, name: str, event: Event) -> Findings:
         """A loss that a job declares must be a real one, before its verdict, and of a node at fault."""
         report = event["json"]
-        losses = [one for one in self.of_kind("declared") if (one["node"], one["job"]) == (name, report["job"])]
+        losses = [
+            one for one in self.of_kind("declared") if (one["node"], one["job"]) == (name, report["job"])
+        ]
         if report["crash_free"] or not any(one["before_verdict"] for one in losses):
             yield f"{name} is listed as lost, but was not lost while the job ran"
         for loss in losses:

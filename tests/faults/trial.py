@@ -27,7 +27,9 @@ def record_declared_losses(bed: Testbed, log: str) -> None:
         at_ms, name, job = loss.groups()
         machine = next(node.machine for node in bed.nodes if node.name == name)
         early = f'"job_ended","message":"{job}' not in log[: loss.start()]
-        bed.record.add("declared", end=int(at_ms) / 1000, node=name, machine=machine, job=job, before_verdict=early)
+        bed.record.add(
+            "declared", end=int(at_ms) / 1000, node=name, machine=machine, job=job, before_verdict=early
+        )
 
 
 def play(bed: Testbed, name: str, options: Event) -> None:
