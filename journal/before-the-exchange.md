@@ -22,7 +22,13 @@ Staggered first ranges are in [full-links.md](full-links.md), and the sort's pag
 
 ## Together
 
-The times of the whole are in [docs/performance.md](../docs/performance.md).
+8 GB of `cdx` on 16 nodes, in turns, on a machine busy with other work. This includes all else in 0.3.0. In a third pair the input
+seems to have left the page cache, and the plan came after 4.0 s, and 3.3 s for 0.2.0.
+
+| Seconds, two runs | All have sorted | The plan is out |
+|---|---|---|
+| 0.2.0 | 1.43, 1.54 | 1.55, 1.68 |
+| 0.3.0 | 1.00, 1.09 | 1.08, 1.17 |
 
 ## Not built
 

@@ -176,3 +176,11 @@ probably because the host takes free huge pages away from this virtual machine.
 | Later: huge pages; **small ones once a huge one has been slow** | 0.36-0.46; **0.29-0.33** | |
 
 More runs would cost the merge what they save here. Small pages alone would lose where memory is at hand.
+
+| At the end, in turns on a very busy machine: median (range) of three | Seconds | Over DuckDB, by the core | 0.2.0 |
+|---|---|---|---|
+| DuckDB, 12 cores | 6.2 (6.0-6.8) | | |
+| Default | 2.11 (2.03-2.19) | 2.2 | 3.20 (3.11-3.24) |
+| `--optimize cpu` | 1.29 (1.22-1.34) | 3.6 | 1.82 (1.78-1.84) |
+
+Load flatters these ratios. Under less of it, and before the small pages, they were 2.0 and 2.9.
