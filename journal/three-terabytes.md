@@ -1,6 +1,6 @@
 # Three terabytes on real machines
 
-The first half is release 0.1.0 on 833 machines, the second is 0.2.0 on 300 and 978.
+In order: release 0.1.0 on 833 machines, 0.2.0 on 300 and 978, and 0.3.0 on 1,000 and 993.
 
 ## The plan
 
@@ -150,8 +150,73 @@ them. Readers on ten machines ran out of time, as three machines lost most of th
 released before its files were collected. That lost the job's report too. So the digests could not be added up
 independently; only the commit's own check of counts and digests covers the whole table.
 
+## Release 0.3.0
+
+That run named three things to fix: CPU for each byte ([busy-cores.md](busy-cores.md)), slow machines that own ranges
+([slow-origins.md](slow-origins.md)), and attempts that one broken call ends ([repeated-work.md](repeated-work.md)).
+
+**These machines were faster than the last ones**, so not all of the gain is the code's, and 0.2.0 was not run beside it.
+In the first full run a median machine sorted its 3 GB in 7 s of CPU. The day before, that had taken 11 to 25 s.
+
+### The rehearsal
+
+Single runs, at commit e196508, and d665fa9 for the last row. *Checked* means every part was read back, with the input's
+count, bytes and digest, in order, and with the reported D.
+
+| Machines | Job | Seconds | Wire / N | |
+|---|---|---|---|---|
+| 100 | `urls`, 2.5 GB a node, loaded first | 65.1 | 0.21 | Not read back |
+| 100 | The same, a machine destroyed 45 s in | 75.2 | 0.229 | Checked |
+| 99 | `skew`, 300 MB a node | 7.0 | 0.125 | Checked, as below. The busiest receiver had 1.26 times the mean |
+| 99 | `stems`, 100 MB a node | 9.4 | 0.682 | Checked, as below. 1.23 times the mean |
+| 99 | `urls`, 700 MB a node | 18.5 | 0.225 | Checked, as below |
+| 98 | `cdx`, 1.5 GB a node | 32.4 | 0.154 | Not read back |
+| 98 | `urls`, 1 GB a node, `--mirror before-commit` | 45.3 | 0.426 | Not read back |
+| 140 | `urls`, 3 GB a node | 83.7 | 0.218 | Checked |
+
+Just after the third job on 99 machines, power was cut everywhere. A machine with an etcd member was destroyed, and the inputs
+were deleted. The three tables were read while the rest repaired them, and nothing was at risk 14 s after the restart.
+
+The check itself was rehearsed this time. Each machine reads the parts that it holds, and the report is collected first.
+
+### The full run, twice
+
+Both at commit d665fa9, and both checked whole.
+
+| | All 1,000 machines | 993 of them |
+|---|---|---|
+| Input | 3,000.0 GB, 30,167,838,466 keys | 3,000.8 GB, 30,176,363,079 keys |
+| **Committed after** | **192.1 s** | **137.5 s** |
+| The slowest sort | 17.9 s | 28.5 s |
+| Wire | 757.5 GB, 0.253 N | 732.8 GB, 0.244 N |
+| Ranges; races; failed tasks | 7,515; 273; 959 | 7,572; 293; 0 |
+| Busiest receiver over the mean | 2.15 | 1.41 |
+| Coordinator's CPU | 3.4 s | 1.9 s |
+| Most samples taken in; most memory | 1.8 MB; 639 MB | 1.8 MB; 619 MB |
+
+**In the first run, seven machines lost many of their links** for tens of seconds at a time. Their cores were half idle, and
+the tunnels themselves listed them as silent. They held the only copies of their input. Owners asked again, and about 3,700
+slices came after all. No node was declared lost, and the job stayed within the byte bound. Release 0.2.0 had made no progress
+on such a network.
+
+But an owner has three ranges at once, and each needs every origin. So one dead link stops all three, and from 87 to 116 s
+the median machine received under 10 Mbit/s. When the queue ran empty, those ranges were given up and done again.
+
+The second run left out exactly those seven, and gave each other machine 22 MB more. It is the better figure, and it was
+chosen after seeing the first.
+
+| Seconds | What the median machine did in the second run |
+|---|---|
+| 0 to 29 | Sorted in about 14 s, then waited for the slowest sort |
+| 29 to 59 | Sent 45 to 60 Mbit/s, while a million connections were made |
+| 59 to 119 | Sent 69 Mbit/s with 13% of its core idle: 46% in the node, 32% in the tunnel and kernel, 9% taken by the host |
+| 119 to 137 | Finished its last range, then waited for others' |
+
+The wire's bytes alone would take 59 s on these links.
+
 ## What to try next
 
-1. Race the last ranges sooner, and give slow machines none near the end.
-2. Ask again for a slice that broke off after it had begun. Heads have more calls, so more of them break.
-3. Let a slow origin hand some of its runs to an idle node before the exchange.
+1. Give an owner another range while all of its own wait on one dead link, or fetch that slice through a third node.
+2. Plan from the origins that have sorted, and call the late ones last. The wait for the slowest sort was 10% of the job.
+3. Connect while waiting for the plan.
+4. Keep the leader from owning ranges. Its core had no idle time in the first run.
