@@ -33,6 +33,13 @@ class Recovery : public testing::Test {
     leader_->start();
   }
 
+  void wake_one_by_one() {
+    for (NodeId node = 1; node < kNodes; ++node) {
+      nodes_.alter(node).paused = true;
+      time_.after(int64_t{450} * node, [this, node] { nodes_.alter(node).paused = false; });
+    }
+  }
+
   void run_until(const std::function<bool()>& reached) {
     while (!reached()) {
       time_.step();
@@ -147,6 +154,17 @@ TEST_F(Recovery, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
   EXPECT_FALSE(crashed_);
 }
 
+TEST_F(Recovery, AFailedSyncIsPaidForEvenByAJobOfOneRange) {
+  ranges_ = 1;
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  nodes_.alter(commands_.back().node).tasks_to_fail = 1;
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kSyncSource), kNodes + 1);
+  EXPECT_EQ(commands(pb::Request::kRunRange), 1U);
+  EXPECT_FALSE(crashed_);
+}
+
 TEST_F(Recovery, ANodeIsDeclaredLostBeforeWorkThatCannotBePaidIsDoneAgain) {
   ranges_ = 1;
   start(pb::INPUT_LOCAL);
@@ -177,13 +195,26 @@ TEST_F(Recovery, LastingTroubleEndsInALossBeforeEveryRangeHasFailedInTurn) {
 
 TEST_F(Recovery, NodesThatReportInOneByOneCostTheFundNothing) {
   catalog_.record.mutable_spec()->set_input(std::string(4096, 'x'));
-  for (NodeId node = 1; node < kNodes; ++node) {
-    nodes_.alter(node).paused = true;
-    time_.after(int64_t{450} * node, [this, node] { nodes_.alter(node).paused = false; });
-  }
+  wake_one_by_one();
   start(pb::INPUT_LOCAL);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
+  EXPECT_FALSE(crashed_);
+}
+
+TEST_F(Recovery, NorDoTheHoldersOfADatasetsChunks) {
+  constexpr uint64_t kChunksJob = 5;
+  catalog_.record.set_chunks_job(kChunksJob);
+  for (uint64_t number = 0; number < uint64_t{300} * kNodes; ++number) {
+    pb::Chunk& chunk = *catalog_.dataset.add_chunks();
+    chunk.set_id(number << 50);  // as long to name as a real one
+    for (const uint64_t holder : {number, number + 1})
+      nodes_.store(holder % kNodes, file_name(kChunksJob, pb::KIND_CHUNK, chunk.id()), {});
+  }
+  wake_one_by_one();
+  start(pb::INPUT_DATASET);
+  run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes - 1);
   EXPECT_FALSE(crashed_);
 }
 

@@ -147,7 +147,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   uint64_t price_bytes = 0;
   for (const auto& [node, splits] : shares) {
     // Nodes that report in one by one get their first sorts late.
-    if (generation_ < kFreeGenerations || (splits_.local() && !sorters_.contains(node))) continue;
+    if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) continue;
     price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kNotesBytes);
   }
   if (!job_.pay(price_bytes)) return job_.condemn();
