@@ -8,16 +8,18 @@ from random import Random
 
 import pytest
 from cluster_fixture import REPOSITORY
-from faults.checker import Checker
+from faults.checker import FIXED_FIELDS, Checker
 from faults.disk import Disk
 from faults.inputs import as_text, make_keys
 
 RECIPES = {"old": ("twin", 1, 20_000), "new": ("hot", 2, 20_000), "failed": ("url", 3, 20_000)}
+RECIPES["random"] = ("tail", 4, 50_000)
 KEYS = {job: sorted(make_keys(recipe)) for job, recipe in RECIPES.items()}
 
 
 def command(kind, start, code=0, errors="", **fields):
     usual = {"words": [kind, "t"], "table": "t", "must_succeed": False, "end": start + 1}
+    usual["input"] = "shared"
     return usual | {"kind": kind, "start": start, "code": code, "errors": errors} | fields
 
 
@@ -38,11 +40,24 @@ PREFIX_SUM = naive_prefix_sum(KEYS["old"])
 BOUND = 2 * PREFIX_SUM + 4 * (256 << 10)
 
 
-def report(**changes):
-    sizes = {"keys": len(KEYS["old"]), "input_bytes": len(as_text(KEYS["old"])), "nodes": 4}
-    rest = {"state": "committed", "crash_free": True, "bytes": {"sort": BOUND}}
-    json = sizes | rest | {"distinguishing_prefix_sum": PREFIX_SUM} | changes
-    return command("report", 40, job="old", json=json)
+def report(job="old", **changes):
+    json = dict.fromkeys(FIXED_FIELDS, 1) | {"state": "committed", "submitted_unix_ms": 0}
+    json |= {"keys": len(KEYS[job]), "input_bytes": len(as_text(KEYS[job])), "nodes": 4, "per_node": []}
+    json |= {"crash_free": True, "declared_lost": [], "bytes": {"sort": BOUND}}
+    json |= {"distinguishing_prefix_sum": naive_prefix_sum(KEYS[job])}
+    return command("report", 40, job=job, json=json | changes)
+
+
+def replicated(copies):
+    """A job on keys that cannot shrink."""
+    sent = {"sort": 0, "mirror": 0, "replication": copies * len(as_text(KEYS["random"]))}
+    return [command("submit", 35, job="random", recipe=RECIPES["random"]), report("random", bytes=sent)]
+
+
+def crashed(loss_at):
+    """The job ran from 0 to 1."""
+    fault = {"kind": "fault", "end": -1, "machines": [1]}
+    return [fault, {"kind": "loss", "end": loss_at}, report(crash_free=False)]
 
 
 def declared(machine=1, before_verdict=True):
@@ -50,7 +65,7 @@ def declared(machine=1, before_verdict=True):
     loss = {"node": "n1", "machine": machine, "job": "old", "before_verdict": before_verdict}
     return [
         {"kind": "fault", "end": 0.1, "machines": [1]},
-        report(job="old", crash_free=False, declared_lost=["n1"]),
+        report(crash_free=False, declared_lost=["n1"]),
         {"kind": "declared", "end": 0.2} | loss,
     ]
 
@@ -66,7 +81,8 @@ def test_an_honest_record_passes():
     reads = [cat(2, KEYS["old"]), cat(11, KEYS["old"]), cat(13, KEYS["new"]), cat(12, KEYS["old"], end=50)]
     broken_off = cat(35, KEYS["new"][:9], code=1, errors="cannot read")
     assert Checker([*HISTORY, *reads, broken_off, report()]).check() == []
-    assert Checker(HISTORY + declared()).check() == []
+    for events in (declared(), crashed(0.5), replicated(1)):
+        assert Checker(HISTORY + events).check() == []
 
 
 @pytest.mark.parametrize(
@@ -90,7 +106,14 @@ def test_an_honest_record_passes():
         ("report", [report(crash_free=False)]),
         ("report", declared()[:2]),
         ("report", declared(before_verdict=False)),
-        ("report", declared(machine=2)),
+        ("loss", declared(machine=2)),
+        ("loss", declared(machine=2)[::2]),
+        ("report", crashed(-0.5)),
+        ("report", crashed(2)),
+        ("report", replicated(0.9)),
+        ("report", replicated(1.2)),
+        ("report", [report(), report(parts=2)]),
+        ("report", [report(per_node=[{"name": "n0", "peak_memory_bytes": (64 << 20) + 1}])]),
         ("parts", [command("ls", 2, json={"job": "old", "parts": [{"keys": 1, "bytes": 1}]})]),
         ("progress", [cat(2, [], code=1, errors="cannot read", must_succeed=True)]),
         ("progress", [{"kind": "exit", "node": "n0", "code": -6, "log": ""}]),

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import chain
 
 from .history import ABSENT, Step, find_impossible
 from .inputs import as_text
@@ -12,6 +13,9 @@ from .record import Event
 Findings = Iterator[str]
 
 OVERHEAD_BYTES_PER_NODE = 256 << 10
+NODE_MEMORY_BYTES = 64 << 20
+# What a report says for good from the verdict on, whoever leads.
+FIXED_FIELDS = ("seconds", "options", "parts", "ranges", "races", "crash_free", "declared_lost")
 VERDICTS = ("committed", "failed", "cancelled")
 VERDICT_PHRASES = {
     "failed and committed nothing": "failed",
@@ -67,6 +71,7 @@ class Checker:
         checks = {
             "verdict": self.check_verdicts,
             "report": self.check_reports,
+            "loss": self.check_declared_losses,
             "parts": self.check_parts,
             "read": self.check_reads,
             "progress": self.check_progress,
@@ -94,36 +99,75 @@ class Checker:
                 "input_bytes": sum(map(len, version.input)) + len(version.input),
                 "distinguishing_prefix_sum": version.prefix_sum(),
             }
-            for event in self.about[job]:
-                if event["kind"] in ("submit", "report") and verdict_of(event) == "committed":
-                    yield from (f"job {job}: {what}" for what in self.check_report(event, due))
+            events = [
+                event
+                for event in self.about[job]
+                if event["kind"] in ("submit", "report") and "json" in event
+                if verdict_of(event) == "committed"
+            ]
+            for event in events:
+                findings = chain(
+                    self.check_report(event["json"], due),
+                    self.check_crash(event, version.submit),
+                    self.check_copies(event, version.submit),
+                )
+                yield from (f"job {job}: {what}" for what in findings)
+            for name in FIXED_FIELDS:
+                if len({str(event["json"][name]) for event in events}) > 1:
+                    yield f"job {job}: its reports disagree on {name}"
 
-    def check_report(self, event: Event, due: dict[str, int]) -> Findings:
-        if not (report := event.get("json")):
-            return
+    @staticmethod
+    def check_report(report: Event, due: dict[str, int]) -> Findings:
         for name, value in due.items():
             if report[name] != value:
                 yield f"{name} is {report[name]}, not {value}"
         bound = 2 * due["distinguishing_prefix_sum"] + OVERHEAD_BYTES_PER_NODE * report["nodes"]
         if report["crash_free"] and report["bytes"]["sort"] > bound:
             yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
-        for name in report.get("declared_lost", []):
-            yield from self.check_declared_loss(name, event)
-        if not report["crash_free"] and all(f["end"] > event["end"] for f in self.of_kind("fault", "loss")):
-            yield "it is not called crash-free, though nothing had failed"
+        for node in report["per_node"]:
+            if node["peak_memory_bytes"] > NODE_MEMORY_BYTES:
+                yield f"{node['name']} took {node['peak_memory_bytes']} bytes of memory"
 
-    def check_declared_loss(self, name: str, event: Event) -> Findings:
-        """A loss that a job declares must be a real one, before its verdict, and of a node at fault."""
+    def check_crash(self, event: Event, submit: Event) -> Findings:
+        """Only a loss while the job ran switches the bound off."""
         report = event["json"]
-        losses = [
-            one for one in self.of_kind("declared") if (one["node"], one["job"]) == (name, report["job"])
-        ]
-        if report["crash_free"] or not any(one["before_verdict"] for one in losses):
-            yield f"{name} is listed as lost, but was not lost while the job ran"
-        for loss in losses:
+        for name in report["declared_lost"]:
+            if report["crash_free"] or not any(
+                (loss["node"], loss["job"], loss["before_verdict"]) == (name, submit["job"], True)
+                for loss in self.of_kind("declared")
+            ):
+                yield f"{name} is listed as lost, but was not lost while the job ran"
+        if report["crash_free"]:
+            return
+        if all(one["end"] > event["end"] for one in self.of_kind("fault", "loss")):
+            yield "it is not called crash-free, though nothing had failed"
+        # The only copy of other input can be on a node that was lost before the job began.
+        since = submit["start"] if submit["input"] == "shared" else 0
+        until = (report["submitted_unix_ms"] + 1) / 1000 + report["seconds"]
+        takeovers = sorted(self.of_kind("election"), key=lambda one: one["end"])[1:]
+        if not any(since <= one["end"] <= until for one in self.of_kind("loss", "declared") + takeovers):
+            yield "it is not called crash-free, though no node was lost while it ran"
+
+    def check_copies(self, event: Event, submit: Event) -> Findings:
+        """Long random keys cannot shrink, so each shows in the counters, and as replication only once."""
+        report = event["json"]
+        if submit["recipe"][0] != "tail" or not report["crash_free"]:
+            return
+        sent, size = report["bytes"], report["input_bytes"]
+        if (moved := sent["sort"] + sent["replication"] + sent["mirror"]) < 0.98 * size:
+            yield f"the counters have {moved} bytes, too few for a copy of {size}"
+        # Keys from a neighbour on the owner's machine, or from damaged runs, go into a spare as well.
+        if any(one["end"] < event["end"] for one in self.of_kind("shared_machines", "damage")):
+            return
+        if sent["replication"] > 1.02 * size + 1000 * report["ranges"] * report["nodes"]:
+            yield f"replication took {sent['replication']} bytes, over one copy of {size}"
+
+    def check_declared_losses(self) -> Findings:
+        """Whatever became of the job that declared it."""
+        for loss in self.of_kind("declared"):
             faults = [one for one in self.of_kind("fault", "far_end") if one["end"] < loss["end"]]
             if not any(loss["machine"] in fault["machines"] for fault in faults):
-                yield f"{name} was declared lost, though its machine had no fault"
+                yield f"job {loss['job']} declared {loss['node']} lost, though its machine had no fault"
 
     def check_parts(self) -> Findings:
         for event in self.of_kind("ls"):

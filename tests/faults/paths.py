@@ -8,6 +8,12 @@ from .testbed import Testbed
 # A loss that a job declares, only for the bytes that it would cost, is no sign of a fault.
 DECLARED = r'"unix_ms":(\d+),"event":"node_lost","message":"(\w+) is declared lost: job (\w+) has too few'
 LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"(?!.*has too few sorting bytes)'
+# What the checker is told of the logs, besides declared losses.
+LOGGED = {
+    "loss": LOSS,
+    "election": r'"unix_ms":(\d+),"event":"elected"',
+    "damage": r'"unix_ms":(\d+),"event":"file_damaged"',
+}
 
 SIGNS = {
     "ranges": r"range_done",

@@ -28,13 +28,18 @@ BUGS = {
         {"(mirror_first_ ? Safety::kMirrored : Safety::kSpread)": "Safety::kExposed",
          "if (command.target != kNoNode) run.set_spare_target(command.target);": ""},
     ),
+    "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
     "removal-is-forgotten": ("leader/leader.cpp", {".point(request.dataset(), request.name(), 0)": ""}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"out.append(1, kEscapeMark) +=": "out +="}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.
-CASES = {"degraded-read-counts-twice": "degraded_flapping_repeats", "fold-mark-not-escaped": "degraded_cdx"}
+CASES = {
+    "commit-without-asking": "owner_vanishes_just_before_commit",
+    "degraded-read-counts-twice": "degraded_flapping_repeats",
+    "fold-mark-not-escaped": "degraded_cdx",
+}
 
 
 def build_with(bug: str, folder: Path) -> Path:

@@ -8,7 +8,18 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import MIRROR_MODES, Client
-from .faults import PASSING, Fault, cannot_be_dialled, cannot_dial, cut_off, cut_pair, pause_machine, strike
+from .faults import (
+    PASSING,
+    Fault,
+    cannot_be_dialled,
+    cannot_dial,
+    cut_off,
+    cut_pair,
+    fail_fsync,
+    isolation,
+    pause_machine,
+    strike,
+)
 from .inputs import Recipe
 from .nemesis import COMMIT, caught_at
 from .network import address, tool
@@ -94,6 +105,44 @@ def origin_falls_silent_before_commit(bed: Testbed, client: Client) -> None:
     bed.destroy(3 if origin.machine != 3 else bed.leader().machine)
     await_true(lambda: client.poll("ls"), "a leader")
     expect_table(client, "t", job)
+
+
+@scenario
+def owner_vanishes_just_before_commit(bed: Testbed, client: Client) -> None:
+    """No connection closes and no heartbeat is yet late, so only asking every node can tell."""
+    owner = follower(bed)
+    origin = next(node for node in bed.nodes if node not in (owner, bed.leader()))
+    with contextlib.ExitStack() as away:
+        with held([origin], "/run-"):
+            job = client.submit("t", FIRST, "local", "--mirror", "never", "--detach")["job"]
+            await_phase(client, job, "committing")
+            expect(any(path.name.startswith("segment") for path in owner.disk.files()), "it owns no range")
+            away.enter_context(bed.network.filtering(*isolation([owner.machine])))
+            bed.destroy(owner.machine)
+            shutil.rmtree(client.folder_of(FIRST))
+        # A client would hear of it too late: by then the table might have been repaired.
+        await_true(lambda: f"{job} is committed" in bed.log(bed.leader()), "the commit", 0.01)
+        # Most of etcd lives on, since the owner or this machine has no member.
+        bed.destroy(3 if owner.machine != 3 else origin.machine)
+        await_true(lambda: client.poll("ls"), "a leader")
+        client.job("wait", job)
+        expect_table(client, "t", job)
+
+
+@scenario
+def origin_fails_to_sync_before_commit(bed: Testbed, client: Client) -> None:
+    """The node lives on, but its runs are no copy of the ranges that are finished."""
+    origin = follower(bed)
+    with contextlib.ExitStack() as failing:
+        with held([origin], "/run-"):
+            job = client.submit("t", FIRST, "local", "--mirror", "never", "--detach")["job"]
+            await_phase(client, job, "committing")
+            failing.enter_context(strike(bed, fail_fsync, origin, Random(0)))
+        await_true(lambda: "file_damaged" in bed.log(origin), "the sync to fail", 0.01)
+    expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+    lose_power_and_machine(bed, client, (origin.machine + 1) % 4, Random(1))
+    expect_table(client, "t", job)
+    client.job("report", job)
 
 
 @scenario

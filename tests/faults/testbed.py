@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .checker import NODE_MEMORY_BYTES
 from .disk import Disk
 from .network import Network, address, tool
 from .record import Record
@@ -23,7 +24,7 @@ class Setup:
     out: Path  # gets the record and the logs
     nodes: int
     machines: int
-    memory: str = "64M"
+    memory: str = f"{NODE_MEMORY_BYTES >> 20}M"
 
 
 @dataclass

@@ -12,7 +12,7 @@ from .cases import CLUSTERS, SCENARIOS
 from .checker import Checker
 from .client import Client
 from .outages import run_outages
-from .paths import DECLARED, LOSS, count_paths
+from .paths import DECLARED, LOGGED, count_paths
 from .record import Event, Stalled
 from .scenarios import Unmet
 from .seeded import run_seed
@@ -34,6 +34,8 @@ def record_declared_losses(bed: Testbed, log: str) -> None:
 
 def play(bed: Testbed, name: str, options: Event) -> None:
     client = Client(bed)
+    if len(bed.machines) < len(bed.nodes):
+        bed.record.add("shared_machines")
     try:
         client.await_everyone()
         if name in SCENARIOS:
@@ -51,8 +53,9 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     bed.kill(bed.nodes)
     # On an overloaded machine a node can be declared lost with no fault injected.
     for node in bed.nodes:
-        for at_ms in re.findall(LOSS, bed.log(node)):
-            bed.record.add("loss", end=int(at_ms) / 1000, seen_by=node.name)
+        for kind, sign in LOGGED.items():
+            for at_ms in re.findall(sign, bed.log(node)):
+                bed.record.add(kind, end=int(at_ms) / 1000, seen_by=node.name)
         record_declared_losses(bed, bed.log(node))
 
 
