@@ -75,11 +75,16 @@ void Purse::uncount(Counter counter, uint64_t bytes) { count(counter, -bytes); }
 
 Counter Purse::pay_for_spare(uint64_t file_bytes) {
   spending_.set_spare_bytes(file_bytes);
-  if (!spare_repeats_) return Counter::kReplication;
+  // If much is still owed, an earlier owner had this one's own keys as tails, and they cross again here.
+  // A little is left by chance, as origins' shares of a range differ.
+  const bool keys_repeat = owed_bytes_ > (file_bytes / 8) + (8 * kLeastReplyBytes);
+  if (!spare_repeats_ && !keys_repeat) return Counter::kReplication;
   const uint64_t price_bytes = upload_cost_bytes(file_bytes);
-  if (price_bytes > allowance_bytes_)
+  if (price_bytes > owed_bytes_ + allowance_bytes_)
     fail(Fault::kCancelled, "the attempt has too little left to pay for it");
-  allowance_bytes_ -= price_bytes;
+  const uint64_t owed_share_bytes = std::min(price_bytes, owed_bytes_);
+  owed_bytes_ -= owed_share_bytes;
+  allowance_bytes_ -= price_bytes - owed_share_bytes;
   count(Counter::kSort, price_bytes);
   return Counter::kSort;
 }

@@ -73,6 +73,17 @@ TEST(Purse, AnAttemptWithoutRepeatsCanAlwaysPayItsRounds) {
     ASSERT_TRUE(purse.draw({.fee_bytes = round_cost_bytes(round)})) << round;
 }
 
+TEST(Purse, ASpareOfKeysThatAnEarlierOwnerHadIsSorting) {
+  for (const uint64_t own_bytes : {0, 100'000}) {
+    pb::Funds funds;
+    funds.set_owed_bytes(200'000 + own_bytes);
+    Purse purse(funds, 3);
+    EXPECT_EQ(fetch(purse, {.counter = Counter::kReplication}, 200'000), 0U);
+    EXPECT_EQ(purse.pay_for_spare(100'000), own_bytes > 0 ? Counter::kSort : Counter::kReplication);
+    EXPECT_LE(purse.spending().sort_bytes(), funds.owed_bytes() + (3 * kRoundsCostBytes));
+  }
+}
+
 TEST(Purse, OnlyTheFirstSpareIsReplication) {
   pb::Funds funds = unlimited_funds();
   EXPECT_EQ(Purse(funds, 1).pay_for_spare(1000), Counter::kReplication);

@@ -90,6 +90,8 @@ void RangeAccounts::close(uint32_t range, uint64_t weight, const pb::Funds& fund
                           const pb::Spending& spending, const pb::SegmentNote* note) {
   Account& account = accounts_[range];
   account.tail_bytes += spending.tail_bytes();
+  // The next owner may get the keys of this spare as tails.
+  if (!funds.race() && !funds.spare_repeats()) account.tail_bytes += spending.spare_bytes();
   account.spare_bytes = std::max(account.spare_bytes, spending.spare_bytes());
   account.spare_repeats |= spending.spare_bytes() > 0;
   if (job_.crashed) return;

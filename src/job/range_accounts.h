@@ -50,7 +50,7 @@ class RangeAccounts {
  private:
   struct Account {
     uint64_t due_bytes = 0;   // before its next attempt
-    uint64_t tail_bytes = 0;  // that its attempts have had as replication
+    uint64_t tail_bytes = 0;  // that its attempts have moved as replication, spares included
     uint64_t reserved_bytes = 0;
     uint64_t spare_bytes = 0;
     bool spare_repeats = false;
