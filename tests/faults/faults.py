@@ -12,6 +12,7 @@ from .network import LINK_MBIT, address, tool
 from .testbed import Node, Testbed
 
 Healing = Iterator[None]
+SILENCE_LIMIT_S = 4
 
 
 def isolation(machines: list[int]) -> list[str]:
@@ -142,12 +143,16 @@ def folders_on(bed: Testbed, machine: int) -> list[Path]:
 
 def back_up(bed: Testbed, machine: int) -> None:
     (bed.root / "backup").mkdir()
+    paused = bed.record.now()
     bed.signal(bed.on(machine), signal.SIGSTOP)
     for folder in folders_on(bed, machine):
         # A thread that has not stopped yet may take a file away, as it may from any backup.
         with contextlib.suppress(shutil.Error):
             shutil.copytree(folder, bed.root / "backup" / folder.name, ignore=shutil.ignore_patterns("0.tmp"))
     bed.signal(bed.on(machine), signal.SIGCONT)
+    # On overloaded cores the copy can outlast the silence that a node is allowed. That is a fault too.
+    if bed.record.now() - paused > SILENCE_LIMIT_S:
+        bed.record.add("fault", end=paused, name="slow_backup", machines=[machine])
 
 
 def old_disk(bed: Testbed, node: Node, dice: Random) -> Healing:
