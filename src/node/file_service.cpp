@@ -1,5 +1,6 @@
 #include "node/file_service.h"
 
+#include "load/liveness.h"
 #include "node/copy_repacker.h"
 #include "node/repairing.h"
 
@@ -64,7 +65,13 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
                              const Task& task) {
   const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
   const pb::Holding holding = node.store.holding(command.name());
-  const auto check = [&] { task.check(command.target()); };
+  // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
+  std::optional<Liveness> target;
+  if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
+  const auto check = [&] {
+    task.check(command.target());
+    if (target) target->check();
+  };
   CopyRepacker repacker(node, command, charge, check);
   try {
     pb::Receipt receipt =

@@ -18,6 +18,7 @@ from .faults import (
     fail_fsync,
     isolation,
     pause_machine,
+    pause_node,
     strike,
 )
 from .inputs import Recipe
@@ -278,6 +279,17 @@ def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
     fill()
     client.rm("u")
     client.cat("u")
+
+
+@scenario
+def uploads_go_round_a_paused_node(bed: Testbed, client: Client) -> None:
+    """They begin before it is lost. Copies that wait for it must not keep the other nodes from copying."""
+    with strike(bed, pause_node, follower(bed), Random(0)), ThreadPoolExecutor() as pool:
+        uploads = {t: pool.submit(client.submit, t, ("url", ord(t), 3 << 20), "upload") for t in "tuv"}
+        for table, upload in uploads.items():
+            done = upload.result()
+            expect(done["end"] - done["start"] < 60, "an upload waited for a copy until its time limit")
+            expect_table(client, table, done["job"])
 
 
 @scenario
