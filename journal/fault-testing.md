@@ -232,3 +232,47 @@ The changed trigger of `brief_cut_among_many_origins` was read by the author of 
 changes only when the cut starts, and the case still fails unless a range was finished by asking again across the cut.
 
 Seeds 1 to 1,000 were then run once at 44b1455, and all passed: 31,926 jobs, of which 29,687 committed.
+
+## The check of 0.3.0
+
+By a checker that wrote none of the product or its tests, on 32 cores.
+
+### Promises that had no check that could fail
+
+| Promise | What was missing | Now |
+|---|---|---|
+| Every node vouches for its files before commit | Both cases that lose a node before commit lose the one whose sync holds the commit back, so the leader learns of it anyway | `owner_vanishes_just_before_commit`, and the planted bug `commit-without-asking` |
+| Runs that fail to sync are no copy | Only a seed could hit that moment, by chance | `origin_fails_to_sync_before_commit` |
+| An origin sends no more than a call has paid for, and gives the same reply again | `purse_test.cpp` assumes it | `slice_server_test.cpp` |
+| `crash_free` is false only after a loss | Any earlier fault of any kind excused it | The logs must show a loss or a takeover. On shared input it must fall within the job |
+| Only a node at fault is declared lost | It was checked only for losses that a committed report named | Every loss in the logs |
+| A packed report is the same under the next leader | Only keys, input bytes and D were compared | Seven more fields |
+| The counters hold one copy of the keys, no less and no more | No lower limit under faults, and an upper one only in `no_crash_*` | Both, for each crash-free job on long random keys |
+| No node passes `--memory` | Only `--outages` looked | Every report |
+
+Receipts, numbered commands and the throttle already had checks: `roster_test.cpp` and each seed's last blackout,
+`orders_test.cpp`, and `deep_queues_*`. Nothing outside a node shows which codec a packet had, or whether a declared loss
+was needed.
+
+### Changed tests
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Two cases of `recovery_test.cpp`, changed after they failed | Yes. They were about a failed range, and their fault hit the sync of the runs | Stricter: the repeat must wait for another range. The fault that they had by accident now has a test of its own |
+| `ANodeThatSpoilsMore...` in the same file, removed | Outdated: no loss is declared at the verdict now | Yes. Four cases cover when a loss comes and whom it names |
+| `checker.py` no longer demands that the bound had no room | Outdated: a loss now comes before the bytes are spent, so the total may end anywhere | **No,** and clients cannot see the fund. It demands a real, earlier loss of a node at fault, and `no_crash_*` accept none |
+| `mirror_takes_no_keys_from_rotten_runs`, changed after it failed | Yes. The harness opened a run that the finished mirror had rightly freed | Yes. No assertion changed, and the damage must still be noticed |
+| `ARaceStopsAtItsCap` in `ledger_test.cpp`, removed | Outdated: the cap moved from the origin's ledger to the owner's purse | **No.** It ran a real origin, and its successor a model that obeys. Restored by `slice_server_test.cpp` |
+| `counted.py` | It excused a declared straggler | Stricter: that excuse is gone, and replication has a limit |
+| `retried.py` | No | Yes. The old case has the same keys, cut and assertions |
+| `disk_shim.cpp` | Yes. Its copy of a whole file counted as the node's memory | Yes. It saves the same bytes |
+| `test_upgrade.py`, `test_cluster_setup.py` | No | Stricter: they only gain cases |
+| `test_sort.py` | Outdated: the size that is sorted in one piece went from 2 to 16 MiB | Yes. The cases follow that edge, and a new one takes the awkward keys through runs again |
+| `sizing_test.cpp` | No | Yes. It counts the new messages too, at their longest. A range's price rose to match, and the budget pays it |
+| `effort_test.cpp` | Outdated: [the rule](busy-cores.md) was changed on measurement | Looser by two periods, as the rule is. It now also demands that the first two change nothing |
+| `window_size_test.cpp`, `roster_test.cpp`, `codec_test.cpp`, `network_test.cpp`, the simulated leader and nodes | No | Yes. New names, parameters and cases; no expected value changed |
+
+**Two timeouts in `test_honesty.py`,** at a load of over 200 and before any job, are the test's. A *quiet moment* is two
+runs of `ss` and an HTTP request between two heartbeats of one follower, which are 400 ms apart. If a reading takes
+longer than that, there is none. At rest four nodes send what they did in 0.2.0, as often, and the request goes no further
+than the leader. The tests are unchanged.
