@@ -275,4 +275,43 @@ was needed.
 **Two timeouts in `test_honesty.py`,** at a load of over 200 and before any job, are the test's. A *quiet moment* is two
 runs of `ss` and an HTTP request between two heartbeats of one follower, which are 400 ms apart. If a reading takes
 longer than that, there is none. At rest four nodes send what they did in 0.2.0, as often, and the request goes no further
-than the leader. The tests are unchanged.
+than the leader. That verdict rests on the code: at a load of 250, 25 readings took 0.12 to 0.32 s and 16 were quiet, so the
+timeouts were not reproduced. The tests are unchanged, and passed once at a load of about 190.
+
+### Findings
+
+No run lost a key or gave a wrong answer. All three bugs are fixed.
+
+| Found by | What happened | Cause | Fix |
+|---|---|---|---|
+| Reading, then `NorDoTheHoldersOfADatasetsChunks` in simulation | The leader aborted | Holders of a dataset that came up one by one each cost the fund a sort. It ran dry with no node at fault | "Let a chunk holder's first sort be free, however late it reports in" |
+| The new limit on replication, in 8 seeds | Crash-free jobs had up to 1.17 copies as `replication` | An owner with a full disk had no keys of its own, so it got a whole range as tails. The next owner's keys crossed again in its spare | "Count a spare as sorting when an earlier owner had its keys" |
+| `lasting_pause_node_follower`, once | An upload failed after 207 s, and blamed a sound node | Nobody called off a load's copy to a paused node. Two took all of a small node's copying threads. 0.2.0 has the same code | "Give up a load's copy when its target falls silent". `uploads_go_round_a_paused_node` fails before it |
+
+The second fix is not exact. A spare has one counter, so up to an eighth of it and 4 KiB can still be a repeat that counts as
+`replication`.
+
+Seed 17 failed because a job was not crash-free though no fault was on record. The harness had paused the leader's machine
+to back it up, and on overloaded cores that took about 8 s. A backup that lasts over 4 s is now recorded as the fault that it
+is, which happened in 8 of 1,000 seeds. A shorter one excuses nothing.
+
+### Runs
+
+Each was made once. Several ran side by side, at a load of 180 to 280.
+
+| Product | Runs | Passed |
+|---|---|---|
+| With the first fix | All 91 directed cases | **90** |
+| The same | Seeds from 1 up, stopped for the second fix after 289 | **280:** not 17, 48, 69, 76, 90, 129, 141, 157 and 216 |
+| With two fixes | All 91 directed cases; seeds from 1 up, stopped for the third fix after 348 | 439 |
+| The same | `uploads_go_round_a_paused_node` | **0 of 1** |
+| With all three (a96a19e) | That case and both `lasting_pause_node_*`; then all 92 directed cases | 95 |
+| a96a19e | **Seeds 1-1000** | 1,000 |
+| a96a19e | Seeds 31101-31112, 16 MB jobs of seven shapes; 31201-31208 on 26 nodes | 20 |
+| a96a19e | `--outages`, seeds 31001 and 31002, 100 nodes on 10 machines | 2 |
+| a96a19e | Planted bugs | All 9 caught |
+
+The 1,000 seeds took 12 minutes. They ran 23,676 jobs, of which 21,631 committed, and 43,196 reads, and held a commit back
+for a fault 1,775 times. Of the committed jobs 19,881 were crash-free, at up to 0.63 of their bound, and 110 had declared a
+live node lost. No node took over 51 MiB there, or 55 MiB with 16 MB jobs. Every job that committed in a `no_crash_*` case was
+crash-free, in all three passes.
