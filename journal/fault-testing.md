@@ -315,3 +315,34 @@ The 1,000 seeds took 12 minutes. They ran 23,676 jobs, of which 21,631 committed
 for a fault 1,775 times. Of the committed jobs 19,881 were crash-free, at up to 0.63 of their bound, and 110 had declared a
 live node lost. No node took over 51 MiB there, or 55 MiB with 16 MB jobs. Every job that committed in a `no_crash_*` case was
 crash-free, in all three passes.
+
+### The second check
+
+By another model, which wrote none of the product, its tests or the changes above.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A slow backup is a fault | Yes. The harness froze a machine and left that off the record. In seed 17 it was the leader's, and its lease ran out before the first recorded fault | Yes. The logs must still show a loss. Like any pause, it excuses a later declared loss of that machine. The 8 seeds that recorded one pass without it too, and seed 17 had none when it passed |
+| Checks moved and added in `checker.py` and `outages.py` | No, but incomplete | Stricter. Each old condition remains, and memory has the same limit. Seed 48's failing record passes the old checker and fails the new |
+| The promises' wording | Yes. "One copy" left out the spares that durability needs | Yes, but for replication. That row gained two exceptions and a known limit. The limit, an eighth of a spare and 4 KiB, falls short of "whatever was sent again" |
+
+Reading the three fixes found nothing that loses keys or passes the bound. It found these, none of them reproduced:
+
+- `RangeAccounts::close` adds a spare to what the next attempt owes even if it was never sent, or already counted as `sort`.
+  That errs towards `sort` and is paid first, but can empty the fund sooner. A first spare that the leader orders separately
+  is not added, so its keys can count as `replication` twice.
+- Repairs of a dataset's chunks count as `load`, so they too now give up on a target after 5 s of silence. At 1,000 nodes
+  the leader allows 13.4 s. The repair is tried again.
+- The leader still aborts if the fund runs dry with no trouble on record. No other way there was found.
+
+| Promise | What the harness leaves unchecked |
+|---|---|
+| Committed output is the input, in order, on two machines; no partial read; a verdict for each job; exact D | Nothing |
+| Exact byte counts, and the bound | It takes the report's counters on trust, but for a lower limit on their sum. Only `test_honesty.py` compares them with the kernel's |
+| Replication is one copy | The limit is off wherever nodes share a machine, and after any damaged file. It applied to 263 of the 517 crash-free jobs on long random keys below. The 108 excused by damage kept it anyway |
+| No node passes `--memory` | Only committed jobs' reports count. A peak after a node's last such job, or just before it is killed, is missed |
+| Old releases' files, keys that move while a job waits, dead uploads | These have tests of their own, outside the harness |
+
+All 92 directed cases and the fresh seeds 31001 to 31100 then ran once on the product of a96a19e, 64 at a time: **192 of 192 passed**
+in 3.5 minutes. They held 2,892 jobs, of which 2,693 committed, 6,213 reads and 168 faults at commit. Crash-free jobs took up to
+0.65 of their bound, and no report had a node over 49 MiB. The checker as it was before these changes accepts all 192 records too.
