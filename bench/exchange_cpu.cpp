@@ -74,7 +74,7 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const Path& folder, bool w
 
 void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Path& folder,
              double input_bytes) {
-  TapeBudget budget{.free_bytes = 500 << 20, .folder = folder};
+  SpillBudget budget{.free_bytes = 500 << 20, .folder = folder};
   double origins_s = 0;
   double ordering_s = 0;
   double writing_s = 0;
@@ -91,7 +91,7 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     SegmentWriter::Options options{.bounds = bounds, .codec = segment_codec(plan.packing)};
     options.layout.set_part_bytes(256 << 20);
     SegmentWriter writer(File::create(folder / "segment"), options);
-    pull.weave(writer);
+    pull.merge(writer);
     writer.finish({});
     ordering_s += settled_s - start_s;
     writing_s += cpu_seconds() - channel.seconds - settled_s;

@@ -12,8 +12,8 @@
 #include <span>
 
 #include "dealt_keys.h"
-#include "exchange/ledger.h"
 #include "exchange/plan.h"
+#include "exchange/slice_budget.h"
 #include "rival_mesh.h"
 #include "text/bits.h"
 

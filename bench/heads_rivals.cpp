@@ -140,7 +140,7 @@ class RivalNode {
     const auto [entry, fresh] = slices_.try_emplace(request.range(), budget_, plan_->packing, kPacketBytes);
     OriginSlice& slice = entry->second;
     if (fresh && local) slice.stay_local();
-    if (fresh && way_ == "whole") slice.waive_ledger();
+    if (fresh && way_ == "whole") slice.waive_budget();
     if (fresh) slice.open_heads(runs_, bounds);
     return slice.answer(request);
   }
@@ -150,7 +150,7 @@ class RivalNode {
     std::deque<std::string>& unsent = hashed_packets_[request.range()];
     if (request.step() != pb::SliceRequest::NEXT_PACKET) {
       Scratch scratch(budget_);
-      Tape packets(scratch);
+      SpillBuffer packets(scratch);
       PacketWriter out(packets, kPacketBytes, codec, plan_->packing.heads.get());
       if (request.step() == pb::SliceRequest::HEADS) {
         hashed_->write_heads(bounds, out);
@@ -160,7 +160,7 @@ class RivalNode {
         fail(Fault::kFailed, "hashing left a tie");
       }
       out.finish();
-      for (Tape::Reader reader(packets); reader.more();) unsent.emplace_back(reader.fields().sized());
+      for (SpillBuffer::Reader reader(packets); reader.more();) unsent.emplace_back(reader.fields().sized());
     }
     pb::SliceReply reply;
     if (unsent.empty()) return reply;
@@ -184,7 +184,7 @@ class RivalNode {
         RangePull pull(channel, budget_, plan_->packing, mesh_.nodes(), range);
         pull.settle_order(options.bounds);
         SegmentWriter writer(File::create(segment_path(range)), options);
-        pull.weave(writer);
+        pull.merge(writer);
         writer.finish({});
         rounds = std::max(rounds, pull.tie_rounds());
       }
@@ -219,7 +219,7 @@ class RivalNode {
   NodeId self_;
   size_t ranges_;
   Path folder_;
-  TapeBudget budget_{INT64_MAX, 64 << 10, folder_};
+  SpillBudget budget_{INT64_MAX, 64 << 10, folder_};
   SourceRuns runs_;
   std::deque<std::string> texts_;
   SortedKeys keys_;

@@ -134,7 +134,7 @@ class Trials {
     SegmentWriter::Options options{.bounds = bounds_};
     options.layout.set_part_bytes(1 << 30);
     SegmentWriter writer(File::create(segment), options);
-    pull.weave(writer);
+    pull.merge(writer);
     writer.finish({});
     uint64_t bytes = 0;
     for (const auto& call : channel.calls) bytes += call.wire_bytes;
@@ -212,7 +212,7 @@ class Trials {
   DealtKeys keys_;
   TestFolder folder_;
   Path segment_ = folder_.new_path();
-  TapeBudget budget_{INT64_MAX, 64 << 10, folder_.path()};
+  SpillBudget budget_{INT64_MAX, 64 << 10, folder_.path()};
   std::vector<Path> runs_;
   Packing packing_;
   Bounds bounds_;  // of the range being measured

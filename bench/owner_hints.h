@@ -14,16 +14,16 @@ namespace prefixsort {
 using KeySpan = std::span<const Entry>;
 
 struct Packets {
-  Packets(TapeBudget& budget, const TextModel* text_model) : scratch(budget), model(text_model) {}
+  Packets(SpillBudget& budget, const TextModel* text_model) : scratch(budget), model(text_model) {}
   PacketReader finish() {
     out.finish();
-    return {tape, model};
+    return {buffer, model};
   }
 
   Scratch scratch;
   const TextModel* model;
-  Tape tape{scratch};
-  PacketWriter out{tape, 256 << 10, Codec::kSmall, model};
+  SpillBuffer buffer{scratch};
+  PacketWriter out{buffer, 256 << 10, Codec::kSmall, model};
 };
 
 inline void write_count(PacketWriter& out, uint64_t count) {
@@ -36,7 +36,7 @@ inline uint64_t read_count(PacketReader& in) { return in.flag() ? in.number() : 
 // key before it. With an empty list this is plain front coding.
 class ReferenceList {
  public:
-  ReferenceList(TapeBudget& budget, const TextModel* model) : budget_(budget), model_(model) {}
+  ReferenceList(SpillBudget& budget, const TextModel* model) : budget_(budget), model_(model) {}
 
   // Takes about `count` prefixes, each of which half a step of the gathered keys share.
   void choose(const SortedKeys& gathered, size_t count) {
@@ -96,7 +96,7 @@ class ReferenceList {
     return best;
   }
 
-  TapeBudget& budget_;
+  SpillBudget& budget_;
   const TextModel* model_;
   SortedKeys list_;
   uint64_t list_bytes_ = 0;
@@ -113,7 +113,7 @@ class HashedFolders {
   };
 
   // A folder is hashed if it adds `least_bytes` to the key before it.
-  HashedFolders(TapeBudget& budget, const TextModel* model, size_t least_bytes)
+  HashedFolders(SpillBudget& budget, const TextModel* model, size_t least_bytes)
       : budget_(budget), model_(model), least_bytes_(least_bytes) {}
 
   void learn(KeySpan keys) {
@@ -157,7 +157,7 @@ class HashedFolders {
   static std::string_view folder_of(std::string_view key) { return key.substr(0, key.rfind('/') + 1); }
   static uint32_t hash_of(std::string_view folder) { return static_cast<uint32_t>(checksum(folder)); }
 
-  TapeBudget& budget_;
+  SpillBudget& budget_;
   const TextModel* model_;
   size_t least_bytes_;
   std::unordered_map<uint32_t, std::string_view> seen_;

@@ -20,10 +20,10 @@ constexpr double kSegmentShare = 0.31;
 constexpr uint64_t kSplitsPerNode = 64;
 
 Sizing size_for(uint32_t nodes, uint64_t node_bytes) {
-  Lineup lineup{.sources = Ids(nodes),
-                .front_coded_bytes = nodes * node_bytes / 3 * 2,
-                .prefix_credit = nodes * node_bytes / 3};
-  return size_job(lineup, {nodes, 5, kMemoryBytes});
+  SourceSet source_set{.sources = Ids(nodes),
+                       .front_coded_bytes = nodes * node_bytes / 3 * 2,
+                       .prefix_credit = nodes * node_bytes / 3};
+  return size_job(source_set, {nodes, 5, kMemoryBytes});
 }
 
 // A node's three ranges share its link, and so do its two copies.
@@ -51,7 +51,8 @@ class ScaleRun {
     leader_ = std::make_shared<SimulatedLeader>(
         time_, nodes_, catalog_,
         SimulatedLeader::Hooks{
-            .make_plan = [this](const Lineup&) { return even_plan(sizing_.ranges, sizing_.splitter_bytes); },
+            .make_plan =
+                [this](const SourceSet&) { return even_plan(sizing_.ranges, sizing_.splitter_bytes); },
             .commanded =
                 [this](const NodeCommand& command) {
                   ++commands_;

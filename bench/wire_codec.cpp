@@ -20,8 +20,8 @@
 #include <ranges>
 
 #include "base/file.h"
-#include "exchange/ledger.h"
 #include "exchange/packets.h"
+#include "exchange/slice_budget.h"
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
@@ -100,7 +100,7 @@ double cpu_seconds(const std::function<void()>& work) {
 struct Contender {
   std::function<void(const std::string& raw, std::string& out)> pack;
   std::function<void(const std::string& packed, size_t size, std::string& raw)> unpack;
-  std::string note;
+  std::string metadata;
 };
 
 Contender built_in(Codec codec, const std::shared_ptr<TextModel>& model = nullptr) {
@@ -117,9 +117,9 @@ Contender with_model(const std::string& sample) {
   std::shared_ptr<TextModel> model;
   const double load_s = cpu_seconds([&] { model = std::make_shared<TextModel>(stored); });
   Contender contender = built_in(Codec::kSmall, model);
-  contender.note = fmt::format(" [{} KB sample, train {:.0f} ms, {} KB, load {:.1f} ms, {} KB]",
-                               sample.size() >> 10, train_s * 1e3, stored.size() >> 10, load_s * 1e3,
-                               model->tables().model.memory_bytes() >> 10);
+  contender.metadata = fmt::format(" [{} KB sample, train {:.0f} ms, {} KB, load {:.1f} ms, {} KB]",
+                                   sample.size() >> 10, train_s * 1e3, stored.size() >> 10, load_s * 1e3,
+                                   model->tables().model.memory_bytes() >> 10);
   return contender;
 }
 
@@ -218,8 +218,8 @@ void compare(const Path& path, size_t origins, size_t block_bytes, const std::ve
         "{:6} {:.4f} N = heads {:.4f} + tails {:.4f} + lcps {:.4f}; {:.1f} + {:.1f} ns/byte of {:.2f} "
         "N{}{}\n",
         name, heads + tails + lcps, heads, tails, lcps, totals.pack_s * 1e9 / totals.raw_bytes,
-        totals.unpack_s * 1e9 / totals.raw_bytes, totals.raw_bytes / input_bytes, for_heads.note,
-        for_tails.note);
+        totals.unpack_s * 1e9 / totals.raw_bytes, totals.raw_bytes / input_bytes, for_heads.metadata,
+        for_tails.metadata);
   }
 }
 

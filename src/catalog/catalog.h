@@ -31,7 +31,7 @@ class Catalog {
   };
   using Records = std::map<std::string, std::string>;
 
-  // One spell as leader. Its lease is renewed in the background; destroying it resigns.
+  // One term as leader. Its lease is renewed in the background; destroying it resigns.
   class Term {
    public:
     virtual ~Term() = default;

@@ -116,7 +116,7 @@ void BlockStream::race_segments() {
 }
 
 void BlockStream::merge_batch() {
-  const Slice wanted = slice();
+  const OrdinalSpan wanted = slice();
   // The spread copy has no index of ordinals, so a piece of a range is found by counting from its start.
   const bool is_piece = wanted.end - wanted.begin < table_.whole(wanted.range).end;
   const Place start = !place_.ordinal && is_piece ? Place{"", 0} : place_;

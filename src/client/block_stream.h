@@ -6,7 +6,7 @@
 namespace prefixsort {
 
 struct ReadOptions {
-  std::vector<Slice> slices;  // in order, and none empty
+  std::vector<OrdinalSpan> slices;  // in order, and none empty
   KeyBounds bounds;
   NodeId only_holder = kNoNode;  // see CopyCall
 };
@@ -14,8 +14,8 @@ struct ReadOptions {
 // Stored blocks that have passed their checksums. They may start before the wanted keys, and end after them.
 struct Batch {
   std::string blocks;
-  Slice slice;       // the ordinals that are wanted, as the blocks count them
-  std::string from;  // keys below this are not
+  OrdinalSpan slice;  // the ordinals that are wanted, as the blocks count them
+  std::string from;   // keys below this are not
   bool reaches_bound = false;
 };
 
@@ -38,7 +38,7 @@ class BlockStream {
     std::optional<uint64_t> ordinal;
   };
 
-  Slice& slice() { return options_.slices[slice_]; }
+  OrdinalSpan& slice() { return options_.slices[slice_]; }
   void request();
   bool poll_segments(int64_t wait_ms);
   void accept(std::string blocks);

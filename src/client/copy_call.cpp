@@ -59,7 +59,7 @@ bool CopyCall::wants_spread_copy() const {
     return steady_ms() >= overdue_ms_ || table_.delay_of(asked.first) == OpenTable::kNoAnswer;
   };
   return only_holder_ == kNoNode && std::ranges::all_of(asked_ms_, is_overdue) &&
-         !table_.range(range_).spare_holders().empty();
+         !table_.range(range_).recovery_holders().empty();
 }
 
 void CopyCall::concede() {

@@ -51,7 +51,7 @@ void find_ordinals(OpenTable& table, const Part& part, std::span<uint64_t> cuts)
 }
 
 // Neighbouring slices of one range are read as one.
-void append(Slices& slices, const Slice& slice) {
+void append(Slices& slices, const OrdinalSpan& slice) {
   if (slice.begin == slice.end) return;
   if (slices.empty() || slices.back().range != slice.range) slices.push_back(slice);
   slices.back().end = slice.end;
@@ -71,7 +71,7 @@ std::vector<Slices> cut_evenly(OpenTable& table, const std::vector<Part>& stored
   std::vector<Slices> stretches(count);
   size_t number = 0;
   for (size_t at = 0; at < stored.size(); ++at) {
-    Slice rest = stored[at].slice;
+    OrdinalSpan rest = stored[at].slice;
     for (const uint64_t cut : cuts[at])
       append(stretches[number++], {rest.range, std::exchange(rest.begin, cut), cut});
     append(stretches[number], rest);

@@ -4,7 +4,7 @@
 
 namespace prefixsort {
 
-using Slices = std::vector<Slice>;
+using Slices = std::vector<OrdinalSpan>;
 
 // Cuts a table, given as all its stored parts, into `count` stretches of about equal bytes. Each cut is
 // off by at most one key or a twentieth of a stretch.

@@ -39,10 +39,10 @@ pb::RangeView OpenTable::range(size_t range) const {
   return view_.ranges(static_cast<int>(range));
 }
 
-Slice OpenTable::whole(size_t range) const { return {range, 0, this->range(range).totals().keys()}; }
+OrdinalSpan OpenTable::whole(size_t range) const { return {range, 0, this->range(range).totals().keys()}; }
 
-std::vector<Slice> OpenTable::everything() const {
-  std::vector<Slice> slices;
+std::vector<OrdinalSpan> OpenTable::everything() const {
+  std::vector<OrdinalSpan> slices;
   slices.reserve(ranges());
   for (size_t range = 0; range < ranges(); ++range) slices.push_back(whole(range));
   return slices;
@@ -69,7 +69,7 @@ bool OpenTable::locate(size_t range) {
   pb::RangeView& view = *view_.mutable_ranges(static_cast<int>(range));
   *view.mutable_segment() = found.segment();
   *view.mutable_holders() = found.holders();
-  *view.mutable_spare_holders() = found.spare_holders();
+  *view.mutable_recovery_holders() = found.recovery_holders();
   view.set_unreadable(found.unreadable());
   view.set_at_risk(found.at_risk());
   return true;

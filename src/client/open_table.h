@@ -10,7 +10,7 @@
 namespace prefixsort {
 
 // The keys at some ordinals of one range. `range` is a position among the ranges that were opened.
-struct Slice {
+struct OrdinalSpan {
   size_t range = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
@@ -32,8 +32,8 @@ class OpenTable {
   const auto& spread_copy() const { return view_.spread_copy(); }
   size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
   pb::RangeView range(size_t range) const;
-  Slice whole(size_t range) const;
-  std::vector<Slice> everything() const;
+  OrdinalSpan whole(size_t range) const;
+  std::vector<OrdinalSpan> everything() const;
   std::string describe(size_t range) const;  // "parts 3 to 5 of table urls"
 
   // Asks the leader where the range is now. False if no leader answers at once.

@@ -81,8 +81,8 @@ SpreadCursor::SpreadCursor(OpenTable& table, Options options)
 
 void SpreadCursor::open_files(OpenTable& table, const pb::SpreadView& view) {
   const Ids sources = to_ids(view.sources());
-  spares_ = view.spares().size();
-  const size_t files = std::max<size_t>(spares_ + sources.size(), 1);
+  recovery_files_ = view.recovery_files().size();
+  const size_t files = std::max<size_t>(recovery_files_ + sources.size(), 1);
 
   // A third of what is free, so that there is room for long keys and for other readers.
   ReadBudget& budget = table.client().read_budget();
@@ -105,7 +105,7 @@ void SpreadCursor::open_files(OpenTable& table, const pb::SpreadView& view) {
     if (files_.size() >= window) files_[files_.size() - window].await();
     files_.emplace_back(*this, table.client().network(), node, name);
   };
-  for (const pb::TableView::Placed& spare : view.spares()) open(spare.node(), spare.name());
+  for (const pb::TableView::Placed& recovery : view.recovery_files()) open(recovery.node(), recovery.name());
   for (const uint64_t source : sources)
     open(origin_of(source), file_name(table.summary().job(), pb::KIND_SOURCE, source));
   for (Pages& file : files_) file.await();
@@ -114,8 +114,8 @@ void SpreadCursor::open_files(OpenTable& table, const pb::SpreadView& view) {
 bool SpreadCursor::next() {
   if (!tree_.next()) return false;
   entry_ = tree_.entry();
-  // A spare has the count of the whole range, which replaces the sources' own.
-  const bool counted = tree_.source() < spares_;
+  // A recovery file has the count of the whole range, which replaces the sources' own.
+  const bool counted = tree_.source() < recovery_files_;
   while (tree_.repeats() && tree_.next()) {
     entry_.key = tree_.entry().key;
     if (!counted) entry_.count += tree_.entry().count;

@@ -8,9 +8,9 @@
 
 namespace prefixsort {
 
-// Reads a range without its segment, by merging pages of its spares and of the other origins' runs. Only
-// the wanted keys travel, once, straight to the reader. All that it holds is first taken from the client's
-// budget, and it throws if that runs out. It is of no use after it has thrown.
+// Reads a range without its segment, by merging pages of its recovery files and of the other origins' runs.
+// Only the wanted keys travel, once, straight to the reader. All that it holds is first taken from the
+// client's budget, and it throws if that runs out. It is of no use after it has thrown.
 class SpreadCursor {
  public:
   struct Options {
@@ -65,7 +65,7 @@ class SpreadCursor {
   Sizes sizes_;
   bool ends_at_bound_ = false;
   bool unique_ = false;
-  size_t spares_ = 0;  // they come first among the files
+  size_t recovery_files_ = 0;  // they come first among the files
   std::deque<Pages> files_;
   LoserTree<Pages> tree_{{}};
   Entry entry_;

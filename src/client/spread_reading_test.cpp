@@ -18,7 +18,8 @@ using Call = std::shared_ptr<Incoming>;
 constexpr uint64_t kPartBytes = 150'000;
 constexpr size_t kKeysPerBlock = 20;
 
-// One node plays the leader, the holder and both origins of a table of one range. Source 0 is in a spare.
+// One node plays the leader, the holder and both origins of a table of one range. Source 0 is in a recovery
+// file.
 class SpreadReadingTest : public InputTest {
  protected:
   SpreadReadingTest() {
@@ -99,14 +100,14 @@ class SpreadReadingTest : public InputTest {
     });
     *range.mutable_totals() = to_message(totals);
     range.add_holders(0);
-    range.add_spare_holders(0);
+    range.add_recovery_holders(0);
     view.mutable_layout()->set_part_bytes(kPartBytes);
     return view;
   }
 
   static pb::SpreadView view_spread() {
     pb::SpreadView view;
-    view.add_spares()->mutable_name()->set_kind(pb::KIND_SPARE);
+    view.add_recovery_files()->mutable_name()->set_kind(pb::KIND_RECOVERY);
     *view.mutable_sources() = to_id_set({source_id(0, 1, 0), source_id(0, 2, 0)});
     return view;
   }

@@ -11,7 +11,7 @@ KeyBounds bounds_of(const Selection& selection) {
   return bounds;
 }
 
-std::vector<Slice> slices_of(OpenTable& table, const Selection& selection) {
+std::vector<OrdinalSpan> slices_of(OpenTable& table, const Selection& selection) {
   if (!selection.part) return table.everything();
   return {find_part(table, *selection.part).slice};
 }

@@ -10,7 +10,7 @@ void remove_table(ClusterClient& client, const std::string& name, bool is_datase
 
 struct Part {
   uint64_t number = 0;
-  Slice slice;
+  OrdinalSpan slice;
   uint64_t bytes = 0;
 };
 

@@ -89,7 +89,7 @@ class Verifier {
   }
 
   void verify_spread_file(const pb::TableView::Placed& file) {
-    const char* kind = file.name().kind() == pb::KIND_SOURCE ? "the runs" : "a spare";
+    const char* kind = file.name().kind() == pb::KIND_SOURCE ? "the runs" : "a recovery file";
     const auto where = fmt::format("{} of the spread copy on {}", kind, client_.node_name(file.node()));
     record(where, verdict_.good_spread_files, [&] {
       try {

@@ -1,5 +1,5 @@
 // Jobs whose tails and whole keys travel as folded CDX lines.
-#include "exchange/spare_parcel.h"
+#include "exchange/parcel.h"
 #include "exchange/test_exchange.h"
 #include "exchange/training.h"
 
@@ -43,7 +43,7 @@ TEST(FoldedKeys, ArriveUnchangedAndInFewerBytes) {
   EXPECT_LT(sent_bytes[1], sent_bytes[0]);
 }
 
-TEST(FoldedKeys, SparesArriveUnchanged) {
+TEST(FoldedKeys, RecoveryFilesArriveUnchanged) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     const Origins origins = seed % 4 == 3 ? awkward_origins(seed) : cdx_origins(seed);
@@ -51,7 +51,7 @@ TEST(FoldedKeys, SparesArriveUnchanged) {
     const ParcelPacking packing{.budget = exchange.budget, .fold_cdx = true};
     const Path packed = exchange.folder.new_path();
     const Path unpacked = exchange.folder.new_path();
-    pack_parcel(*exchange.pull(exchange.lineup).spare, true, packing, File::create(packed));
+    pack_parcel(*exchange.pull(exchange.source_set).recovery, true, packing, File::create(packed));
     const auto parcel = TestExchange::open(packed);
     unpack_parcel(*parcel, *parcel, packing, File::create(unpacked));
     expect_entries(KeyFileCursor(*TestExchange::open(unpacked)), keys_within(origins));

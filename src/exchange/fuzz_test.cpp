@@ -69,9 +69,9 @@ TEST(Fuzz, Pulls) {
 TEST(Fuzz, Rebuilds) {
   fuzz_calls([](TestExchange& exchange, TestChannel& channel, const TestExchange::Pulled& pulled) {
     SegmentWriter writer(File::create(exchange.folder.path() / "rebuilt"),
-                         {.layout = exchange.layout, .original = &pulled.note});
-    rebuild_range({pulled.spare.get()}, channel, exchange.budget, writer);
-    EXPECT_EQ(to_totals(writer.finish({}).kept()), to_totals(pulled.note.kept()));
+                         {.layout = exchange.layout, .original = &pulled.metadata});
+    rebuild_range({pulled.recovery.get()}, channel, exchange.budget, writer);
+    EXPECT_EQ(to_totals(writer.finish({}).kept()), to_totals(pulled.metadata.kept()));
   });
 }
 

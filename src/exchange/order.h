@@ -10,7 +10,7 @@
 
 namespace prefixsort {
 
-// A range's *order* says, for each distinct key in turn, which of the lineup's sources have it. With the
+// A range's *order* says, for each distinct key in turn, which of the source set's sources have it. With the
 // sources' runs it is a copy of the range that can be read without comparing a key.
 //
 //   entry  = 2 x position, plus 1 if another source has the same key

@@ -21,7 +21,7 @@ constexpr size_t kFastWishBytes = 24;  // a round is dearer than bytes
 
 }  // namespace
 
-OriginSlice::OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes)
+OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes)
     : packing_(std::move(packing)),
       packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
       scratch_(budget) {}
@@ -32,12 +32,12 @@ PacketWriter OriginSlice::start_reply(const TextModel* model) {
   return {reply_, packet_bytes_, packing_.codec, model};
 }
 
-// What the keys cost is known only once they are packed, so this packs them and then looks at the ledger.
+// What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
   PacketWriter out = start_reply(packing_.heads.get());
-  Ledger ledger;
+  SliceBudget slice_budget;
   if (packing_.codec == Codec::kNone && !local_ && !waived_)
-    out.pack_only_to_pay([&](uint64_t cost_bytes) { return ledger.covers(cost_bytes); });
+    out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
@@ -45,11 +45,11 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
     add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
     known = more ? cursor.entry().lcp : 0;
-    ledger.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
-                                                        std::max<size_t>(entry.lcp, known)));
+    slice_budget.whole_key(entry.count, distinguishing_prefix(entry.key.size(), entry.count,
+                                                              std::max<size_t>(entry.lcp, known)));
   }
   out.finish();
-  if (!local_ && !waived_ && !ledger.covers(out.cost_bytes())) return false;
+  if (!local_ && !waived_ && !slice_budget.covers(out.cost_bytes())) return false;
   spent_bytes_ += out.cost_bytes();
   return true;
 }
@@ -73,7 +73,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
     const size_t wish =
         packing_.fast_network ? kFastWishBytes : wishes.next(key.proven - std::min(key.proven, known));
     const std::string_view head = key.rest().substr(
-        0, ledger_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes()));
+        0, slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes()));
     key.sent += head.size();
     out.add_number(std::exchange(known, next_lcp));
     out.add_text(head);
@@ -99,7 +99,7 @@ void OriginSlice::extend_heads() {
   uint64_t asks_left = 0;
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply(packing_.tails.get());
-  Tape grown(scratch_);
+  SpillBuffer grown(scratch_);
   UnsentReader keys(unsent_, grown_);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
@@ -107,8 +107,8 @@ void OriginSlice::extend_heads() {
     const uint64_t index = keys.index();
     const Unsent key = keys.more() ? keys.next() : Unsent{};
     if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
-    const size_t growth =
-        ledger_.next_head(key.rest(), key.sent, key.proven, asks_left--, spent_bytes_ + out.cost_bytes());
+    const size_t growth = slice_budget_.next_head(key.rest(), key.sent, key.proven, asks_left--,
+                                                  spent_bytes_ + out.cost_bytes());
     out.add_text(key.rest().substr(0, growth));
     out.end_record(growth == key.rest().size());
     Grown{index, key.sent + growth, key.sent + 1}.write(grown);

@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "base/tape.h"
-#include "exchange/ledger.h"
+#include "base/spill_buffer.h"
 #include "exchange/packets.h"
 #include "exchange/plan.h"
+#include "exchange/slice_budget.h"
 #include "exchange/source_runs.h"
 #include "exchange/unsent.h"
 #include "protocol/messages.pb.h"
@@ -20,11 +20,11 @@ namespace prefixsort {
 //   WHOLE  flag: the key repeats             numbers: LCP, then count if so   text: the key after the LCP
 //
 // In a job that folds CDX lines, the texts of TAILS are folded, and so are whole keys in reply to HEADS.
-// A slice whose ledger pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
+// A slice whose budget pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
 // The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
 class OriginSlice {
  public:
-  OriginSlice(TapeBudget& budget, Packing packing, size_t packet_bytes);
+  OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes);
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
@@ -37,7 +37,7 @@ class OriginSlice {
   }
 
   // For a job that has lost a node, and with it the bound.
-  void waive_ledger() { packing_.whole_keys = waived_ = true; }
+  void waive_budget() { packing_.whole_keys = waived_ = true; }
 
   // Both prepare the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds);
@@ -57,11 +57,11 @@ class OriginSlice {
   size_t packet_bytes_;
   Scratch scratch_;
   UnsentKeys unsent_{scratch_};
-  Tape grown_{scratch_};  // for each head that has grown since: its index, length and proven prefix
-  Tape asks_{scratch_};
-  Tape reply_{scratch_};
-  std::optional<Tape::Reader> reply_reader_;
-  Ledger ledger_;
+  SpillBuffer grown_{scratch_};  // for each head that has grown since: its index, length and proven prefix
+  SpillBuffer asks_{scratch_};
+  SpillBuffer reply_{scratch_};
+  std::optional<SpillBuffer::Reader> reply_reader_;
+  SliceBudget slice_budget_;
   uint64_t spent_bytes_ = 0;
   bool local_ = false;
   bool waived_ = false;

@@ -12,7 +12,7 @@ constexpr size_t kAskPacketBytes = 64 << 10;
 // What one round added to some of the heads.
 class GrowthReader {
  public:
-  explicit GrowthReader(const Tape& tape) : reader_(tape) { advance(); }
+  explicit GrowthReader(const SpillBuffer& buffer) : reader_(buffer) { advance(); }
 
   void apply(HeadTag& head, std::string& growth) {
     if (tag_.index != head.index) return;
@@ -25,7 +25,7 @@ class GrowthReader {
  private:
   void advance() { tag_ = reader_.more() ? HeadTag::of(reader_.fields().varint()) : HeadTag{UINT64_MAX}; }
 
-  Tape::Reader reader_;
+  SpillBuffer::Reader reader_;
   HeadTag tag_;
 };
 
@@ -33,10 +33,10 @@ class GrowthReader {
   return record.flag() ? record.number() : 1;
 }
 
-// A slice's first key is coded against the range's lower bound, and a tape's is whole.
-void write_first(const KeyRecord& record, std::string_view lower_bound, Tape& tape) {
+// A slice's first key is coded against the range's lower bound, and a spill buffer's is whole.
+void write_first(const KeyRecord& record, std::string_view lower_bound, SpillBuffer& buffer) {
   KeyRecord{0, record.count, std::string(lower_bound.substr(0, record.lcp)).append(record.suffix)}.write(
-      tape);
+      buffer);
 }
 
 }  // namespace
@@ -55,7 +55,7 @@ void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
 
 void OwnerSlice::keys_as_heads() {
   uint64_t index = 0;
-  for (Tape::Reader keys(keys_); keys.more(); ++index) {
+  for (SpillBuffer::Reader keys(keys_); keys.more(); ++index) {
     const KeyRecord key = KeyRecord::read(keys.fields());
     KeyRecord{key.lcp, HeadTag{index, true}.to_count(), key.suffix}.write(heads_);
   }
@@ -70,7 +70,7 @@ bool OwnerSlice::end_round() {
   }
   PacketWriter out(asks_, kAskPacketBytes, Codec::kBalanced, nullptr);
   uint64_t next_index = 0;
-  for (Tape::Reader verdicts(unsettled_); verdicts.more();) {
+  for (SpillBuffer::Reader verdicts(unsettled_); verdicts.more();) {
     const uint64_t verdict = verdicts.fields().varint();
     if ((verdict & 1) == 0) continue;
     out.add_number((verdict >> 1) - next_index);
@@ -89,10 +89,10 @@ void OwnerSlice::take_growth(PacketReader growth) {
 }
 
 void OwnerSlice::reopen(PacketReader* growth) {
-  Tape still_open(scratch_);
-  KeyTapeCursor heads(open_heads());
+  SpillBuffer still_open(scratch_);
+  KeyRecordCursor heads(open_heads());
   std::string suffix;
-  for (Tape::Reader verdicts(unsettled_); verdicts.more();) {
+  for (SpillBuffer::Reader verdicts(unsettled_); verdicts.more();) {
     const uint64_t verdict = verdicts.fields().varint();
     // Growth never changes an LCP within a slice, because each head already differs from its neighbours.
     uint32_t lcp = UINT32_MAX;
@@ -125,7 +125,7 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
   Unfolder unfolder;
   std::vector<GrowthReader> rounds(growth_.begin(), growth_.end());
   std::string growth;
-  for (Tape::Reader heads(heads_); heads.more();) {
+  for (SpillBuffer::Reader heads(heads_); heads.more();) {
     const KeyRecord head = KeyRecord::read(heads.fields());
     HeadTag tag = HeadTag::of(head.count);
     growth.clear();
@@ -161,10 +161,10 @@ void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound, boo
 
 void OwnerSlice::join(std::deque<OwnerSlice>& slices, std::span<const size_t> positions) {
   OwnerSlice& first = slices[positions.front()];
-  std::vector<PlacedTape> inputs;
+  std::vector<PlacedBuffer> inputs;
   for (const size_t at : positions) inputs.push_back(slices[at].placed_keys(at));
-  Tape keys(first.scratch_);
-  TapeMerge(std::move(inputs), first.scratch_).write_rest(keys, first.positions_);
+  SpillBuffer keys(first.scratch_);
+  SpillMerge(std::move(inputs), first.scratch_).write_rest(keys, first.positions_);
   for (const size_t at : positions) slices[at].keys_.clear();
   first.keys_ = std::move(keys);
 }

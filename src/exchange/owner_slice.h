@@ -3,11 +3,11 @@
 #include <vector>
 
 #include "exchange/packets.h"
-#include "exchange/tape_merge.h"
+#include "exchange/spill_merge.h"
 
 namespace prefixsort {
 
-// A head on a key tape has, in place of a count, its position in its slice and whether it is a whole key.
+// A head on a key buffer has, in place of a count, its position in its slice and whether it is a whole key.
 struct HeadTag {
   uint64_t index = 0;
   bool whole = false;
@@ -34,8 +34,8 @@ class OwnerSlice {
   // Lets a slice that came whole take part in the rounds of those that did not.
   void keys_as_heads();
 
-  // The heads whose place was not final after the last round, as a key tape.
-  const Tape& open_heads() const { return rounds_ == 0 ? heads_ : open_; }
+  // The heads whose place was not final after the last round, as a key buffer.
+  const SpillBuffer& open_heads() const { return rounds_ == 0 ? heads_ : open_; }
   // This round's verdict on an open head, in order: it is tied, or stands among heads that are.
   void unsettle(uint64_t index, bool tied) {
     unsettled_.add_number((index << 1) | static_cast<uint64_t>(tied));
@@ -44,13 +44,13 @@ class OwnerSlice {
   // Ends the verdicts. If any head is tied, `asks` names them and `take_growth` must get the answer.
   // Otherwise this slice is ready for the next round.
   bool end_round();
-  const Tape& asks() const { return asks_; }
+  const SpillBuffer& asks() const { return asks_; }
   void take_growth(PacketReader growth);
 
   void take_tails(PacketReader tails, bool fold_cdx);
   void take_whole(PacketReader keys, std::string_view lower_bound = {}, bool fold_cdx = false);
-  const Tape& keys() const { return keys_; }
-  PlacedTape placed_keys(size_t position) const {
+  const SpillBuffer& keys() const { return keys_; }
+  PlacedBuffer placed_keys(size_t position) const {
     return {&keys_, positions_.empty() ? nullptr : &positions_, position};
   }
   // Merges slices that came whole into the first of them, and leaves the others empty.
@@ -60,13 +60,13 @@ class OwnerSlice {
   void reopen(PacketReader* growth);
 
   Scratch& scratch_;
-  Tape heads_;
-  Tape open_;
-  Tape unsettled_;
-  Tape asks_;
-  std::vector<Tape> growth_;  // of each round: tag, text
-  Tape keys_;
-  Tape positions_;  // of each key, if other slices have joined this one
+  SpillBuffer heads_;
+  SpillBuffer open_;
+  SpillBuffer unsettled_;
+  SpillBuffer asks_;
+  std::vector<SpillBuffer> growth_;  // of each round: tag, text
+  SpillBuffer keys_;
+  SpillBuffer positions_;  // of each key, if other slices have joined this one
   unsigned rounds_ = 0;
   bool any_tied_ = false;
 };

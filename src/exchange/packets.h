@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/byte_buffer.h"
-#include "base/tape.h"
+#include "base/spill_buffer.h"
 #include "format/cdx_fold.h"
 #include "format/codec.h"
 
@@ -26,11 +26,11 @@ inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std:
 //
 //   packet = records | sized packed flag bits | sized packed varints | packed LF-ended texts
 //
-// A packet is one record of a tape, and one reply. But one that a long key has swollen goes in pieces, since
-// many replies are in memory at once. The first piece starts with 0 and the packet's size.
+// A packet is one record of a spill buffer, and one reply. But one that a long key has swollen goes in
+// pieces, since many replies are in memory at once. The first piece starts with 0 and the packet's size.
 class PacketWriter {
  public:
-  PacketWriter(Tape& packets, size_t packet_bytes, Codec codec, const TextModel* model)
+  PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model)
       : packets_(packets),
         packet_bytes_(packet_bytes),
         codec_(codec),
@@ -66,7 +66,7 @@ class PacketWriter {
   void flush();
   void add_pieces(std::string_view packet);
 
-  Tape& packets_;
+  SpillBuffer& packets_;
   size_t packet_bytes_;
   Codec codec_;
   const TextModel* model_;
@@ -81,7 +81,7 @@ class PacketWriter {
 
 class PacketReader {
  public:
-  PacketReader(const Tape& packets, const TextModel* model) : packets_(packets), model_(model) {}
+  PacketReader(const SpillBuffer& packets, const TextModel* model) : packets_(packets), model_(model) {}
 
   bool next() { return ++record_ < records_ || load(); }
   void expect_next() {
@@ -100,7 +100,7 @@ class PacketReader {
   bool load();
   std::string_view join_pieces(std::string& joined);
 
-  Tape::Reader packets_;
+  SpillBuffer::Reader packets_;
   const TextModel* model_;
   std::string flags_;
   std::string numbers_;

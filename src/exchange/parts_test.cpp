@@ -10,7 +10,7 @@ Parts cut_parts(const KeyCounts& keys, uint64_t part_bytes) {
   exchange.layout.set_part_bytes(part_bytes);
   const auto pulled = exchange.pull();
   Parts parts;
-  while (parts.size() < pulled.note.parts()) {
+  while (parts.size() < pulled.metadata.parts()) {
     // One part at a time near the start, to begin reads inside a record too.
     const pb::PartSizes sizes = read_part_sizes(*pulled.segment, parts.size());
     const int taken = parts.size() < 3 ? 1 : sizes.keys_size();

@@ -4,11 +4,11 @@
 #include <numeric>
 #include <random>
 
-#include "exchange/tape_merge.h"
+#include "exchange/spill_merge.h"
 
 namespace prefixsort {
 
-RangePull::RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources,
+RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
                      uint64_t shuffle_seed)
     : channel_(channel), scratch_(budget), packing_(std::move(packing)), positions_(sources) {
   for (size_t position = 0; position < sources; ++position) slices_.emplace_back(scratch_);
@@ -18,10 +18,10 @@ RangePull::RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing,
 
 void RangePull::settle_order(const Bounds& bounds) {
   SliceStep heads{.step = pb::SliceRequest::HEADS, .positions = positions_};
-  heads.take = [&](size_t at, const Tape& reply) {
+  heads.take = [&](size_t at, const SpillBuffer& reply) {
     slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
   };
-  heads.take_whole = [&](size_t at, const Tape& reply) {
+  heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
     slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from, packing_.fold_cdx);
     note_whole(at);
   };
@@ -36,8 +36,10 @@ void RangePull::settle_order(const Bounds& bounds) {
       if (slices_[at].end_round()) more.positions.push_back(at);
     }
     if (more.positions.empty()) return;
-    more.asks = [&](size_t at) -> const Tape& { return slices_[at].asks(); };
-    more.take = [&](size_t at, const Tape& reply) { slices_[at].take_growth({reply, packing_.tails.get()}); };
+    more.asks = [&](size_t at) -> const SpillBuffer& { return slices_[at].asks(); };
+    more.take = [&](size_t at, const SpillBuffer& reply) {
+      slices_[at].take_growth({reply, packing_.tails.get()});
+    };
     run_step(channel_, scratch_, more);
   }
 }
@@ -46,10 +48,10 @@ void RangePull::settle_order(const Bounds& bounds) {
 // The heads that start with a tied head form a group. Growth can reorder a group but never moves a head
 // out of it, so all other heads are final, and the next round fills the same places.
 void RangePull::merge_open_heads() {
-  std::vector<const Tape*> heads;
+  std::vector<const SpillBuffer*> heads;
   for (const OwnerSlice& slice : slices_) heads.push_back(&slice.open_heads());
-  TapeMerge tree(heads, scratch_);
-  Tape& order = orders_.emplace_back(scratch_);
+  SpillMerge tree(heads, scratch_);
+  SpillBuffer& order = orders_.emplace_back(scratch_);
 
   constexpr size_t kNoGroup = SIZE_MAX;
   size_t group_bytes = kNoGroup;
@@ -80,27 +82,28 @@ void RangePull::note_whole(size_t position) {
   if (unjoined_.size() == kJoinedSlices) OwnerSlice::join(slices_, std::exchange(unjoined_, {}));
 }
 
-std::vector<PlacedTape> RangePull::placed_keys() const {
-  std::vector<PlacedTape> tapes;
-  for (const OwnerSlice& slice : slices_) tapes.push_back(slice.placed_keys(tapes.size()));
-  return tapes;
+std::vector<PlacedBuffer> RangePull::placed_keys() const {
+  std::vector<PlacedBuffer> buffers;
+  for (const OwnerSlice& slice : slices_) buffers.push_back(slice.placed_keys(buffers.size()));
+  return buffers;
 }
 
-void RangePull::weave(SegmentWriter& out) {
+void RangePull::merge(SegmentWriter& out) {
   if (positions_.empty()) {
-    for (TapeMerge tree(placed_keys(), scratch_); tree.next();) {
+    for (SpillMerge tree(placed_keys(), scratch_); tree.next();) {
       out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
     }
     return;
   }
-  run_step(
-      channel_, scratch_,
-      {.step = pb::SliceRequest::TAILS, .positions = positions_, .take = [&](size_t at, const Tape& reply) {
-         slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
-       }});
-  const std::vector<PlacedTape> tapes = placed_keys();
-  std::vector<PlacedCursor> keys(tapes.begin(), tapes.end());
-  std::vector<Tape::Reader> rounds(orders_.begin(), orders_.end());
+  run_step(channel_, scratch_,
+           {.step = pb::SliceRequest::TAILS,
+            .positions = positions_,
+            .take = [&](size_t at, const SpillBuffer& reply) {
+              slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
+            }});
+  const std::vector<PlacedBuffer> buffers = placed_keys();
+  std::vector<PlacedCursor> keys(buffers.begin(), buffers.end());
+  std::vector<SpillBuffer::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();
     for (size_t round = 1; (place & 1) != 0; ++round) {

@@ -12,12 +12,12 @@
 namespace prefixsort {
 
 // An owner's work on one range: it orders the keys by their heads alone, and only then fetches the tails.
-// If every slice came as whole keys, one merge does it all. All of it runs on tapes, so a range may be of any
-// size.
+// If every slice came as whole keys, one merge does it all. All of it runs on spill buffers, so a range may
+// be of any size.
 class RangePull {
  public:
   // Owners that start at different positions do not all call on the same origin at once.
-  RangePull(SliceChannel& channel, TapeBudget& budget, Packing packing, size_t sources,
+  RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
             uint64_t shuffle_seed);
 
   // Fetches heads, and more of the tied ones, until the order is final.
@@ -25,12 +25,12 @@ class RangePull {
   unsigned tie_rounds() const { return orders_.empty() ? 0 : static_cast<unsigned>(orders_.size()) - 1; }
   size_t whole_slices() const { return whole_slices_; }
   // Fetches the tails, and hands over the keys in the settled order.
-  void weave(SegmentWriter& out);
+  void merge(SegmentWriter& out);
 
  private:
   void merge_open_heads();
   void note_whole(size_t position);
-  std::vector<PlacedTape> placed_keys() const;
+  std::vector<PlacedBuffer> placed_keys() const;
 
   SliceChannel& channel_;
   Scratch scratch_;
@@ -40,7 +40,7 @@ class RangePull {
   size_t whole_slices_ = 0;
   std::vector<size_t> unjoined_;  // of those
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
-  std::deque<Tape> orders_;
+  std::deque<SpillBuffer> orders_;
 };
 
 }  // namespace prefixsort

@@ -29,15 +29,15 @@ TEST(RangePull, SegmentsEqualTheModel) {
     const auto pulled = exchange.pull(channel);
 
     KeyCounts keys = keys_within(origins, exchange.options.bounds);
-    EXPECT_EQ(to_totals(pulled.note.read()), totals_of(keys));
-    EXPECT_EQ(pulled.note.prefix_sum(), prefix_sum(keys, naive_prefixes(keys)));
-    EXPECT_EQ(pulled.note.distinct_keys(), keys.size());
+    EXPECT_EQ(to_totals(pulled.metadata.read()), totals_of(keys));
+    EXPECT_EQ(pulled.metadata.prefix_sum(), prefix_sum(keys, naive_prefixes(keys)));
+    EXPECT_EQ(pulled.metadata.distinct_keys(), keys.size());
     for (auto& [key, count] : keys) count = exchange.layout.unique() ? 1 : count;
-    EXPECT_EQ(to_totals(pulled.note.kept()), totals_of(keys));
+    EXPECT_EQ(to_totals(pulled.metadata.kept()), totals_of(keys));
     expect_entries(KeyFileCursor(*pulled.segment), keys);
     ASSERT_EQ(read_order(*pulled.segment), naive_order(origins, exchange.options.bounds));
     EXPECT_TRUE(channel.all_finished());
-    most_rounds = std::max(most_rounds, pulled.note.tie_rounds());
+    most_rounds = std::max(most_rounds, pulled.metadata.tie_rounds());
   }
   EXPECT_GE(most_rounds, 3U) << "the keys no longer exercise the tie rounds";
 }

@@ -17,34 +17,34 @@ const Entry& take(Cursor& cursor) {
 
 }  // namespace
 
-void rebuild_range(const std::vector<const KeyFile*>& spares, SliceChannel& channel, TapeBudget& budget,
-                   SegmentWriter& out) {
-  const pb::SegmentNote note = read_note(*spares.front()).segment();
-  const Ids lineup = to_ids(note.lineup());
+void rebuild_range(const std::vector<const KeyFile*>& recovery_files, SliceChannel& channel,
+                   SpillBudget& budget, SegmentWriter& out) {
+  const pb::SegmentMetadata metadata = read_metadata(*recovery_files.front()).segment();
+  const Ids source_set = to_ids(metadata.source_set());
   std::vector<std::vector<bool>> covered;
-  std::vector<KeyFileCursor> spare_keys;
-  for (const KeyFile* spare : spares) {
-    covered.push_back(positions_of(lineup, to_ids(read_note(*spare).covers())));
-    spare_keys.emplace_back(*spare);
+  std::vector<KeyFileCursor> recovery_keys;
+  for (const KeyFile* recovery : recovery_files) {
+    covered.push_back(positions_of(source_set, to_ids(read_metadata(*recovery).covers())));
+    recovery_keys.emplace_back(*recovery);
   }
 
   Scratch scratch(budget);
   std::deque<OwnerSlice> slices;
   SliceStep step{.step = pb::SliceRequest::WHOLE};
-  std::vector<bool> fetched(lineup.size());
-  for (size_t at = 0; at < lineup.size(); ++at) {
+  std::vector<bool> fetched(source_set.size());
+  for (size_t at = 0; at < source_set.size(); ++at) {
     slices.emplace_back(scratch);
     fetched[at] = std::ranges::none_of(covered, [&](const auto& positions) { return positions[at]; });
     if (fetched[at]) step.positions.push_back(at);
   }
-  std::shuffle(step.positions.begin(), step.positions.end(), std::mt19937_64(note.range()));
-  step.take = [&](size_t at, const Tape& reply) { slices[at].take_whole({reply, nullptr}); };
+  std::shuffle(step.positions.begin(), step.positions.end(), std::mt19937_64(metadata.range()));
+  step.take = [&](size_t at, const SpillBuffer& reply) { slices[at].take_whole({reply, nullptr}); };
   run_step(channel, scratch, step);
 
-  std::vector<SuffixTapeCursor> slice_keys;
+  std::vector<SuffixRecordCursor> slice_keys;
   slice_keys.reserve(slices.size());
   for (const OwnerSlice& slice : slices) slice_keys.emplace_back(slice.keys());
-  OrderReader order(*spares.front());
+  OrderReader order(*recovery_files.front());
   // What a key shares with the one before it in its slice, it shares with all keys between them.
   KeyBuffer key;
   for (auto positions = order.next(); !positions.empty(); positions = order.next()) {
@@ -56,10 +56,10 @@ void rebuild_range(const std::vector<const KeyFile*>& spares, SliceChannel& chan
       count += entry.count;
       slice_keys[at].release();
     }
-    // A spare has the count of the whole range, which replaces the sources' own.
-    for (size_t spare = 0; spare < spares.size(); ++spare) {
-      if (std::ranges::none_of(positions, [&](uint32_t at) { return covered[spare][at]; })) continue;
-      const Entry& entry = take(spare_keys[spare]);
+    // A recovery file has the count of the whole range, which replaces the sources' own.
+    for (size_t recovery = 0; recovery < recovery_files.size(); ++recovery) {
+      if (std::ranges::none_of(positions, [&](uint32_t at) { return covered[recovery][at]; })) continue;
+      const Entry& entry = take(recovery_keys[recovery]);
       key.advance(0, entry.key);
       count = entry.count;
     }

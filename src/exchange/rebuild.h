@@ -7,9 +7,9 @@
 
 namespace prefixsort {
 
-// Weaves a range again from its first copy: the stored order, the spares, and the runs of the sources that
-// no spare covers. `spares` are of one attempt, and there is at least one.
-void rebuild_range(const std::vector<const KeyFile*>& spares, SliceChannel& channel, TapeBudget& budget,
-                   SegmentWriter& out);
+// Merges a range again from its first copy: the stored order, the recovery files, and the runs of the sources
+// that no recovery file covers. `recovery_files` are of one attempt, and there is at least one.
+void rebuild_range(const std::vector<const KeyFile*>& recovery_files, SliceChannel& channel,
+                   SpillBudget& budget, SegmentWriter& out);
 
 }  // namespace prefixsort

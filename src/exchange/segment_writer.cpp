@@ -22,7 +22,7 @@ SegmentWriter::SegmentWriter(File file, Options options)
       file_(std::move(file), {.codec = options_.codec, .start_sync = true}),
       order_([this](std::string_view record) {
         file_.add_record(Section::kOrder, record);
-        if (options_.spare != nullptr) options_.spare->add_order_record(record);
+        if (options_.recovery != nullptr) options_.recovery->add_order_record(record);
       }),
       parts_(file_, options_.layout.part_bytes()) {}
 
@@ -52,7 +52,7 @@ void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
   file_.add(entry);
   order_.add(positions_);
   parts_.add(entry.key.size() + 1, entry.count);
-  if (options_.spare != nullptr) options_.spare->add(entry, positions_);
+  if (options_.recovery != nullptr) options_.recovery->add(entry, positions_);
   read_.add(entry.key, count_);
   if (options_.layout.unique()) kept_.add(entry.key, 1);
 
@@ -67,33 +67,33 @@ void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
   positions_.clear();
 }
 
-pb::SegmentNote SegmentWriter::finish(pb::SegmentNote note) {
+pb::SegmentMetadata SegmentWriter::finish(pb::SegmentMetadata metadata) {
   if (!positions_.empty()) {
     write_key(0);
     const std::optional<std::string>& to = options_.bounds.to;
     if (to && key_.view() >= *to) fail_on_order();
-    *note.mutable_first() = first_;
-    *note.mutable_last() = edge_key(key_.view(), last_prefix_, to.value_or(""));
+    *metadata.mutable_first() = first_;
+    *metadata.mutable_last() = edge_key(key_.view(), last_prefix_, to.value_or(""));
   }
   order_.finish();
-  note.set_parts(parts_.finish());
-  *note.mutable_read() = to_message(read_);
-  *note.mutable_kept() = to_message(options_.layout.unique() ? kept_ : read_);
-  note.set_distinct_keys(distinct_keys_);
-  note.set_prefix_sum(prefix_sum_);
+  metadata.set_parts(parts_.finish());
+  *metadata.mutable_read() = to_message(read_);
+  *metadata.mutable_kept() = to_message(options_.layout.unique() ? kept_ : read_);
+  metadata.set_distinct_keys(distinct_keys_);
+  metadata.set_prefix_sum(prefix_sum_);
   if (options_.original != nullptr) {
-    if (to_totals(note.kept()) != to_totals(options_.original->kept())) {
+    if (to_totals(metadata.kept()) != to_totals(options_.original->kept())) {
       fail(Fault::kCorrupt, "a rebuilt range differs from the original");
     }
-    note = *options_.original;  // under -u, spares do not have the counts that D was taken from
+    metadata = *options_.original;  // under -u, recovery files do not have the counts that D was taken from
   }
 
-  pb::Holding holding;
-  *holding.mutable_segment() = note;
-  file_.add_record(Section::kNote, holding.SerializeAsString());
+  pb::FileInfo info;
+  *info.mutable_segment() = metadata;
+  file_.add_record(Section::kMetadata, info.SerializeAsString());
   file_.finish();
-  if (options_.spare != nullptr) options_.spare->finish(note);
-  return note;
+  if (options_.recovery != nullptr) options_.recovery->finish(metadata);
+  return metadata;
 }
 
 }  // namespace prefixsort

@@ -8,11 +8,12 @@
 #include "exchange/order.h"
 #include "exchange/parts.h"
 #include "exchange/plan.h"
-#include "exchange/spare.h"
+#include "exchange/recovery_file.h"
 
 namespace prefixsort {
 
-// Writing a segment and its spare takes some ten copies of a key, so ranges with long keys take turns.
+// Writing a segment and its recovery file takes some ten copies of a key, so ranges with long keys take
+// turns.
 struct LongKeyTurns {
   size_t least_key_bytes = 0;
   std::mutex mutex;
@@ -22,7 +23,7 @@ inline Codec segment_codec(const Packing& packing) {
   return packing.fast_network ? Codec::kFast : Codec::kLight;
 }
 
-// Writes a *segment*: a finished range's keys, its order and its parts, with a note of what it adds up to.
+// Writes a *segment*: a finished range's keys, its order and its parts, with metadata of what it adds up to.
 // It takes the keys in a given order and never changes it: a key out of place is an error.
 class SegmentWriter {
  public:
@@ -30,8 +31,8 @@ class SegmentWriter {
     Bounds bounds;
     pb::Layout layout;
     Codec codec = Codec::kLight;
-    SpareWriter* spare = nullptr;               // written in the same pass
-    const pb::SegmentNote* original = nullptr;  // if it is rebuilt: it must come out with the same keys
+    RecoveryWriter* recovery = nullptr;             // written in the same pass
+    const pb::SegmentMetadata* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     LongKeyTurns* turns = nullptr;
     std::function<void()> check;  // called often; may throw to stop
   };
@@ -40,8 +41,8 @@ class SegmentWriter {
   void add(uint32_t position, std::string_view key, uint64_t count) { add_suffix(position, {key, 0, count}); }
   // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`.
   void add_suffix(uint32_t position, const Entry& entry);
-  // Completes `note` with the totals, edges and parts, and stores it. Does not sync.
-  pb::SegmentNote finish(pb::SegmentNote note);
+  // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
+  pb::SegmentMetadata finish(pb::SegmentMetadata metadata);
   bool has_long_keys() const { return turn_.owns_lock(); }
 
  private:

@@ -11,11 +11,11 @@ constexpr size_t kOriginsAtOnce = 32;
 
 struct Conversation {
   explicit Conversation(Scratch& scratch) : reply(scratch) {}
-  Tape reply;
-  std::optional<Tape::Reader> asks;  // while some are unsent
+  SpillBuffer reply;
+  std::optional<SpillBuffer::Reader> asks;  // while some are unsent
 };
 
-pb::SliceRequest next_asks(Conversation& conversation, Tape::Reader& asks) {
+pb::SliceRequest next_asks(Conversation& conversation, SpillBuffer::Reader& asks) {
   pb::SliceRequest request;
   if (asks.more()) request.set_asks(std::string(asks.fields().sized()));
   const bool more = asks.more();
@@ -49,7 +49,7 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     } else if (reply.more()) {
       channel.start(position, {}, counter);
     } else {
-      Tape packets = std::move(conversation.reply);
+      SpillBuffer packets = std::move(conversation.reply);
       open.erase(position);
       open_more();  // first, so that the link works while we unpack
       packets.seal();

@@ -3,13 +3,13 @@
 #include <functional>
 #include <vector>
 
-#include "base/tape.h"
+#include "base/spill_buffer.h"
 #include "net/meter.h"
 #include "protocol/messages.pb.h"
 
 namespace prefixsort {
 
-// An owner's line to the origins of a lineup, which it names by position.
+// An owner's line to the origins of a source set, which it names by position.
 class SliceChannel {
  public:
   struct Answer {
@@ -28,9 +28,10 @@ class SliceChannel {
 struct SliceStep {
   pb::SliceRequest::Step step = pb::SliceRequest::HEADS;
   std::vector<size_t> positions;
-  std::function<const Tape&(size_t)> asks;              // packets, for MORE
-  std::function<void(size_t, const Tape&)> take;        // gets each origin's reply, once it is all there
-  std::function<void(size_t, const Tape&)> take_whole;  // in its place, if HEADS is answered with whole keys
+  std::function<const SpillBuffer&(size_t)> asks;        // packets, for MORE
+  std::function<void(size_t, const SpillBuffer&)> take;  // gets each origin's reply, once it is all there
+  std::function<void(size_t, const SpillBuffer&)>
+      take_whole;  // in its place, if HEADS is answered with whole keys
 };
 
 // The step alone decides the counter: tails, and the whole keys of a range whose order is stored, are

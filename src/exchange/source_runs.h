@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "exchange/key_tape.h"
+#include "exchange/key_record.h"
 #include "exchange/plan.h"
 #include "format/key_file.h"
 #include "strings/loser_tree.h"

@@ -23,7 +23,7 @@ class TestChannel : public SliceChannel {
     size_t packet_bytes = 0;
   };
 
-  TestChannel(const std::vector<SourceRuns>& sources, TapeBudget& budget, Options options)
+  TestChannel(const std::vector<SourceRuns>& sources, SpillBudget& budget, Options options)
       : sources_(sources), budget_(budget), options_(std::move(options)) {}
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override {
@@ -63,7 +63,7 @@ class TestChannel : public SliceChannel {
 
  private:
   const std::vector<SourceRuns>& sources_;
-  TapeBudget& budget_;
+  SpillBudget& budget_;
   Options options_;
   std::mt19937_64 random_{sources_.size()};
   std::vector<Call> waiting_;

@@ -70,13 +70,13 @@ inline std::string random_text(std::mt19937_64& random, size_t bytes) {
 class TestExchange {
  public:
   struct Pulled {
-    pb::SegmentNote note;
+    pb::SegmentMetadata metadata;
     std::unique_ptr<KeyFile> segment;
-    std::unique_ptr<KeyFile> spare;
+    std::unique_ptr<KeyFile> recovery;
   };
 
   TestExchange(const Origins& origins, uint64_t seed, size_t block_bytes = 256)
-      : lineup(origins.size()), random_(seed) {
+      : source_set(origins.size()), random_(seed) {
     budget.free_bytes = budget_bytes_ = std::vector<int64_t>{0, 4000, 1 << 30}[random_() % 3];
     budget.chunk_bytes = size_t{64} << (random_() % 8);
     budget.merge_bytes = seed % 2 == 0 ? 0 : UINT64_MAX;
@@ -84,11 +84,11 @@ class TestExchange {
     options.packing.fast_network = random_() % 2 == 0;
     options.packing.codec = options.packing.fast_network ? Codec::kNone : Codec::kSmall;
     layout.set_part_bytes(uint64_t{1} << 50);
-    std::iota(lineup.begin(), lineup.end(), 100);
+    std::iota(source_set.begin(), source_set.end(), 100);
     for (const KeyCounts& keys : origins) sources.push_back(write_runs(keys, block_bytes));
     *input_.mutable_totals() = to_message(totals_of(keys_within(origins)));
   }
-  ~TestExchange() { EXPECT_EQ(budget.free_bytes, budget_bytes_) << "tapes kept some of the budget"; }
+  ~TestExchange() { EXPECT_EQ(budget.free_bytes, budget_bytes_) << "spill buffers kept some of the budget"; }
 
   TestChannel channel() { return {sources, budget, options}; }
 
@@ -98,16 +98,16 @@ class TestExchange {
     range.settle_order(options.bounds);
     settled();
     const Path segment = folder.new_path();
-    const Path spare = folder.new_path();
-    SpareWriter spare_writer(File::create(spare), lineup, covers);
+    const Path recovery = folder.new_path();
+    RecoveryWriter recovery_writer(File::create(recovery), source_set, covers);
     SegmentWriter writer(File::create(segment),
-                         {.bounds = options.bounds, .layout = layout, .spare = &spare_writer});
-    range.weave(writer);
-    pb::SegmentNote note;
-    *note.mutable_lineup() = to_id_set(lineup);
-    *note.mutable_input() = input_;
-    note.set_tie_rounds(range.tie_rounds());
-    return {writer.finish(note), open(segment), open(spare)};
+                         {.bounds = options.bounds, .layout = layout, .recovery = &recovery_writer});
+    range.merge(writer);
+    pb::SegmentMetadata metadata;
+    *metadata.mutable_source_set() = to_id_set(source_set);
+    *metadata.mutable_input() = input_;
+    metadata.set_tie_rounds(range.tie_rounds());
+    return {writer.finish(metadata), open(segment), open(recovery)};
   }
   Pulled pull(const Ids& covers = {}) {
     TestChannel fresh = channel();
@@ -119,10 +119,10 @@ class TestExchange {
   }
 
   TestFolder folder;
-  TapeBudget budget{.folder = folder.path()};
+  SpillBudget budget{.folder = folder.path()};
   TestChannel::Options options;
   pb::Layout layout;
-  Ids lineup;
+  Ids source_set;
   std::vector<SourceRuns> sources;
 
  private:

@@ -1,7 +1,7 @@
 #include "exchange/training.h"
 
-#include "exchange/ledger.h"
 #include "exchange/packets.h"
+#include "exchange/slice_budget.h"
 
 namespace prefixsort {
 namespace {
@@ -27,11 +27,11 @@ void visit_places(const SourceRuns& runs, uint64_t places, uint64_t place_bytes,
 bool should_keys_go_whole(const SourceRuns& runs, bool wanted) {
   constexpr uint64_t kPlaces = 32;
   constexpr uint64_t kPlaceBytes = 4 << 10;
-  Ledger ledger;
+  SliceBudget slice_budget;
   uint64_t prefix_bytes = 0;
   std::string texts;
   visit_places(runs, kPlaces, kPlaceBytes, [&](const Entry& entry, size_t prefix) {
-    ledger.whole_key(entry.count, prefix);
+    slice_budget.whole_key(entry.count, prefix);
     prefix_bytes += prefix;
     const std::string_view text = entry.key.substr(entry.lcp, 16 * kPlaceBytes);
     texts.append(text) += '\n';
@@ -40,7 +40,7 @@ bool should_keys_go_whole(const SourceRuns& runs, bool wanted) {
   std::string packed;
   pack(texts, Codec::kBalanced, packed);
   // A slice that cannot pay has been packed in vain, so nearly all must be able to, even without a model.
-  return (wanted || 3 * packed.size() < prefix_bytes) && ledger.covers(packed.size() * 5 / 4);
+  return (wanted || 3 * packed.size() < prefix_bytes) && slice_budget.covers(packed.size() * 5 / 4);
 }
 
 // Folding takes time, so it must save a fiftieth.
@@ -84,7 +84,7 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
   visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
     const size_t before_bytes = heads.size() + tails.size();
     const size_t size = entry.key.size();
-    const size_t wanted = prefix + Ledger::kFirstStepBytes + wishes.next(prefix - entry.lcp);
+    const size_t wanted = prefix + SliceBudget::kFirstStepBytes + wishes.next(prefix - entry.lcp);
     const size_t head = models.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
     const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
       append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/tape.h"
+#include "base/spill_buffer.h"
 
 namespace prefixsort {
 
@@ -32,23 +32,23 @@ struct UnsentKeys {
     texts.clear();
   }
 
-  Tape numbers;
-  Tape texts;
+  SpillBuffer numbers;
+  SpillBuffer texts;
 };
 
-// How far a head has grown since its key was put on the tape.
+// How far a head has grown since its key was put on the spill buffer.
 struct Grown {
   uint64_t index = UINT64_MAX;
   uint64_t sent = 0;
   uint64_t proven = 0;
 
-  void write(Tape& tape) const { tape.add_numbers(index, sent, proven); }
+  void write(SpillBuffer& buffer) const { buffer.add_numbers(index, sent, proven); }
 };
 
 // The keys as they stand now. Few heads grow in a round, so a round rewrites only the list of those.
 class UnsentReader {
  public:
-  UnsentReader(const UnsentKeys& unsent, const Tape& grown)
+  UnsentReader(const UnsentKeys& unsent, const SpillBuffer& grown)
       : numbers_(unsent.numbers), texts_(unsent.texts), grown_(grown) {
     read_grown();
   }
@@ -66,11 +66,11 @@ class UnsentReader {
   }
 
   // Passes over keys, and copies what is known of their growth.
-  void skip(uint64_t keys, Tape& grown) {
+  void skip(uint64_t keys, SpillBuffer& grown) {
     for (; keys > 0 && more(); --keys, ++index_) read();
     keep_grown(index_, grown);
   }
-  void keep_grown(uint64_t end_index, Tape& grown) {
+  void keep_grown(uint64_t end_index, SpillBuffer& grown) {
     for (; next_grown_.index < end_index; read_grown()) next_grown_.write(grown);
   }
 
@@ -89,9 +89,9 @@ class UnsentReader {
     next_grown_ = grown_.more() ? Grown{fields.varint(), fields.varint(), fields.varint()} : Grown{};
   }
 
-  Tape::Reader numbers_;
-  Tape::Reader texts_;
-  Tape::Reader grown_;
+  SpillBuffer::Reader numbers_;
+  SpillBuffer::Reader texts_;
+  SpillBuffer::Reader grown_;
   uint64_t index_ = 0;
   Grown next_grown_;
 };

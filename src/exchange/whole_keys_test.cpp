@@ -44,7 +44,7 @@ TEST(WholeKeys, SegmentsEqualThoseMadeFromHeads) {
     const auto pulled = exchange.pull(channel);
     expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins, exchange.options.bounds));
     ASSERT_EQ(read_order(*pulled.segment), read_order(*from_heads.segment));
-    EXPECT_EQ(pulled.note.prefix_sum(), from_heads.note.prefix_sum());
+    EXPECT_EQ(pulled.metadata.prefix_sum(), from_heads.metadata.prefix_sum());
     EXPECT_TRUE(channel.all_finished());
     whole_ranges += kinds == std::set{true} ? 1 : 0;
     mixed_ranges += kinds.size() == 2 ? 1 : 0;
@@ -89,7 +89,7 @@ TEST(WholeKeys, OnlySlicesThatCanPayGoWholeAndAllOfThatIsSorting) {
   for (const auto& call : channel.calls) EXPECT_TRUE(call.position == 1 || call.counter == Counter::kSort);
 }
 
-TEST(WholeKeys, OnAFastNetworkTheyArePackedOnlyAsFarAsTheLedgerNeeds) {
+TEST(WholeKeys, OnAFastNetworkTheyArePackedOnlyAsFarAsTheBudgetNeeds) {
   Random random(3);
   Origins origins(1);
   uint64_t tail_bytes = 0;

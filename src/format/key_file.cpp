@@ -207,7 +207,7 @@ void KeyFile::check() const {
   std::string stored;
   for (uint64_t block = 0; block < blocks(); ++block)
     checked_bytes += sizeof(Slot) + view_block(block, stored).size();
-  for (const Section section : {Section::kNote, Section::kOrder, Section::kParts}) {
+  for (const Section section : {Section::kMetadata, Section::kOrder, Section::kParts}) {
     for (uint64_t number = 0; number < records(section); ++number)
       checked_bytes += sizeof(Slot) + record(section, number).size();
   }

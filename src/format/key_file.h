@@ -17,11 +17,11 @@
 
 namespace prefixsort {
 
-// A key file is the one stored form of sorted keys: runs, segments and spares. It holds front-coded,
+// A key file is the one stored form of sorted keys: runs, segments and recovery files. It holds front-coded,
 // packed, checksummed blocks, an index of them, and a few sections of other records.
 // An *ordinal* counts keys, repeats included, from the start of the file.
 
-enum class Section : uint8_t { kNote, kOrder, kParts };
+enum class Section : uint8_t { kMetadata, kOrder, kParts };
 
 struct KeyFileOptions {
   Codec codec = Codec::kQuick;    // kFast leaves blocks plain where it would save under a third

@@ -14,7 +14,7 @@ File write_keys(const KeyCounts& counts, KeyFileOptions options,
                 const std::vector<std::string>& records = {}) {
   File file = File::temporary(testing::TempDir());
   KeyFileWriter writer(duplicate(file), options);
-  writer.add_record(Section::kNote, "note");
+  writer.add_record(Section::kMetadata, "note");
   for (const Entry& entry : entries_of(counts)) writer.add(entry);
   for (const std::string& record : records) writer.add_record(Section::kOrder, record);
   writer.finish();
@@ -100,7 +100,7 @@ TEST(KeyFile, KeepsRecordsAndTheLongestKeys) {
   expect_entries(KeyFileCursor(file), counts);
   ASSERT_EQ(file.records(Section::kOrder), records.size());
   for (size_t i = 0; i < records.size(); ++i) ASSERT_EQ(file.record(Section::kOrder, i), records[i]);
-  EXPECT_EQ(file.record(Section::kNote, 0), "note");
+  EXPECT_EQ(file.record(Section::kMetadata, 0), "note");
   expect_corrupt([&] { file.record(Section::kParts, 0); });
 }
 

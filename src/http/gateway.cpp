@@ -58,7 +58,7 @@ bool Gateway::drop_idle_client() {
   return !client_;
 }
 
-Gateway::Turn Gateway::take_turn() {
+Gateway::Slot Gateway::take_turn() {
   std::unique_lock lock(mutex_);
   if (!turn_freed_.wait_for(lock, kWaitForTurn, [this] { return free_turns_ > 0; })) {
     throw HttpError(503, "this node is busy with other transfers; try again, or ask another node");

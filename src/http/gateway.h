@@ -21,8 +21,8 @@ class Gateway {
   bool drop_idle_client();
 
   // The right to move keys. Waits a while for a turn, then throws HttpError.
-  using Turn = std::unique_ptr<Gateway, void (*)(Gateway*)>;
-  Turn take_turn();
+  using Slot = std::unique_ptr<Gateway, void (*)(Gateway*)>;
+  Slot take_turn();
 
  private:
   void end_turn();

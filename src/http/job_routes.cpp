@@ -82,7 +82,7 @@ void submit_body(const ApiCall& call) {
   for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(name);
   const pb::JobSpec spec = request.to_spec();
 
-  const Gateway::Turn turn = call.gateway.take_turn();
+  const Gateway::Slot turn = call.gateway.take_turn();
   const File spool = File::temporary(call.gateway.scratch());
   uint64_t bytes = 0;
   call.connection.read_body(kMaxUploadBytes, [&](std::string_view piece) {

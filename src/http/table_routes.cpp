@@ -11,7 +11,7 @@ namespace {
 void list(const ApiCall& call) { call.answer(tables_json(list_tables(call.client))); }
 
 void list_parts(const ApiCall& call) {
-  const Gateway::Turn turn = call.gateway.take_turn();
+  const Gateway::Slot turn = call.gateway.take_turn();
   OpenTable table(call.client, call.names[0]);
   call.answer(parts_json(table));
 }
@@ -23,7 +23,7 @@ void remove(const ApiCall& call) {
 
 // The head waits for the first keys, so that a read that cannot start gets a status that says so.
 void stream(const ApiCall& call, const Selection& selection) {
-  const Gateway::Turn turn = call.gateway.take_turn();
+  const Gateway::Slot turn = call.gateway.take_turn();
   TableRead read(call.client, call.names[0], selection);
   const auto write = [&](std::string_view lines) {
     if (!call.connection.has_responded()) {

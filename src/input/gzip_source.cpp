@@ -36,7 +36,7 @@ class GzipSource final : public Source {
     return stream_.avail_in > 0;
   }
 
-  // Tapes and some archivers pad the last member with zeros. Zeros before more data are a hole.
+  // Spill buffers and some archivers pad the last member with zeros. Zeros before more data are a hole.
   bool find_member() {
     bool padded = false;
     for (; has_input() && *stream_.next_in == 0; ++stream_.next_in, --stream_.avail_in) padded = true;

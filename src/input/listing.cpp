@@ -30,20 +30,20 @@ struct Mark {
   uint64_t position;
 };
 
-struct Stretch {
+struct WeightSpan {
   uint64_t begin;
   uint64_t end;
 };
 
 // Joins neighbouring shares, and leaves out empty ones.
-std::vector<Stretch> stretches_of(const std::vector<uint32_t>& numbers, uint32_t count, uint64_t weight) {
+std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint32_t count, uint64_t weight) {
   const auto border = [&](uint64_t number) {
     return weight / count * number + weight % count * number / count;
   };
-  std::vector<Stretch> stretches;
+  std::vector<WeightSpan> stretches;
   for (const uint32_t number : numbers) {
     invariant(number < count, "a share's number is below the count");
-    const Stretch share{border(number), border(number + 1)};
+    const WeightSpan share{border(number), border(number + 1)};
     if (!stretches.empty() && stretches.back().end == share.begin)
       stretches.back().end = share.end;
     else if (share.begin < share.end)
@@ -85,14 +85,14 @@ struct Listing::State {
 // Opens the pieces of some shares, one by one.
 class Listing::Cursor {
  public:
-  Cursor(std::shared_ptr<const State> state, std::vector<Stretch> stretches)
+  Cursor(std::shared_ptr<const State> state, std::vector<WeightSpan> stretches)
       : state_(std::move(state)), stretches_(std::move(stretches)), reader_(state_->list, 0, 0) {
     if (!stretches_.empty()) seek(stretches_[0].begin);
   }
 
   std::optional<InputPiece> operator()() {
     while (current_ < stretches_.size()) {
-      const Stretch stretch = stretches_[current_];
+      const WeightSpan stretch = stretches_[current_];
       if (weight_ >= stretch.end || !reader_.next()) {
         if (++current_ < stretches_.size()) seek(stretches_[current_].begin);
         continue;
@@ -119,7 +119,7 @@ class Listing::Cursor {
   }
 
   std::shared_ptr<const State> state_;
-  std::vector<Stretch> stretches_;
+  std::vector<WeightSpan> stretches_;
   size_t current_ = 0;
   FileList::Reader reader_;
   uint64_t weight_ = 0;  // where the reader's next file starts

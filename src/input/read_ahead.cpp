@@ -21,7 +21,7 @@ constexpr uint64_t kFetchBytes = 128 << 10;
 constexpr size_t kMostOpenPieces = 32;
 
 // The bytes of one piece:  dropped <= read <= asked <= end
-struct Stretch {
+struct ByteSpan {
   File file;
   uint64_t dropped = 0;
   std::atomic<uint64_t> read = 0;
@@ -84,7 +84,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
       source_ = nullptr;
       return false;
     }
-    Stretch& stretch = *stretches_.emplace_back(std::make_shared<Stretch>());
+    ByteSpan& stretch = *stretches_.emplace_back(std::make_shared<ByteSpan>());
     stretch.file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
     stretch.end = end_of(*piece);
     stretch.dropped = stretch.read = stretch.asked = std::min(piece->begin, stretch.end);
@@ -93,7 +93,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   }
 
   void note_read(uint64_t offset) {
-    Stretch& current = *stretches_.front();
+    ByteSpan& current = *stretches_.front();
     current.read = std::clamp<uint64_t>(offset, current.read, current.end);
     current.asked = std::max<uint64_t>(current.asked, current.read);
     // The cache may hold pages of up to 2 MiB, and drops only whole ones.
@@ -108,7 +108,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     uint64_t ahead_bytes = 0;
     for (size_t at = 0; ahead_bytes < options_.distance_bytes && at < kMostOpenPieces; ++at) {
       if (at == stretches_.size() && !open_another()) return;
-      const std::shared_ptr<Stretch> stretch = stretches_[at];
+      const std::shared_ptr<ByteSpan> stretch = stretches_[at];
       const uint64_t goal = std::min(stretch->end, stretch->read + (options_.distance_bytes - ahead_bytes));
       while (stretch->asked < goal) {
         const uint64_t to = std::min(stretch->end, stretch->asked + kStepBytes);
@@ -123,8 +123,8 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   InputPieces source_;  // null after the last
   ReadAheadOptions options_;
   const int64_t first_blocks_ = blocks_read_from_disks();
-  std::deque<InputPiece> opened_;                   // not yet given out
-  std::deque<std::shared_ptr<Stretch>> stretches_;  // of the piece that is being read, and then of those
+  std::deque<InputPiece> opened_;                    // not yet given out
+  std::deque<std::shared_ptr<ByteSpan>> stretches_;  // of the piece that is being read, and then of those
   Workers fetcher_{1};
 };
 

@@ -4,7 +4,7 @@
 
 namespace prefixsort {
 
-void HeadStart::advance(const Lineup& present, const std::set<uint32_t>& pending,
+void HeadStart::advance(const SourceSet& present, const std::set<uint32_t>& pending,
                         const std::vector<uint32_t>& queue, const std::vector<NodeId>& owners) {
   constexpr unsigned kMostRangesPerNode = 1024;  // each holds a file open
   auto next = pending.begin();

@@ -15,8 +15,8 @@ class HeadStart {
   explicit HeadStart(JobSetting& job) : job_(job) {}
 
   // Gives the pending ranges to `owners`, a few at a time. `queue` has the range of each turn.
-  void advance(const Lineup& present, const std::set<uint32_t>& pending, const std::vector<uint32_t>& queue,
-               const std::vector<NodeId>& owners);
+  void advance(const SourceSet& present, const std::set<uint32_t>& pending,
+               const std::vector<uint32_t>& queue, const std::vector<NodeId>& owners);
   // Returns false if the task is not one of its own.
   bool settle(const Outcome& outcome);
 

@@ -12,13 +12,13 @@ double most_over_mean(size_t ranges, size_t nodes) { return ranges < 8 * nodes ?
 
 }  // namespace
 
-void Intake::update(const Lineup& lineup) {
-  if (std::string stored = lineup.set.SerializeAsString(); !spread_ || stored != lineup_) {
-    lineup_ = std::move(stored);
-    spread_.emplace(lineup, splitters_);
+void Intake::update(const SourceSet& source_set) {
+  if (std::string stored = source_set.set.SerializeAsString(); !spread_ || stored != source_set_) {
+    source_set_ = std::move(stored);
+    spread_.emplace(source_set, splitters_);
     positions_.clear();
-    for (size_t at = 0; at < lineup.sources.size(); ++at)
-      positions_[job_.world.machine(origin_of(lineup.sources[at]))].push_back(at);
+    for (size_t at = 0; at < source_set.sources.size(); ++at)
+      positions_[job_.world.machine(origin_of(source_set.sources[at]))].push_back(at);
   }
   received_.resize(job_.world.nodes.size());
   double sum = 0;
@@ -42,7 +42,7 @@ bool Intake::may_own(NodeId node, uint64_t weight) const {
          job_.now_ms - last_in_limit_ms_ > silence_limit_ms(received_.size()) / 4;
 }
 
-double Intake::spare_weight(NodeId owner, uint32_t range, uint64_t weight) const {
+double Intake::recovery_weight(NodeId owner, uint32_t range, uint64_t weight) const {
   const auto local = positions_.find(job_.world.machine(owner));
   if (local == positions_.end()) return 0;
   double share = 0;
@@ -50,22 +50,22 @@ double Intake::spare_weight(NodeId owner, uint32_t range, uint64_t weight) const
   return share * static_cast<double>(weight);
 }
 
-NodeId Intake::spare_target(NodeId owner, uint32_t range, uint64_t weight) {
+NodeId Intake::recovery_target(NodeId owner, uint32_t range, uint64_t weight) {
   constexpr unsigned kMostTries = 16;
-  const double spare = spare_weight(owner, range, weight);
-  NodeId best = job_.picker.spare_target(owner);
-  for (unsigned tries = 1; tries < kMostTries && best != kNoNode && !has_room(best, spare); ++tries) {
-    const NodeId next = job_.picker.spare_target(owner);
+  const double recovery = recovery_weight(owner, range, weight);
+  NodeId best = job_.picker.recovery_target(owner);
+  for (unsigned tries = 1; tries < kMostTries && best != kNoNode && !has_room(best, recovery); ++tries) {
+    const NodeId next = job_.picker.recovery_target(owner);
     if (received_[next] < received_[best]) best = next;
   }
   return best;
 }
 
-void Intake::add(NodeId owner, NodeId spare_target, uint32_t range, uint64_t weight) {
+void Intake::add(NodeId owner, NodeId recovery_target, uint32_t range, uint64_t weight) {
   if (has_room(owner, static_cast<double>(weight))) last_in_limit_ms_ = job_.now_ms;
-  const double spare = spare_weight(owner, range, weight);
-  received_[owner] += static_cast<double>(weight) - spare;
-  if (spare_target != kNoNode) received_[spare_target] += spare;
+  const double recovery = recovery_weight(owner, range, weight);
+  received_[owner] += static_cast<double>(weight) - recovery;
+  if (recovery_target != kNoNode) received_[recovery_target] += recovery;
 }
 
 }  // namespace prefixsort

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "job/spread.h"
+#include "job/coverage.h"
 
 namespace prefixsort {
 
@@ -16,25 +16,25 @@ class Intake {
       : job_(job), splitters_(splitters), total_weight_(static_cast<double>(total_weight)) {}
 
   // Call before the rest, each time that ranges are to be handed out.
-  void update(const Lineup& lineup);
+  void update(const SourceSet& source_set);
 
   bool may_own(NodeId node, uint64_t weight) const;
-  // Chooses who holds the range's spare: the next in turn that has room for it.
-  NodeId spare_target(NodeId owner, uint32_t range, uint64_t weight);
-  void add(NodeId owner, NodeId spare_target, uint32_t range, uint64_t weight);
+  // Chooses who holds the range's recovery file: the next in turn that has room for it.
+  NodeId recovery_target(NodeId owner, uint32_t range, uint64_t weight);
+  void add(NodeId owner, NodeId recovery_target, uint32_t range, uint64_t weight);
 
-  const Spread& spread() const { return *spread_; }
+  const Coverage& spread() const { return *spread_; }
 
  private:
   bool has_room(NodeId node, double weight) const;
-  // The keys on the owner's own machine go to the spare's holder instead.
-  double spare_weight(NodeId owner, uint32_t range, uint64_t weight) const;
+  // The keys on the owner's own machine go to the recovery file's holder instead.
+  double recovery_weight(NodeId owner, uint32_t range, uint64_t weight) const;
 
   JobSetting& job_;
   const KeyList& splitters_;
   double total_weight_;
-  std::string lineup_;  // the one that `spread_` is of, serialized
-  std::optional<Spread> spread_;
+  std::string source_set_;  // the one that `spread_` is of, serialized
+  std::optional<Coverage> spread_;
   std::map<uint32_t, Ids> positions_;  // by machine
   std::vector<double> received_;       // by node
   double mean_ = 0;

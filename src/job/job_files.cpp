@@ -12,12 +12,12 @@ void add_once(std::vector<T>& items, T item) {
 
 }  // namespace
 
-void JobFiles::add(NodeId node, const pb::Holding& holding) {
-  const pb::FileName& name = holding.name();
+void JobFiles::add(NodeId node, const pb::FileInfo& info) {
+  const pb::FileName& name = info.name();
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
     if (!sources.contains(name.id())) ++inputs_version;
-    sources[name.id()] = holding.source();
+    sources[name.id()] = info.source();
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
     add_once(chunks[name.id()], node);
@@ -25,13 +25,13 @@ void JobFiles::add(NodeId node, const pb::Holding& holding) {
     damaged.emplace(node, name.id());
   } else {
     Attempt& attempt = attempts[name.id()];
-    attempt.note = holding.segment();
-    add_once(attempts_of_range[attempt.note.range()], name.id());
-    changed_ranges.push_back(attempt.note.range());
+    attempt.metadata = info.segment();
+    add_once(attempts_of_range[attempt.metadata.range()], name.id());
+    changed_ranges.push_back(attempt.metadata.range());
     if (name.kind() == pb::KIND_SEGMENT) {
       add_once(attempt.copies, node);
-    } else if (std::ranges::count(attempt.spares, name.serial(), &Spare::serial) == 0) {
-      attempt.spares.push_back({node, name.serial(), to_ids(holding.covers())});
+    } else if (std::ranges::count(attempt.recovery_files, name.serial(), &RecoveryFile::serial) == 0) {
+      attempt.recovery_files.push_back({node, name.serial(), to_ids(info.covers())});
     }
   }
 }
@@ -49,15 +49,16 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
     damaged.erase({node, name.id()});
   } else if (const auto found = attempts.find(name.id()); found != attempts.end()) {
     Attempt& attempt = found->second;
-    changed_ranges.push_back(attempt.note.range());
+    changed_ranges.push_back(attempt.metadata.range());
     if (name.kind() == pb::KIND_SEGMENT) {
       std::erase(attempt.copies, node);
     } else {
-      std::erase_if(attempt.spares,
-                    [&](const Spare& spare) { return spare.node == node && spare.serial == name.serial(); });
+      std::erase_if(attempt.recovery_files, [&](const RecoveryFile& recovery) {
+        return recovery.node == node && recovery.serial == name.serial();
+      });
     }
-    if (attempt.copies.empty() && attempt.spares.empty()) {
-      std::erase(attempts_of_range[attempt.note.range()], name.id());
+    if (attempt.copies.empty() && attempt.recovery_files.empty()) {
+      std::erase(attempts_of_range[attempt.metadata.range()], name.id());
       attempts.erase(found);
     }
   }
@@ -66,15 +67,15 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
 std::vector<PlacedFile> list_files(uint64_t job, const JobFiles& files) {
   std::vector<PlacedFile> all;
   all.reserve(files.sources.size() + files.chunks.size() + files.attempts.size());
-  for (const auto& [id, note] : files.sources)
+  for (const auto& [id, metadata] : files.sources)
     all.push_back({origin_of(id), file_name(job, pb::KIND_SOURCE, id)});
   for (const auto& [id, holders] : files.chunks) {
     for (const NodeId node : holders) all.push_back({node, file_name(job, pb::KIND_CHUNK, id)});
   }
   for (const auto& [id, attempt] : files.attempts) {
     for (const NodeId node : attempt.copies) all.push_back({node, file_name(job, pb::KIND_SEGMENT, id)});
-    for (const auto& spare : attempt.spares) {
-      all.push_back({spare.node, file_name(job, pb::KIND_SPARE, id, spare.serial)});
+    for (const auto& recovery : attempt.recovery_files) {
+      all.push_back({recovery.node, file_name(job, pb::KIND_RECOVERY, id, recovery.serial)});
     }
   }
   for (const auto& [node, id] : files.damaged) all.push_back({node, file_name(job, pb::KIND_DAMAGED, id)});

@@ -10,22 +10,22 @@ namespace prefixsort {
 
 // Where one job's files are, as the nodes last listed them. Files on nodes that are down stay listed.
 struct JobFiles {
-  struct Spare {
+  struct RecoveryFile {
     NodeId node = kNoNode;
     uint64_t serial = 0;
     Ids covers;
   };
   struct Attempt {
-    pb::SegmentNote note;
+    pb::SegmentMetadata metadata;
     std::vector<NodeId> copies;
-    std::vector<Spare> spares;
+    std::vector<RecoveryFile> recovery_files;
   };
 
-  void add(NodeId node, const pb::Holding& holding);
+  void add(NodeId node, const pb::FileInfo& info);
   void remove(NodeId node, const pb::FileName& name);
   bool empty() const { return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty(); }
 
-  std::map<uint64_t, pb::SourceNote> sources;
+  std::map<uint64_t, pb::SourceMetadata> sources;
   std::map<uint64_t, Attempt> attempts;
   std::map<uint64_t, std::vector<NodeId>> chunks;
   std::map<uint32_t, Ids> attempts_of_range;

@@ -9,12 +9,12 @@
 namespace prefixsort {
 
 JobMachine::JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {
-  job_.fund.add(PlanBudget::kNodeFundBytes * job_.record.nodes());
+  job_.budget.add(PlanBudget::kNodeFundBytes * job_.record.nodes());
 }
 
 void JobMachine::plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes) {
   job_.paid_sources = sources;
-  job_.fund.add(unspent_bytes);
+  job_.budget.add(unspent_bytes);
   job_.plan_bytes = plan_bytes;
 }
 
@@ -39,9 +39,9 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
     if (scheduler_) scheduler_->note_holdup(suspect_);
     watch_patience();
   }
-  sourcing_.advance(!scheduler_ || scheduler_->needs_lineup());
+  sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
   if (scheduler_ && job_.failure.empty())
-    scheduler_->advance(job_.plan_epoch != 0 && lineup() ? &*lineup() : nullptr);
+    scheduler_->advance(job_.plan_epoch != 0 && source_set() ? &*source_set() : nullptr);
   if (const auto& present = sourcing_.present(); present && goes_ahead()) {
     job_.crashed = true;
     if (scheduler_ && job_.plan_epoch != 0 && job_.failure.empty()) scheduler_->gather(*present);
@@ -74,7 +74,7 @@ void JobMachine::count_votes() {
 // One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
 void JobMachine::find_straggler() {
   const size_t nodes = job_.world.nodes.size();
-  const auto& current = lineup();
+  const auto& current = source_set();
   const NodeId named = suspect_;
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
   if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
@@ -83,21 +83,21 @@ void JobMachine::find_straggler() {
   uint64_t its_bytes = 0;
   size_t its_splits = 0;
   for (const uint64_t source : current->sources) {
-    const auto note = job_.files.sources.find(source);
-    if (origin_of(source) != named || note == job_.files.sources.end()) continue;
-    its_bytes += note->second.front_coded_bytes();
-    its_splits += to_ids(note->second.splits()).size();
+    const auto metadata = job_.files.sources.find(source);
+    if (origin_of(source) != named || metadata == job_.files.sources.end()) continue;
+    its_bytes += metadata->second.front_coded_bytes();
+    its_splits += to_ids(metadata->second.splits()).size();
   }
   if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
       !sourcing_.can_do_without(named)) {
     return;
   }
-  // The bound comes before speed: while the fund cannot pay, the job goes at the straggler's pace.
+  // The bound comes before speed: while the budget cannot pay, the job goes at the straggler's pace.
   const bool paid = scheduler_->do_without(named, std::min(its_splits, nodes), *current);
   if (!paid && !job_.out_of_patience(suspect_since_ms_)) return;
   job_.picker.note_slow(named);
   sourcing_.look_again();
-  job_.fund.note_straggler(named);
+  job_.budget.note_straggler(named);
   stragglers_.push_back(named);
   if (!paid) job_.condemn();
 }
@@ -118,14 +118,14 @@ void JobMachine::watch_patience() {
 
 bool JobMachine::can_commit() const {
   if (!scheduler_ || !scheduler_->all_safe() || !job_.failure.empty()) return false;
-  // A source on a node that is down is no copy in any case: spares stand in for it.
+  // A source on a node that is down is no copy in any case: recovery files stand in for it.
   return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
     return source.second.durable() || !job_.world.up(origin_of(source.first));
   });
 }
 
 void JobMachine::describe_progress(pb::JobView& view) const {
-  const auto& current = lineup();
+  const auto& current = source_set();
   view.mutable_stragglers()->Assign(stragglers_.begin(), stragglers_.end());
   if (current) view.set_input_bytes(current->input.totals().bytes());
   if (scheduler_ && current) {

@@ -29,15 +29,17 @@ class JobMachine {
   const std::string& failure() const { return job_.failure; }
   // A node to declare lost, because the job cannot pay to do its work again. Call `note_crash` after that.
   NodeId condemned() const { return job_.crashed ? kNoNode : job_.condemned; }
-  // What to plan by: the lineup, or what is there of it if the rest stays away.
-  const std::optional<Lineup>& plan_basis() const { return goes_ahead() ? sourcing_.present() : lineup(); }
+  // What to plan by: the source set, or what is there of it if the rest stays away.
+  const std::optional<SourceSet>& plan_basis() const {
+    return goes_ahead() ? sourcing_.present() : source_set();
+  }
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && plan_basis() && (!scheduler_ || scheduler_->needs_lineup());
+    return job_.plan_epoch == 0 && plan_basis() && (!scheduler_ || scheduler_->needs_source_set());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;
 
-  const std::optional<Lineup>& lineup() const { return sourcing_.lineup(); }
+  const std::optional<SourceSet>& source_set() const { return sourcing_.source_set(); }
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
   bool crashed() const { return job_.crashed; }
   bool waiting() const { return !waiting_for_.empty(); }

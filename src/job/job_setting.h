@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "job/fund.h"
+#include "job/job_budget.h"
 #include "job/job_files.h"
 #include "job/node_picker.h"
 
@@ -31,18 +31,18 @@ struct JobSetting {
   std::string failure;   // once set, the job has failed
   std::string blocked;   // why it cannot go on just now
 
-  Fund fund;
-  Ids paid_sources;            // those whose slices the plan or the fund has paid for
+  JobBudget budget;
+  Ids paid_sources;            // those whose slices the plan or the budget has paid for
   uint64_t plan_bytes = 0;     // as the nodes fetch it
   NodeId condemned = kNoNode;  // the driver must declare it lost
 
   // Whether a fault has had work done again, which no plan allows for.
-  bool disturbed() const { return crashed || fund.troubled(); }
-  bool pay(uint64_t bytes) { return crashed || fund.take(bytes); }
+  bool disturbed() const { return crashed || budget.troubled(); }
+  bool pay(uint64_t bytes) { return crashed || budget.take(bytes); }
   bool out_of_patience(int64_t since_ms) const {
     return static_cast<uint64_t>(now_ms - since_ms) > record.spec().patience_ms();
   }
-  // For work that must be done again, when the fund cannot pay and nothing is left to wait for.
+  // For work that must be done again, when the budget cannot pay and nothing is left to wait for.
   void condemn();
 
   uint64_t issue(NodeCommand command) {

@@ -11,30 +11,32 @@ bool ModelRequest::serves_as(const ModelRequest& wanted) const {
          2 * source_bytes >= wanted.source_bytes;
 }
 
-std::optional<ModelRequest> model_request(const Lineup& lineup, const Sizing& sizing, bool optimize_cpu) {
+std::optional<ModelRequest> model_request(const SourceSet& source_set, const Sizing& sizing,
+                                          bool optimize_cpu) {
   ModelRequest request;
   request.command.set_max_bytes(optimize_cpu ? 0 : sizing.model_bytes);
   request.command.set_wants_whole_keys(sizing.whole_keys || optimize_cpu);
-  if (lineup.sources.empty() || (request.command.max_bytes() == 0 && !request.command.wants_whole_keys()))
+  if (source_set.sources.empty() || (request.command.max_bytes() == 0 && !request.command.wants_whole_keys()))
     return std::nullopt;
-  const auto largest = std::ranges::max_element(lineup.extents, {}, &Lineup::Extent::bytes);
-  request.command.set_source(lineup.sources[static_cast<size_t>(largest - lineup.extents.begin())]);
+  const auto largest = std::ranges::max_element(source_set.extents, {}, &SourceSet::Extent::bytes);
+  request.command.set_source(source_set.sources[static_cast<size_t>(largest - source_set.extents.begin())]);
   request.source_bytes = largest->bytes;
   return request;
 }
 
-std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceNote& note,
+std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceMetadata& metadata,
                                                 ClusterShape cluster, bool optimize_cpu) {
-  Lineup guess;
+  SourceSet guess;
   guess.sources.assign(cluster.nodes, source);
-  guess.extents.assign(cluster.nodes, {.bytes = note.front_coded_bytes()});
-  guess.input.mutable_totals()->set_keys(cluster.nodes * note.input().totals().keys());
+  guess.extents.assign(cluster.nodes, {.bytes = metadata.front_coded_bytes()});
+  guess.input.mutable_totals()->set_keys(cluster.nodes * metadata.input().totals().keys());
   // A little low, since a model that is larger than the job allows cannot be used.
-  guess.front_coded_bytes = cluster.nodes * note.front_coded_bytes() / 10 * 9;
-  guess.prefix_credit = cluster.nodes * note.prefix_credit() / 10 * 9;
+  guess.front_coded_bytes = cluster.nodes * metadata.front_coded_bytes() / 10 * 9;
+  guess.prefix_credit = cluster.nodes * metadata.prefix_credit() / 10 * 9;
   auto request = model_request(guess, size_job(guess, cluster), optimize_cpu);
   constexpr uint64_t kCallBytes = 1000;
-  if (!request || note.prefix_credit() / 8 < 4 * (request->cost_bytes() + kCallBytes)) return std::nullopt;
+  if (!request || metadata.prefix_credit() / 8 < 4 * (request->cost_bytes() + kCallBytes))
+    return std::nullopt;
   if (request->command.max_bytes() > 0 && !request->command.wants_whole_keys())
     request->command.set_share(pb::TrainModels::ALL_BUT_HEADS);
   return request;

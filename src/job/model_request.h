@@ -17,13 +17,14 @@ struct ModelRequest {
   bool serves_as(const ModelRequest& wanted) const;
 };
 
-// The request for a whole lineup, which goes to its largest source. Nothing if there is nothing to ask.
-std::optional<ModelRequest> model_request(const Lineup& lineup, const Sizing& sizing, bool optimize_cpu);
+// The request for a whole source set, which goes to its largest source. Nothing if there is nothing to ask.
+std::optional<ModelRequest> model_request(const SourceSet& source_set, const Sizing& sizing,
+                                          bool optimize_cpu);
 
 // An origin that finishes its sort before the others can train while it waits. This is the request for a job
 // whose nodes all turn out like that one. Nothing unless the source's own credit could pay for a wrong guess.
 // It may leave the heads' model to a second origin.
-std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceNote& note,
+std::optional<ModelRequest> early_model_request(uint64_t source, const pb::SourceMetadata& metadata,
                                                 ClusterShape cluster, bool optimize_cpu);
 
 }  // namespace prefixsort

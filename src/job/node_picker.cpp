@@ -61,7 +61,7 @@ bool NodePicker::reaches(NodeId from, NodeId to) const {
   return found == cuts.end() || found->second <= now_ms_;
 }
 
-// A node that is down or slow is in no lineup, if the job can help it.
+// A node that is down or slow is in no source set, if the job can help it.
 bool NodePicker::reaches_all(NodeId from) const {
   return std::ranges::all_of(standing_[from].cut_until_ms, [&](const auto& cut) {
     return cut.second <= now_ms_ || !world_.up(cut.first) || slow(cut.first);
@@ -77,7 +77,7 @@ NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, size_t& turn) const 
   return kNoNode;
 }
 
-NodeId NodePicker::spare_target(NodeId from) {
+NodeId NodePicker::recovery_target(NodeId from) {
   const NodeId target = next_of(groups_.back(), from, standing_[from].turn);
   if (target != kNoNode) return target;
   // A slow node is better than none.
@@ -90,7 +90,7 @@ NodeId NodePicker::spare_target(NodeId from) {
 NodeId NodePicker::mirror_target(NodeId from) {
   const auto& group = groups_[std::min<size_t>(world_.machine(from) / kGroupMachines, groups_.size() - 2)];
   const NodeId target = next_of(group, from, standing_[from].turn);
-  return target != kNoNode ? target : spare_target(from);
+  return target != kNoNode ? target : recovery_target(from);
 }
 
 }  // namespace prefixsort

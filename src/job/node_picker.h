@@ -33,8 +33,8 @@ class NodePicker {
   void note_slow(NodeId node) { standing_[node].slow = true; }
 
   // Both return a node on another machine than `from`, or kNoNode.
-  // Spares go all over the cluster, so that a lost machine's ranges are rebuilt in parallel.
-  NodeId spare_target(NodeId from);
+  // Recovery files go all over the cluster, so that a lost machine's ranges are rebuilt in parallel.
+  NodeId recovery_target(NodeId from);
   // Mirrors stay within groups of about four machines: few pairs then share data, yet three machines
   // share the repair of the fourth.
   NodeId mirror_target(NodeId from);

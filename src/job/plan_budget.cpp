@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "exchange/ledger.h"
+#include "exchange/slice_budget.h"
 
 namespace prefixsort {
 namespace {
@@ -13,28 +13,29 @@ constexpr uint64_t kManifestLineBytes = 64;  // and the range's weight in the pl
 
 }  // namespace
 
-uint64_t range_cost_bytes(const Lineup& lineup) {
+uint64_t range_cost_bytes(const SourceSet& source_set) {
   constexpr uint64_t kCallsBytes = 1500;
   constexpr uint64_t kCoveredSourceBytes = 8;
-  return kCallsBytes + (5 * lineup.set.ByteSizeLong()) + (kCoveredSourceBytes * lineup.sources.size());
+  return kCallsBytes + (5 * source_set.set.ByteSizeLong()) +
+         (kCoveredSourceBytes * source_set.sources.size());
 }
 
-PlanBudget::PlanBudget(const Lineup& lineup, ClusterShape cluster)
+PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
     : nodes_(cluster.nodes),
-      sources_(lineup.sources.size()),
+      sources_(source_set.sources.size()),
       catalog_copies_(cluster.keepers + kEtcdCopies),
-      range_cost_bytes_(range_cost_bytes(lineup) + (kManifestLineBytes * catalog_copies_)) {
+      range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_)) {
   constexpr uint64_t kAllowanceBytes = 256 << 10;
   constexpr uint64_t kReportLineBytes = 256;  // it is stored twice
-  // A list of splits is in a command, with its chunks, and in two notes; and a sort may be raced twice.
+  // A list of splits is in a command, with its chunks, and in two metadata; and a sort may be raced twice.
   constexpr uint64_t kSplitListCopies = 15;
-  const uint64_t keys = lineup.input.totals().keys();
+  const uint64_t keys = source_set.input.totals().keys();
   const uint64_t debt_bytes =
       std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * sources_, 4 * keys);
   const uint64_t cost_bytes = debt_bytes + ((kNodeCostBytes + kNodeFundBytes) * nodes_) +
                               ((kCatalogCopyCostBytes + (kReportLineBytes * nodes_)) * catalog_copies_) +
-                              (kSplitListCopies * lineup.split_list_bytes);
-  const uint64_t income_bytes = (kAllowanceBytes * nodes_) + (lineup.prefix_credit / 8);
+                              (kSplitListCopies * source_set.split_list_bytes);
+  const uint64_t income_bytes = (kAllowanceBytes * nodes_) + (source_set.prefix_credit / 8);
   bytes_ = income_bytes - std::min(income_bytes, cost_bytes);
 }
 

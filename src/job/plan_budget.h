@@ -13,20 +13,20 @@ struct ClusterShape {
 };
 
 // What a job's plan may cost in sorting bytes, and the most that each of its parts can cost. The keys' own
-// heads are paid for by their slices' ledgers. docs/byte-bound.md derives every number.
+// heads are paid for by their slices' budgets. docs/byte-bound.md derives every number.
 class PlanBudget {
  public:
   // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.
   static constexpr uint64_t kNodeCostBytes = 28 << 10;
   static constexpr uint64_t kCatalogCopyCostBytes = 16 << 10;
-  // What the fund for repeated work starts with.
+  // What the budget for repeated work starts with.
   static constexpr uint64_t kNodeFundBytes = 4 << 10;
   // A key that shares under two bytes with the one before it can cost half a byte more than it earns.
   static constexpr uint64_t kSourceDebtBytes = 33 << 10;
   // A key that two bytes tell from all others can cost two bytes more.
   static constexpr uint64_t kJobDebtBytes = 128 << 10;
 
-  PlanBudget(const Lineup& lineup, ClusterShape cluster);
+  PlanBudget(const SourceSet& source_set, ClusterShape cluster);
 
   // The nodes' fixed allowances and an eighth of the prefix credit, less all of the above.
   uint64_t bytes() const { return bytes_; }
@@ -44,8 +44,8 @@ class PlanBudget {
   uint64_t bytes_;
 };
 
-// The most that one attempt's command and its two files' notes cost. A note can come in a receipt and
+// The most that one attempt's command and its two files' metadata cost. A note can come in a receipt and
 // again in an inventory.
-uint64_t range_cost_bytes(const Lineup& lineup);
+uint64_t range_cost_bytes(const SourceSet& source_set);
 
 }  // namespace prefixsort

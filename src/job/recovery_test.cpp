@@ -27,7 +27,7 @@ class Recovery : public testing::Test {
     };
     leader_ = std::make_shared<SimulatedLeader>(
         time_, nodes_, catalog_,
-        SimulatedLeader::Hooks{.make_plan = [this](const Lineup&) { return even_plan(ranges_, 1 << 20); },
+        SimulatedLeader::Hooks{.make_plan = [this](const SourceSet&) { return even_plan(ranges_, 1 << 20); },
                                .commanded = [this](const NodeCommand& one) { commands_.push_back(one); },
                                .committed = committed});
     leader_->start();
@@ -121,7 +121,7 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   EXPECT_FALSE(crashed_);
 }
 
-TEST_F(Recovery, AStragglerThatTheFundCannotReplaceIsWaitedFor) {
+TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
   ranges_ = 6 * kNodes;
   nodes_.leave_nothing_over();
   start(pb::INPUT_SHARED);
@@ -193,7 +193,7 @@ TEST_F(Recovery, LastingTroubleEndsInALossBeforeEveryRangeHasFailedInTurn) {
   run_to_commit();
 }
 
-TEST_F(Recovery, NodesThatReportInOneByOneCostTheFundNothing) {
+TEST_F(Recovery, NodesThatReportInOneByOneCostTheBudgetNothing) {
   catalog_.record.mutable_spec()->set_input(std::string(4096, 'x'));
   wake_one_by_one();
   start(pb::INPUT_LOCAL);
@@ -229,13 +229,13 @@ TEST_F(Recovery, TailsThatAnAttemptHasHadAreOwedByTheNext) {
   EXPECT_FALSE(crashed_);
 }
 
-TEST(Fund, BlamesTheEndOfABadLinkThatHasOtherTroubleToo) {
-  Fund fund;
-  for (const NodeId peer : {1, 2, 4}) fund.note_trouble(3, peer);
-  EXPECT_EQ(fund.at_fault(), 3U);
-  for (const NodeId owner : {0, 1, 2, 3, 4}) fund.note_trouble(owner, 5);
-  fund.note_trouble(5, 6);
-  EXPECT_EQ(fund.at_fault(), 5U);
+TEST(JobBudget, BlamesTheEndOfABadLinkThatHasOtherTroubleToo) {
+  JobBudget budget;
+  for (const NodeId peer : {1, 2, 4}) budget.note_trouble(3, peer);
+  EXPECT_EQ(budget.at_fault(), 3U);
+  for (const NodeId owner : {0, 1, 2, 3, 4}) budget.note_trouble(owner, 5);
+  budget.note_trouble(5, 6);
+  EXPECT_EQ(budget.at_fault(), 5U);
 }
 
 TEST_F(Recovery, BothEndsOfACutLinkSitOut) {
@@ -288,7 +288,7 @@ TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
   EXPECT_TRUE(crashed_);
 }
 
-TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
+TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
   start(pb::INPUT_SHARED);
   run_to_share(0.7);
   nodes_.alter(3).paused = true;
@@ -305,7 +305,7 @@ TEST_F(Recovery, SparesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
   EXPECT_FALSE(crashed_);
 }
 
-TEST_F(Recovery, SparesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) {
+TEST_F(Recovery, RecoveryFilesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) {
   start(pb::INPUT_SHARED);
   run_to_share(1);
   nodes_.alter(3).paused = true;
@@ -332,8 +332,8 @@ TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
   nodes_.kill(3);
   size_t segments = 0;
   for (NodeId node = 0; node < kNodes; ++node) {
-    for (const auto& [file, holding] : nodes_[node].disk) {
-      segments += node != 3 && holding.name().kind() == pb::KIND_SEGMENT ? 1 : 0;
+    for (const auto& [file, info] : nodes_[node].disk) {
+      segments += node != 3 && info.name().kind() == pb::KIND_SEGMENT ? 1 : 0;
     }
   }
   ASSERT_GT(segments, 0U);

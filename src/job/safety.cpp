@@ -7,11 +7,12 @@
 namespace prefixsort {
 namespace {
 
-// Those of `sources` that no spare on `holder` covers.
+// Those of `sources` that no recovery file on `holder` covers.
 Ids uncovered_at(const JobFiles::Attempt& attempt, NodeId holder, Ids sources) {
-  for (const JobFiles::Spare& spare : attempt.spares) {
-    if (spare.node != holder) continue;
-    std::erase_if(sources, [&](uint64_t source) { return std::ranges::binary_search(spare.covers, source); });
+  for (const JobFiles::RecoveryFile& recovery : attempt.recovery_files) {
+    if (recovery.node != holder) continue;
+    std::erase_if(sources,
+                  [&](uint64_t source) { return std::ranges::binary_search(recovery.covers, source); });
   }
   return sources;
 }
@@ -37,12 +38,13 @@ Assessment assess_copies(const World& world, const std::vector<NodeId>& holders)
   return {machines_keeping(world, holders) == 2 ? Safety::kMirrored : Safety::kExposed, best};
 }
 
-const SafetyJudge::Lineup& SafetyJudge::survey(const pb::IdSet& lineup) {
+const SafetyJudge::SourceSurvey& SafetyJudge::survey(const pb::IdSet& source_set) {
   const std::pair versions(world_.version, files_.sources_removed);
-  if (std::exchange(surveyed_versions_, versions) != versions) lineups_.clear();
-  const auto [entry, fresh] = lineups_.try_emplace(Ids(lineup.stretches().begin(), lineup.stretches().end()));
-  Lineup& result = entry->second;
-  for (const uint64_t source : fresh ? to_ids(lineup) : Ids()) {
+  if (std::exchange(surveyed_versions_, versions) != versions) source_sets_.clear();
+  const auto [entry, fresh] =
+      source_sets_.try_emplace(Ids(source_set.stretches().begin(), source_set.stretches().end()));
+  SourceSurvey& result = entry->second;
+  for (const uint64_t source : fresh ? to_ids(source_set) : Ids()) {
     const NodeId origin = origin_of(source);
     const bool readable = world_.up(origin) && files_.sources.contains(source);
     if (!readable) result.away.push_back(source);
@@ -60,29 +62,30 @@ Assessment SafetyJudge::assess(uint64_t attempt_id) {
   if (whole.safety == Safety::kMirrored) return whole;
   const NodeId holder = whole.node;
 
-  const Lineup& lineup = survey(attempt.note.lineup());
+  const SourceSurvey& source_set = survey(attempt.metadata.source_set());
   if (holder == kNoNode) {
-    for (const JobFiles::Spare& spare : attempt.spares) {
-      if (world_.up(spare.node) && uncovered_at(attempt, spare.node, lineup.away).empty()) {
-        return {Safety::kRebuildable, spare.node};
+    for (const JobFiles::RecoveryFile& recovery : attempt.recovery_files) {
+      if (world_.up(recovery.node) && uncovered_at(attempt, recovery.node, source_set.away).empty()) {
+        return {Safety::kRebuildable, recovery.node};
       }
     }
     return {};
   }
 
-  // Without the holder's machine, one node's spares must make up for every source that is gone.
-  Ids needed = lineup.no_copy;
-  if (const auto beside = lineup.by_machine.find(world_.machine(holder)); beside != lineup.by_machine.end()) {
+  // Without the holder's machine, one node's recovery files must make up for every source that is gone.
+  Ids needed = source_set.no_copy;
+  if (const auto beside = source_set.by_machine.find(world_.machine(holder));
+      beside != source_set.by_machine.end()) {
     needed.insert(needed.end(), beside->second.begin(), beside->second.end());
     std::ranges::sort(needed);
   }
   Assessment result{Safety::kExposed, holder, needed, kNoNode, needed};
-  for (const JobFiles::Spare& spare : attempt.spares) {
-    if (!world_.keeps(spare.node) || world_.machine(spare.node) == world_.machine(holder)) continue;
-    Ids uncovered = uncovered_at(attempt, spare.node, needed);
+  for (const JobFiles::RecoveryFile& recovery : attempt.recovery_files) {
+    if (!world_.keeps(recovery.node) || world_.machine(recovery.node) == world_.machine(holder)) continue;
+    Ids uncovered = uncovered_at(attempt, recovery.node, needed);
     if (uncovered.empty() && world_.keeps(holder)) return {Safety::kSpread, holder};
     if (uncovered.size() <= result.uncovered.size())
-      result = {Safety::kExposed, holder, needed, spare.node, std::move(uncovered)};
+      result = {Safety::kExposed, holder, needed, recovery.node, std::move(uncovered)};
   }
   return result;
 }
@@ -96,16 +99,16 @@ NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, C
 
 std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
                                            Counter counter) {
-  const bool same_holder = state.spare_holder != kNoNode && picker.usable(state.spare_holder) &&
-                           picker.reaches(state.node, state.spare_holder);
-  const NodeId target = same_holder ? state.spare_holder : picker.spare_target(state.node);
+  const bool same_holder = state.recovery_holder != kNoNode && picker.usable(state.recovery_holder) &&
+                           picker.reaches(state.node, state.recovery_holder);
+  const NodeId target = same_holder ? state.recovery_holder : picker.recovery_target(state.node);
   if (target == kNoNode) return std::nullopt;
   NodeCommand command{.node = state.node, .counter = counter, .target = target};
   pb::Protect& protect = *command.request.mutable_protect();
   protect.set_attempt(attempt);
-  *protect.mutable_sources() = to_id_set(target == state.spare_holder ? state.uncovered : state.needed);
+  *protect.mutable_sources() = to_id_set(target == state.recovery_holder ? state.uncovered : state.needed);
   protect.set_target(target);
-  protect.mutable_parcel()->set_without_order(target == state.spare_holder);
+  protect.mutable_parcel()->set_without_order(target == state.recovery_holder);
   return command;
 }
 

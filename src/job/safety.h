@@ -20,11 +20,11 @@ enum class Safety : uint8_t {
 
 struct Assessment {
   Safety safety = Safety::kLost;
-  NodeId node = kNoNode;  // holds the segment, or the spares to rebuild it from
+  NodeId node = kNoNode;  // holds the segment, or the recovery files to rebuild it from
   // If exposed:
-  Ids needed;                     // the sources that one node's spares must cover
-  NodeId spare_holder = kNoNode;  // the node that comes closest
-  Ids uncovered;                  // what that node lacks
+  Ids needed;                        // the sources that one node's recovery files must cover
+  NodeId recovery_holder = kNoNode;  // the node that comes closest
+  Ids uncovered;                     // what that node lacks
 };
 
 // The one judge of whether a range survives the loss of any one machine, before commit and after.
@@ -35,18 +35,18 @@ class SafetyJudge {
   Assessment assess(uint64_t attempt_id);
 
  private:
-  // Many attempts share a lineup, which may have ten thousand sources.
-  struct Lineup {
+  // Many attempts share a source set, which may have ten thousand sources.
+  struct SourceSurvey {
     Ids away;     // cannot be read
     Ids no_copy;  // those, and the ones on drained nodes
     std::map<uint32_t, Ids> by_machine;
   };
-  const Lineup& survey(const pb::IdSet& lineup);
+  const SourceSurvey& survey(const pb::IdSet& source_set);
 
   const World& world_;
   const JobFiles& files_;
   std::pair<uint64_t, uint64_t> surveyed_versions_;
-  std::map<Ids, Lineup> lineups_;
+  std::map<Ids, SourceSurvey> source_sets_;
 };
 
 // How many machines, up to two, have a copy that counts.
@@ -57,7 +57,7 @@ Assessment assess_copies(const World& world, const std::vector<NodeId>& holders)
 
 // The commands that make a range safer. Their task is left to the caller.
 NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, Counter counter);
-// Sends a spare for an exposed range, if there is a node to take it.
+// Sends a recovery file for an exposed range, if there is a node to take it.
 std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
                                            Counter counter);
 NodeCommand rebuild_command(uint64_t attempt, NodeId node, const KeyList& splitters, uint32_t range,

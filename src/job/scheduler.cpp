@@ -39,7 +39,7 @@ uint32_t Scheduler::kept_ranges() const {
   }));
 }
 
-void Scheduler::advance(const Lineup* lineup) {
+void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.world.nodes.size());
   pace_.update(total_weight_ - safe_weight_, total_weight_);
   const std::pair versions(job_.world.version, job_.files.sources_removed);
@@ -50,16 +50,17 @@ void Scheduler::advance(const Lineup* lineup) {
   } else {
     for (const uint32_t number : numbers) review(number, false);
   }
-  recover(lineup != nullptr);
+  recover(source_set != nullptr);
   watch_unpaid();
-  if (lineup != nullptr && !accounts_.pay_for_lineup(*lineup, open_ranges())) return job_.condemn();
-  if (lineup == nullptr) {
-    lineup_since_ms_ = job_.now_ms;
+  if (source_set != nullptr && !accounts_.pay_for_source_set(*source_set, open_ranges()))
+    return job_.condemn();
+  if (source_set == nullptr) {
+    source_set_since_ms_ = job_.now_ms;
     return;
   }
-  intake_->update(*lineup);
-  hand_out(*lineup);
-  if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*lineup);
+  intake_->update(*source_set);
+  hand_out(*source_set);
+  if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*source_set);
 }
 
 void Scheduler::review(uint32_t number, bool new_world) {
@@ -80,37 +81,37 @@ void Scheduler::review(uint32_t number, bool new_world) {
   if (state.safety <= Safety::kExposed) range.holder = state.node;
   for (const uint64_t task : safe ? range.tasks : Ids()) {
     Work& work = work_.at(task);
-    // A node that is back can make a spare needless.
+    // A node that is back can make a recovery file needless.
     if (work.attempt != best || (new_world && work.protects)) call_off(work);
   }
   if (safe || !range.tasks.empty()) return;
-  // A range that will not rebuild can still be done afresh. So is one that was stopped when only its spare
-  // was on the way, since that is what its reserve is for.
+  // A range that will not rebuild can still be done afresh. So is one that was stopped when only its recovery
+  // file was on the way, since that is what its reserve is for.
   const bool afresh = range.failures >= 10 || accounts_.has_reserve(number);
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && afresh)) {
-    if (range.holder != kNoNode) job_.fund.note_trouble(std::exchange(range.holder, kNoNode));
+    if (range.holder != kNoNode) job_.budget.note_trouble(std::exchange(range.holder, kNoNode));
     if (paid(accounts_.pay_for_attempt(number))) {
       pending_.insert(range.turn);
     } else {
       to_review_.insert(number);
     }
   } else if (state.safety == Safety::kRebuildable) {
-    if (range.holder != kNoNode) job_.fund.note_trouble(std::exchange(range.holder, kNoNode));
+    if (range.holder != kNoNode) job_.budget.note_trouble(std::exchange(range.holder, kNoNode));
     rebuildable_[number] = {best, std::move(state)};
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
   }
 }
 
-// A rebuild moves whole keys to the one node that has the spare, and then needs a new spare. Sorting the
-// range afresh costs a third less and can go anywhere. But it takes sorting bytes and the input, so it is
-// only for a job that is past its bound and has a lineup or must get one.
-void Scheduler::recover(bool has_lineup) {
+// A rebuild moves whole keys to the one node that has the recovery file, and then needs a new recovery file.
+// Sorting the range afresh costs a third less and can go anywhere. But it takes sorting bytes and the input,
+// so it is only for a job that is past its bound and has a source set or must get one.
+void Scheduler::recover(bool has_source_set) {
   if (rebuildable_.empty()) return;
   const bool ranges_open = !pending_.empty() || std::ranges::any_of(load_, std::identity());
-  if (job_.crashed && !has_lineup && ranges_open && job_.blocked.empty()) return;
+  if (job_.crashed && !has_source_set && ranges_open && job_.blocked.empty()) return;
   for (const auto& [number, found] : std::exchange(rebuildable_, {})) {
-    if (job_.crashed && has_lineup) {
+    if (job_.crashed && has_source_set) {
       pending_.insert(ranges_[number].turn);
     } else if (!job_.picker.rested(found.second.node) || !secure(number, found.first, found.second)) {
       to_review_.insert(number);
@@ -135,7 +136,7 @@ bool Scheduler::paid(bool success) {
   return success;
 }
 
-// Other ranges fill the fund as they finish. But after two full waves that wait for it, the trouble is a
+// Other ranges fill the budget as they finish. But after two full waves that wait for it, the trouble is a
 // lasting one, and every range that is left would only fail in turn.
 void Scheduler::watch_unpaid() {
   const size_t unpaid = std::exchange(unpaid_ranges_, 0);
@@ -144,9 +145,9 @@ void Scheduler::watch_unpaid() {
 }
 
 bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {
-  const pb::SegmentNote& note = job_.files.attempts.at(attempt).note;
+  const pb::SegmentMetadata& metadata = job_.files.attempts.at(attempt).metadata;
   if (state.safety == Safety::kRebuildable) {
-    if (!paid(accounts_.pay_for_rebuild(note))) return false;
+    if (!paid(accounts_.pay_for_rebuild(metadata))) return false;
     start(
         rebuild_command(attempt, state.node, splitters_, number, job_.record.spec().layout(), Counter::kSort),
         number, attempt);
@@ -160,12 +161,12 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
           number, attempt);
     return true;
   }
-  if (accounts_.spare_rests(number)) return false;
-  // A spare is missing though no call has failed: it was damaged, or its holder is being drained.
-  const NodeId holder = ranges_[number].spare_holder;
-  if (!job_.disturbed()) job_.fund.note_trouble(holder == kNoNode ? state.node : holder);
+  if (accounts_.recovery_rests(number)) return false;
+  // A recovery file is missing though no call has failed: it was damaged, or its holder is being drained.
+  const NodeId holder = ranges_[number].recovery_holder;
+  if (!job_.disturbed()) job_.budget.note_trouble(holder == kNoNode ? state.node : holder);
   std::optional<NodeCommand> command = protect_command(attempt, state, job_.picker, Counter::kReplication);
-  if (!command || !paid(accounts_.pay_for_spare(number, note, *command))) return false;
+  if (!command || !paid(accounts_.pay_for_recovery(number, metadata, *command))) return false;
   start(std::move(*command), number, attempt);
   return true;
 }
@@ -178,7 +179,7 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
   work.protects = command.request.has_protect();
   if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
-  if (command.target != kNoNode) ranges_[number].spare_holder = command.target;
+  if (command.target != kNoNode) ranges_[number].recovery_holder = command.target;
   if (work.holds_slot) {
     ++load_[work.node];
     pace_.note_start(work.node, ranges_[number].weight);
@@ -188,21 +189,21 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   return work_[task] = work;
 }
 
-void Scheduler::start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds,
-                              uint64_t bytes_ahead) {
+void Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set,
+                              const pb::Funds& funds, uint64_t bytes_ahead) {
   const uint64_t weight = ranges_[number].weight;
   NodeCommand command{.node = owner,
-                      .target = mirror_first_ ? kNoNode : intake_->spare_target(owner, number, weight)};
+                      .target = mirror_first_ ? kNoNode : intake_->recovery_target(owner, number, weight)};
   intake_->add(owner, command.target, number, weight);
   const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
   run.set_plan_epoch(job_.plan_epoch);
-  *run.mutable_lineup() = intake_->spread().sources_to_ask(number);
-  *run.mutable_input() = lineup.input;
+  *run.mutable_source_set() = intake_->spread().sources_to_ask(number);
+  *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
-  if (command.target != kNoNode) run.set_spare_target(command.target);
+  if (command.target != kNoNode) run.set_recovery_target(command.target);
   *run.mutable_funds() = funds;
   run.set_bytes_ahead(bytes_ahead);
   start(std::move(command), number, attempt).funds = funds;
@@ -231,7 +232,7 @@ std::vector<NodeId> Scheduler::owners() const {
 }
 
 // A range goes to the node that has gathered keys for it, unless that node is in trouble or far behind.
-void Scheduler::hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners) {
+void Scheduler::hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners) {
   if (head_start_.claims().empty()) return;
   const std::set<NodeId> with_room(owners.begin(), owners.end());
   const bool quiet = mostly_idle();
@@ -240,25 +241,25 @@ void Scheduler::hand_out_gathered(const Lineup& lineup, const std::vector<NodeId
     const bool sound = job_.picker.trusted(claim.node) && job_.picker.reaches_all(claim.node);
     const bool full = load_[claim.node] >= job_.range_slots;
     if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.erase(turn) > 0) {
-      start_attempt(queue_[turn], claim.node, lineup, accounts_.open(queue_[turn]));
+      start_attempt(queue_[turn], claim.node, source_set, accounts_.open(queue_[turn]));
     }
-    const bool behind =
-        quiet && (full || claim.gathering) && job_.now_ms > lineup_since_ms_ + silence_limit_ms(load_.size());
+    const bool behind = quiet && (full || claim.gathering) &&
+                        job_.now_ms > source_set_since_ms_ + silence_limit_ms(load_.size());
     if (!sound || behind || !pending_.contains(turn)) released.push_back(turn);
   }
   for (const uint32_t turn : released) head_start_.release(turn);
 }
 
-void Scheduler::hand_out(const Lineup& lineup) {
+void Scheduler::hand_out(const SourceSet& source_set) {
   if (pending_.empty()) return;
   const std::vector<NodeId> nodes = owners();
-  hand_out_gathered(lineup, nodes);
+  hand_out_gathered(source_set, nodes);
   const auto unclaimed = [&](uint32_t turn) { return !head_start_.claims().contains(turn); };
   auto next = pending_.begin();
-  // A range in flight is held at its origins and again at its owner, on tapes that spill beyond a
+  // A range in flight is held at its origins and again at its owner, on spill buffers that spill beyond a
   // quarter of the memory.
   constexpr uint64_t kLeastSlots = 3;
-  const uint64_t range_bytes = 1 + (lineup.front_coded_bytes / ranges_.size());
+  const uint64_t range_bytes = 1 + (source_set.front_coded_bytes / ranges_.size());
   const uint64_t slots =
       std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
   const bool first = last_attempt_ == 0;
@@ -269,7 +270,7 @@ void Scheduler::hand_out(const Lineup& lineup) {
       const uint64_t weight = ranges_[queue_[*next]].weight;
       if (load_[node] > level || !intake_->may_own(node, weight) || !pace_.may_own(node, load_[node], weight))
         continue;
-      start_attempt(queue_[*next], node, lineup, accounts_.open(queue_[*next]),
+      start_attempt(queue_[*next], node, source_set, accounts_.open(queue_[*next]),
                     first ? load_[node] * range_bytes : 0);
       next = pending_.erase(next);
     }
@@ -293,19 +294,19 @@ void Scheduler::settle(const Outcome& outcome) {
   Range& range = ranges_[work.range];
   std::erase(range.tasks, outcome.task);
   to_review_.insert(work.range);
-  for (const NodeId peer : outcome.troubled) job_.fund.note_trouble(work.node, peer);
+  for (const NodeId peer : outcome.troubled) job_.budget.note_trouble(work.node, peer);
   if (work.funds) {
     const auto made = job_.files.attempts.find(work.attempt);
     const bool finished = !outcome.error && made != job_.files.attempts.end();
     accounts_.close(work.range, range.weight, *work.funds, outcome.spending,
-                    finished ? &made->second.note : nullptr);
+                    finished ? &made->second.metadata : nullptr);
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
     if (work.funds) pace_.note_finish(work.node, range.weight);
     if (!work.protects) measure(work);
   } else if (!work.called_off) {
-    if (work.protects && !work.precaution) accounts_.note_failed_spare(work.range, *outcome.error);
+    if (work.protects && !work.precaution) accounts_.note_failed_recovery(work.range, *outcome.error);
     job_.note_failure(outcome, work.node, range.failures);
   }
 }

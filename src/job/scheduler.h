@@ -17,19 +17,19 @@ class Scheduler {
  public:
   Scheduler(JobSetting& job, const pb::Plan& plan);
 
-  // Without a lineup, only what is finished already is seen to.
-  void advance(const Lineup* lineup);
+  // Without a source set, only what is finished already is seen to.
+  void advance(const SourceSet* source_set);
   // Names the origin that holds up most owners, or kNoNode.
   void note_holdup(NodeId origin);
-  // Stops the attempts that wait for a slow origin, as far and as soon as the fund can pay to repeat them.
-  // Returns false, and does nothing, if it cannot pay for a lineup without that origin.
-  bool do_without(NodeId origin, size_t new_sources, const Lineup& lineup);
+  // Stops the attempts that wait for a slow origin, as far and as soon as the budget can pay to repeat them.
+  // Returns false, and does nothing, if it cannot pay for a source set without that origin.
+  bool do_without(NodeId origin, size_t new_sources, const SourceSet& source_set);
   // Has the pending ranges' slices of these sources fetched ahead.
-  void gather(const Lineup& present) { head_start_.advance(present, pending_, queue_, owners()); }
+  void gather(const SourceSet& present) { head_start_.advance(present, pending_, queue_, owners()); }
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
-  bool needs_lineup() const { return !pending_.empty(); }
+  bool needs_source_set() const { return !pending_.empty(); }
   bool all_safe() const { return safe_ranges_ == ranges_.size(); }
   Ids winners() const;
   const KeyList& splitters() const { return splitters_; }
@@ -47,8 +47,8 @@ class Scheduler {
     unsigned failures = 0;
     unsigned races = 0;
     bool measured = false;
-    NodeId holder = kNoNode;        // of its best segment so far
-    NodeId spare_holder = kNoNode;  // the latest
+    NodeId holder = kNoNode;           // of its best segment so far
+    NodeId recovery_holder = kNoNode;  // the latest
   };
   struct Work {
     uint32_t range = 0;
@@ -71,20 +71,20 @@ class Scheduler {
 
   size_t open_ranges() const { return ranges_.size() - safe_ranges_; }
   void review(uint32_t number, bool new_world);
-  void recover(bool has_lineup);
+  void recover(bool has_source_set);
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   bool paid(bool success);
   void watch_unpaid();
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
-  void start_attempt(uint32_t number, NodeId owner, const Lineup& lineup, const pb::Funds& funds,
+  void start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set, const pb::Funds& funds,
                      uint64_t bytes_ahead = 0);
-  void hand_out(const Lineup& lineup);
-  void hand_out_gathered(const Lineup& lineup, const std::vector<NodeId>& owners);
+  void hand_out(const SourceSet& source_set);
+  void hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
-  void race(const Lineup& lineup);
+  void race(const SourceSet& source_set);
   bool release(NodeId node, HeldUp& held);
   void measure(const Work& work);
   void take_precautions(NodeId node);
@@ -98,8 +98,8 @@ class Scheduler {
   bool mirror_first_;
   std::vector<Range> ranges_;
   RangeAccounts accounts_;
-  bool in_arrears_ = false;      // some range's work waits for the fund
-  size_t unpaid_ranges_ = 0;     // whose work had to wait for the fund in this turn
+  bool in_arrears_ = false;      // some range's work waits for the budget
+  size_t unpaid_ranges_ = 0;     // whose work had to wait for the budget in this turn
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
   std::set<uint32_t> to_review_;
@@ -107,7 +107,7 @@ class Scheduler {
   std::map<uint64_t, Work> work_;                                    // by task
   std::vector<unsigned> load_;                                       // by node
   std::pair<uint64_t, uint64_t> reviewed_versions_;
-  int64_t lineup_since_ms_ = 0;
+  int64_t source_set_since_ms_ = 0;
   uint64_t last_attempt_ = 0;
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;

@@ -1,8 +1,8 @@
-// Work that may prove needless: races, doing without a straggler, and spares for a node that is not lost yet.
-// It all counts as sorting, and is paid from the job's fund.
+// Work that may prove needless: races, doing without a straggler, and recovery files for a node that is not
+// lost yet. It all counts as sorting, and is paid from the job's budget.
 #include <algorithm>
 
-#include "exchange/ledger.h"
+#include "exchange/slice_budget.h"
 #include "job/scheduler.h"
 #include "protocol/timing.h"
 
@@ -14,7 +14,7 @@ bool Scheduler::mostly_idle() const {
   return std::ranges::count(working, true) <= std::max<ptrdiff_t>(1, std::ssize(working) / 4);
 }
 
-void Scheduler::race(const Lineup& lineup) {
+void Scheduler::race(const SourceSet& source_set) {
   next_race_ms_ = job_.now_ms + survey_ms(load_.size());
   if (measured_weight_ == 0) return;
   constexpr unsigned kMostRaces = 2;
@@ -45,22 +45,22 @@ void Scheduler::race(const Lineup& lineup) {
 
     const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
     if (racer == idle.end()) return;
-    const std::optional<pb::Funds> funds = accounts_.pay_for_race(number, range.weight, lineup);
+    const std::optional<pb::Funds> funds = accounts_.pay_for_race(number, range.weight, source_set);
     if (!funds && job_.picker.slow(latest.node) && job_.out_of_patience(latest.started_ms)) job_.condemn();
     if (!funds) continue;
     ++range.races;
     ++races_;
-    start_attempt(number, *racer, lineup, *funds);
+    start_attempt(number, *racer, source_set, *funds);
     idle.erase(racer);
   }
 }
 
-bool Scheduler::do_without(NodeId origin, size_t new_sources, const Lineup& lineup) {
+bool Scheduler::do_without(NodeId origin, size_t new_sources, const SourceSet& source_set) {
   std::map<NodeId, HeldUp> held_up;
   for (const auto& [task, work] : work_) {
     if (!work.funds) continue;
     held_up[work.node].prices[task] =
-        work.funds->race() ? 0 : accounts_.repeat_price_bytes(ranges_[work.range].weight, lineup);
+        work.funds->race() ? 0 : accounts_.repeat_price_bytes(ranges_[work.range].weight, source_set);
   }
   uint64_t least_bytes = held_up.empty() ? 0 : UINT64_MAX;
   for (auto& [node, held] : held_up) {
@@ -71,7 +71,7 @@ bool Scheduler::do_without(NodeId origin, size_t new_sources, const Lineup& line
     held.stragglers.insert(origin);
     held.since_ms = job_.now_ms;
   }
-  if (in_arrears_ || !accounts_.reserve_for_lineup(new_sources, open_ranges(), least_bytes)) return false;
+  if (in_arrears_ || !accounts_.reserve_for_source_set(new_sources, open_ranges(), least_bytes)) return false;
   held_up_ = std::move(held_up);
   return true;
 }
@@ -123,11 +123,11 @@ void Scheduler::note_holdup(NodeId origin) {
 }
 
 // Every range waits for a silent origin, so the links are idle until it is declared lost. They can carry
-// the spares that would then be needed.
+// the recovery files that would then be needed.
 void Scheduler::take_precautions(NodeId node) {
   uint64_t its_bytes = 0;
-  for (const auto& [source, note] : job_.files.sources) {
-    if (origin_of(source) == node) its_bytes += note.front_coded_bytes();
+  for (const auto& [source, metadata] : job_.files.sources) {
+    if (origin_of(source) == node) its_bytes += metadata.front_coded_bytes();
   }
   World without = job_.world;
   without.nodes[node].up = false;
@@ -136,10 +136,10 @@ void Scheduler::take_precautions(NodeId node) {
     const Range& range = ranges_[number];
     if (range.winner == 0 || !range.tasks.empty()) continue;
     const Assessment state = judge.assess(range.winner);
-    if (mirror_first_ || state.safety != Safety::kExposed || state.spare_holder == kNoNode) continue;
+    if (mirror_first_ || state.safety != Safety::kExposed || state.recovery_holder == kNoNode) continue;
     const uint64_t cap_bytes = (2 * ((its_bytes / total_weight_) + 1) * range.weight) + kSliceCostBytes;
     std::optional<NodeCommand> command = protect_command(range.winner, state, job_.picker, Counter::kSort);
-    if (!command || command->target != state.spare_holder) continue;
+    if (!command || command->target != state.recovery_holder) continue;
     if (!accounts_.pay_for_precaution(cap_bytes, *command)) continue;
     start(std::move(*command), number, range.winner).precaution = true;
   }

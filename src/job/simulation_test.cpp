@@ -16,16 +16,17 @@ bool holds(const Disks& disks, NodeId node, pb::Kind kind, uint64_t id) {
   return found != disks.at(node).end() && (kind != pb::KIND_SOURCE || found->second.source().durable());
 }
 
-// A range is there if some node has its segment, or has spares that stand in for all sources that are gone.
+// A range is there if some node has its segment, or has recovery files that stand in for all sources that are
+// gone.
 bool recoverable(const Disks& disks, uint64_t attempt) {
   return std::ranges::any_of(disks, [&](const auto& entry) {
     const auto& [node, disk] = entry;
     std::optional<std::set<uint64_t>> needed;
-    for (const auto& [file, holding] : disk) {
-      if (holding.name().kind() != pb::KIND_SPARE || holding.name().id() != attempt) continue;
-      const Ids lineup = to_ids(holding.segment().lineup());
-      if (!needed) needed.emplace(lineup.begin(), lineup.end());
-      for (const uint64_t source : to_ids(holding.covers())) needed->erase(source);
+    for (const auto& [file, info] : disk) {
+      if (info.name().kind() != pb::KIND_RECOVERY || info.name().id() != attempt) continue;
+      const Ids source_set = to_ids(info.segment().source_set());
+      if (!needed) needed.emplace(source_set.begin(), source_set.end());
+      for (const uint64_t source : to_ids(info.covers())) needed->erase(source);
     }
     const auto is_there = [&](uint64_t source) {
       return holds(disks, origin_of(source), pb::KIND_SOURCE, source);
@@ -95,7 +96,7 @@ class Schedule {
 
   void elect() {
     const SimulatedLeader::Hooks hooks{
-        .make_plan = [this](const Lineup&) { return even_plan(1 + time_.below(5 * count_), 1 << 20); },
+        .make_plan = [this](const SourceSet&) { return even_plan(1 + time_.below(5 * count_), 1 << 20); },
         .commanded = [this](const NodeCommand& command) { check_command(command.request); },
         .committed = [this] { check_commit(); },
         .deleting = [this](const auto& order) { check_deletion(order); }};
@@ -194,7 +195,7 @@ class Schedule {
     if (!request.has_run_range()) return;
     EXPECT_TRUE(attempts_.insert(request.run_range().attempt()).second) << "an attempt's id is reused";
     std::vector<int> readings(splits());
-    for (const uint64_t source : to_ids(request.run_range().lineup())) {
+    for (const uint64_t source : to_ids(request.run_range().source_set())) {
       for (const uint64_t split : splits_of_.at(source)) ++readings.at(split);
     }
     EXPECT_EQ(std::ranges::count(readings, 1), splits()) << "an attempt must cover each split exactly once";
@@ -256,7 +257,7 @@ class Schedule {
         static_cast<int>(kind_), fmt::join(catalog_.drained, ""));
     for (NodeId node = 0; node < count_; ++node) {
       text += fmt::format(" n{}=", node);
-      for (const auto& [file, holding] : nodes_[node].disk) text += std::to_string(holding.name().kind());
+      for (const auto& [file, info] : nodes_[node].disk) text += std::to_string(info.name().kind());
     }
     return text;
   }

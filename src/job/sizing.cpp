@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "exchange/sampling.h"
-#include "job/spread.h"
+#include "job/coverage.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -36,19 +36,19 @@ uint64_t bytes_left(const PlanBudget& budget, const Sizing& sizing, uint64_t sou
   return budget.bytes() - std::min(budget.bytes(), spent_bytes);
 }
 
-uint64_t plan_cost_bytes(const PlanBudget& budget, const Lineup& lineup, const pb::Plan& plan) {
+uint64_t plan_cost_bytes(const PlanBudget& budget, const SourceSet& source_set, const pb::Plan& plan) {
   const KeyList splitters(plan.splitters());
-  return budget.ranges_cost_bytes(splitters.size() + 1, Spread(lineup, splitters).slices()) +
+  return budget.ranges_cost_bytes(splitters.size() + 1, Coverage(source_set, splitters).slices()) +
          (plan.splitters().size() * budget.splitter_copies());
 }
 
 }  // namespace
 
-Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
+Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize_cpu) {
   const auto [nodes, keepers, memory_bytes] = cluster;
-  const uint64_t sources = std::max<size_t>(1, lineup.sources.size());
-  const uint64_t bytes = lineup.front_coded_bytes;
-  const PlanBudget budget(lineup, cluster);
+  const uint64_t sources = std::max<size_t>(1, source_set.sources.size());
+  const uint64_t bytes = source_set.front_coded_bytes;
+  const PlanBudget budget(source_set, cluster);
   Sizing sizing;
   // Each range costs the leader some hundred bytes of memory.
   sizing.ranges =
@@ -72,7 +72,7 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
   sizing.whole_keys = sources > kFewSources;
 
   constexpr uint64_t kSamplesPerRange = 48;
-  *sizing.sampling.mutable_sources() = lineup.set;
+  *sizing.sampling.mutable_sources() = source_set.set;
   sizing.sampling.set_root(true);
   sizing.sampling.set_max_keys(2 * sizing.ranges + 1024);
   sizing.sampling.set_bytes_per_key(bytes / (kSamplesPerRange * sizing.ranges));
@@ -87,23 +87,24 @@ Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu) {
   return sizing;
 }
 
-uint64_t unspent_bytes(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing,
+uint64_t unspent_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                        const pb::Plan& plan) {
-  const PlanBudget budget(lineup, cluster);
-  const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
-  return most_bytes - std::min(most_bytes, plan_cost_bytes(budget, lineup, plan));
+  const PlanBudget budget(source_set, cluster);
+  const uint64_t most_bytes = bytes_left(budget, sizing, source_set.sources.size());
+  return most_bytes - std::min(most_bytes, plan_cost_bytes(budget, source_set, plan));
 }
 
-pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing, const KeyList& sample) {
-  const PlanBudget budget(lineup, cluster);
-  const uint64_t most_bytes = bytes_left(budget, sizing, lineup.sources.size());
+pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
+                   const KeyList& sample) {
+  const PlanBudget budget(source_set, cluster);
+  const uint64_t most_bytes = bytes_left(budget, sizing, source_set.sources.size());
   for (uint64_t wanted = sizing.ranges;;) {
     // With only a range or two a node, none can make up for another, so each node gets the same.
     const bool few = wanted < 3 * cluster.nodes;
     if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
     pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes, few);
     const uint64_t ranges = plan.weights_size();
-    const uint64_t cost_bytes = plan_cost_bytes(budget, lineup, plan);
+    const uint64_t cost_bytes = plan_cost_bytes(budget, source_set, plan);
     if (cost_bytes <= most_bytes || ranges == 1) return plan;
     const double affordable = static_cast<double>(most_bytes) / static_cast<double>(cost_bytes);
     wanted = std::min(ranges - 1, static_cast<uint64_t>(static_cast<double>(ranges) * affordable));

@@ -14,13 +14,14 @@ struct Sizing {
   pb::TakeSample sampling;
 };
 
-Sizing size_job(const Lineup& lineup, ClusterShape cluster, bool optimize_cpu = false);
+Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize_cpu = false);
 
-// Cuts as many of the wanted ranges as the job can pay for. The lineup's credit may have grown since
+// Cuts as many of the wanted ranges as the job can pay for. The source set's credit may have grown since
 // `sizing`.
-pb::Plan make_plan(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing, const KeyList& sample);
+pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
+                   const KeyList& sample);
 // What that plan leaves of the budget, at its worst.
-uint64_t unspent_bytes(const Lineup& lineup, ClusterShape cluster, const Sizing& sizing,
+uint64_t unspent_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                        const pb::Plan& plan);
 
 }  // namespace prefixsort

@@ -7,9 +7,9 @@
 namespace prefixsort {
 namespace {
 
-// The bound on sorting bytes has room for this many sorts a node. The fund pays for more.
+// The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
 constexpr uint64_t kFreeGenerations = 3;
-constexpr uint64_t kNotesBytes = 2000;  // a task's calls, and a source's note but for its splits
+constexpr uint64_t kMetadataBytes = 2000;  // a task's calls, and a source's metadata but for its splits
 
 }  // namespace
 
@@ -39,7 +39,7 @@ bool Sourcing::can_do_without(NodeId node) const {
 
 Sourcing::Cover Sourcing::cover(bool newest_first) const {
   Ids candidates;
-  for (const auto& [id, note] : job_.files.sources) candidates.push_back(id);
+  for (const auto& [id, metadata] : job_.files.sources) candidates.push_back(id);
   if (newest_first) std::ranges::reverse(candidates);
   Cover result{.covered = std::vector<bool>(splits_.count())};
   for (const uint64_t source : candidates) {
@@ -53,26 +53,26 @@ Sourcing::Cover Sourcing::cover(bool newest_first) const {
   return result;
 }
 
-Lineup Sourcing::line_up(const Ids& sources) const {
-  Lineup lineup;
+SourceSet Sourcing::line_up(const Ids& sources) const {
+  SourceSet source_set;
   Totals totals;
   Totals headers = splits_.dropped_headers();
   for (const uint64_t source : sources) {
-    const pb::SourceNote& note = job_.files.sources.at(source);
-    totals += to_totals(note.input().totals());
-    headers += {note.input().header_lines(), note.input().header_bytes()};
-    lineup.front_coded_bytes += note.front_coded_bytes();
-    lineup.prefix_credit += note.prefix_credit();
-    lineup.split_list_bytes += note.splits().ByteSizeLong();
-    if (note.input().totals().keys() == 0) continue;
-    lineup.sources.push_back(source);
-    lineup.extents.push_back({note.first_key(), note.last_key(), note.front_coded_bytes()});
+    const pb::SourceMetadata& metadata = job_.files.sources.at(source);
+    totals += to_totals(metadata.input().totals());
+    headers += {metadata.input().header_lines(), metadata.input().header_bytes()};
+    source_set.front_coded_bytes += metadata.front_coded_bytes();
+    source_set.prefix_credit += metadata.prefix_credit();
+    source_set.split_list_bytes += metadata.splits().ByteSizeLong();
+    if (metadata.input().totals().keys() == 0) continue;
+    source_set.sources.push_back(source);
+    source_set.extents.push_back({metadata.first_key(), metadata.last_key(), metadata.front_coded_bytes()});
   }
-  *lineup.input.mutable_totals() = to_message(totals);
-  lineup.input.set_header_lines(headers.keys);
-  lineup.input.set_header_bytes(headers.bytes);
-  lineup.set = to_id_set(lineup.sources);
-  return lineup;
+  *source_set.input.mutable_totals() = to_message(totals);
+  source_set.input.set_header_lines(headers.keys);
+  source_set.input.set_header_bytes(headers.bytes);
+  source_set.set = to_id_set(source_set.sources);
+  return source_set;
 }
 
 // A plan from a small part of the input could leave the rest in one range.
@@ -80,7 +80,7 @@ void Sourcing::note_present(Cover found) {
   constexpr uint64_t kLeastBytesPerNode = 256 << 10;
   if (job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count()) return;
   std::ranges::sort(found.sources);
-  Lineup present = line_up(found.sources);
+  SourceSet present = line_up(found.sources);
   if (present.front_coded_bytes >= kLeastBytesPerNode * job_.record.nodes()) present_ = std::move(present);
 }
 
@@ -101,7 +101,7 @@ void Sourcing::adopt(Ids sources) {
   } else if ((splits_.shared() || splits_.local()) && files == 0) {
     job_.failure = fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
   }
-  lineup_ = line_up(sources);
+  source_set_ = line_up(sources);
   members_ = std::move(sources);
   for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
   sorts_.clear();
@@ -148,7 +148,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   for (const auto& [node, splits] : shares) {
     // Nodes that report in one by one get their first sorts late.
     if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) continue;
-    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kNotesBytes);
+    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kMetadataBytes);
   }
   if (!job_.pay(price_bytes)) return job_.condemn();
   ++generation_;
@@ -182,8 +182,9 @@ void Sourcing::mark_overdue() {
 }
 
 void Sourcing::sync_sources() {
-  for (const auto& [source, note] : job_.files.sources) {
-    if (note.durable() || !job_.world.up(origin_of(source)) || !sync_asked_.insert(source).second) continue;
+  for (const auto& [source, metadata] : job_.files.sources) {
+    if (metadata.durable() || !job_.world.up(origin_of(source)) || !sync_asked_.insert(source).second)
+      continue;
     NodeCommand command{.node = origin_of(source)};
     *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
     syncs_[job_.issue(std::move(command))] = source;
@@ -193,18 +194,18 @@ void Sourcing::sync_sources() {
 void Sourcing::advance(bool wanted) {
   // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
   const std::tuple versions(job_.world.version, job_.files.inputs_version, job_.chunk_files.inputs_version);
-  const bool changed = versions != seen_versions_ && (lineup_ || sorts_.size() < 16);
+  const bool changed = versions != seen_versions_ && (source_set_ || sorts_.size() < 16);
   if (!changed && job_.now_ms < next_look_ms_) return;
   seen_versions_ = versions;
   next_look_ms_ = job_.now_ms + survey_ms(job_.world.nodes.size());
   job_.blocked.clear();
   present_.reset();
   sync_sources();
-  if (lineup_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
-  for (const uint64_t source : lineup_ ? members_ : Ids()) {
-    if (!readable(source)) job_.fund.note_trouble(origin_of(source));
+  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  for (const uint64_t source : source_set_ ? members_ : Ids()) {
+    if (!readable(source)) job_.budget.note_trouble(origin_of(source));
   }
-  lineup_.reset();
+  source_set_.reset();
 
   Cover newest = cover(true);
   Cover best = newest.splits == splits_.count() ? newest : cover(false);
@@ -223,7 +224,7 @@ bool Sourcing::settle(const Outcome& outcome) {
     sync_asked_.erase(sync.mapped());
     const NodeId origin = origin_of(sync.mapped());
     job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
-    if (outcome.error && !job_.pay(kNotesBytes)) job_.condemn();
+    if (outcome.error && !job_.pay(kMetadataBytes)) job_.condemn();
     return true;
   }
   const auto entry = sorts_.extract(outcome.task);

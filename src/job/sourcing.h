@@ -9,7 +9,7 @@
 namespace prefixsort {
 
 // Sources that hold every split of the input exactly once.
-struct Lineup {
+struct SourceSet {
   struct Extent {
     std::string first;  // no key is below this
     std::string last;   // no key, cut to this length, is above this
@@ -21,25 +21,25 @@ struct Lineup {
   pb::InputSummary input;
   uint64_t front_coded_bytes = 0;
   uint64_t prefix_credit = 0;
-  uint64_t split_list_bytes = 0;  // in the sources' notes
+  uint64_t split_list_bytes = 0;  // in the sources' metadata
 };
 
-// Has the input sorted, and sorted again wherever a source is lost or slow, so that there is a lineup.
+// Has the input sorted, and sorted again wherever a source is lost or slow, so that there is a source set.
 class Sourcing {
  public:
   explicit Sourcing(JobSetting& job) : job_(job), splits_(job) {}
 
-  // `wanted` is whether any range still needs a lineup.
+  // `wanted` is whether any range still needs a source set.
   void advance(bool wanted);
   // For a change that no version shows.
   void look_again() { next_look_ms_ = 0; }
   // Returns false if the task is not one of its own.
   bool settle(const Outcome& outcome);
 
-  const std::optional<Lineup>& lineup() const { return lineup_; }
+  const std::optional<SourceSet>& source_set() const { return source_set_; }
   // The sources that are there, while the rest of the input cannot be read, if they are enough to plan by.
-  const std::optional<Lineup>& present() const { return present_; }
-  // Whether the node's part of the lineup could be sorted elsewhere.
+  const std::optional<SourceSet>& present() const { return present_; }
+  // Whether the node's part of the source set could be sorted elsewhere.
   bool can_do_without(NodeId node) const;
   size_t splits() const { return splits_.count(); }
   size_t splits_sorted() const { return splits_sorted_; }
@@ -61,7 +61,7 @@ class Sourcing {
   bool readable(uint64_t source) const;
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;
-  Lineup line_up(const Ids& sources) const;
+  SourceSet line_up(const Ids& sources) const;
   void adopt(Ids sources);
   void note_present(Cover found);
   void assign(std::vector<bool> covered);
@@ -71,9 +71,9 @@ class Sourcing {
 
   JobSetting& job_;
   Splits splits_;
-  Ids members_;  // of the lineup, with the empty sources
-  std::optional<Lineup> lineup_;
-  std::optional<Lineup> present_;
+  Ids members_;  // of the source set, with the empty sources
+  std::optional<SourceSet> source_set_;
+  std::optional<SourceSet> present_;
   size_t splits_sorted_ = 0;
   std::map<uint64_t, Sort> sorts_;      // by task
   std::map<uint64_t, uint64_t> syncs_;  // task to source

@@ -64,8 +64,9 @@ std::string Splits::describe(const Ids& splits) const {
   for (const uint64_t split : splits) {
     for (const NodeId node : holders(split)) {
       std::string name = job_.world.nodes.at(node).name;
-      for (const auto& [id, note] : job_.files.sources) {
-        if (origin_of(id) == node && !note.listed_names().empty()) name += " (" + note.listed_names() + ")";
+      for (const auto& [id, metadata] : job_.files.sources) {
+        if (origin_of(id) == node && !metadata.listed_names().empty())
+          name += " (" + metadata.listed_names() + ")";
       }
       if (std::ranges::count(names, name) == 0) names.push_back(name);
     }

@@ -12,16 +12,16 @@ class PrefixSum {
  public:
   void cross_splitters(uint64_t their_lcp) { reach_ = std::min(reach_, their_lcp); }
 
-  void add(const pb::SegmentNote& note) {
-    pb::EdgeKey first = note.first();
-    sum_ += note.prefix_sum();
+  void add(const pb::SegmentMetadata& metadata) {
+    pb::EdgeKey first = metadata.first();
+    sum_ += metadata.prefix_sum();
     if (last_) {
       const uint64_t lcp = std::min(reach_, first.splitter_lcp());
       lengthen(*last_, lcp);
       lengthen(first, lcp);
     }
-    last_ = note.last();
-    if (note.distinct_keys() == 1) last_->set_prefix(first.prefix());
+    last_ = metadata.last();
+    if (metadata.distinct_keys() == 1) last_->set_prefix(first.prefix());
     reach_ = last_->splitter_lcp();
   }
   uint64_t sum() const { return sum_; }
@@ -45,30 +45,30 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters)
   invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
   Tally result;
   pb::Report& report = result.report;
-  *report.mutable_input() = files.attempts.at(winners.front()).note.input();
+  *report.mutable_input() = files.attempts.at(winners.front()).metadata.input();
   const Totals input = to_totals(report.input().totals());
   Totals read;
   Totals kept;
   PrefixSum prefixes;
   for (size_t range = 0; range < winners.size(); ++range) {
-    const pb::SegmentNote& note = files.attempts.at(winners[range]).note;
-    invariant(note.range() == range, "each range has its own attempt");
-    if (to_totals(note.input().totals()) != input) {
+    const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
+    invariant(metadata.range() == range, "each range has its own attempt");
+    if (to_totals(metadata.input().totals()) != input) {
       fail(Fault::kBadInput, "the input changed between two readings of it; submit again once it is still");
     }
-    read += to_totals(note.read());
-    kept += to_totals(note.kept());
-    if (note.distinct_keys() > 0) {
-      prefixes.add(note);
+    read += to_totals(metadata.read());
+    kept += to_totals(metadata.kept());
+    if (metadata.distinct_keys() > 0) {
+      prefixes.add(metadata);
     } else if (range > 0 && range < splitters.size()) {
       prefixes.cross_splitters(splitters.lcp(range));
     }
     pb::Manifest::Range& entry = *result.manifest.add_ranges();
     entry.set_attempt(winners[range]);
-    *entry.mutable_kept() = note.kept();
-    entry.set_parts(note.parts());
-    report.set_parts(report.parts() + note.parts());
-    report.set_tie_rounds(std::max(report.tie_rounds(), note.tie_rounds()));
+    *entry.mutable_kept() = metadata.kept();
+    entry.set_parts(metadata.parts());
+    report.set_parts(report.parts() + metadata.parts());
+    report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
   }
   if (read != input) {
     fail(Fault::kCorrupt,

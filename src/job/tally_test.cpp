@@ -16,8 +16,8 @@ Finished finish_ranges(const Origins& origins, const KeyList& splitters, uint64_
   Finished finished;
   for (uint32_t range = 0; range <= splitters.size(); ++range) {
     exchange.options.bounds = Bounds::of_range(splitters, range);
-    pb::SegmentNote& note = finished.files.attempts[range].note = exchange.pull().note;
-    note.set_range(range);
+    pb::SegmentMetadata& metadata = finished.files.attempts[range].metadata = exchange.pull().metadata;
+    metadata.set_range(range);
     finished.winners.push_back(range);
   }
   return finished;
@@ -47,11 +47,11 @@ TEST(Tally, RefusesRangesThatAreNotTheInput) {
   // A key lost, a key doubled, and a pair swapped for another pair, which XOR would miss.
   for (const KeyCounts& keys : Origins{{{"x", 2}, {"y", 1}}, {{"x", 3}, {"y", 2}}, {{"x", 2}, {"z", 2}}}) {
     Finished changed = honest;
-    *changed.files.attempts[1].note.mutable_read() = to_message(totals_of(keys));
+    *changed.files.attempts[1].metadata.mutable_read() = to_message(totals_of(keys));
     EXPECT_THROW(tally(changed.files, changed.winners, splitters), Error);
   }
   Finished reread = honest;
-  reread.files.attempts[1].note.mutable_input()->mutable_totals()->set_digest(1);
+  reread.files.attempts[1].metadata.mutable_input()->mutable_totals()->set_digest(1);
   EXPECT_THROW(tally(reread.files, reread.winners, splitters), Error);
 }
 

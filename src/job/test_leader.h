@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "exchange/sampling.h"
-#include "job/custodian.h"
 #include "job/job_machine.h"
+#include "job/replica_repairer.h"
 #include "job/tally.h"
 #include "job/test_nodes.h"
 #include "protocol/timing.h"
@@ -30,7 +30,7 @@ struct SimulatedCatalog {
 class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
  public:
   struct Hooks {
-    std::function<pb::Plan(const Lineup&)> make_plan;
+    std::function<pb::Plan(const SourceSet&)> make_plan;
     std::function<void(const NodeCommand&)> commanded = [](const NodeCommand&) {};
     std::function<void()> committed = [] {};
     // Must call `order` once.
@@ -50,7 +50,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   void start() {
     for (NodeId node = 0; node < nodes_.size(); ++node) hear(node);
     if (catalog_.manifest) {
-      start_custodian();
+      start_repairer();
     } else {
       machine_.emplace(JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_,
                                   chunks_, 0, catalog_.leader});
@@ -73,8 +73,8 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     return members_[node].doomed.contains(file);
   }
   bool knows_life(NodeId node) const { return members_[node].life == nodes_[node].life; }
-  bool at_rest() { return custodian_ && custodian_->idle() && custodian_->health().at_risk == 0; }
-  bool mirrored() { return at_rest() && custodian_->mirrored(); }
+  bool at_rest() { return repairer_ && repairer_->idle() && repairer_->health().at_risk == 0; }
+  bool mirrored() { return at_rest() && repairer_->mirrored(); }
   double busy_seconds() const { return busy_.count(); }  // real time, inside the product's code
 
  private:
@@ -139,7 +139,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     nodes_.take_changes(node);
     members_[node].doomed.clear();
     for (const FileKey& file : std::set(members_[node].listed)) list(node, file, false);
-    for (const auto& [file, holding] : nodes_[node].disk) list(node, file, true);
+    for (const auto& [file, info] : nodes_[node].disk) list(node, file, true);
     world_.nodes[node].up = true;
     ++world_.version;
   }
@@ -191,13 +191,13 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   void answered(NodeId node, uint64_t number, const Outcome& outcome) {
     const auto call = members_[node].calls.extract(number);
     if (!call) return;
-    const bool of_custodian = number > last_call_of_job_;
+    const bool of_repairer = number > last_call_of_job_;
     if (machine_) timed([&] { machine_->task_returned(outcome.task); });
     if (machine_) advance();
     refresh({node, call.mapped().target, outcome.culprit}, [=, this] {
       timed([&] {
         if (machine_) machine_->task_settled(outcome, time_.now_ms());
-        if (custodian_ && of_custodian) custodian_->settle(outcome, time_.now_ms());
+        if (repairer_ && of_repairer) repairer_->settle(outcome, time_.now_ms());
       });
       advance();
     });
@@ -206,11 +206,11 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   void advance() {
     std::vector<NodeCommand> commands;
     timed([&] {
-      commands = custodian_ ? custodian_->advance(time_.now_ms(), Custodian::Effort::kFull)
-                            : machine_->advance(time_.now_ms());
+      commands = repairer_ ? repairer_->advance(time_.now_ms(), ReplicaRepairer::RepairLevel::kFull)
+                           : machine_->advance(time_.now_ms());
     });
     for (const NodeCommand& command : commands) send(command);
-    if (custodian_) {
+    if (repairer_) {
       delete_garbage();
       return;
     }
@@ -249,18 +249,18 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       if (nodes_[node].answers()) nodes_.cancel_all(node);
     }
-    start_custodian();
+    start_repairer();
   }
 
-  void start_custodian() {
-    custodian_.emplace(
-        Custodian::Subject{catalog_.record, *catalog_.manifest, KeyList(catalog_.plan->splitters())}, world_,
-        files_);
+  void start_repairer() {
+    repairer_.emplace(
+        ReplicaRepairer::Subject{catalog_.record, *catalog_.manifest, KeyList(catalog_.plan->splitters())},
+        world_, files_);
   }
 
   void delete_garbage() {
     std::vector<PlacedFile> garbage;
-    timed([&] { garbage = custodian_->take_garbage(); });
+    timed([&] { garbage = repairer_->take_garbage(); });
     if (garbage.empty()) return;
     hooks_.deleting([&] {
       for (const auto& [node, name] : garbage) {
@@ -279,7 +279,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   JobFiles files_;
   JobFiles chunks_;
   std::optional<JobMachine> machine_;
-  std::optional<Custodian> custodian_;
+  std::optional<ReplicaRepairer> repairer_;
   uint64_t last_call_ = 0;
   uint64_t last_call_of_job_ = 0;
   bool planning_ = false;

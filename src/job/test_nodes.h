@@ -12,7 +12,7 @@
 namespace prefixsort {
 
 constexpr uint64_t kSimulatedJob = 77;
-using Disk = std::map<FileKey, pb::Holding>;
+using Disk = std::map<FileKey, pb::FileInfo>;
 
 // Nodes that carry out the leader's commands on notes instead of keys.
 class SimulatedNodes {
@@ -64,9 +64,9 @@ class SimulatedNodes {
   std::set<FileKey> take_changes(NodeId node) { return std::exchange(nodes_[node].changed, {}); }
   NodeId take_waiting_on(NodeId node) { return std::exchange(nodes_[node].waiting_on, kNoNode); }
 
-  void store(NodeId node, const pb::FileName& name, pb::Holding holding) {
-    *holding.mutable_name() = name;
-    nodes_[node].disk[to_key(name)] = std::move(holding);
+  void store(NodeId node, const pb::FileName& name, pb::FileInfo info) {
+    *info.mutable_name() = name;
+    nodes_[node].disk[to_key(name)] = std::move(info);
     nodes_[node].changed.insert(to_key(name));
   }
   void erase(NodeId node, const FileKey& file) {
@@ -108,7 +108,7 @@ class SimulatedNodes {
   static pb::FileName name(pb::Kind kind, uint64_t id, uint64_t serial = 0) {
     return file_name(kSimulatedJob, kind, id, serial);
   }
-  const pb::Holding* find(NodeId node, const pb::FileName& file) const {
+  const pb::FileInfo* find(NodeId node, const pb::FileName& file) const {
     const auto found = nodes_[node].disk.find(to_key(file));
     return found == nodes_[node].disk.end() ? nullptr : &found->second;
   }
@@ -121,15 +121,15 @@ class SimulatedNodes {
     if (request.has_sort_splits())
       return costs_.split_ms * std::ssize(to_ids(request.sort_splits().splits()));
     if (request.has_run_range()) {
-      const auto& stretches = request.run_range().lineup().stretches();
-      Ids& lineup = lineups_[Ids(stretches.begin(), stretches.end())];
-      if (lineup.empty()) lineup = to_ids(request.run_range().lineup());
-      task.pulling = &lineup;
-    } else if (const auto spares = spares_on(task.command.node, task.id);
-               request.has_rebuild() && !spares.empty()) {
-      Ids sources = to_ids(spares.front()->segment().lineup());
-      for (const pb::Holding* spare : spares) {
-        for (const uint64_t covered : to_ids(spare->covers())) std::erase(sources, covered);
+      const auto& stretches = request.run_range().source_set().stretches();
+      Ids& source_set = source_sets_[Ids(stretches.begin(), stretches.end())];
+      if (source_set.empty()) source_set = to_ids(request.run_range().source_set());
+      task.pulling = &source_set;
+    } else if (const auto recovery_files = recovery_files_on(task.command.node, task.id);
+               request.has_rebuild() && !recovery_files.empty()) {
+      Ids sources = to_ids(recovery_files.front()->segment().source_set());
+      for (const pb::FileInfo* recovery : recovery_files) {
+        for (const uint64_t covered : to_ids(recovery->covers())) std::erase(sources, covered);
       }
       task.pulling = &*uncovered_.insert(std::move(sources)).first;
     }
@@ -139,14 +139,14 @@ class SimulatedNodes {
     return request.has_copy_file() ? costs_.copy_ms : costs_.protect_ms;
   }
 
-  std::vector<const pb::Holding*> spares_on(NodeId node, uint64_t attempt) const {
-    std::vector<const pb::Holding*> spares;
+  std::vector<const pb::FileInfo*> recovery_files_on(NodeId node, uint64_t attempt) const {
+    std::vector<const pb::FileInfo*> recovery_files;
     const Disk& disk = nodes_[node].disk;
-    const auto end = disk.lower_bound(to_key(name(pb::KIND_SPARE, attempt + 1)));
-    for (auto at = disk.lower_bound(to_key(name(pb::KIND_SPARE, attempt))); at != end; ++at) {
-      spares.push_back(&at->second);
+    const auto end = disk.lower_bound(to_key(name(pb::KIND_RECOVERY, attempt + 1)));
+    for (auto at = disk.lower_bound(to_key(name(pb::KIND_RECOVERY, attempt))); at != end; ++at) {
+      recovery_files.push_back(&at->second);
     }
-    return spares;
+    return recovery_files;
   }
 
   void later(const Shared& task, int64_t usual_ms) {
@@ -218,21 +218,21 @@ class SimulatedNodes {
     if (request.has_gather_range()) return std::nullopt;
     if (request.has_run_range()) return finish_range(command, request.run_range());
     if (request.has_rebuild()) {
-      const auto spares = spares_on(command.node, request.rebuild().attempt());
-      if (spares.empty()) return Fault::kMissing;
-      store(command.node, name(pb::KIND_SEGMENT, request.rebuild().attempt()), *spares.front());
+      const auto recovery_files = recovery_files_on(command.node, request.rebuild().attempt());
+      if (recovery_files.empty()) return Fault::kMissing;
+      store(command.node, name(pb::KIND_SEGMENT, request.rebuild().attempt()), *recovery_files.front());
       return std::nullopt;
     }
     const pb::FileName file = request.has_sync_source() ? request.sync_source()
                               : request.has_protect()   ? name(pb::KIND_SEGMENT, request.protect().attempt())
                                                         : request.copy_file().name();
     if (find(command.node, file) == nullptr) return Fault::kMissing;
-    pb::Holding holding = *find(command.node, file);
-    if (request.has_protect()) return send_spare(command.target, holding, request.protect().sources());
-    if (request.has_sync_source()) holding.mutable_source()->set_durable(true);
+    pb::FileInfo info = *find(command.node, file);
+    if (request.has_protect()) return send_recovery(command.target, info, request.protect().sources());
+    if (request.has_sync_source()) info.mutable_source()->set_durable(true);
     const NodeId target = request.has_sync_source() ? command.node : command.target;
     if (!nodes_[target].alive) return Fault::kUnreachable;
-    store(target, file, std::move(holding));
+    store(target, file, std::move(info));
     return std::nullopt;
   }
 
@@ -241,52 +241,53 @@ class SimulatedNodes {
       if (find(node, file_name(command.chunks_job(), pb::KIND_CHUNK, chunk)) == nullptr)
         return Fault::kMissing;
     }
-    pb::Holding holding;
-    pb::SourceNote& note = *holding.mutable_source();
-    *note.mutable_splits() = command.splits();
+    pb::FileInfo info;
+    pb::SourceMetadata& metadata = *info.mutable_source();
+    *metadata.mutable_splits() = command.splits();
     Totals totals;
     for (const uint64_t split : to_ids(command.splits())) {
       totals += {1, costs_.split_bytes, checksum({}, split)};
     }
-    *note.mutable_input()->mutable_totals() = to_message(totals);
+    *metadata.mutable_input()->mutable_totals() = to_message(totals);
     // The shares of web URLs.
-    note.set_front_coded_bytes(totals.bytes / 3 * 2);
-    note.set_prefix_credit(totals.bytes / 3);
-    note.set_listed_files(1);
-    store(node, name(pb::KIND_SOURCE, command.source()), std::move(holding));
+    metadata.set_front_coded_bytes(totals.bytes / 3 * 2);
+    metadata.set_prefix_credit(totals.bytes / 3);
+    metadata.set_listed_files(1);
+    store(node, name(pb::KIND_SOURCE, command.source()), std::move(info));
     return std::nullopt;
   }
 
   std::optional<Fault> finish_range(const NodeCommand& command, const pb::RunRange& run) {
-    pb::Holding holding;
-    *holding.mutable_name() = name(pb::KIND_SEGMENT, run.attempt());
-    pb::SegmentNote& note = *holding.mutable_segment();
-    note.set_range(run.range());
-    *note.mutable_lineup() = run.lineup();
-    *note.mutable_input() = run.input();
-    if (run.range() == 0) *note.mutable_read() = run.input().totals();
-    note.set_parts(1);
-    note.set_prefix_sum(costs_.split_bytes * (thrifty_ ? 2 : 15) / 15);
-    note.set_sort_bytes(costs_.split_bytes / 4);
-    if (run.has_spare_target())
-      send_spare(run.spare_target(), holding, to_id_set(neighbours(command.node, run)));
-    store(command.node, holding.name(), holding);
+    pb::FileInfo info;
+    *info.mutable_name() = name(pb::KIND_SEGMENT, run.attempt());
+    pb::SegmentMetadata& metadata = *info.mutable_segment();
+    metadata.set_range(run.range());
+    *metadata.mutable_source_set() = run.source_set();
+    *metadata.mutable_input() = run.input();
+    if (run.range() == 0) *metadata.mutable_read() = run.input().totals();
+    metadata.set_parts(1);
+    metadata.set_prefix_sum(costs_.split_bytes * (thrifty_ ? 2 : 15) / 15);
+    metadata.set_sort_bytes(costs_.split_bytes / 4);
+    if (run.has_recovery_target())
+      send_recovery(run.recovery_target(), info, to_id_set(neighbours(command.node, run)));
+    store(command.node, info.name(), info);
     return std::nullopt;
   }
 
   Ids neighbours(NodeId owner, const pb::RunRange& run) {
-    const Ids& lineup = lineups_.at(Ids(run.lineup().stretches().begin(), run.lineup().stretches().end()));
-    auto& by_machine = neighbours_[&lineup];
-    for (size_t at = by_machine.empty() ? 0 : lineup.size(); at < lineup.size(); ++at) {
-      by_machine[machine_of(origin_of(lineup[at]))].push_back(lineup[at]);
+    const Ids& source_set =
+        source_sets_.at(Ids(run.source_set().stretches().begin(), run.source_set().stretches().end()));
+    auto& by_machine = neighbours_[&source_set];
+    for (size_t at = by_machine.empty() ? 0 : source_set.size(); at < source_set.size(); ++at) {
+      by_machine[machine_of(origin_of(source_set[at]))].push_back(source_set[at]);
     }
     return by_machine[machine_of(owner)];
   }
 
-  std::optional<Fault> send_spare(NodeId target, pb::Holding segment, const pb::IdSet& covers) {
+  std::optional<Fault> send_recovery(NodeId target, pb::FileInfo segment, const pb::IdSet& covers) {
     if (!nodes_[target].alive) return Fault::kUnreachable;
     *segment.mutable_covers() = covers;
-    const pb::FileName file = name(pb::KIND_SPARE, segment.name().id(), ++last_serial_);
+    const pb::FileName file = name(pb::KIND_RECOVERY, segment.name().id(), ++last_serial_);
     store(target, file, std::move(segment));
     return std::nullopt;
   }
@@ -317,7 +318,7 @@ class SimulatedNodes {
       const bool had_tails = task->pulling == nullptr && !command.request.run_range().funds().race();
       outcome.spending.set_sort_bytes(costs_.split_bytes / 4);
       outcome.spending.set_tail_bytes(had_tails ? costs_.split_bytes / 2 : 0);
-      outcome.spending.set_spare_bytes(fault ? 0 : costs_.split_bytes / 16);
+      outcome.spending.set_recovery_bytes(fault ? 0 : costs_.split_bytes / 16);
     }
     if (fault) {
       outcome.error = Error(*fault, fmt::format("fault {} on n{}", static_cast<int>(*fault), command.node));
@@ -334,7 +335,7 @@ class SimulatedNodes {
   bool thrifty_ = false;
   uint64_t last_serial_ = 0;
   // Ten thousand sources are too many to go through for every task.
-  std::map<Ids, Ids> lineups_;
+  std::map<Ids, Ids> source_sets_;
   std::set<Ids> uncovered_;
   std::map<const Ids*, uint64_t> obstacles_;
   std::map<const Ids*, std::map<uint32_t, Ids>> neighbours_;

@@ -122,7 +122,7 @@ void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
   merge_counts(report, round);
 }
 
-void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, bool job_over,
+void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
                     std::function<void(const std::vector<pb::Counts>&)> done) {
   struct Pending {
     Round counts;
@@ -134,13 +134,13 @@ void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, boo
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
   get.set_job_over(job_over);
-  *get.mutable_lost_nodes() = to_id_set(office.roster.lost_within(unix_ms() - job.submitted_unix_ms()));
-  office.roster.after_deletions(job.id(), [&office, round, request, charge] {
-    std::vector<NodeId> nodes = office.roster.nodes_up();
-    if (nodes.empty()) nodes.push_back(office.host.self);
+  *get.mutable_lost_nodes() = to_id_set(context.registry.lost_within(unix_ms() - job.submitted_unix_ms()));
+  context.registry.after_deletions(job.id(), [&context, round, request, charge] {
+    std::vector<NodeId> nodes = context.registry.nodes_up();
+    if (nodes.empty()) nodes.push_back(context.host.self);
     round->left = nodes.size();
     for (const NodeId node : nodes) {
-      office.roster.insist(node, request, charge, [round](const Reply& reply) {
+      context.registry.call_with_retry(node, request, charge, [round](const Reply& reply) {
         if (!reply.error) round->counts.add(parse<pb::Counts>(reply.body));
         if (--round->left == 0) round->done(round->counts.take());
       });
@@ -154,23 +154,23 @@ Charge clearing_charge(const pb::JobRecord& job) {
   return {job.id(), job.has_spec() ? of_table : Counter::kLoad, true};
 }
 
-void store_report(Office& office, pb::Report report, Charge charge) {
-  add_bookkeeping(report, office.host.self, office.host.network.meter().take_bookkeeping(charge.job));
-  office.records.write(Records::Change().put_report(charge.job, report), charge);
+void store_report(LeaderContext& context, pb::Report report, Charge charge) {
+  add_bookkeeping(report, context.host.self, context.host.network.meter().take_bookkeeping(charge.job));
+  context.records.write(Records::Change().put_report(charge.job, report), charge);
 }
 
-void fold_bookkeeping(Office& office, uint64_t job) {
-  const std::map<NodeId, Traffic> by_peer = office.host.network.meter().take_bookkeeping(job);
-  std::optional<pb::Report> report = office.records.get<pb::Report>("report", job);
+void fold_bookkeeping(LeaderContext& context, uint64_t job) {
+  const std::map<NodeId, Traffic> by_peer = context.host.network.meter().take_bookkeeping(job);
+  std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return;
-  add_bookkeeping(*report, office.host.self, by_peer);
-  office.records.amend(Records::Change().put_report(job, *report));
+  add_bookkeeping(*report, context.host.self, by_peer);
+  context.records.amend(Records::Change().put_report(job, *report));
 }
 
-pb::Report read_report(Office& office, uint64_t job) {
-  std::optional<pb::Report> report = office.records.get<pb::Report>("report", job);
+pb::Report read_report(LeaderContext& context, uint64_t job) {
+  std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return {};
-  add_bookkeeping(*report, office.host.self, office.host.network.meter().bookkeeping(job));
+  add_bookkeeping(*report, context.host.self, context.host.network.meter().bookkeeping(job));
   return *report;
 }
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "leader/office.h"
+#include "leader/context.h"
 
 namespace prefixsort {
 
@@ -15,7 +15,7 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
 void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round);
 
 // Asks every node that is up what the job has cost it, once its files have been deleted as ordered.
-void collect_counts(Office& office, const pb::JobRecord& job, Charge charge, bool job_over,
+void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
                     std::function<void(const std::vector<pb::Counts>&)> done);
 
 // Who pays for deleting the files of a job that has ended.
@@ -24,9 +24,9 @@ Charge clearing_charge(const pb::JobRecord& job);
 // No round of counts can hold its own bytes, nor a report those of its storing. All such bookkeeping starts
 // at the leader, so its meter has both directions. Storing a report takes them in, and reading one adds
 // what has come since.
-void store_report(Office& office, pb::Report report, Charge charge);
+void store_report(LeaderContext& context, pb::Report report, Charge charge);
 // The meter has an entry for each node that was told to delete files. They take less room in the report.
-void fold_bookkeeping(Office& office, uint64_t job);
-pb::Report read_report(Office& office, uint64_t job);
+void fold_bookkeeping(LeaderContext& context, uint64_t job);
+pb::Report read_report(LeaderContext& context, uint64_t job);
 
 }  // namespace prefixsort

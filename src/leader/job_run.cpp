@@ -10,49 +10,49 @@
 namespace prefixsort {
 namespace {
 
-JobSetting setting_for(Office& office, const pb::JobRecord& record) {
-  const auto cluster = office.host.cluster.get();
-  Holdings& holdings = office.roster.holdings();
+JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record) {
+  const auto cluster = context.host.cluster.get();
+  FileIndex& file_index = context.registry.file_index();
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
   return {.record = record,
-          .dataset = office.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
-          .epoch = office.records.term().epoch(),
+          .dataset = context.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
+          .epoch = context.records.term().epoch(),
           .range_slots =
               record.spec().optimize_cpu() ? std::min(slots, fast_range_slots(cluster->threads)) : slots,
-          .world = office.roster.world(),
-          .files = holdings.of_job(record.id()),
-          .chunk_files = holdings.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
+          .world = context.registry.world(),
+          .files = file_index.of_job(record.id()),
+          .chunk_files = file_index.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
           .memory_bytes = cluster->memory_bytes,
-          .leader = office.host.self};
+          .leader = context.host.self};
 }
 
 }  // namespace
 
-JobRun::JobRun(Office& office, const pb::JobRecord& record, bool inherited)
-    : office_(office),
+JobRun::JobRun(LeaderContext& context, const pb::JobRecord& record, bool inherited)
+    : context_(context),
       record_(record),
-      machine_(setting_for(office, record)),
-      plan_(office.records.get<pb::Plan>("plan", record.id())),
-      losses_at_start_(office.roster.losses()),
+      machine_(setting_for(context, record)),
+      plan_(context.records.get<pb::Plan>("plan", record.id())),
+      losses_at_start_(context.registry.losses()),
       cpu_at_start_ms_(thread_cpu_ms()) {
   if (plan_) machine_.set_plan(*plan_);
   // The nodes still have the last leader's text models, so none need be trained and sent anew.
-  if (const uint64_t epoch = office.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
+  if (const uint64_t epoch = context.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
     machine_.plan_is_shared(epoch);
   if (inherited) machine_.note_crash();
-  office.roster.set_payer(record.id(), [this](uint64_t bytes) { return machine_.pay(bytes); });
+  context.registry.set_payer(record.id(), [this](uint64_t bytes) { return machine_.pay(bytes); });
 }
 
 int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms(); }
 
 ClusterShape JobRun::shape() const {
-  const auto cluster = office_.host.cluster.get();
+  const auto cluster = context_.host.cluster.get();
   return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes};
 }
 
 void JobRun::advance(int64_t now_ms) {
   if (phase_ >= Phase::kReporting) return;
-  if (office_.roster.losses() != losses_at_start_) machine_.note_crash();
+  if (context_.registry.losses() != losses_at_start_) machine_.note_crash();
   if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
   answer_askers(now_ms);
   answer_cut_owners();
@@ -60,19 +60,20 @@ void JobRun::advance(int64_t now_ms) {
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
     };
-    office_.roster.run(record_.id(), std::move(command), returned,
-                       [self = shared_from_this()](const Outcome& outcome) {
-                         if (outcome.error && outcome.error->fault() != Fault::kCancelled)
-                           log("task_failed", "{}", outcome.error->what());
-                         if (self->phase_ < Phase::kReporting)
-                           self->machine_.task_settled(outcome, steady_ms());
-                       });
+    context_.registry.run(record_.id(), std::move(command), returned,
+                          [self = shared_from_this()](const Outcome& outcome) {
+                            if (outcome.error && outcome.error->fault() != Fault::kCancelled)
+                              log("task_failed", "{}", outcome.error->what());
+                            if (self->phase_ < Phase::kReporting)
+                              self->machine_.task_settled(outcome, steady_ms());
+                          });
   }
   const auto& scheduler = machine_.scheduler();
   if (!machine_.failure().empty()) {
     end(pb::JOB_FAILED, machine_.failure(), {});
-  } else if (const auto& lineup = machine_.plan_basis(); lineup && machine_.wants_plan() && !planning_) {
-    start_planning(*lineup);
+  } else if (const auto& source_set = machine_.plan_basis();
+             source_set && machine_.wants_plan() && !planning_) {
+    start_planning(*source_set);
   } else if (!plan_ && !planning_) {
     training_.guess(shape(), resume_planning());
   } else if (phase_ == Phase::kConfirmed) {
@@ -104,18 +105,18 @@ void JobRun::answer_askers(int64_t now_ms) {
 void JobRun::note_cut(NodeId origin, std::shared_ptr<Incoming> call) {
   if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
   // Its heartbeats arrive even if nobody can call it.
-  office_.roster.refresh({origin}, charge(), [] {});
+  context_.registry.refresh({origin}, charge(), [] {});
   cut_owners_.push_back(std::move(call));
 }
 
 void JobRun::answer_cut_owners() {
-  if (const auto& scheduler = machine_.scheduler(); scheduler && scheduler->needs_lineup()) return;
+  if (const auto& scheduler = machine_.scheduler(); scheduler && scheduler->needs_source_set()) return;
   for (const auto& call : std::exchange(cut_owners_, {})) call->answer({});
 }
 
 void JobRun::declare_lost(NodeId node) {
-  office_.roster.lose(node, fmt::format("job {} has too few sorting bytes left to do its work again",
-                                        job_name(record_.id())));
+  context_.registry.lose(node, fmt::format("job {} has too few sorting bytes left to do its work again",
+                                           job_name(record_.id())));
   report_.add_declared_lost(node);
   machine_.note_crash();
 }
@@ -125,16 +126,16 @@ ModelTraining::Answered JobRun::resume_planning() {
 }
 
 // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
-void JobRun::start_planning(const Lineup& lineup) {
+void JobRun::start_planning(const SourceSet& source_set) {
   report_.set_sorted_ms(age_ms());
-  if (machine_.lineup()) *report_.mutable_input() = lineup.input;
+  if (machine_.source_set()) *report_.mutable_input() = source_set.input;
   const bool optimize_cpu = record_.spec().optimize_cpu();
-  Planning& planning = planning_.emplace(lineup, size_job(lineup, shape(), optimize_cpu));
-  const auto wanted = [&] { return model_request(lineup, planning.sizing, optimize_cpu); };
-  if (const uint64_t wasted_bytes = training_.check_guess(lineup, wanted()); wasted_bytes > 0) {
+  Planning& planning = planning_.emplace(source_set, size_job(source_set, shape(), optimize_cpu));
+  const auto wanted = [&] { return model_request(source_set, planning.sizing, optimize_cpu); };
+  if (const uint64_t wasted_bytes = training_.check_guess(source_set, wanted()); wasted_bytes > 0) {
     // The plan may spend an eighth of the credit.
-    planning.lineup.prefix_credit -= std::min(lineup.prefix_credit, 8 * wasted_bytes);
-    planning.sizing = size_job(planning.lineup, shape(), optimize_cpu);
+    planning.source_set.prefix_credit -= std::min(source_set.prefix_credit, 8 * wasted_bytes);
+    planning.sizing = size_job(planning.source_set, shape(), optimize_cpu);
   }
   planning.trained_early = training_.has_guess();
   training_.complete(wanted(), resume_planning());
@@ -144,8 +145,8 @@ void JobRun::start_planning(const Lineup& lineup) {
     pb::Request request;
     *request.mutable_take_sample() = planning.sizing.sampling;
     request.mutable_take_sample()->set_optimize_cpu(optimize_cpu);
-    office_.roster.call(office_.host.self, request, charge(), 0,
-                        [self = shared_from_this()](const Reply& reply) { self->take_sample(reply); });
+    context_.registry.call(context_.host.self, request, charge(), 0,
+                           [self = shared_from_this()](const Reply& reply) { self->take_sample(reply); });
   }
   finish_planning();
 }
@@ -156,7 +157,7 @@ void JobRun::take_sample(const Reply& reply) {
   } else {
     const auto sample = parse<pb::Sample>(reply.body);
     planning_->sample = KeyList(sample.keys());
-    planning_->lineup.prefix_credit += sample.added_credit();
+    planning_->source_set.prefix_credit += sample.added_credit();
   }
   planning_->sampling = false;
   finish_planning();
@@ -164,9 +165,9 @@ void JobRun::take_sample(const Reply& reply) {
 
 // Before any range starts, so every segment on any disk belongs to this plan.
 void JobRun::store_plan() {
-  plan_ = make_plan(planning_->lineup, shape(), planning_->sizing, planning_->sample);
+  plan_ = make_plan(planning_->source_set, shape(), planning_->sizing, planning_->sample);
   report_.set_etcd_bytes(
-      office_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
+      context_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
   machine_.set_plan(*plan_);
 }
 
@@ -182,11 +183,11 @@ void JobRun::finish_planning() {
   *shared.mutable_models() = std::move(*models);
   shared.set_splitters(plan_->splitters());
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
-  const uint64_t unspent = unspent_bytes(planning_->lineup, shape(), planning_->sizing, *plan_);
-  machine_.plan_is_priced(planning_->lineup.sources, unspent, shared.ByteSizeLong());
+  const uint64_t unspent = unspent_bytes(planning_->source_set, shape(), planning_->sizing, *plan_);
+  machine_.plan_is_priced(planning_->source_set.sources, unspent, shared.ByteSizeLong());
   planning_.reset();
-  office_.host.share_plan(record_.id(), office_.records.term().epoch(), shared.SerializeAsString());
-  machine_.plan_is_shared(office_.records.term().epoch());
+  context_.host.share_plan(record_.id(), context_.records.term().epoch(), shared.SerializeAsString());
+  machine_.plan_is_shared(context_.records.term().epoch());
   report_.set_planned_ms(age_ms());
   advance(steady_ms());
 }
@@ -194,9 +195,9 @@ void JobRun::finish_planning() {
 // Heartbeats would miss a node that died in the last seconds, so each one vouches for its files anew.
 void JobRun::confirm() {
   phase_ = Phase::kConfirming;
-  collect_counts(office_, record_, charge(), false, [self = shared_from_this()](const auto& round) {
+  collect_counts(context_, record_, charge(), false, [self = shared_from_this()](const auto& round) {
     merge_counts(self->report_, round);
-    self->office_.roster.refresh(self->office_.roster.nodes_in_doubt(round), self->charge(), [self] {
+    self->context_.registry.refresh(self->context_.registry.nodes_in_doubt(round), self->charge(), [self] {
       if (self->phase_ != Phase::kConfirming) return;
       self->phase_ = Phase::kConfirmed;
       self->advance(steady_ms());
@@ -207,8 +208,8 @@ void JobRun::confirm() {
 void JobRun::commit(const Scheduler& scheduler) {
   Tally result;
   try {
-    result =
-        tally(office_.roster.holdings().of_job(record_.id()), scheduler.winners(), scheduler.splitters());
+    result = tally(context_.registry.file_index().of_job(record_.id()), scheduler.winners(),
+                   scheduler.splitters());
   } catch (const Error& error) {
     end(pb::JOB_FAILED, error.what(), {});
     return;
@@ -231,20 +232,20 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_error(error);
   record_.set_ended_unix_ms(unix_ms());
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
-  report_.set_crashed(machine_.crashed() || office_.roster.losses() != losses_at_start_);
-  office_.roster.set_payer(record_.id(), nullptr);
+  report_.set_crashed(machine_.crashed() || context_.registry.losses() != losses_at_start_);
+  context_.registry.set_payer(record_.id(), nullptr);
   askers_.clear();
   cut_owners_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
-  report_.set_etcd_bytes(report_.etcd_bytes() + office_.records.write(change, charge()));
+  report_.set_etcd_bytes(report_.etcd_bytes() + context_.records.write(change, charge()));
   log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
 
   // The verdict's own bytes can only be counted after it.
   const Charge closing{record_.id(), Counter::kSort, true};
-  collect_counts(office_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
+  collect_counts(context_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
     merge_counts(self->report_, round);
-    store_report(self->office_, self->report_, closing);
+    store_report(self->context_, self->report_, closing);
     self->phase_ = Phase::kOver;
   });
 }

@@ -5,8 +5,8 @@
 
 #include "job/job_machine.h"
 #include "job/sizing.h"
+#include "leader/context.h"
 #include "leader/model_training.h"
-#include "leader/office.h"
 
 namespace prefixsort {
 
@@ -14,11 +14,11 @@ namespace prefixsort {
 class JobRun : public std::enable_shared_from_this<JobRun> {
  public:
   // `inherited` says that an earlier leader may have started the job.
-  JobRun(Office& office, const pb::JobRecord& record, bool inherited);
+  JobRun(LeaderContext& context, const pb::JobRecord& record, bool inherited);
 
   void advance(int64_t now_ms);
   void cancel();
-  // Answers once the job's fund can pay, or refuses if that takes too long.
+  // Answers once the job's budget can pay, or refuses if that takes too long.
   void ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call);
   // An owner cannot reach the origin. Answers once no range waits for an owner: until then, the link may
   // return at no cost to the job.
@@ -32,7 +32,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
  private:
   enum class Phase : uint8_t { kRunning, kConfirming, kConfirmed, kReporting, kOver };
   struct Planning {
-    Lineup lineup;
+    SourceSet source_set;
     Sizing sizing;
     KeyList sample;
     bool sampling = false;
@@ -49,7 +49,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void answer_cut_owners();
   void declare_lost(NodeId node);
   ModelTraining::Answered resume_planning();
-  void start_planning(const Lineup& lineup);
+  void start_planning(const SourceSet& source_set);
   void take_sample(const Reply& reply);
   void store_plan();
   void finish_planning();
@@ -60,12 +60,12 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   ClusterShape shape() const;
   Charge charge() const { return {record_.id(), Counter::kSort}; }
 
-  Office& office_;
+  LeaderContext& context_;
   pb::JobRecord record_;
   JobMachine machine_;
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
-  ModelTraining training_{office_, record_};
+  ModelTraining training_{context_, record_};
   std::deque<Asker> askers_;
   std::vector<std::shared_ptr<Incoming>> cut_owners_;
   Phase phase_ = Phase::kRunning;

@@ -9,20 +9,21 @@ namespace {
 
 constexpr int64_t kTickMs = 50;
 
-Office open_office(LeaderHost host, std::unique_ptr<Catalog::Term> term, std::shared_ptr<Mailbox> mailbox) {
+LeaderContext open_context(LeaderHost host, std::unique_ptr<Catalog::Term> term,
+                           std::shared_ptr<Mailbox> mailbox) {
   const uint64_t epoch = term->epoch();
   Network& network = host.network;
   network.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
   const NodeId silent_leader = host.silent_leader;
   return {std::move(host), Records(std::move(term)),
-          Roster(network, std::move(mailbox), epoch, silent_leader, steady_ms())};
+          NodeRegistry(network, std::move(mailbox), epoch, silent_leader, steady_ms())};
 }
 
 }  // namespace
 
 Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
-    : office_(open_office(std::move(host), std::move(term), mailbox_)),
-      shelf_(office_, steady_ms()),
+    : context_(open_context(std::move(host), std::move(term), mailbox_)),
+      tables_(context_, steady_ms()),
       thread_([this] { run(); }) {}
 
 Leader::~Leader() { running_ = false; }
@@ -31,7 +32,7 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
   if (request.has_heartbeat()) {
     call->answer({});
     mailbox_->post_quietly([this, from = call->from, beat = request.heartbeat(), at_ms = steady_ms()] {
-      office_.roster.hear(from, beat, at_ms);
+      context_.registry.hear(from, beat, at_ms);
     });
     return;
   }
@@ -45,8 +46,8 @@ void Leader::run() {
   try {
     while (running_) {
       const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kTickMs));
-      if (const auto cluster = office_.host.cluster.get(); cluster != cluster_)
-        office_.roster.follow(*(cluster_ = cluster));
+      if (const auto cluster = context_.host.cluster.get(); cluster != cluster_)
+        context_.registry.follow(*(cluster_ = cluster));
       for (const Mailbox::Event& event : events) {
         check_term();
         event();
@@ -62,31 +63,31 @@ void Leader::run() {
 }
 
 void Leader::check_term() {
-  if (!office_.records.sound())
+  if (!context_.records.sound())
     fail(Fault::kStale, "the lease has run out, or a write to the catalogue failed");
 }
 
 void Leader::turn(int64_t now_ms) {
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kTickMs;
-    office_.roster.expire(now_ms);
+    context_.registry.expire(now_ms);
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
-    if (office_.roster.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
+    if (context_.registry.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
     // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.
-    if (desk_.busy() && office_.records.term().falters() && office_.roster.hears_most_late(now_ms)) {
+    if (jobs_.busy() && context_.records.term().falters() && context_.registry.hears_most_late(now_ms)) {
       fail(Fault::kStale, "both etcd and the nodes are slow to reach it, so its own link is at fault");
     }
   }
-  if (!office_.roster.assembled()) return;
+  if (!context_.registry.assembled()) return;
   for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));
-  desk_.advance(now_ms);
+  jobs_.advance(now_ms);
   check_term();
-  desk_.answer_watchers(now_ms);
-  shelf_.advance(now_ms, desk_.jobs_in_use(), desk_.busy());
+  jobs_.answer_watchers(now_ms);
+  tables_.advance(now_ms, jobs_.jobs_in_use(), jobs_.busy());
 }
 
 void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
-  if (!office_.roster.assembled()) {
+  if (!context_.registry.assembled()) {
     deferred_.emplace_back([this, request, call] { serve(request, call); });
     return;
   }
@@ -101,42 +102,42 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
   switch (request.body_case()) {
     case pb::Request::kGetStatus:
       return answer([&] {
-        pb::StatusReply status = office_.roster.status();
-        status.set_leader(office_.host.self);
+        pb::StatusReply status = context_.registry.status();
+        status.set_leader(context_.host.self);
         return status;
       });
     case pb::Request::kBeginLoad:
-      return answer([&] { desk_.begin_load(request.begin_load()); });
+      return answer([&] { jobs_.begin_load(request.begin_load()); });
     case pb::Request::kCommitLoad:
-      return hand_over([&] { desk_.commit_load(request.commit_load(), call); });
+      return hand_over([&] { jobs_.commit_load(request.commit_load(), call); });
     case pb::Request::kFailLoad:
-      return answer([&] { desk_.fail_load(request.fail_load()); });
+      return answer([&] { jobs_.fail_load(request.fail_load()); });
     case pb::Request::kSubmit:
-      return answer([&] { desk_.submit(request.submit()); });
+      return answer([&] { jobs_.submit(request.submit()); });
     case pb::Request::kWatchJob:
-      return hand_over([&] { desk_.watch(request.watch_job(), call); });
+      return hand_over([&] { jobs_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:
-      return hand_over([&] { desk_.run_of(call).ask_funds(request.ask_funds(), call); });
+      return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
     case pb::Request::kCutFrom:
-      return hand_over([&] { desk_.run_of(call).note_cut(request.cut_from(), call); });
+      return hand_over([&] { jobs_.run_of(call).note_cut(request.cut_from(), call); });
     case pb::Request::kCancelJob:
-      return answer([&] { return desk_.cancel(request.cancel_job()); });
+      return answer([&] { return jobs_.cancel(request.cancel_job()); });
     case pb::Request::kListJobs:
-      return answer([&] { return desk_.list(); });
+      return answer([&] { return jobs_.list(); });
     case pb::Request::kListTables:
-      return answer([&] { return list_tables(office_, shelf_); });
+      return answer([&] { return list_tables(context_, tables_); });
     case pb::Request::kOpenTable:
       return answer([&] {
-        pb::TableView view = view_table(office_, shelf_, request.open_table());
-        shelf_.pin(view.summary().job(), steady_ms());
+        pb::TableView view = view_table(context_, tables_, request.open_table());
+        tables_.pin(view.summary().job(), steady_ms());
         return view;
       });
     case pb::Request::kPin:
       return answer([&] { pin(request.pin()); });
     case pb::Request::kLocate:
-      return answer([&] { return locate_range(office_, shelf_, request.locate()); });
+      return answer([&] { return locate_range(context_, tables_, request.locate()); });
     case pb::Request::kLocateSpread:
-      return answer([&] { return locate_spread_copy(office_, shelf_, request.locate_spread()); });
+      return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
     case pb::Request::kRemove:
       return answer([&] { remove(request.remove()); });
     default:
@@ -145,20 +146,20 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
 }
 
 void Leader::pin(uint64_t job) {
-  const pb::JobState state = office_.records.job(job).state();
+  const pb::JobState state = context_.records.job(job).state();
   if (state == pb::JOB_QUEUED) return;
-  if (state != pb::JOB_LOADING) shelf_.custodian(job);
-  shelf_.pin(job, steady_ms());
+  if (state != pb::JOB_LOADING) tables_.repairer(job);
+  tables_.pin(job, steady_ms());
 }
 
 void Leader::remove(const pb::Remove& request) {
   constexpr int kRemovalsKept = 64;
-  pb::Removals removals = office_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
+  pb::Removals removals = context_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
   if (std::ranges::count(removals.requests(), request.request()) > 0) return;
-  office_.records.resolve(request.dataset(), request.name());
+  context_.records.resolve(request.dataset(), request.name());
   if (removals.requests_size() == kRemovalsKept) removals.mutable_requests()->ExtractSubrange(0, 1, nullptr);
   removals.add_requests(request.request());
-  office_.records.write(
+  context_.records.write(
       Records::Change().point(request.dataset(), request.name(), 0).put("removals", 0, removals), {});
 }
 

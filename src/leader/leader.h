@@ -4,7 +4,7 @@
 #include <memory>
 #include <thread>
 
-#include "leader/job_desk.h"
+#include "leader/job_queue.h"
 
 namespace prefixsort {
 
@@ -28,9 +28,9 @@ class Leader {
   void pin(uint64_t job);
 
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
-  Office office_;
-  Shelf shelf_;
-  JobDesk desk_{office_, shelf_};
+  LeaderContext context_;
+  TableManager tables_;
+  JobQueue jobs_{context_, tables_};
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   int64_t next_expiry_ms_ = 0;

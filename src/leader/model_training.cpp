@@ -12,13 +12,13 @@ std::shared_ptr<ModelTraining::Call> ModelTraining::start(ModelRequest request, 
   *message.mutable_train_models() = request.command;
   const NodeId origin = origin_of(request.command.source());
   auto call = std::make_shared<Call>(std::move(request));
-  office_.roster.call(origin, message, {record_.id(), Counter::kSort}, silence_limit_ms(record_.nodes()),
-                      [call, answered](const Reply& reply) {
-                        if (reply.error) log("planning_degraded", "{}", reply.error->what());
-                        call->failed = reply.error.has_value();
-                        call->answer = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
-                        answered();
-                      });
+  context_.registry.call(origin, message, {record_.id(), Counter::kSort}, silence_limit_ms(record_.nodes()),
+                         [call, answered](const Reply& reply) {
+                           if (reply.error) log("planning_degraded", "{}", reply.error->what());
+                           call->failed = reply.error.has_value();
+                           call->answer = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
+                           answered();
+                         });
   return call;
 }
 
@@ -37,24 +37,24 @@ void ModelTraining::start_heads(uint64_t source, const Answered& answered) {
 void ModelTraining::guess(ClusterShape cluster, const Answered& answered) {
   // If none of the first few is large enough, the job is too small to gain.
   constexpr size_t kMostLookedAt = 32;
-  const auto& sources = office_.roster.holdings().of_job(record_.id()).sources;
+  const auto& sources = context_.registry.file_index().of_job(record_.id()).sources;
   if (sources.size() > kMostLookedAt) return;
-  for (const auto& [source, note] : sources) {
-    if (!office_.roster.world().up(origin_of(source))) continue;
+  for (const auto& [source, metadata] : sources) {
+    if (!context_.registry.world().up(origin_of(source))) continue;
     if (!main_) {
-      auto request = early_model_request(source, note, cluster, record_.spec().optimize_cpu());
+      auto request = early_model_request(source, metadata, cluster, record_.spec().optimize_cpu());
       if (request) main_ = start(std::move(*request), answered);
     } else if (lacks_heads() && !heads_ && source != main_->request.command.source() &&
-               note.front_coded_bytes() >= main_->request.source_bytes / 2) {
+               metadata.front_coded_bytes() >= main_->request.source_bytes / 2) {
       start_heads(source, answered);
     }
   }
 }
 
-uint64_t ModelTraining::check_guess(const Lineup& lineup, const std::optional<ModelRequest>& wanted) {
+uint64_t ModelTraining::check_guess(const SourceSet& source_set, const std::optional<ModelRequest>& wanted) {
   const auto is_sound = [&](const std::shared_ptr<Call>& call) {
     return !call ||
-           (!call->failed && std::ranges::binary_search(lineup.sources, call->request.command.source()));
+           (!call->failed && std::ranges::binary_search(source_set.sources, call->request.command.source()));
   };
   if (!main_ || (wanted && main_->request.serves_as(*wanted) && is_sound(main_) && is_sound(heads_)))
     return 0;

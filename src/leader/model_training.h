@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "job/model_request.h"
-#include "leader/office.h"
+#include "leader/context.h"
 
 namespace prefixsort {
 
@@ -13,13 +13,13 @@ namespace prefixsort {
 // A failed call costs only bytes: the job then goes without that model.
 class ModelTraining {
  public:
-  ModelTraining(Office& office, const pb::JobRecord& record) : office_(office), record_(record) {}
+  ModelTraining(LeaderContext& context, const pb::JobRecord& record) : context_(context), record_(record) {}
 
   using Answered = std::function<void()>;
   // While the sort runs: starts on a guess of what the job will want.
   void guess(ClusterShape cluster, const Answered& answered);
   // Once it has ended: drops a guess that does not serve, and returns the bytes that it has wasted.
-  uint64_t check_guess(const Lineup& lineup, const std::optional<ModelRequest>& wanted);
+  uint64_t check_guess(const SourceSet& source_set, const std::optional<ModelRequest>& wanted);
   bool has_guess() const { return main_ != nullptr; }
   // Asks for whatever is still missing.
   void complete(const std::optional<ModelRequest>& wanted, const Answered& answered);
@@ -36,7 +36,7 @@ class ModelTraining {
   bool lacks_heads() const;
   void start_heads(uint64_t source, const Answered& answered);
 
-  Office& office_;
+  LeaderContext& context_;
   const pb::JobRecord& record_;
   std::shared_ptr<Call> main_;
   std::shared_ptr<Call> heads_;  // a second origin's share

@@ -5,8 +5,8 @@
 namespace prefixsort {
 namespace {
 
-pb::TableSummary summarize(Office& office, Custodian& custodian, const std::string& name) {
-  const Custodian::Subject& subject = custodian.subject();
+pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name) {
+  const ReplicaRepairer::Subject& subject = repairer.subject();
   pb::TableSummary summary;
   Totals totals;
   for (const pb::Manifest::Range& range : subject.manifest.ranges()) {
@@ -17,40 +17,41 @@ pb::TableSummary summarize(Office& office, Custodian& custodian, const std::stri
   summary.set_name(name);
   summary.set_job(subject.record.id());
   *summary.mutable_totals() = to_message(totals);
-  summary.set_mirrored(custodian.mirrored());
-  summary.set_ranges_at_risk(custodian.health().at_risk);
-  summary.set_ranges_unreadable(custodian.health().unreadable);
+  summary.set_mirrored(repairer.mirrored());
+  summary.set_ranges_at_risk(repairer.health().at_risk);
+  summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
-  summary.set_stored_bytes(office.roster.holdings().of_job(subject.record.id()).stored_bytes);
+  summary.set_stored_bytes(context.registry.file_index().of_job(subject.record.id()).stored_bytes);
   return summary;
 }
 
-const pb::Manifest::Range& range_of(const Custodian::Subject& table, uint32_t number) {
+const pb::Manifest::Range& range_of(const ReplicaRepairer::Subject& table, uint32_t number) {
   if (number >= static_cast<uint32_t>(table.manifest.ranges_size()))
     fail(Fault::kUsage, "the table has no such range");
   return table.manifest.ranges(static_cast<int>(number));
 }
 
-pb::RangeView view_range(Office& office, Custodian& custodian, uint32_t number, uint64_t first_part) {
-  const uint64_t job = custodian.subject().record.id();
-  const pb::Manifest::Range& range = range_of(custodian.subject(), number);
+pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number,
+                         uint64_t first_part) {
+  const uint64_t job = repairer.subject().record.id();
+  const pb::Manifest::Range& range = range_of(repairer.subject(), number);
   pb::RangeView view;
   view.set_range(number);
   *view.mutable_segment() = file_name(job, pb::KIND_SEGMENT, range.attempt());
   *view.mutable_totals() = range.kept();
   view.set_first_part(first_part);
   view.set_parts(range.parts());
-  const Safety safety = custodian.assess(number).safety;
+  const Safety safety = repairer.assess(number).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
-  const auto& attempts = office.roster.holdings().of_job(job).attempts;
+  const auto& attempts = context.registry.file_index().of_job(job).attempts;
   if (const auto found = attempts.find(range.attempt()); found != attempts.end()) {
-    const World& world = office.roster.world();
+    const World& world = context.registry.world();
     for (const NodeId node : found->second.copies) {
       if (world.up(node)) view.add_holders(node);
     }
-    for (const JobFiles::Spare& spare : found->second.spares) {
-      if (world.up(spare.node)) view.add_spare_holders(spare.node);
+    for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
+      if (world.up(recovery.node)) view.add_recovery_holders(recovery.node);
     }
   }
   return view;
@@ -58,20 +59,20 @@ pb::RangeView view_range(Office& office, Custodian& custodian, uint32_t number, 
 
 }  // namespace
 
-pb::TableList list_tables(Office& office, Shelf& shelf) {
+pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
   pb::TableList list;
   for (const bool dataset : {false, true}) {
-    for (const auto& [name, job] : office.records.names(dataset)) {
-      *(dataset ? list.add_datasets() : list.add_tables()) = summarize(office, shelf.custodian(job), name);
+    for (const auto& [name, job] : context.records.names(dataset)) {
+      *(dataset ? list.add_datasets() : list.add_tables()) = summarize(context, tables.repairer(job), name);
     }
   }
   return list;
 }
 
-pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& request) {
-  const uint64_t job = office.records.resolve(false, request.name());
-  Custodian& custodian = shelf.custodian(job);
-  const Custodian::Subject& table = custodian.subject();
+pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
+  const uint64_t job = context.records.resolve(false, request.name());
+  ReplicaRepairer& repairer = tables.repairer(job);
+  const ReplicaRepairer::Subject& table = repairer.subject();
   const pb::Bounds& bounds = request.bounds();
   const size_t first =
       table.splitters.count_while([&](std::string_view key) { return key <= bounds.from(); });
@@ -79,19 +80,20 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
       [&](std::string_view key) { return !bounds.has_to() || key < bounds.to(); });
 
   pb::TableView view;
-  *view.mutable_summary() = summarize(office, custodian, request.name());
+  *view.mutable_summary() = summarize(context, repairer, request.name());
   *view.mutable_layout() = table.record.spec().layout();
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
     const bool has_part =
         request.has_part() ? request.part() >= first_part && request.part() - first_part < parts : parts > 0;
-    if (number >= first && has_part) *view.add_ranges() = view_range(office, custodian, number, first_part);
+    if (number >= first && has_part) *view.add_ranges() = view_range(context, repairer, number, first_part);
     first_part += parts;
   }
-  if (request.has_bounds() || request.has_part() || custodian.mirrored()) return view;
-  for (const auto& [node, name] : list_files(job, office.roster.holdings().of_job(job))) {
-    if (!office.roster.world().up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_SPARE))
+  if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
+  for (const auto& [node, name] : list_files(job, context.registry.file_index().of_job(job))) {
+    if (!context.registry.world().up(node) ||
+        (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
       continue;
     pb::TableView::Placed& placed = *view.add_spread_copy();
     placed.set_node(node);
@@ -100,33 +102,37 @@ pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& requ
   return view;
 }
 
-pb::RangeView locate_range(Office& office, Shelf& shelf, const pb::Locate& request) {
-  Custodian& custodian = shelf.custodian(request.job());
+pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
+  ReplicaRepairer& repairer = tables.repairer(request.job());
   uint64_t first_part = 0;
   for (uint32_t number = 0; number < request.range(); ++number)
-    first_part += range_of(custodian.subject(), number).parts();
-  return view_range(office, custodian, request.range(), first_part);
+    first_part += range_of(repairer.subject(), number).parts();
+  return view_range(context, repairer, request.range(), first_part);
 }
 
-// Readers ask before the leader knows of a loss, so spares stand in for every source that they can.
-pb::SpreadView locate_spread_copy(Office& office, Shelf& shelf, const pb::Locate& request) {
-  const Custodian::Subject& table = shelf.custodian(request.job()).subject();
+// Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.
+pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
+  const ReplicaRepairer::Subject& table = tables.repairer(request.job()).subject();
   const uint64_t attempt = range_of(table, request.range()).attempt();
-  const World& world = office.roster.world();
-  const JobFiles& files = office.roster.holdings().of_job(request.job());
+  const World& world = context.registry.world();
+  const JobFiles& files = context.registry.file_index().of_job(request.job());
   const auto found = files.attempts.find(attempt);
   if (found == files.attempts.end()) fail(Fault::kMissing, "no node has a file of that range");
 
   pb::SpreadView view;
-  Ids sources = to_ids(found->second.note.lineup());
-  for (const JobFiles::Spare& spare : found->second.spares) {
-    const auto is_beside = [&](NodeId holder) { return world.machine(holder) == world.machine(spare.node); };
-    const auto is_covered = [&](uint64_t source) { return std::ranges::binary_search(spare.covers, source); };
-    if (!world.up(spare.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
+  Ids sources = to_ids(found->second.metadata.source_set());
+  for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
+    const auto is_beside = [&](NodeId holder) {
+      return world.machine(holder) == world.machine(recovery.node);
+    };
+    const auto is_covered = [&](uint64_t source) {
+      return std::ranges::binary_search(recovery.covers, source);
+    };
+    if (!world.up(recovery.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
     if (std::erase_if(sources, is_covered) == 0) continue;
-    pb::TableView::Placed& placed = *view.add_spares();
-    placed.set_node(spare.node);
-    *placed.mutable_name() = file_name(request.job(), pb::KIND_SPARE, attempt, spare.serial);
+    pb::TableView::Placed& placed = *view.add_recovery_files();
+    placed.set_node(recovery.node);
+    *placed.mutable_name() = file_name(request.job(), pb::KIND_RECOVERY, attempt, recovery.serial);
   }
   for (const uint64_t source : sources) {
     if (!world.up(origin_of(source)) || !files.sources.contains(source))

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "leader/shelf.h"
+#include "leader/table_manager.h"
 
 namespace prefixsort {
 
 // What clients are told of tables.
 
-pb::TableList list_tables(Office& office, Shelf& shelf);
-pb::TableView view_table(Office& office, Shelf& shelf, const pb::OpenTable& request);
-pb::RangeView locate_range(Office& office, Shelf& shelf, const pb::Locate& request);
-pb::SpreadView locate_spread_copy(Office& office, Shelf& shelf, const pb::Locate& request);
+pb::TableList list_tables(LeaderContext& context, TableManager& tables);
+pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
+pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request);
+pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 
 }  // namespace prefixsort

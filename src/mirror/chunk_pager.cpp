@@ -32,7 +32,7 @@ std::string folded_lines_of(std::string_view frame) {
 
 }  // namespace
 
-Stretch ChunkPager::stretch_at(uint64_t offset) {
+CopyPage ChunkPager::page_at(uint64_t offset) {
   while (next_frame_ < offset) next_frame_ += read_frame(chunk_, next_frame_).size();
   if (next_frame_ > offset) return {next_frame_};
   const std::string frame = read_frame(chunk_, offset);

@@ -10,7 +10,7 @@ class ChunkPager : public Pager {
  public:
   ChunkPager(File chunk, const TextModel* model) : chunk_(std::move(chunk)), model_(model) {}
 
-  Stretch stretch_at(uint64_t offset) override;
+  CopyPage page_at(uint64_t offset) override;
 
  private:
   File chunk_;

@@ -9,7 +9,7 @@ class Pager {
  public:
   virtual ~Pager() = default;
   // Offsets only grow, and may fall anywhere. Damage to the file throws kCorrupt.
-  virtual Stretch stretch_at(uint64_t offset) = 0;
+  virtual CopyPage page_at(uint64_t offset) = 0;
 };
 
 }  // namespace prefixsort

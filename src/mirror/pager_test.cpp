@@ -14,8 +14,8 @@ using Restore = std::function<std::string(std::string_view page)>;
 uint64_t copy(const File& file, Pager& pager, const Restore& restore, uint64_t stored_bytes = 0) {
   uint64_t sent_bytes = 0;
   for (uint64_t offset = 0, turn = 0; offset < file.size(); ++turn) {
-    const Stretch stretch =
-        stored_bytes > 0 && turn % 3 == 2 ? Stretch{offset + stored_bytes} : pager.stretch_at(offset);
+    const CopyPage stretch =
+        stored_bytes > 0 && turn % 3 == 2 ? CopyPage{offset + stored_bytes} : pager.page_at(offset);
     const uint64_t end = std::min(stretch.end, file.size());
     EXPECT_GT(end, offset);
     if (!stretch.repacked.empty())
@@ -43,7 +43,7 @@ Origins deal(std::string_view lines, size_t count) {
 struct Mirror {
   Mirror(const Origins& origins, uint64_t seed) : exchange(origins, seed), known(origins.size()) {
     exchange.layout.set_unique(seed % 4 == 3);
-    pulled = exchange.pull({exchange.lineup.back()});
+    pulled = exchange.pull({exchange.source_set.back()});
     known.front() = true;
   }
 
@@ -55,8 +55,8 @@ struct Mirror {
     };
     return copy(file(), pager, restore, stored_bytes);
   }
-  void hold_spare() {
-    exchange.sources.front().push_back(std::move(pulled.spare));
+  void hold_recovery() {
+    exchange.sources.front().push_back(std::move(pulled.recovery));
     known.back() = true;
   }
 
@@ -70,7 +70,7 @@ TEST(SegmentPager, RestoresAwkwardKeysByteForByte) {
     SCOPED_TRACE(seed);
     Mirror mirror(awkward_origins(seed), seed);
     mirror.send();
-    mirror.hold_spare();
+    mirror.hold_recovery();
     mirror.send();
   }
 }
@@ -85,7 +85,7 @@ TEST(SegmentPager, SavesBytesByTheModelAndByKeysThatTheTargetHas) {
     EXPECT_LT(without_model, mirror.file().size() * 8 / 10);
     const uint64_t with_model = mirror.send(&model);
     EXPECT_LT(with_model, without_model * 9 / 10);
-    mirror.hold_spare();
+    mirror.hold_recovery();
     EXPECT_LT(mirror.send(&model), with_model * 8 / 10);
     mirror.send(&model, 40 << 10);
   }
@@ -104,7 +104,7 @@ TEST(SegmentPager, LeavesOnlyBlocksWithHugeKeysAsStored) {
 
 TEST(SegmentPager, NeverRestoresWrongBytes) {
   Mirror mirror(deal(generate("urls", 8 << 10), 3), 2);
-  const Stretch stretch = SegmentPager(mirror.file(), mirror.known, nullptr).stretch_at(0);
+  const CopyPage stretch = SegmentPager(mirror.file(), mirror.known, nullptr).page_at(0);
   const std::string stored = mirror.file().read_at(0, stretch.end);
   EXPECT_THROW(restore_blocks(stretch.repacked, nullptr, {}), Error);
   EXPECT_THROW(restore_blocks(stretch.repacked, nullptr, mirror.exchange.sources[1]), Error);
@@ -140,7 +140,7 @@ TEST(ChunkPager, RestoresFramesByteForByteFromFewerBytes) {
   ChunkPager some(reopened(), &model);
   copy(chunk.file(), some, restore, 200'000);
 
-  std::string damaged = ChunkPager(reopened(), &model).stretch_at(0).repacked;
+  std::string damaged = ChunkPager(reopened(), &model).page_at(0).repacked;
   ++damaged[damaged.size() / 2];
   EXPECT_THROW(restore(damaged), Error);
 }

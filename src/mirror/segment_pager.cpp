@@ -19,7 +19,7 @@ SegmentPager::SegmentPager(File segment, std::vector<bool> known, const TextMode
       any_known_(std::ranges::count(known_, true) > 0),
       model_(model) {}
 
-Stretch SegmentPager::stretch_at(uint64_t offset) {
+CopyPage SegmentPager::page_at(uint64_t offset) {
   while (next_block_ < segment_.blocks() && segment_.extent(next_block_).begin < offset) take_block(nullptr);
   if (next_block_ == segment_.blocks()) return {UINT64_MAX};
   if (const uint64_t begin = segment_.extent(next_block_).begin; begin > offset) return {begin};

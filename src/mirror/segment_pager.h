@@ -11,10 +11,10 @@ namespace prefixsort {
 // Repacks a segment's blocks. Its records and index go as stored.
 class SegmentPager : public Pager {
  public:
-  // `known` says, for each position of the lineup, whether the target has that source's keys.
+  // `known` says, for each position of the source set, whether the target has that source's keys.
   SegmentPager(File segment, std::vector<bool> known, const TextModel* model);
 
-  Stretch stretch_at(uint64_t offset) override;
+  CopyPage page_at(uint64_t offset) override;
 
  private:
   // Moves past the next block, and puts its keys on the page if there is one.

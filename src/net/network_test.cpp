@@ -19,7 +19,7 @@ class NetworkTest : public testing::TestWithParam<bool> {
  protected:
   NetworkTest() {
     server->serve([this](const std::shared_ptr<Incoming>& incoming) {
-      if (incoming->body == "hold") return holding.set_value(incoming);
+      if (incoming->body == "hold") return info.set_value(incoming);
       if (incoming->body == "throw") fail(Fault::kMissing, "no such table");
       if (incoming->body == "who") return incoming->answer(std::to_string(incoming->from.incarnation));
       if (incoming->body != "drop") echo(incoming);
@@ -34,8 +34,8 @@ class NetworkTest : public testing::TestWithParam<bool> {
     return error_of(start_call(network, target, "hello"));
   }
 
-  std::promise<std::shared_ptr<Incoming>> holding;
-  std::future<std::shared_ptr<Incoming>> held = holding.get_future();
+  std::promise<std::shared_ptr<Incoming>> info;
+  std::future<std::shared_ptr<Incoming>> held = info.get_future();
   std::unique_ptr<Network> server = std::make_unique<Network>(test_options(1, GetParam()));
   std::unique_ptr<Network> caller;
 };

@@ -19,7 +19,7 @@ class SendWindow {
 
   uint64_t bytes() const { return bytes_; }
   // What one connection's peer has acknowledged since the last time.
-  void note(const Delivery& delivery, int64_t now_ms);
+  void metadata(const Delivery& delivery, int64_t now_ms);
 
  private:
   uint64_t bytes_ = 64 << 10;

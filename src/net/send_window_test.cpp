@@ -15,7 +15,7 @@ struct Sender {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms; now_ms += kStepMs) {
       const uint64_t turn_ms = std::max(round_trip_ms, kStepMs);
       const uint64_t bytes = std::min(link_bytes_per_ms * kStepMs, window.bytes() * kStepMs / turn_ms);
-      window.note({bytes, window.bytes() * kStepMs, round_trip_ms}, now_ms);
+      window.metadata({bytes, window.bytes() * kStepMs, round_trip_ms}, now_ms);
     }
   }
 
@@ -41,7 +41,7 @@ TEST(SendWindow, FillsALongPath) {
 TEST(SendWindow, ABurstIsNotTakenForTheLinksSpeed) {
   SendWindow window;
   const uint64_t before = window.bytes();
-  window.note({.bytes = 128 << 10}, 0);
+  window.metadata({.bytes = 128 << 10}, 0);
   EXPECT_EQ(window.bytes(), before);
 }
 
@@ -50,7 +50,7 @@ TEST(SendWindow, OutlastsAnIdleSpell) {
   sender.run(12'500, 3000);
   const uint64_t before = sender.window.bytes();
   for (int64_t second = 1; second < 100; ++second)
-    sender.window.note({.bytes = 2000}, sender.now_ms + (1000 * second));
+    sender.window.metadata({.bytes = 2000}, sender.now_ms + (1000 * second));
   EXPECT_GE(sender.window.bytes(), before);
 }
 

@@ -97,7 +97,7 @@ void Throttle::follow(int socket, Flight& flight, int64_t now_ms) {
       left_bytes * static_cast<uint64_t>(std::min(now_ms - looked_ms_, 2 * kLookEveryMs));
   if (left_bytes < flight.bytes) {
     flight.delivery.bytes = flight.bytes - left_bytes;
-    if (!overtaken) window_.note(flight.delivery, now_ms);
+    if (!overtaken) window_.metadata(flight.delivery, now_ms);
     flight.timed_bytes -= std::min(flight.timed_bytes, flight.delivery.bytes);
     flight.delivery.waited_byte_ms = 0;
     moved_ms_ = flight.moved_ms = now_ms;

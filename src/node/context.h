@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/clock.h"
-#include "base/tape.h"
+#include "base/spill_buffer.h"
 #include "catalog/cluster_watch.h"
 #include "exchange/segment_writer.h"
 #include "mirror/pace.h"
@@ -43,8 +43,8 @@ struct NodeContext {
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};
-  TapeBudget tapes;
-  Effort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4};
+  SpillBudget buffers;
+  CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
   CallWindow window{network, limits.open_calls};

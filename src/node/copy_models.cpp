@@ -30,7 +30,7 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& n
   const std::unique_lock memory(sort_memory_, std::try_to_lock);
   auto known = find(name);
   if (!memory.owns_lock()) return known;
-  const std::vector<pb::Holding> held = store_.holdings(name.job(), name.kind());
+  const std::vector<pb::FileInfo> held = store_.infos(name.job(), name.kind());
   uint64_t held_bytes = 0;
   std::vector<pb::FileName> sampled;
   for (size_t at = 0; at < held.size(); ++at) {

@@ -1,19 +1,19 @@
 #include "node/copy_repacker.h"
 
 #include "base/log.h"
-#include "exchange/spare.h"
+#include "exchange/recovery_file.h"
 #include "mirror/chunk_pager.h"
 #include "mirror/segment_pager.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
 
-std::optional<Stretch> CopyRepacker::stretch_at(uint64_t upload, uint64_t offset) {
+std::optional<CopyPage> CopyRepacker::page_at(uint64_t upload, uint64_t offset) {
   // A turn is kept while stored bytes lead up to the next block.
   has_turn_ = tries_left_ > 0 && (has_turn_ || node_.copy_pace.take_turn());
   if (has_turn_ && !pager_) open(upload);
   if (!has_turn_ || !pager_) return std::nullopt;
-  Stretch stretch = pager_->stretch_at(offset);
+  CopyPage stretch = pager_->page_at(offset);
   if (stretch.repacked.empty()) return stretch;
   has_turn_ = false;
   if (stretch.repacked.size() >= stretch.end - offset) {
@@ -36,7 +36,7 @@ void CopyRepacker::open(uint64_t upload) {
   pb::OpenCopy& open = *request.mutable_open_copy();
   open.set_upload(upload);
   *open.mutable_name() = name;
-  *open.mutable_lineup() = node_.store.holding(name).segment().lineup();
+  *open.mutable_source_set() = node_.store.info(name).segment().source_set();
   open.set_model_id(trained_->id);
   pb::CopyTerms terms = offer(request);
   if (terms.needs_model()) {
@@ -53,7 +53,7 @@ void CopyRepacker::open(uint64_t upload) {
     pager_ = std::make_unique<ChunkPager>(node_.store.open(name), model);
   } else {
     pager_ = std::make_unique<SegmentPager>(
-        node_.store.open(name), positions_of(to_ids(open.lineup()), to_ids(terms.known())), model);
+        node_.store.open(name), positions_of(to_ids(open.source_set()), to_ids(terms.known())), model);
   }
 }
 

@@ -11,7 +11,7 @@ class CopyRepacker : public Repacker {
   CopyRepacker(NodeContext& node, const pb::CopyFile& command, Charge charge, std::function<void()> check)
       : node_(node), command_(command), charge_(charge), check_(std::move(check)) {}
 
-  std::optional<Stretch> stretch_at(uint64_t upload, uint64_t offset) override;
+  std::optional<CopyPage> page_at(uint64_t upload, uint64_t offset) override;
   void note_sent(uint64_t bytes, int64_t waited_us) override;
   void note_refusal() override { tries_left_ = 0; }
 

@@ -15,12 +15,12 @@ void ModelShare::follow(double idle_share) {
 }
 
 // Every range needs every origin, so one with a queue holds up the whole cluster, whatever its cores do.
-bool Effort::has_queue() const {
+bool CompressionEffort::has_queue() const {
   constexpr int64_t kLongWaitMs = 250;
   return last_wait_ms_ > kLongWaitMs;
 }
 
-bool Effort::take_turn(int64_t now_ms, Fallback fallback) {
+bool CompressionEffort::take_turn(int64_t now_ms, Fallback fallback) {
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
   if (has_queue()) return false;
@@ -32,7 +32,7 @@ bool Effort::take_turn(int64_t now_ms, Fallback fallback) {
   return true;
 }
 
-void Effort::adjust(int64_t now_ms) {
+void CompressionEffort::adjust(int64_t now_ms) {
   const CoreTicks before = std::exchange(ticks_, core_ticks());
   const int64_t passed_ms = now_ms - std::exchange(read_ms_, now_ms);
   const uint64_t cpu_before_ms = std::exchange(cpu_ms_, process_cpu_ms());

@@ -30,12 +30,12 @@ class ModelShare {
   double busy_periods_ = 0;  // in a row
 };
 
-// Decides which replies and spares get the text model, which saves a third of the bytes and costs the most
-// CPU. While the link is the limit, cores idle and all get it. When the cores are the limit, just enough get
-// a cheaper code to keep the link full. Thread-safe.
-class Effort {
+// Decides which replies and recovery files get the text model, which saves a third of the bytes and costs the
+// most CPU. While the link is the limit, cores idle and all get it. When the cores are the limit, just enough
+// get a cheaper code to keep the link full. Thread-safe.
+class CompressionEffort {
  public:
-  explicit Effort(int64_t period_ms) : period_ms_(period_ms) {}
+  explicit CompressionEffort(int64_t period_ms) : period_ms_(period_ms) {}
 
   // Whether the next one should be packed as small as it can be.
   bool take_turn(int64_t now_ms, Fallback fallback = Fallback::kZstd);

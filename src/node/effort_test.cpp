@@ -5,8 +5,8 @@
 namespace prefixsort {
 namespace {
 
-TEST(Effort, ALongQueueGetsNoTextModelUntilItIsGone) {
-  Effort effort(1000);
+TEST(CompressionEffort, ALongQueueGetsNoTextModelUntilItIsGone) {
+  CompressionEffort effort(1000);
   EXPECT_TRUE(effort.take_turn(1));
   effort.note_wait(3000);
   for (int reply = 0; reply < 20; ++reply) EXPECT_FALSE(effort.take_turn(2));
@@ -14,8 +14,8 @@ TEST(Effort, ALongQueueGetsNoTextModelUntilItIsGone) {
   EXPECT_TRUE(effort.take_turn(3));
 }
 
-TEST(Effort, OnlyAQueueStopsAModelThatIsAboutAsFastAsZstd) {
-  Effort effort(1000);
+TEST(CompressionEffort, OnlyAQueueStopsAModelThatIsAboutAsFastAsZstd) {
+  CompressionEffort effort(1000);
   EXPECT_FALSE(effort.take_turn(1, Fallback::kChain));
   EXPECT_TRUE(effort.take_turn(1, Fallback::kHardlyFaster));
   effort.note_wait(3000);

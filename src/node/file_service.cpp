@@ -56,15 +56,15 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
     node.store.publish(draft.path(), request.name());
   }
   pb::Receipt receipt = node.receipt(request.name());
-  receipt.mutable_holding()->clear_segment();
-  receipt.mutable_holding()->clear_covers();
+  receipt.mutable_info()->clear_segment();
+  receipt.mutable_info()->clear_covers();
   return receipt;
 }
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
   const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
-  const pb::Holding holding = node.store.holding(command.name());
+  const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
   std::optional<Liveness> target;
   if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
@@ -76,7 +76,7 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
   try {
     pb::Receipt receipt =
         send_file(node.network, file, command.target(), command.name(), charge, check, nullptr, &repacker);
-    *receipt.mutable_holding() = holding;
+    *receipt.mutable_info() = info;
     return receipt;
   } catch (const Error& error) {
     // The target checks what it gets, so the damage may be here.
@@ -89,7 +89,7 @@ void check_stored_file(NodeContext& node, const pb::FileName& name) {
   node.store.guard(name, [&] {
     if (name.kind() == pb::KIND_SOURCE) {
       for (const auto& run : node.store.open_runs(name)) run->check();
-      if (!node.store.holding(name).source().durable()) return;
+      if (!node.store.info(name).source().durable()) return;
     }
     check_file(node.store.open(name), name.kind());
   });

@@ -25,10 +25,11 @@ void GatheredRanges::forget_all_but(std::span<const uint64_t> jobs) {
   std::erase_if(ranges_, [&](const auto& entry) { return std::ranges::count(jobs, entry.first.job) == 0; });
 }
 
-GatheredSlices::GatheredSlices(std::unique_ptr<GatheredRange> gathered, const Ids& lineup, SliceChannel& rest)
+GatheredSlices::GatheredSlices(std::unique_ptr<GatheredRange> gathered, const Ids& source_set,
+                               SliceChannel& rest)
     : gathered_(std::move(gathered)), rest_(rest) {
-  for (size_t position = 0; gathered_ && position < lineup.size(); ++position) {
-    const auto found = gathered_->slices.find(lineup[position]);
+  for (size_t position = 0; gathered_ && position < source_set.size(); ++position) {
+    const auto found = gathered_->slices.find(source_set[position]);
     if (found != gathered_->slices.end()) packets_.try_emplace(position, found->second);
   }
 }
@@ -45,7 +46,7 @@ SliceChannel::Answer GatheredSlices::next() {
   if (asked_.empty()) return rest_.next();
   Answer answer{asked_.front()};
   asked_.pop_front();
-  Tape::Reader& packets = packets_.at(answer.position);
+  SpillBuffer::Reader& packets = packets_.at(answer.position);
   if (packets.more()) answer.reply.set_packet(std::string(packets.fields().sized()));
   answer.reply.set_whole(true);
   answer.reply.set_more(packets.more());

@@ -14,11 +14,11 @@ namespace prefixsort {
 // Slices that came whole ahead of their range, as the packets in which they came. They are on disk, but are
 // no copy that anything counts on.
 struct GatheredRange {
-  explicit GatheredRange(const TapeBudget& usual) : budget{0, usual.chunk_bytes, usual.folder} {}
+  explicit GatheredRange(const SpillBudget& usual) : budget{0, usual.chunk_bytes, usual.folder} {}
 
-  TapeBudget budget;
+  SpillBudget budget;
   Scratch scratch{budget};
-  std::map<uint64_t, Tape> slices;  // by source
+  std::map<uint64_t, SpillBuffer> slices;  // by source
 };
 
 // Thread-safe.
@@ -44,7 +44,7 @@ class GatheredRanges {
 // Answers for the slices that were gathered, if any, and passes the other requests on.
 class GatheredSlices : public SliceChannel {
  public:
-  GatheredSlices(std::unique_ptr<GatheredRange> gathered, const Ids& lineup, SliceChannel& rest);
+  GatheredSlices(std::unique_ptr<GatheredRange> gathered, const Ids& source_set, SliceChannel& rest);
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
@@ -52,7 +52,7 @@ class GatheredSlices : public SliceChannel {
  private:
   std::unique_ptr<GatheredRange> gathered_;
   SliceChannel& rest_;
-  std::map<size_t, Tape::Reader> packets_;  // by position
+  std::map<size_t, SpillBuffer::Reader> packets_;  // by position
   std::deque<size_t> asked_;
 };
 

@@ -12,7 +12,7 @@ void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& comman
   task.check();
   const GatheredRanges::Name name{job, command.plan_epoch(), command.range()};
   std::unique_ptr<GatheredRange> gathered = node.gathered.take(name);
-  if (!gathered) gathered = std::make_unique<GatheredRange>(node.tapes);
+  if (!gathered) gathered = std::make_unique<GatheredRange>(node.buffers);
   Ids sources = to_ids(command.sources());
   std::erase_if(sources, [&](uint64_t source) {
     return origin_of(source) == node.self.node || gathered->slices.contains(source);
@@ -21,20 +21,22 @@ void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& comman
   opening.set_range(command.range());
   opening.set_plan_epoch(command.plan_epoch());
   opening.set_past_bound(true);
-  Purse purse(unlimited_funds(), sources.size());
+  AttemptBudget budget(unlimited_funds(), sources.size());
   pb::RangeOutcome unheeded;
-  RemoteSlices channel(node, task, job, sources, opening, {purse, unheeded, node.limits.fast_packet_bytes});
+  RemoteSlices channel(node, task, job, sources, opening, {budget, unheeded, node.limits.fast_packet_bytes});
 
   SliceStep step{.positions = std::vector<size_t>(sources.size())};
   std::iota(step.positions.begin(), step.positions.end(), 0);
   std::shuffle(step.positions.begin(), step.positions.end(), std::mt19937_64(command.range()));
-  step.take = [](size_t, const Tape&) { fail(Fault::kCorrupt, "an origin sent heads for whole keys"); };
-  step.take_whole = [&](size_t at, const Tape& reply) {
-    Tape& kept = gathered->slices.try_emplace(sources[at], gathered->scratch).first->second;
-    for (Tape::Reader packets(reply); packets.more();) kept.add_text(packets.fields().sized());
+  step.take = [](size_t, const SpillBuffer&) {
+    fail(Fault::kCorrupt, "an origin sent heads for whole keys");
+  };
+  step.take_whole = [&](size_t at, const SpillBuffer& reply) {
+    SpillBuffer& kept = gathered->slices.try_emplace(sources[at], gathered->scratch).first->second;
+    for (SpillBuffer::Reader packets(reply); packets.more();) kept.add_text(packets.fields().sized());
     kept.seal();
   };
-  Scratch scratch(node.tapes);
+  Scratch scratch(node.buffers);
   run_step(channel, scratch, step);
   task.check();
   node.gathered.put(name, std::move(gathered));

@@ -11,7 +11,8 @@
 namespace prefixsort {
 
 // How a node's one memory budget is shared out. All jobs share each part: one sort runs at a time, and
-// all tapes draw on one pool. The rest is for code, codecs, models, connections and packets in flight.
+// all spill buffers draw on one pool. The rest is for code, codecs, models, connections and packets in
+// flight.
 struct Limits {
   explicit Limits(const ClusterFile& cluster)
       : threads(cluster.threads),
@@ -20,7 +21,7 @@ struct Limits {
     const uint64_t shared_bytes = cluster.memory_bytes - kFixedBytes;
     const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();
     sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
-    tape_bytes = shared_bytes / 4;
+    spill_bytes = shared_bytes / 4;
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
     training_bytes = std::min<uint64_t>(shared_bytes / 64, 5 << 20);
     sample_bytes = std::max<uint64_t>(5 << 20, shared_bytes / 32);
@@ -46,7 +47,7 @@ struct Limits {
   unsigned serving_threads;
   size_t copy_models;  // of other nodes
   uint64_t sort_bytes;
-  uint64_t tape_bytes;
+  uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input
   uint64_t training_bytes;  // training takes about ten times this
   uint64_t sample_bytes;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/workers.h"
+#include "node/command_log.h"
 #include "node/membership.h"
-#include "node/orders.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
 
@@ -34,7 +34,7 @@ class Node {
   Catalog catalog_;
   Membership membership_{context_, catalog_};
   SliceServer slices_{context_};
-  Orders orders_{context_.self};
+  CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back

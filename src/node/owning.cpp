@@ -10,18 +10,18 @@
 namespace prefixsort {
 namespace {
 
-Ids sources_on_this_machine(const NodeContext& node, const Ids& lineup) {
+Ids sources_on_this_machine(const NodeContext& node, const Ids& source_set) {
   const auto cluster = node.cluster.get();
   Ids found;
-  for (const uint64_t source : lineup) {
+  for (const uint64_t source : source_set) {
     if (cluster->nodes.at(origin_of(source)).machine == cluster->nodes[node.self.node].machine)
       found.push_back(source);
   }
   return found;
 }
 
-// In a job with a model, a spare goes as it is written only when the cores are short.
-Codec spare_codec(const Packing& packing) {
+// In a job with a model, a recovery file goes as it is written only when the cores are short.
+Codec recovery_codec(const Packing& packing) {
   if (packing.fast_network) return Codec::kFast;
   return packing.tails ? Codec::kLight : Codec::kSmall;
 }
@@ -37,53 +37,54 @@ void let_earlier_ranges_start(uint64_t bytes_ahead, unsigned threads) {
 
 // Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
-               Purse& purse, pb::RangeOutcome& outcome) {
+               AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
   const Packing& packing = loaded->plan.packing;
   if (!packing.whole_keys) let_earlier_ranges_start(command.bytes_ahead(), node.limits.threads);
   const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
-  const Ids lineup = to_ids(command.lineup());
+  const Ids source_set = to_ids(command.source_set());
   pb::SliceRequest opening;
   opening.set_range(command.range());
   opening.set_plan_epoch(epoch);
 
   const Draft segment(node.store.draft_path());
-  const Draft spare(node.store.draft_path());
+  const Draft recovery(node.store.draft_path());
   std::optional<pb::Parcel> parcel;
   {
-    RemoteSlices channel(node, task, job, lineup, opening,
-                         {purse, outcome, node.limits.packet_bytes_for(packing), !command.funds().race()});
-    GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), lineup, channel);
-    RangePull pull(slices, node.tapes, packing, lineup.size(), command.attempt());
+    RemoteSlices channel(node, task, job, source_set, opening,
+                         {budget, outcome, node.limits.packet_bytes_for(packing), !command.funds().race()});
+    GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), source_set, channel);
+    RangePull pull(slices, node.buffers, packing, source_set.size(), command.attempt());
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();
-    std::optional<SpareWriter> spare_writer;
-    if (command.has_spare_target()) {
-      spare_writer.emplace(File::create(spare.path()), lineup, sources_on_this_machine(node, lineup),
-                           spare_codec(packing));
+    std::optional<RecoveryWriter> recovery_writer;
+    if (command.has_recovery_target()) {
+      recovery_writer.emplace(File::create(recovery.path()), source_set,
+                              sources_on_this_machine(node, source_set), recovery_codec(packing));
     }
-    SegmentWriter writer(File::create(segment.path()), {.bounds = bounds,
-                                                        .layout = command.layout(),
-                                                        .codec = segment_codec(packing),
-                                                        .spare = spare_writer ? &*spare_writer : nullptr,
-                                                        .turns = &node.long_key_turns,
-                                                        .check = [&] { task.check(); }});
-    pull.weave(writer);
-    pb::SegmentNote note;
-    note.set_range(command.range());
-    *note.mutable_lineup() = command.lineup();
-    *note.mutable_input() = command.input();
-    note.set_sort_bytes(purse.spending().sort_bytes());
-    note.set_tie_rounds(pull.tie_rounds());
-    writer.finish(note);
+    SegmentWriter writer(File::create(segment.path()),
+                         {.bounds = bounds,
+                          .layout = command.layout(),
+                          .codec = segment_codec(packing),
+                          .recovery = recovery_writer ? &*recovery_writer : nullptr,
+                          .turns = &node.long_key_turns,
+                          .check = [&] { task.check(); }});
+    pull.merge(writer);
+    pb::SegmentMetadata metadata;
+    metadata.set_range(command.range());
+    *metadata.mutable_source_set() = command.source_set();
+    *metadata.mutable_input() = command.input();
+    metadata.set_sort_bytes(budget.spending().sort_bytes());
+    metadata.set_tie_rounds(pull.tie_rounds());
+    writer.finish(metadata);
     if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.fallback()))
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "
         "{} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
-        channel.longest_hold().origin, channel.longest_hold().ms, pull.whole_slices(), lineup.size(),
+        channel.longest_hold().origin, channel.longest_hold().ms, pull.whole_slices(), source_set.size(),
         packing.fold_cdx ? "; CDX lines were folded" : "");
     for (const NodeId origin : outcome.troubled()) {
       log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
@@ -92,14 +93,15 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
   }
 
   try {
-    if (command.has_spare_target()) {
-      *outcome.add_receipts() = send_spare(node, spare, command.attempt(), command.spare_target(), job, purse,
-                                           task, parcel ? &*parcel : nullptr);
+    if (command.has_recovery_target()) {
+      *outcome.add_receipts() = send_recovery(node, recovery, command.attempt(), command.recovery_target(),
+                                              job, budget, task, parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
-    // The segment is worth keeping: the leader will see that it lacks a spare, and name another holder.
-    log("spare_not_sent", "{}", error.what());
-    if (error.fault() != Fault::kCancelled) outcome.add_troubled(command.spare_target());
+    // The segment is worth keeping: the leader will see that it lacks a recovery file, and name another
+    // holder.
+    log("recovery_file_not_sent", "{}", error.what());
+    if (error.fault() != Fault::kCancelled) outcome.add_troubled(command.recovery_target());
   }
   task.check();
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
@@ -112,20 +114,20 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
                            const Task& task) {
   pb::RangeOutcome outcome;
-  Purse purse(command.funds(), to_ids(command.lineup()).size());
+  AttemptBudget budget(command.funds(), to_ids(command.source_set()).size());
   bool lacks_plan = false;
   try {
     task.check();
     lacks_plan = true;
     node.plan(job, epoch);
     lacks_plan = false;
-    own_range(node, job, epoch, command, task, purse, outcome);
+    own_range(node, job, epoch, command, task, budget, outcome);
   } catch (const std::exception& error) {
     const auto* ours = dynamic_cast<const Error*>(&error);
     outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
     outcome.set_fault(static_cast<uint32_t>(ours != nullptr ? ours->fault() : Fault::kFailed));
   }
-  *outcome.mutable_spending() = purse.spending();
+  *outcome.mutable_spending() = budget.spending();
   outcome.mutable_spending()->set_lacked_plan(lacks_plan);
   return outcome;
 }

@@ -4,7 +4,7 @@
 
 namespace prefixsort {
 
-// Pulls a range from its origins, stores it as a segment, and sends the spare to its holder.
+// Pulls a range from its origins, stores it as a segment, and sends the recovery file to its holder.
 // A failure is in the outcome, with what it cost.
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
                            const Task& task);

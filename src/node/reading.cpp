@@ -42,7 +42,7 @@ std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
 }
 
 pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
-  if (request.first() >= node.store.holding(request.name()).segment().parts()) {
+  if (request.first() >= node.store.info(request.name()).segment().parts()) {
     fail(Fault::kUsage, "the segment has no part {}", request.first());
   }
   return node.store.guard(request.name(), [&] {
@@ -52,8 +52,8 @@ pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
 
 pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   const pb::FileName& name = request.name();
-  if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_SPARE)
-    fail(Fault::kUsage, "only sources and spares are read by key");
+  if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY)
+    fail(Fault::kUsage, "only sources and recovery files are read by key");
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.guard(name, [&] {

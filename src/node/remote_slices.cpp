@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "exchange/ledger.h"
+#include "exchange/slice_budget.h"
 
 namespace prefixsort {
 namespace {
@@ -13,25 +13,25 @@ constexpr uint64_t kAskedBytes = 16 << 10;
 
 }  // namespace
 
-RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup,
-                           pb::SliceRequest opening, Books books, Counter copy_counter)
+RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids source_set,
+                           pb::SliceRequest opening, Accounting books, Counter copy_counter)
     : node_(node),
       task_(task),
       job_(job),
-      lineup_(std::move(lineup)),
+      source_set_(std::move(source_set)),
       opening_(std::move(opening)),
-      purse_(books.purse),
+      budget_(books.budget),
       outcome_(books.outcome),
       longest_reply_bytes_(longest_piece_bytes(books.packet_bytes)),
       copy_counter_(copy_counter),
       patient_(books.patient),
-      origins_(lineup_.size()),
+      origins_(source_set_.size()),
       calls_(node.network, [this] { check(); }) {}
 
 RemoteSlices::~RemoteSlices() {
   for (const auto& [position, turn] : turns_) {
     if (!turn.ticket) continue;
-    purse_.settle(*turn.ticket, call_cost_bytes(turn.need.request_bytes + worst_reply_bytes(turn)));
+    budget_.settle(*turn.ticket, call_cost_bytes(turn.need.request_bytes + worst_reply_bytes(turn)));
   }
   for (size_t position = 0; position < origins_.size(); ++position) close(position);
 }
@@ -44,10 +44,10 @@ void RemoteSlices::close(size_t position) {
   request.mutable_slice()->set_session(first_session_ + position);
   node_.network.call(peer(position), request.SerializeAsString(), {{job_, origin.counter}, 10'000},
                      [](const Reply&) {});
-  if (!local(position)) purse_.count(origin.counter, call_cost_bytes(0));
+  if (!local(position)) budget_.count(origin.counter, call_cost_bytes(0));
 }
 
-uint64_t RemoteSlices::worst_reply_bytes(const Turn& turn) const {
+uint64_t RemoteSlices::worst_reply_bytes(const Request& turn) const {
   const uint64_t most_bytes = turn.request.most_bytes();
   return most_bytes == 0 ? longest_reply_bytes_ : std::min(most_bytes, longest_reply_bytes_);
 }
@@ -56,25 +56,25 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   Origin& origin = origins_[position];
   if (origin.turns == 0) {
     request.MergeFrom(opening_);
-    request.set_source(lineup_[position]);
+    request.set_source(source_set_[position]);
   }
   request.set_session(first_session_ + position);
   request.set_turn(origin.turns++);
   const bool copies = counter == Counter::kReplication;
   const bool round = request.step() == pb::SliceRequest::MORE;
-  Turn& turn = turns_[position] = {std::move(request), copies};
+  Request& turn = turns_[position] = {std::move(request), copies};
   turn.need = {.counter = copies ? copy_counter_ : counter,
                .repeat = origin.reopened && !copies,
                .fee_bytes = round ? round_cost_bytes(origin.rounds++) : 0};
   if (!call(position, turn)) held_.push_back(position);
 }
 
-bool RemoteSlices::call(size_t position, Turn& turn) {
+bool RemoteSlices::call(size_t position, Request& turn) {
   Origin& origin = origins_[position];
   turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong();
   turn.need.most_reply_bytes = origin.fragile ? kPieceBytes : 0;
   if (!local(position)) {
-    turn.ticket = purse_.draw(turn.need);
+    turn.ticket = budget_.draw(turn.need);
     if (!turn.ticket) return false;
     turn.need.fee_bytes = 0;
     turn.request.set_most_bytes(static_cast<uint32_t>(turn.ticket->most_reply_bytes));
@@ -98,7 +98,7 @@ void RemoteSlices::call_held() {
   const int64_t now_ms = steady_ms();
   bool resting = false;
   std::erase_if(held_, [&](size_t position) {
-    Turn& turn = turns_.at(position);
+    Request& turn = turns_.at(position);
     resting = resting || turn.due_ms > now_ms;
     return turn.due_ms <= now_ms && call(position, turn);
   });
@@ -107,7 +107,7 @@ void RemoteSlices::call_held() {
 
 // Giving up would cost the job all that the other origins have sent, so the leader is asked first.
 void RemoteSlices::ask_for_funds() {
-  if (!purse_.may_ask_for_more()) give_up_unpaid();
+  if (!budget_.may_ask_for_more()) give_up_unpaid();
   asked_ms_ = steady_ms();
   pb::Request request;
   request.set_ask_funds(kAskedBytes);
@@ -117,10 +117,10 @@ void RemoteSlices::ask_for_funds() {
 void RemoteSlices::take_funds(const Reply& reply) {
   const uint64_t call_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
   if (reply.error) {
-    purse_.count(Counter::kSort, call_bytes);
+    budget_.count(Counter::kSort, call_bytes);
     give_up_unpaid();
   }
-  purse_.add(kAskedBytes - std::min(kAskedBytes, call_bytes));
+  budget_.add(kAskedBytes - std::min(kAskedBytes, call_bytes));
   // The wait was not the origins' doing.
   for (auto& [position, turn] : turns_) turn.failing_since_ms += steady_ms() - asked_ms_;
 }
@@ -159,19 +159,19 @@ void RemoteSlices::give_up(size_t position, const Error& error) {
   throw Error(error);
 }
 
-bool RemoteSlices::outlasts_patience(const Turn& turn) const {
+bool RemoteSlices::outlasts_patience(const Request& turn) const {
   return turn.failures > 0 &&
          turn.failed_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
 }
 
 // Giving up throws away what all other origins have sent, and gains nothing while no owner is idle.
-bool RemoteSlices::may_wait_on(size_t position, const Turn& turn) {
+bool RemoteSlices::may_wait_on(size_t position, const Request& turn) {
   if (!patient_ || turn.failed_ms - turn.failing_since_ms > kLongestCutMs) return false;
   if (cut_reported_) return true;
   // For this call, and the leader's to the origin.
   constexpr uint64_t kFeeBytes = 2 * (kHandshakeBytes + call_cost_bytes(100));
-  if (!purse_.draw({.fee_bytes = kFeeBytes})) return false;
-  purse_.count(Counter::kSort, kFeeBytes);
+  if (!budget_.draw({.fee_bytes = kFeeBytes})) return false;
+  budget_.count(Counter::kSort, kFeeBytes);
   pb::Request request;
   request.set_cut_from(peer(position));
   calls_.start(cut_tag(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
@@ -186,12 +186,12 @@ void RemoteSlices::stop_waiting() {
 }
 
 void RemoteSlices::take_failure(size_t position, const Reply& reply) {
-  Turn& turn = turns_.at(position);
+  Request& turn = turns_.at(position);
   // A request that never left has cost nothing, and goes again as if for the first time.
   const bool lost = reply.outage != Outage::kNone && reply.request_wire_bytes > 0;
-  if (const std::optional<Purse::Ticket> ticket = std::exchange(turn.ticket, std::nullopt)) {
+  if (const std::optional<AttemptBudget::Ticket> ticket = std::exchange(turn.ticket, std::nullopt)) {
     const uint64_t reply_bytes = lost ? call_cost_bytes(worst_reply_bytes(turn)) : reply.reply_wire_bytes;
-    purse_.settle(*ticket, reply.request_wire_bytes + reply_bytes);
+    budget_.settle(*ticket, reply.request_wire_bytes + reply_bytes);
     if (lost && !turn.need.repeat) turn.guess = {ticket->counter, worst_reply_bytes(turn)};
   }
   const Error error = reply.error.value_or(Error(Fault::kFailed, ""));
@@ -207,7 +207,7 @@ void RemoteSlices::take_failure(size_t position, const Reply& reply) {
   if (lost) {
     turn.need.repeat = true;
     turn.need.fee_bytes = kHandshakeBytes;  // whichever call opens the next connection
-    purse_.count(Counter::kSort, kHandshakeBytes);
+    budget_.count(Counter::kSort, kHandshakeBytes);
     origins_[position].fragile |= reply.outage == Outage::kBreak;
   }
   held_.push_back(position);
@@ -215,9 +215,9 @@ void RemoteSlices::take_failure(size_t position, const Reply& reply) {
 
 std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, const Reply& reply) {
   Origin& origin = origins_[position];
-  Turn& turn = turns_.at(position);
-  if (const std::optional<Purse::Ticket> ticket = std::exchange(turn.ticket, std::nullopt))
-    purse_.settle(*ticket, reply.request_wire_bytes + reply.reply_wire_bytes);
+  Request& turn = turns_.at(position);
+  if (const std::optional<AttemptBudget::Ticket> ticket = std::exchange(turn.ticket, std::nullopt))
+    budget_.settle(*ticket, reply.request_wire_bytes + reply.reply_wire_bytes);
   if (std::exchange(last_position_, position) != position) last_change_ms_ = steady_ms();
   Answer answer{position, parse<pb::SliceReply>(reply.body)};
   pb::SliceReply& piece = answer.reply;
@@ -230,7 +230,7 @@ std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, co
     // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
     const bool anew = !piece.again() && turn.request.turn() == 0;
     const uint64_t lost_bytes = anew ? guess->second : piece.packet().size() + piece.bytes_left();
-    purse_.uncount(guess->first, guess->second - std::min(guess->second, lost_bytes));
+    budget_.uncount(guess->first, guess->second - std::min(guess->second, lost_bytes));
     origin.reopened |= anew && !piece.whole();
   }
   if (piece.bytes_left() > 0 || !turn.packet.empty()) {
@@ -241,7 +241,7 @@ std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, co
       rest.set_turn(turn.request.turn());
       rest.set_from_byte(static_cast<uint32_t>(turn.packet.size()));
       turn.request = std::move(rest);
-      // A ledger pays for one call a packet.
+      // A budget pays for one call a packet.
       if (origin.fragile && !turn.need.repeat && !turn.copies) turn.need.fee_bytes = call_cost_bytes(0);
       held_.push_back(position);
       return std::nullopt;
@@ -258,7 +258,7 @@ void RemoteSlices::check() {
   task_.check();
   node_.window.pump();
   for (const NodeId abandoned : task_.abandoned_peers()) {
-    for (size_t at = 0; at < lineup_.size(); ++at) {
+    for (size_t at = 0; at < source_set_.size(); ++at) {
       if (peer(at) == abandoned && !origins_[at].finished) task_.check(abandoned);
     }
   }

@@ -2,20 +2,20 @@
 
 #include <map>
 
-#include "exchange/purse.h"
+#include "exchange/attempt_budget.h"
 #include "exchange/slice_channel.h"
 #include "node/context.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
 
-// The channel to a lineup's origins over the network. A call whose connection fails is made again, as far as
-// the purse can pay, while the calls to the other origins go on.
+// The channel to a source set's origins over the network. A call whose connection fails is made again, as far
+// as the budget can pay, while the calls to the other origins go on.
 class RemoteSlices : public SliceChannel {
  public:
   // These outlive the channel, which settles with them as it ends.
-  struct Books {
-    Purse& purse;
+  struct Accounting {
+    AttemptBudget& budget;
     pb::RangeOutcome& outcome;  // gets the origins whose connections failed, and the one that ended the pull
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
     bool patient = false;       // it sits out a long cut, if the leader can spare it
@@ -23,8 +23,8 @@ class RemoteSlices : public SliceChannel {
 
   // `opening` has the fields of the first request that are the same for all origins.
   // `copy_counter` pays for the steps that only copy keys: in a rebuild they are not replication.
-  RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids lineup, pb::SliceRequest opening,
-               Books books, Counter copy_counter = Counter::kReplication);
+  RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids source_set, pb::SliceRequest opening,
+               Accounting books, Counter copy_counter = Counter::kReplication);
   ~RemoteSlices() override;  // closes the sessions that are still open, and settles their calls
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
@@ -44,15 +44,15 @@ class RemoteSlices : public SliceChannel {
     Counter counter = Counter::kSort;  // of its latest step
     bool open = false;                 // it may have a session
     bool finished = false;
-    bool reopened = false;  // so its ledger may have been spent before
+    bool reopened = false;  // so its budget may have been spent before
     bool fragile = false;   // its connection has broken, so packets come in pieces
   };
   // One request, until all of its reply is here.
-  struct Turn {
+  struct Request {
     pb::SliceRequest request;
     bool copies = false;
-    Purse::Need need;
-    std::optional<Purse::Ticket> ticket;  // while a call is open
+    AttemptBudget::Need need;
+    std::optional<AttemptBudget::Ticket> ticket;  // while a call is open
     std::string packet;
     // The reply to the first call is counted at its worst if it was lost, until its size is known.
     std::optional<std::pair<Counter, uint64_t>> guess;
@@ -63,18 +63,18 @@ class RemoteSlices : public SliceChannel {
     std::optional<Error> error;
   };
 
-  NodeId peer(size_t position) const { return origin_of(lineup_[position]); }
-  size_t funds_tag() const { return lineup_.size(); }
-  size_t cut_tag() const { return lineup_.size() + 1; }
+  NodeId peer(size_t position) const { return origin_of(source_set_[position]); }
+  size_t funds_tag() const { return source_set_.size(); }
+  size_t cut_tag() const { return source_set_.size() + 1; }
   bool local(size_t position) const { return peer(position) == node_.self.node; }
-  uint64_t worst_reply_bytes(const Turn& turn) const;
-  bool call(size_t position, Turn& turn);
+  uint64_t worst_reply_bytes(const Request& turn) const;
+  bool call(size_t position, Request& turn);
   void call_held();
   void ask_for_funds();
   void take_funds(const Reply& reply);
   [[noreturn]] void give_up_unpaid();
-  bool outlasts_patience(const Turn& turn) const;
-  bool may_wait_on(size_t position, const Turn& turn);
+  bool outlasts_patience(const Request& turn) const;
+  bool may_wait_on(size_t position, const Request& turn);
   void stop_waiting();
   void take_failure(size_t position, const Reply& reply);
   std::optional<Answer> take_reply(size_t position, const Reply& reply);
@@ -85,20 +85,20 @@ class RemoteSlices : public SliceChannel {
   NodeContext& node_;
   const Task& task_;
   uint64_t job_;
-  Ids lineup_;
+  Ids source_set_;
   pb::SliceRequest opening_;
-  Purse& purse_;
+  AttemptBudget& budget_;
   pb::RangeOutcome& outcome_;
   uint64_t longest_reply_bytes_;
   Counter copy_counter_;
   bool patient_;
   bool cut_reported_ = false;  // and the leader has yet to answer
   std::vector<Origin> origins_;
-  std::map<size_t, Turn> turns_;  // by position
-  std::vector<size_t> held_;      // those that wait for their time, or for money
-  Calls calls_;                   // tagged by position; then come the two calls to the leader
-  uint64_t first_session_ = node_.sessions.fetch_add(lineup_.size());  // older pulls go first
-  int64_t asked_ms_ = 0;                                               // for funds
+  std::map<size_t, Request> turns_;  // by position
+  std::vector<size_t> held_;         // those that wait for their time, or for money
+  Calls calls_;                      // tagged by position; then come the two calls to the leader
+  uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());  // older pulls go first
+  int64_t asked_ms_ = 0;                                                   // for funds
   Hold longest_hold_;
   size_t last_position_ = 0;
   int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one

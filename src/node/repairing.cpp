@@ -1,100 +1,100 @@
 #include "node/repairing.h"
 
+#include "exchange/parcel.h"
 #include "exchange/rebuild.h"
-#include "exchange/spare_parcel.h"
 #include "node/remote_slices.h"
 #include "protocol/send_file.h"
 
 namespace prefixsort {
 namespace {
 
-pb::FileName new_spare_name(uint64_t job, uint64_t attempt) {
-  return file_name(job, pb::KIND_SPARE, attempt, random_id() >> 36);
+pb::FileName new_recovery_name(uint64_t job, uint64_t attempt) {
+  return file_name(job, pb::KIND_RECOVERY, attempt, random_id() >> 36);
 }
 
 Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
   return parcel.plan_epoch() == 0 ? Packing() : node.plan(job, parcel.plan_epoch())->plan.packing;
 }
 
-void pack_draft(NodeContext& node, uint64_t job, const Draft& spare, const pb::Parcel& parcel,
+void pack_draft(NodeContext& node, uint64_t job, const Draft& recovery, const pb::Parcel& parcel,
                 const Draft& out) {
   const Packing packing = packing_of(node, job, parcel);
-  pack_parcel(KeyFile(File::open(spare.path())), !parcel.without_order(),
-              {node.tapes, packing.tails.get(), packing.fold_cdx}, File::create(out.path()));
+  pack_parcel(KeyFile(File::open(recovery.path())), !parcel.without_order(),
+              {node.buffers, packing.tails.get(), packing.fold_cdx}, File::create(out.path()));
 }
 
-pb::Receipt with_note(const Draft& spare, pb::Receipt receipt) {
-  receipt.mutable_holding()->MergeFrom(read_note(KeyFile(File::open(spare.path()))));
+pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
+  receipt.mutable_info()->MergeFrom(read_metadata(KeyFile(File::open(recovery.path()))));
   return receipt;
 }
 
 }  // namespace
 
-pb::Receipt send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
-                       Purse& purse, const Task& task, const pb::Parcel* parcel) {
+pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
+                          uint64_t job, AttemptBudget& budget, const Task& task, const pb::Parcel* parcel) {
   const Draft packed(node.store.draft_path());
-  if (parcel != nullptr) pack_draft(node, job, spare, *parcel, packed);
-  const File file = File::open((parcel != nullptr ? packed : spare).path());
-  const Charge charge{job, purse.pay_for_spare(file.size())};
+  if (parcel != nullptr) pack_draft(node, job, recovery, *parcel, packed);
+  const File file = File::open((parcel != nullptr ? packed : recovery).path());
+  const Charge charge{job, budget.pay_for_recovery(file.size())};
   const auto check = [&] { task.check(target); };
-  return with_note(
-      spare, send_file(node.network, file, target, new_spare_name(job, attempt), charge, check, parcel));
+  return with_metadata(recovery, send_file(node.network, file, target, new_recovery_name(job, attempt),
+                                           charge, check, parcel));
 }
 
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
   task.check(command.target());
   const auto name = file_name(charge.job, pb::KIND_SEGMENT, command.attempt());
-  const Draft spare(node.store.draft_path());
-  File out = File::create(spare.path());
+  const Draft recovery(node.store.draft_path());
+  File out = File::create(recovery.path());
   node.store.guard(name, [&] {
-    extract_spare(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
-                  [&] { task.check(); });
+    extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
+                     [&] { task.check(); });
   });
   const Draft packed(node.store.draft_path());
-  pack_draft(node, charge.job, spare, command.parcel(), packed);
+  pack_draft(node, charge.job, recovery, command.parcel(), packed);
   const File parcel = File::open(packed.path());
   if (command.cap_bytes() != 0 && parcel.size() > command.cap_bytes()) {
-    fail(Fault::kCancelled, "the spare would cost more sorting bytes than the job can spare");
+    fail(Fault::kCancelled, "the recovery file would cost more sorting bytes than the job can spare");
   }
   const auto check = [&] { task.check(command.target()); };
-  return with_note(
-      spare, send_file(node.network, parcel, command.target(), new_spare_name(charge.job, command.attempt()),
-                       charge, check, &command.parcel()));
+  return with_metadata(recovery, send_file(node.network, parcel, command.target(),
+                                           new_recovery_name(charge.job, command.attempt()), charge, check,
+                                           &command.parcel()));
 }
 
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {
   const pb::FileName& name = request.name();
   std::optional<KeyFile> earlier;
   if (request.parcel().without_order()) {
-    const auto names = node.store.names(name.job(), pb::KIND_SPARE, name.id());
-    if (names.empty()) fail(Fault::kMissing, "there is no earlier spare to take the order from");
+    const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
+    if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
     node.store.guard(names.front(), [&] { earlier.emplace(node.store.open(names.front())).check(); });
   }
-  const Draft spare(node.store.draft_path());
+  const Draft recovery(node.store.draft_path());
   const Packing packing = packing_of(node, name.job(), request.parcel());
-  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.tapes, packing.tails.get(), packing.fold_cdx},
-                File::create(spare.path()));
-  node.store.publish(spare.path(), name);
+  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.tails.get(), packing.fold_cdx},
+                File::create(recovery.path()));
+  node.store.publish(recovery.path(), name);
 }
 
 pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {
   task.check();
   const uint64_t job = charge.job;
   std::vector<std::unique_ptr<KeyFile>> files;
-  std::vector<const KeyFile*> spares;
-  for (const pb::FileName& name : node.store.names(job, pb::KIND_SPARE, command.attempt())) {
+  std::vector<const KeyFile*> recovery_files;
+  for (const pb::FileName& name : node.store.names(job, pb::KIND_RECOVERY, command.attempt())) {
     node.store.guard(name,
                      [&] { files.emplace_back(std::make_unique<KeyFile>(node.store.open(name)))->check(); });
-    spares.push_back(files.back().get());
+    recovery_files.push_back(files.back().get());
   }
-  if (spares.empty()) fail(Fault::kMissing, "there is no spare to rebuild from");
-  const pb::SegmentNote original = read_note(*spares.front()).segment();
+  if (recovery_files.empty()) fail(Fault::kMissing, "there is no recovery file to rebuild from");
+  const pb::SegmentMetadata original = read_metadata(*recovery_files.front()).segment();
   pb::SliceRequest opening;
   *opening.mutable_bounds() = command.bounds();
-  const Ids lineup = to_ids(original.lineup());
-  Purse purse(charge.counter == Counter::kSort ? pb::Funds() : unlimited_funds(), lineup.size());
+  const Ids source_set = to_ids(original.source_set());
+  AttemptBudget budget(charge.counter == Counter::kSort ? pb::Funds() : unlimited_funds(), source_set.size());
   pb::RangeOutcome unheeded;
-  RemoteSlices channel(node, task, job, lineup, opening, {purse, unheeded, node.limits.packet_bytes},
+  RemoteSlices channel(node, task, job, source_set, opening, {budget, unheeded, node.limits.packet_bytes},
                        charge.counter);
 
   const Draft segment(node.store.draft_path());
@@ -103,7 +103,7 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
                                                       .original = &original,
                                                       .turns = &node.long_key_turns,
                                                       .check = [&] { task.check(); }});
-  rebuild_range(spares, channel, node.tapes, writer);
+  rebuild_range(recovery_files, channel, node.buffers, writer);
   writer.finish(original);
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   node.store.publish(segment.path(), name);

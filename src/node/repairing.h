@@ -1,15 +1,15 @@
 #pragma once
 
-#include "exchange/purse.h"
+#include "exchange/attempt_budget.h"
 #include "node/context.h"
 
 namespace prefixsort {
 
 // Packs it as `parcel` first, if that is given.
-pb::Receipt send_spare(NodeContext& node, const Draft& spare, uint64_t attempt, NodeId target, uint64_t job,
-                       Purse& purse, const Task& task, const pb::Parcel* parcel);
+pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
+                          uint64_t job, AttemptBudget& budget, const Task& task, const pb::Parcel* parcel);
 
-// Sends another spare of a segment, for sources that no longer count as a second copy.
+// Sends another recovery file of a segment, for sources that no longer count as a second copy.
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);
 // The other end of that.
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request);

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kCopiesPerModel = 2;
 constexpr size_t kMostKnownFiles = 24;
-constexpr size_t kLeastKnownPart = 64;  // of the lineup; less is not worth a search for each page
+constexpr size_t kLeastKnownPart = 64;  // of the source set; less is not worth a search for each page
 constexpr int64_t kIdleMs = 60'000;
 
 }  // namespace
@@ -37,17 +37,17 @@ std::shared_ptr<const TextModel> Restorer::model_for(const pb::OpenCopy& request
   return model.value;
 }
 
-Ids Restorer::open_known(const pb::FileName& segment, const Ids& lineup, SourceRuns& files) {
+Ids Restorer::open_known(const pb::FileName& segment, const Ids& source_set, SourceRuns& files) {
   Ids known;
   try {
-    for (const pb::FileName& spare : store_.names(segment.job(), pb::KIND_SPARE, segment.id())) {
+    for (const pb::FileName& recovery : store_.names(segment.job(), pb::KIND_RECOVERY, segment.id())) {
       if (files.size() >= kMostKnownFiles) break;
-      const Ids covers = to_ids(store_.holding(spare).covers());
-      files.push_back(std::make_unique<KeyFile>(store_.open(spare)));
+      const Ids covers = to_ids(store_.info(recovery).covers());
+      files.push_back(std::make_unique<KeyFile>(store_.open(recovery)));
       known.insert(known.end(), covers.begin(), covers.end());
     }
-    for (const pb::Holding& source : store_.holdings(segment.job(), pb::KIND_SOURCE)) {
-      if (!std::ranges::binary_search(lineup, source.name().id()) ||
+    for (const pb::FileInfo& source : store_.infos(segment.job(), pb::KIND_SOURCE)) {
+      if (!std::ranges::binary_search(source_set, source.name().id()) ||
           files.size() + source.source().runs() > kMostKnownFiles) {
         continue;
       }
@@ -59,7 +59,7 @@ Ids Restorer::open_known(const pb::FileName& segment, const Ids& lineup, SourceR
   }
   std::ranges::sort(known);
   known.erase(std::unique(known.begin(), known.end()), known.end());
-  if (known.size() * kLeastKnownPart >= lineup.size()) return known;
+  if (known.size() * kLeastKnownPart >= source_set.size()) return known;
   files.clear();
   return {};
 }
@@ -72,7 +72,7 @@ pb::CopyTerms Restorer::open(const pb::OpenCopy& request) {
     if (!copy->model) return terms;
   }
   if (copy->kind == pb::KIND_SEGMENT)
-    *terms.mutable_known() = to_id_set(open_known(request.name(), to_ids(request.lineup()), copy->known));
+    *terms.mutable_known() = to_id_set(open_known(request.name(), to_ids(request.source_set()), copy->known));
   const std::lock_guard lock(mutex_);
   terms.set_accepted(copies_.size() < kCopiesPerModel * most_models_);
   if (terms.accepted()) copies_[request.upload()] = {copy, steady_ms()};

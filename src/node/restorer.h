@@ -36,7 +36,7 @@ class Restorer {
   // Null if it has not come, or if there is no room for it.
   std::shared_ptr<const TextModel> model_for(const pb::OpenCopy& request, pb::CopyTerms& terms);
   // Opens the files here that have some of a segment's keys, and returns whose they are.
-  Ids open_known(const pb::FileName& segment, const Ids& lineup, SourceRuns& files);
+  Ids open_known(const pb::FileName& segment, const Ids& source_set, SourceRuns& files);
 
   Store& store_;
   size_t most_models_;

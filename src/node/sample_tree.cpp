@@ -93,12 +93,13 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   for (const uint64_t source : own) {
     const pb::FileName name = file_name(job, pb::KIND_SOURCE, source);
     node.store.guard(name, [&] {
-      const pb::SourceNote note = node.store.holding(name).source();
+      const pb::SourceMetadata metadata = node.store.info(name).source();
       const SourceRuns runs = node.store.open_runs(name);
       const bool merges = proof_ms > 0 && runs.size() > 1;
       const uint64_t credit = merges ? prove_credit(runs, [&] { return steady_ms() < deadline_ms; }) : 0;
-      gathered.add(sample_runs(runs, !request.optimize_cpu(), gathered.limits_for(note.front_coded_bytes())),
-                   credit - std::min(credit, note.prefix_credit()));
+      gathered.add(
+          sample_runs(runs, !request.optimize_cpu(), gathered.limits_for(metadata.front_coded_bytes())),
+          credit - std::min(credit, metadata.prefix_credit()));
     });
   }
   while (calls.in_flight() > 0) {

@@ -21,7 +21,7 @@ void Scrubber::step() {
   due_ms_ = std::max(due_ms_, now_ms - kCatchUpMs);
   for (; !unchecked_.empty() && due_ms_ <= now_ms && node_.tasks.count() == 0; unchecked_.pop_back()) {
     try {
-      due_ms_ += 1 + (static_cast<int64_t>(node_.store.holding(unchecked_.back()).bytes()) / kBytesPerMs);
+      due_ms_ += 1 + (static_cast<int64_t>(node_.store.info(unchecked_.back()).bytes()) / kBytesPerMs);
       check_stored_file(node_, unchecked_.back());
     } catch (const Error& error) {
       if (error.fault() == Fault::kDisk) log("scrub_failed", "{}", error.what());

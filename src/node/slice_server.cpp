@@ -3,7 +3,7 @@
 namespace prefixsort {
 
 std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
-  node_.store.holding(source);  // throws if it has been set aside since it was opened
+  node_.store.info(source);  // throws if it has been set aside since it was opened
   std::unique_lock lock(mutex_);
   if (const auto found = open_runs_.find(to_key(source)); found != open_runs_.end()) return found->second;
   lock.unlock();
@@ -26,10 +26,10 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
   Packing packing = whole ? Packing() : loaded->plan.packing;
   const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
   session.adapts = !local && packing.codec == Codec::kSmall;
-  OriginSlice& slice = session.slice.emplace(node_.tapes, std::move(packing), packet_bytes);
+  OriginSlice& slice = session.slice.emplace(node_.buffers, std::move(packing), packet_bytes);
 
   if (local) slice.stay_local();
-  if (request.past_bound()) slice.waive_ledger();
+  if (request.past_bound()) slice.waive_budget();
   choose_codec(session);
   const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {
@@ -50,13 +50,13 @@ std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const 
   if (found != sessions_.end() && found->second->job == job) return found->second;
   if (request.step() != pb::SliceRequest::HEADS && request.step() != pb::SliceRequest::WHOLE)
     fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
-  return sessions_[name] = std::make_shared<Session>(job, node_.tapes);
+  return sessions_[name] = std::make_shared<Session>(job, node_.buffers);
 }
 
 pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& request, bool local) {
   if (request.turn() + 1 == session.turns) {
     pb::SliceReply reply = session.reply;
-    if (Tape::Reader packet(session.packet); packet.more())
+    if (SpillBuffer::Reader packet(session.packet); packet.more())
       reply.set_packet(std::string(packet.fields().sized()));
     reply.set_again(true);
     return reply;

@@ -9,8 +9,8 @@
 
 namespace prefixsort {
 
-// Serves owners' pulls from this node's sources. A session keeps its latest reply on a tape, to give it again
-// if the connection fails. Thread-safe.
+// Serves owners' pulls from this node's sources. A session keeps its latest reply on a spill buffer, to give
+// it again if the connection fails. Thread-safe.
 class SliceServer {
  public:
   explicit SliceServer(NodeContext& node) : node_(node) {}
@@ -23,7 +23,7 @@ class SliceServer {
  private:
   using Name = std::pair<Peer, uint64_t>;  // the owner, and its number for the session
   struct Session {
-    Session(uint64_t its_job, TapeBudget& budget) : job(its_job), scratch(budget) {}
+    Session(uint64_t its_job, SpillBudget& budget) : job(its_job), scratch(budget) {}
 
     const uint64_t job;
     std::atomic<int64_t> used_ms = steady_ms();
@@ -34,7 +34,7 @@ class SliceServer {
     bool kept = false;     // until its owner closes it
     pb::SliceReply reply;  // the latest, without its packet
     Scratch scratch;
-    Tape packet{scratch};
+    SpillBuffer packet{scratch};
   };
 
   std::shared_ptr<Session> find(const Name& name, const pb::SliceRequest& request, uint64_t job);

@@ -10,7 +10,7 @@
 namespace prefixsort {
 namespace {
 
-void note_extent(const std::vector<Path>& runs, pb::SourceNote& note) {
+void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
   constexpr size_t kNotedBytes = 200;
   std::set<std::string> edges;
   for (const Path& path : runs) {
@@ -23,8 +23,8 @@ void note_extent(const std::vector<Path>& runs, pb::SourceNote& note) {
     edges.insert(last);
   }
   if (edges.empty()) return;
-  note.set_first_key(*edges.begin());
-  note.set_last_key(*edges.rbegin());
+  metadata.set_first_key(*edges.begin());
+  metadata.set_last_key(*edges.rbegin());
 }
 
 // About one chunk ahead. Runs are read again and input is not, so where both do not fit, the input goes.
@@ -35,9 +35,9 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes) {
 }
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
-                 InputPieces pieces, uint64_t expected_bytes, pb::SourceNote note,
+                 InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
                  const std::function<void(const Totals&)>& vouch) {
-  pb::InputSummary& summary = *note.mutable_input();
+  pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
   reading.max_window_bytes = node.limits.window_bytes;
   if (command.skip_cdx_header()) {
@@ -71,12 +71,12 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                          .bytes_are_cheap = [&] { return fits_in_cache && node.write_back.is_idle(); }});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
-  *note.mutable_splits() = command.splits();
+  *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);
-  note.set_prefix_credit(runs.prefix_credit);
-  note.set_front_coded_bytes(runs.front_coded_bytes);
-  note_extent(runs.paths, note);
-  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), note, runs.paths,
+  metadata.set_prefix_credit(runs.prefix_credit);
+  metadata.set_front_coded_bytes(runs.front_coded_bytes);
+  note_extent(runs.paths, metadata);
+  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), metadata, runs.paths,
                         std::move(write_backs));
 }
 
@@ -97,12 +97,12 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
   const Ids splits = local ? Ids{0} : to_ids(command.splits());
   const std::vector<uint32_t> shares(splits.begin(), splits.end());
   const uint32_t count = local ? 1 : std::max(1U, command.split_count());
-  pb::SourceNote note;
-  note.set_listed_files(files.files());
-  note.set_listing_fingerprint(files.fingerprint());
-  if (local && files.files() > 0) note.set_listed_names(shortened(files.describe()));
+  pb::SourceMetadata metadata;
+  metadata.set_listed_files(files.files());
+  metadata.set_listing_fingerprint(files.fingerprint());
+  if (local && files.files() > 0) metadata.set_listed_names(shortened(files.describe()));
   sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
-              note, [&](const Totals&) { files.check_unchanged(shares, count); });
+              metadata, [&](const Totals&) { files.check_unchanged(shares, count); });
 }
 
 void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {

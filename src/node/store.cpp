@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/log.h"
-#include "exchange/spare.h"
+#include "exchange/recovery_file.h"
 #include "input/line_reader.h"
 
 namespace prefixsort {
@@ -72,9 +72,9 @@ void Store::load_job(const Path& folder) {
         file_name(job, static_cast<pb::Kind>(kind - kKindNames.begin()),
                   parse_hex(text.substr(text.find('-') + 1)), parse_hex(text.substr(text.rfind('-') + 1)));
     try {
-      const pb::Holding holding = read_holding(path, name);
-      for (const Path& part : paths_of(holding)) used.push_back(File::open(part).path());
-      list(holding);
+      const pb::FileInfo info = read_info(path, name);
+      for (const Path& part : paths_of(info)) used.push_back(File::open(part).path());
+      list(info);
     } catch (const Error& error) {
       if (error.fault() == Fault::kDisk) throw;
       log("file_damaged", "{}", error.what());
@@ -87,14 +87,14 @@ void Store::load_job(const Path& folder) {
   if (fs::is_empty(folder)) fs::remove(folder);
 }
 
-pb::Holding Store::read_holding(const Path& path, const pb::FileName& name) const {
+pb::FileInfo Store::read_info(const Path& path, const pb::FileName& name) const {
   File file = File::open(path);
   const uint64_t bytes = file.size();
-  const bool has_note = name.kind() != pb::KIND_CHUNK && name.kind() != pb::KIND_DAMAGED;
-  pb::Holding holding = !has_note ? pb::Holding() : read_note(KeyFile(std::move(file)));
-  *holding.mutable_name() = name;
-  holding.set_bytes(holding.bytes() + bytes);  // a source's note has the size of its runs
-  return holding;
+  const bool has_metadata = name.kind() != pb::KIND_CHUNK && name.kind() != pb::KIND_DAMAGED;
+  pb::FileInfo info = !has_metadata ? pb::FileInfo() : read_metadata(KeyFile(std::move(file)));
+  *info.mutable_name() = name;
+  info.set_bytes(info.bytes() + bytes);  // a source's metadata has the size of its runs
+  return info;
 }
 
 Path Store::draft_path(uint64_t id) const { return scratch_ / fmt::format("{:x}", id); }
@@ -111,35 +111,35 @@ Path Store::run_path(const pb::FileName& source, uint32_t run) const {
   return folder_of(source.job()) / fmt::format("run-{:x}-{:x}", source.id(), run);
 }
 
-std::vector<Path> Store::paths_of(const pb::Holding& holding) const {
-  std::vector<Path> paths = {path_of(holding.name())};
-  for (uint32_t run = 0; run < holding.source().runs(); ++run) paths.push_back(run_path(holding.name(), run));
+std::vector<Path> Store::paths_of(const pb::FileInfo& info) const {
+  std::vector<Path> paths = {path_of(info.name())};
+  for (uint32_t run = 0; run < info.source().runs(); ++run) paths.push_back(run_path(info.name(), run));
   return paths;
 }
 
 void Store::publish(const Path& draft, const pb::FileName& name) {
-  const pb::Holding holding = read_holding(draft, name);
+  const pb::FileInfo info = read_info(draft, name);
   File::open(draft).sync();
   const std::lock_guard lock(folders_mutex_);
   make_folder(folder_of(name.job()));
   move_file(draft, path_of(name));
   sync_folder(folder_of(name.job()));
-  list(holding);
+  list(info);
 }
 
-void Store::add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs,
-                       WriteBacks write_backs) {
-  pb::Holding holding;
-  *holding.mutable_name() = name;
-  *holding.mutable_source() = note;
-  holding.mutable_source()->set_runs(static_cast<uint32_t>(runs.size()));
+void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metadata,
+                       const std::vector<Path>& runs, WriteBacks write_backs) {
+  pb::FileInfo info;
+  *info.mutable_name() = name;
+  *info.mutable_source() = metadata;
+  info.mutable_source()->set_runs(static_cast<uint32_t>(runs.size()));
   const std::lock_guard lock(folders_mutex_);
   make_folder(folder_of(name.job()));
   for (uint32_t run = 0; run < runs.size(); ++run) {
-    holding.set_bytes(holding.bytes() + File::open(runs[run]).size());
+    info.set_bytes(info.bytes() + File::open(runs[run]).size());
     move_file(runs[run], run_path(name, run));
   }
-  list(holding, std::move(write_backs));
+  list(info, std::move(write_backs));
 }
 
 Store::WriteBacks Store::write_backs_of(const pb::FileName& source) const {
@@ -149,16 +149,16 @@ Store::WriteBacks Store::write_backs_of(const pb::FileName& source) const {
 }
 
 void Store::sync_source(const pb::FileName& name) {
-  pb::Holding note = holding(name);
-  if (note.source().durable()) return;
+  pb::FileInfo metadata = info(name);
+  if (metadata.source().durable()) return;
   try {
-    for (uint32_t run = 0; run < note.source().runs(); ++run) File::open(run_path(name, run)).sync();
+    for (uint32_t run = 0; run < metadata.source().runs(); ++run) File::open(run_path(name, run)).sync();
     for (const auto& write_back : write_backs_of(name)) write_back.get();
     sync_folder(folder_of(name.job()));
-    note.mutable_source()->set_durable(true);
+    metadata.mutable_source()->set_durable(true);
     const Draft draft(draft_path());
     KeyFileWriter writer(File::create(draft.path()), {});
-    writer.add_record(Section::kNote, note.SerializeAsString());
+    writer.add_record(Section::kMetadata, metadata.SerializeAsString());
     writer.finish();
     publish(draft.path(), name);
   } catch (const Error& error) {
@@ -175,19 +175,17 @@ pb::Receipt Store::receipt(const pb::FileName& name) const {
   if (found == files_.end()) fail(Fault::kMissing, "there is no {}", path.string());
   pb::Receipt receipt;
   receipt.set_version(found->second.version);
-  *receipt.mutable_holding() = found->second.holding;
+  *receipt.mutable_info() = found->second.info;
   return receipt;
 }
 
-pb::Holding Store::holding(const pb::FileName& name) const {
-  return std::move(*receipt(name).mutable_holding());
-}
+pb::FileInfo Store::info(const pb::FileName& name) const { return std::move(*receipt(name).mutable_info()); }
 
-File Store::open(const pb::FileName& name) const { return File::open(path_of(holding(name).name())); }
+File Store::open(const pb::FileName& name) const { return File::open(path_of(info(name).name())); }
 
 SourceRuns Store::open_runs(const pb::FileName& source) const {
   SourceRuns runs;
-  const uint32_t count = holding(source).source().runs();
+  const uint32_t count = info(source).source().runs();
   for (uint32_t run = 0; run < count; ++run) {
     runs.push_back(std::make_unique<KeyFile>(File::open(run_path(source, run))));
   }
@@ -198,7 +196,7 @@ std::vector<pb::FileName> Store::names() const {
   const std::lock_guard lock(mutex_);
   std::vector<pb::FileName> names;
   names.reserve(files_.size());
-  for (const auto& [key, listed] : files_) names.push_back(listed.holding.name());
+  for (const auto& [key, listed] : files_) names.push_back(listed.info.name());
   return names;
 }
 
@@ -210,21 +208,20 @@ std::vector<pb::FileName> Store::names(uint64_t job, pb::Kind kind, uint64_t id)
   return names;
 }
 
-std::vector<pb::Holding> Store::holdings(uint64_t job, pb::Kind kind) const {
+std::vector<pb::FileInfo> Store::infos(uint64_t job, pb::Kind kind) const {
   const std::lock_guard lock(mutex_);
-  std::vector<pb::Holding> holdings;
+  std::vector<pb::FileInfo> infos;
   const auto end = files_.upper_bound({job, kind, UINT64_MAX, UINT64_MAX});
-  for (auto at = files_.lower_bound({job, kind, 0, 0}); at != end; ++at)
-    holdings.push_back(at->second.holding);
-  return holdings;
+  for (auto at = files_.lower_bound({job, kind, 0, 0}); at != end; ++at) infos.push_back(at->second.info);
+  return infos;
 }
 
 void Store::set_aside(const pb::FileName& name, std::string_view reason) {
   const std::lock_guard lock(folders_mutex_);
-  const auto holding = unlist(name);
-  if (!holding) return;
+  const auto info = unlist(name);
+  if (!info) return;
   log("file_damaged", "{}", reason);
-  for (const Path& path : paths_of(*holding)) keep_as_damaged(name.job(), path);
+  for (const Path& path : paths_of(*info)) keep_as_damaged(name.job(), path);
 }
 
 // It stays on the list under a new name, so that the leader clears it away once it has been replaced.
@@ -234,41 +231,41 @@ void Store::keep_as_damaged(uint64_t job, const Path& path) {
   fs::rename(path, path_of(name), error);
   if (error) return;
   log("file_set_aside", "{} is now {}", path.string(), path_of(name).filename().string());
-  list(read_holding(path_of(name), name));
+  list(read_info(path_of(name), name));
 }
 
 void Store::remove(const pb::DeleteFiles& order) {
   for (const pb::FileName& name : order.names()) {
     const std::lock_guard lock(folders_mutex_);
-    const auto holding = unlist(name, order.fence());
-    if (!holding) continue;
+    const auto info = unlist(name, order.fence());
+    if (!info) continue;
     std::error_code ignored;
-    for (const Path& path : paths_of(*holding)) fs::remove(path, ignored);
+    for (const Path& path : paths_of(*info)) fs::remove(path, ignored);
     std::unique_lock list_lock(mutex_);
     const auto next = files_.lower_bound({name.job(), pb::KIND_UNKNOWN, 0, 0});
-    const bool last = next == files_.end() || next->second.holding.name().job() != name.job();
+    const bool last = next == files_.end() || next->second.info.name().job() != name.job();
     list_lock.unlock();
     if (last) fs::remove_all(folder_of(name.job()), ignored);
   }
 }
 
-void Store::list(pb::Holding holding, WriteBacks write_backs) {
-  const FileKey key = to_key(holding.name());
+void Store::list(pb::FileInfo info, WriteBacks write_backs) {
+  const FileKey key = to_key(info.name());
   const std::lock_guard lock(mutex_);
   Listed& listed = files_[key];
   added_.erase(listed.version);
-  listed = {std::move(holding), ++version_, std::move(write_backs)};
+  listed = {std::move(info), ++version_, std::move(write_backs)};
   added_[version_] = key;
 }
 
-std::optional<pb::Holding> Store::unlist(const pb::FileName& name, std::optional<uint64_t> fence) {
+std::optional<pb::FileInfo> Store::unlist(const pb::FileName& name, std::optional<uint64_t> fence) {
   const std::lock_guard lock(mutex_);
   if (fence && *fence != fence_) fail(Fault::kStale, "the order to delete rests on an old inventory");
   auto entry = files_.extract(to_key(name));
   if (!entry) return std::nullopt;
   added_.erase(entry.mapped().version);
   removed_[++version_] = entry.key();
-  return std::move(entry.mapped().holding);
+  return std::move(entry.mapped().info);
 }
 
 uint64_t Store::version() const {
@@ -284,7 +281,7 @@ pb::Inventory Store::inventory(uint64_t since) {
   removed_.erase(removed_.begin(), removed_.upper_bound(since == 0 ? version_ : since));
   for (const auto& [version, key] : removed_) *inventory.add_removed() = to_name(key);
   for (auto at = added_.upper_bound(since); at != added_.end(); ++at) {
-    *inventory.add_added() = files_.at(at->second).holding;
+    *inventory.add_added() = files_.at(at->second).info;
   }
   return inventory;
 }

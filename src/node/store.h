@@ -31,9 +31,9 @@ class Draft {
 // A node's data folder, and the list of what it holds. Files are immutable and their names are never
 // reused, so an old or empty disk can lack a file but never have a wrong one. Thread-safe.
 //
-//   data/JOB/source-ID-0     a key file with only a note; written last, so it vouches for the runs
+//   data/JOB/source-ID-0     a key file with only metadata; written last, so it vouches for the runs
 //   data/JOB/run-ID-N
-//   data/JOB/segment-ID-0, spare-ID-SERIAL, chunk-ID-0, damaged-ID-0
+//   data/JOB/segment-ID-0, recovery file-ID-SERIAL, chunk-ID-0, damaged-ID-0
 //   scratch/                 emptied at each start
 class Store {
  public:
@@ -48,18 +48,18 @@ class Store {
   // Takes runs that can be read at once. They count as a copy only after `sync_source`, which fails
   // if one of their `write_backs` has.
   using WriteBacks = std::vector<std::shared_future<void>>;
-  void add_source(const pb::FileName& name, const pb::SourceNote& note, const std::vector<Path>& runs,
+  void add_source(const pb::FileName& name, const pb::SourceMetadata& metadata, const std::vector<Path>& runs,
                   WriteBacks write_backs = {});
   void sync_source(const pb::FileName& name);
 
   // These throw kMissing.
   pb::Receipt receipt(const pb::FileName& name) const;  // without the node
-  pb::Holding holding(const pb::FileName& name) const;
+  pb::FileInfo info(const pb::FileName& name) const;
   File open(const pb::FileName& name) const;
   SourceRuns open_runs(const pb::FileName& source) const;
   std::vector<pb::FileName> names() const;
   std::vector<pb::FileName> names(uint64_t job, pb::Kind kind, uint64_t id) const;
-  std::vector<pb::Holding> holdings(uint64_t job, pb::Kind kind) const;
+  std::vector<pb::FileInfo> infos(uint64_t job, pb::Kind kind) const;
 
   // Runs `read`. If the file proves damaged or gone, it is set aside, which has the leader replace it.
   template <typename Read>
@@ -79,20 +79,20 @@ class Store {
 
  private:
   struct Listed {
-    pb::Holding holding;
+    pb::FileInfo info;
     uint64_t version = 0;
     WriteBacks write_backs;
   };
 
   Path folder_of(uint64_t job) const;
   Path run_path(const pb::FileName& source, uint32_t run) const;
-  std::vector<Path> paths_of(const pb::Holding& holding) const;
-  pb::Holding read_holding(const Path& path, const pb::FileName& name) const;
+  std::vector<Path> paths_of(const pb::FileInfo& info) const;
+  pb::FileInfo read_info(const Path& path, const pb::FileName& name) const;
   void load_job(const Path& folder);
   void keep_as_damaged(uint64_t job, const Path& path);
   WriteBacks write_backs_of(const pb::FileName& source) const;
-  void list(pb::Holding holding, WriteBacks write_backs = {});
-  std::optional<pb::Holding> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
+  void list(pb::FileInfo info, WriteBacks write_backs = {});
+  std::optional<pb::FileInfo> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
 
   File lock_;
   Path data_;

@@ -16,12 +16,12 @@ class StoreTest : public testing::Test {
     Path path = store_->draft_path();
     KeyFileWriter writer(File::create(path), {});
     writer.add({"key"});
-    writer.add_record(Section::kNote, "");
+    writer.add_record(Section::kMetadata, "");
     writer.finish();
     return path;
   }
   pb::FileName publish(uint64_t id) {
-    const pb::FileName name = file_name(kJob, pb::KIND_SPARE, id, 0x2f);
+    const pb::FileName name = file_name(kJob, pb::KIND_RECOVERY, id, 0x2f);
     store_->publish(draft(), name);
     return name;
   }
@@ -57,16 +57,16 @@ TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
   const pb::FileName synced = file_name(kJob, pb::KIND_SOURCE, 1);
   store_->add_source(synced, {}, {draft(), draft()});
   store_->add_source(file_name(kJob, pb::KIND_SOURCE, 2), {}, {draft()});
-  EXPECT_FALSE(store_->holding(synced).source().durable());
+  EXPECT_FALSE(store_->info(synced).source().durable());
   store_->sync_source(synced);
-  const pb::FileName spare = publish(3);
+  const pb::FileName recovery = publish(3);
   const Path unfinished = draft();
   restart();
-  EXPECT_EQ(listed(), (std::set{to_key(synced), to_key(spare)}));
-  EXPECT_TRUE(store_->holding(synced).source().durable());
+  EXPECT_EQ(listed(), (std::set{to_key(synced), to_key(recovery)}));
+  EXPECT_TRUE(store_->info(synced).source().durable());
   expect_entries(KeyFileCursor(*store_->open_runs(synced).at(1)), {{"key", 1}});
   EXPECT_FALSE(exists(unfinished));
-  EXPECT_FALSE(exists(store_->path_of(spare).replace_filename("run-2-0")));
+  EXPECT_FALSE(exists(store_->path_of(recovery).replace_filename("run-2-0")));
 }
 
 TEST_F(StoreTest, ASourceWhoseWriteBackFailedNeverCountsAsSynced) {
@@ -75,7 +75,7 @@ TEST_F(StoreTest, ASourceWhoseWriteBackFailedNeverCountsAsSynced) {
   write_back.set_exception(std::make_exception_ptr(Error(Fault::kDisk, "cannot write")));
   store_->add_source(source, {}, {draft()}, {write_back.get_future()});
   EXPECT_THROW(store_->sync_source(source), Error);
-  EXPECT_THROW(store_->holding(source), Error);
+  EXPECT_THROW(store_->info(source), Error);
 }
 
 TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreListedOnlyAsDamaged) {
@@ -111,7 +111,7 @@ TEST_F(StoreTest, InventoriesOfChangesAddUpToWhatIsHeld) {
   uint64_t version = first.version();
   std::set<FileKey> known;
   for (int step = 0; step < 150; ++step) {
-    const pb::FileName name = file_name(kJob, pb::KIND_SPARE, random() % 4, 0x2f);
+    const pb::FileName name = file_name(kJob, pb::KIND_RECOVERY, random() % 4, 0x2f);
     if (random() % 2 == 0) {
       publish(name.id());
     } else {
@@ -120,7 +120,7 @@ TEST_F(StoreTest, InventoriesOfChangesAddUpToWhatIsHeld) {
     const pb::Inventory changes = store_->inventory(version);
     if (random() % 3 != 0) continue;  // the answer is lost
     for (const pb::FileName& gone : changes.removed()) known.erase(to_key(gone));
-    for (const pb::Holding& holding : changes.added()) known.insert(to_key(holding.name()));
+    for (const pb::FileInfo& info : changes.added()) known.insert(to_key(info.name()));
     version = changes.version();
     ASSERT_EQ(known, listed());
   }

@@ -16,7 +16,7 @@ void CallWindow::note_held(int64_t held_ms) {
   size_.note_held(held_ms);
 }
 
-void CallWindow::start(Turn turn, Call call) {
+void CallWindow::start(Priority turn, Call call) {
   {
     const std::lock_guard lock(mutex_);
     waiting_.emplace(turn.rank, std::pair(turn.kind, std::move(call)));

@@ -15,7 +15,7 @@ namespace prefixsort {
 // together. Thread-safe, and must outlive its calls.
 class CallWindow {
  public:
-  struct Turn {
+  struct Priority {
     uint64_t rank = 0;
     int kind = 0;  // as for WindowSize
   };
@@ -29,7 +29,7 @@ class CallWindow {
 
   CallWindow(Network& network, size_t most_calls) : network_(network), most_calls_(most_calls) {}
 
-  void start(Turn turn, Call call);
+  void start(Priority turn, Call call);
   // Starts what there is room for. Call it now and then while waiting, since stuck calls lapse with time.
   void pump();
   void note_held(int64_t held_ms);

@@ -20,7 +20,7 @@ void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptio
 }
 
 void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options,
-                  CallWindow& window, CallWindow::Turn turn) {
+                  CallWindow& window, CallWindow::Priority turn) {
   window.start(turn, {peer, request.SerializeAsString(), options, expect(tag), alive_});
 }
 

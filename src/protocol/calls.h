@@ -26,7 +26,7 @@ class Calls {
   void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options);
   // The same, when the window has room.
   void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options, CallWindow& window,
-             CallWindow::Turn turn);
+             CallWindow::Priority turn);
   size_t in_flight() const { return in_flight_; }
   Finished next();
   // As `next`, but gives up after the time, and needs no call in flight.

@@ -17,7 +17,7 @@ pb::IdSet to_id_set(const Ids& ids);
 Ids to_ids(const pb::IdSet& set);
 
 // Ids of sources and attempts start with the leader's epoch, so no two leaders ever make the same one.
-// A source's id ends with its origin, so a lineup names its nodes and is a few stretches long.
+// A source's id ends with its origin, so a source set names its nodes and is a few stretches long.
 constexpr unsigned kNodeBits = 20;
 constexpr unsigned kEpochShift = 40;
 constexpr uint64_t source_id(uint64_t epoch, uint64_t generation, NodeId origin) {

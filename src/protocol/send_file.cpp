@@ -60,7 +60,7 @@ class Upload {
 
   // Returns where it has got to.
   uint64_t send_next(uint64_t offset) {
-    std::optional<Stretch> stretch = repacker_ != nullptr ? repacker_->stretch_at(id_, offset) : std::nullopt;
+    std::optional<CopyPage> stretch = repacker_ != nullptr ? repacker_->page_at(id_, offset) : std::nullopt;
     const uint64_t end = std::min(size_, stretch ? stretch->end : offset + kPageBytes);
     if (stretch && !stretch->repacked.empty()) {
       send(offset, end, std::move(stretch->repacked), true);

@@ -22,7 +22,7 @@ class Chunk {
   // Drops the keys held and takes new ones, until it has about `goal_bytes` or is full. Returns false
   // if there are none.
   bool fill(ReaderPool& readers, size_t goal_bytes);
-  // Spares the next `fill` a page fault for each page of this much text.
+  // Recovery files the next `fill` a page fault for each page of this much text.
   void expect(size_t text_bytes) const { pages_.populate(text_bytes); }
   size_t bytes() const { return indexed_bytes_; }
   const Totals& totals() const { return totals_; }

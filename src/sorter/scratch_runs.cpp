@@ -73,12 +73,12 @@ class ScratchRuns::Lane {
 };
 
 // One run's part of a lane.
-class ScratchRuns::Stretch : public Medium {
+class ScratchRuns::RunExtent : public Medium {
  public:
-  explicit Stretch(
+  explicit RunExtent(
       Place place, std::function<void()> at_end = [] {})
       : place_(place), at_end_(std::move(at_end)) {}
-  ~Stretch() override { at_end_(); }
+  ~RunExtent() override { at_end_(); }
 
   const Path& path() const override { return place_.lane->folder(); }
   uint64_t size() const override { return place_.end - place_.begin; }
@@ -121,7 +121,7 @@ std::unique_ptr<Medium> ScratchRuns::create(size_t& number) {
   idle_lanes_.erase(shortest);
   number = places_.size();
   places_.push_back({lane, lane->size(), lane->size()});
-  return std::make_unique<Stretch>(places_.back(), [this, number] { end_writing(number); });
+  return std::make_unique<RunExtent>(places_.back(), [this, number] { end_writing(number); });
 }
 
 void ScratchRuns::end_writing(size_t number) {
@@ -136,7 +136,9 @@ ScratchRuns::Place ScratchRuns::place_of(const Run& run) {
   return places_[run.number];
 }
 
-std::unique_ptr<Medium> ScratchRuns::open(const Run& run) { return std::make_unique<Stretch>(place_of(run)); }
+std::unique_ptr<Medium> ScratchRuns::open(const Run& run) {
+  return std::make_unique<RunExtent>(place_of(run));
+}
 
 void ScratchRuns::remove(const Run& run) {
   const Place place = place_of(run);

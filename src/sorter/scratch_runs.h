@@ -20,7 +20,7 @@ class ScratchRuns : public RunStore {
 
  private:
   class Lane;
-  class Stretch;
+  class RunExtent;
   struct Place {
     Lane* lane;
     uint64_t begin;

@@ -20,13 +20,13 @@ BUGS = {
     "skipped-folder-fsync": ("node/store.cpp", {"sync_folder(folder_of(name.job()));": ""}),
     "range-counted-twice": (
         "job/tally.cpp",
-        {"entry.set_parts(note.parts());": "entry.set_parts(note.parts());"
+        {"entry.set_parts(metadata.parts());": "entry.set_parts(metadata.parts());"
          "if (range == 1) entry = result.manifest.ranges(0);"},
     ),
     "commit-before-second-copy": (
         "job/scheduler.cpp",
         {"(mirror_first_ ? Safety::kMirrored : Safety::kSpread)": "Safety::kExposed",
-         "if (command.target != kNoNode) run.set_spare_target(command.target);": ""},
+         "if (command.target != kNoNode) run.set_recovery_target(command.target);": ""},
     ),
     "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/varint.h"
+
+namespace prefixsort {
+
+// The memory that all of a node's spill buffers share, and where they go when it runs out.
+struct SpillBudget {
+  std::atomic<int64_t> free_bytes;
+  size_t chunk_bytes = 64 << 10;  // held by each spill buffer that is being written, or read back from disk
+  Path folder;
+  uint64_t merge_bytes = UINT64_MAX;  // for the oversized records that one merge holds
+};
+
+// The spill file of one task's spill buffers. It is made on first need and gone with the task.
+class Scratch {
+ public:
+  explicit Scratch(SpillBudget& budget) : budget_(budget) {}
+  const SpillBudget& budget() const { return budget_; }
+
+ private:
+  friend class SpillBuffer;
+  SpillBudget& budget_;
+  File file_;
+  uint64_t end_ = 0;
+};
+
+// Records that are written once and then read in order: in memory while the budget lasts, else on disk.
+// An algorithm on spill buffers therefore has one code path, and a large input costs it time but not memory.
+class SpillBuffer {
+ public:
+  using Bytes = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
+
+  explicit SpillBuffer(Scratch& scratch) : scratch_(&scratch) {}
+  SpillBuffer(SpillBuffer&& other) noexcept : scratch_(other.scratch_) { swap(other); }
+  SpillBuffer& operator=(SpillBuffer&& other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~SpillBuffer() { clear(); }
+
+  // Appends one record: the numbers as varints, then the text with its length.
+  template <typename... Numbers>
+  [[gnu::always_inline]] void add_text(std::string_view text, Numbers... numbers) {
+    std::copy(text.begin(), text.end(), add_blank(text.size(), numbers...));
+  }
+  // The same, but the caller writes the text, at the address returned.
+  template <typename... Numbers>
+  [[gnu::always_inline]] char* add_blank(size_t text_bytes, Numbers... numbers) {
+    char* out = room((kMaxVarintBytes * (sizeof...(numbers) + 1)) + text_bytes);
+    ((out = put_varint(out, numbers)), ...);
+    out = put_varint(out, text_bytes);
+    at_ = out + text_bytes;
+    if (oversized_) end_ = at_;  // it keeps its chunk to itself, so a reader can drop that
+    return out;
+  }
+  template <typename... Numbers>
+  [[gnu::always_inline]] void add_numbers(Numbers... numbers) {
+    char* out = room(kMaxVarintBytes * sizeof...(numbers));
+    ((out = put_varint(out, numbers)), ...);
+    at_ = out;
+  }
+  [[gnu::always_inline]] void add_number(uint64_t number) { add_numbers(number); }
+  // A record whose length the reader knows. Returns the copy, which lasts until the next record.
+  [[gnu::always_inline]] std::string_view add_bytes(std::string_view bytes) {
+    char* const out = room(bytes.size());
+    at_ = std::copy(bytes.begin(), bytes.end(), out);
+    if (oversized_) end_ = at_;
+    return {out, bytes.size()};
+  }
+
+  // Ends the writing. Must come before any reading.
+  void seal();
+  void clear();
+  // The longest record on disk that is too long for a usual chunk. A reader holds it whole.
+  size_t oversized_bytes() const { return oversized_bytes_; }
+  bool empty() const { return chunks_.empty() && at_ == open_.get(); }
+
+  // Where a spilled chunk is. Each is followed in the file by the link to the next of its chain, so the
+  // memory that a spill buffer takes does not grow with what it spills.
+  struct Link {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+  };
+
+  // The spill buffer must stay where it is while this lives.
+  class Reader {
+   public:
+    explicit Reader(const SpillBuffer& buffer) : buffer_(&buffer) {}
+    // Whether another record follows. Its fields are then in `fields()` until the next call.
+    bool more() { return !fields_.done() || load(); }
+    ByteReader& fields() { return fields_; }
+    // The opposite of `more`, without reading anything.
+    bool at_end() const {
+      return fields_.done() && links_left_ == 0 && next_chunk_ == buffer_->chunks_.size();
+    }
+    // Frees a chunk from disk once all of it has been read. That ends the views of its records.
+    void drop_used_chunk() {
+      if (fields_.done()) loaded_ = nullptr;
+    }
+
+   private:
+    bool load();
+    void load_link();
+
+    const SpillBuffer* buffer_;
+    size_t next_chunk_ = 0;
+    uint64_t links_left_ = 0;
+    Link link_;
+    Bytes loaded_;
+    ByteReader fields_;
+  };
+
+ private:
+  // One chunk in memory, or a chain of spilled ones.
+  struct Chunk {
+    Bytes bytes;
+    Link first;  // in memory, only its size
+    uint64_t links = 0;
+  };
+
+  char* room(size_t bytes) {
+    if (static_cast<size_t>(end_ - at_) < bytes) [[unlikely]]
+      open_chunk(bytes);
+    return at_;
+  }
+  void open_chunk(size_t bytes);
+  void spill(std::string_view content);
+  void swap(SpillBuffer& other) noexcept;
+
+  Scratch* scratch_;
+  std::vector<Chunk> chunks_;
+  int64_t reserved_bytes_ = 0;
+  size_t oversized_bytes_ = 0;
+  uint64_t last_link_offset_ = 0;  // where the link to the next spilled chunk goes
+  size_t chunks_opened_ = 0;
+  bool oversized_ = false;
+  Bytes open_;
+  char* at_ = nullptr;
+  char* end_ = nullptr;
+};
+
+}  // namespace prefixsort

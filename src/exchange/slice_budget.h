@@ -1,0 +1,121 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string_view>
+
+#include "exchange/packets.h"
+
+namespace prefixsort {
+
+// How the promise of 2 D + 256 KiB a node is shared out. docs/byte-bound.md has the argument.
+
+// The least that a tied head grows by.
+constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }
+
+constexpr uint64_t kHandshakeBytes = 500;
+constexpr uint64_t kSliceBudgetStartBytes = 300;  // so that a slice of a few keys can send ahead too
+
+// The framing of a slice's rounds in which the tied heads are still too short to pay for it. The shortest
+// grows at least every second round. These calls have few fields, and leave enough over to close the slice.
+constexpr uint64_t kRoundsCostBytes = [] {
+  uint64_t bytes = 0;
+  for (uint64_t head = 3; head / 8 < call_cost_bytes(0) + 3; head += least_growth_bytes(head))
+    bytes += 2 * (call_cost_bytes(0) + 3 - (head / 8));
+  return bytes - call_cost_bytes(0);
+}();
+
+// The part of that for a slice's round, counted from 0.
+constexpr uint64_t round_cost_bytes(uint64_t round) {
+  constexpr uint64_t kMostBytes = call_cost_bytes(0) + 3;
+  return std::min(kMostBytes, kRoundsCostBytes - std::min(kRoundsCostBytes, round * kMostBytes));
+}
+
+// The most that one slice costs beyond what its own keys earn: its opening, its rounds and its closing.
+constexpr uint64_t kSliceCostBytes =
+    (2 * call_cost_bytes(0)) + 50 + kSliceBudgetStartBytes + kRoundsCostBytes;
+
+// The most that sending a file costs, and giving that up.
+constexpr uint64_t upload_cost_bytes(uint64_t file_bytes) {
+  return file_bytes + (file_bytes / 64) + kHandshakeBytes + (8 * call_cost_bytes(0));
+}
+
+// Where a head should end, between `wanted` and `most` bytes: after punctuation if there is some nearby,
+// because whole words pack better than their halves.
+inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {
+  constexpr size_t kReachBytes = 10;
+  const size_t limit = std::min(most, wanted + kReachBytes);
+  for (size_t end = wanted; end <= limit; ++end) {
+    if (end == text.size()) return end;
+    const auto last = static_cast<uint8_t>(text[end - 1]);
+    if (static_cast<uint8_t>((last | 0x20) - 'a') >= 26 && static_cast<uint8_t>(last - '0') >= 10) return end;
+  }
+  return wanted;
+}
+
+// How far beyond its proven prefix a head should go. Where neighbours share much more or less from key to
+// key, so will other origins' keys, and a short head is often tied. Where keys go on at random, more is
+// wasted.
+class HeadWish {
+ public:
+  // `unknown_bytes` is what the key's proven prefix adds to its LCP with the key before.
+  size_t next(size_t unknown_bytes) {
+    constexpr size_t kLeastBytes = 6;
+    constexpr size_t kMostBytes = 14;
+    sum_ += std::min(unknown_bytes, 2 * kMostBytes) - (sum_ / kKeys);
+    return std::clamp(3 * sum_ / kKeys, kLeastBytes, kMostBytes);
+  }
+
+ private:
+  static constexpr size_t kKeys = 64;
+  size_t sum_ = 0;  // fading, over about that many keys
+};
+
+// Decides how much of each key one slice sends as head. What must be sent pays for itself out of the
+// distinguishing prefix that it proves, unless that is very short. Anything more is paid from what is left.
+// Both functions return how many bytes of `unsent` to send. `spent` is the cost of all sent so far.
+class SliceBudget {
+ public:
+  static constexpr size_t kFirstStepBytes = 2;  // beyond the proven prefix, always
+
+  // A key's first head. The owner can work out the `known` bytes before `unsent`, and `proven` is the
+  // key's distinguishing prefix within the slice.
+  size_t first_head(std::string_view unsent, size_t known, uint64_t count, size_t proven, size_t wish,
+                    uint64_t spent) {
+    // Half a byte for each proven one is held back: for the planner, the first tie and its framing.
+    earned_ += proven * std::min(count, kCountLimit) * 3 / 2;
+    const size_t least = std::max(known + 1, proven + kFirstStepBytes) - known;
+    return extend(unsent, least, wish, surplus(least, spent));
+  }
+
+  // More of a head that is tied at `sent` bytes, which proves one byte more than that. Each cut costs
+  // a round and packs worse, so it takes all of its key if its share among the `asks_left` nearly allows.
+  size_t next_head(std::string_view unsent, size_t sent, size_t proven, uint64_t asks_left, uint64_t spent) {
+    earned_ += (sent + 1 - proven) * 15 / 8;
+    const size_t least = least_growth_bytes(sent);
+    const uint64_t all = surplus(least, spent);
+    const uint64_t share = std::min<uint64_t>(all / asks_left, 128 + (sent * sent / 4));
+    return extend(unsent, least, unsent.size() <= least + (2 * share) ? unsent.size() : share / 2, all);
+  }
+
+  // A key that goes whole is never tied, so only the planner's share of its prefix is held back.
+  void whole_key(uint64_t count, size_t proven) { earned_ += proven * std::min(count, kCountLimit) * 15 / 8; }
+  bool covers(uint64_t spent) const { return spent <= earned_; }
+
+ private:
+  static constexpr uint64_t kCountLimit = 1 << 20;  // keeps the sum far from overflow
+  static constexpr uint64_t kRecordBytes = 3;
+
+  uint64_t surplus(size_t least, uint64_t spent) const {
+    return earned_ - std::min(earned_, spent + least + kRecordBytes);
+  }
+
+  static size_t extend(std::string_view unsent, size_t least, size_t wish, uint64_t surplus) {
+    const size_t most = std::min<uint64_t>(unsent.size(), least + surplus);
+    return end_of_word(unsent, std::min(least + wish, most), most);
+  }
+
+  uint64_t earned_ = kSliceBudgetStartBytes;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "job/safety.h"
+
+namespace prefixsort {
+
+// Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
+class ReplicaRepairer {
+ public:
+  struct Subject {
+    pb::JobRecord record;
+    pb::Manifest manifest;  // of a table
+    KeyList splitters;
+    pb::Dataset dataset;  // or of a dataset
+  };
+  enum class RepairLevel : uint8_t {
+    kReadable,  // only rebuild ranges that have no segment
+    kSafe,      // also make second copies where one more failure would lose keys
+    kFull,      // also mirror, if the table asks for it
+  };
+  struct Health {
+    uint64_t mirrored = 0;
+    uint64_t at_risk = 0;
+    uint64_t unreadable = 0;
+  };
+
+  ReplicaRepairer(Subject subject, const World& world, JobFiles& files);
+
+  std::vector<NodeCommand> advance(int64_t now_ms, RepairLevel effort);
+  void settle(const Outcome& outcome, int64_t now_ms);
+  // Files that can go at once, all together. Empty unless something has changed since the last call.
+  std::vector<PlacedFile> take_garbage();
+
+  const Subject& subject() const { return subject_; }
+  bool idle() const { return work_.empty(); }
+  Assessment assess(size_t item);
+  const Health& health();
+  bool mirrored() { return health().mirrored == items(); }
+
+ private:
+  struct Work {
+    size_t item = 0;
+    NodeId node = kNoNode;
+    bool rebuilds = false;
+    NodeId target = kNoNode;
+  };
+  size_t items() const;
+  std::vector<NodeCommand> start_work(int64_t now_ms);
+  pb::FileName name_of(size_t item) const;
+  bool needs_work(const Assessment& state) const;
+  void enqueue(size_t item);
+  NodeId choose_partner(const pb::FileName& name, NodeId from);
+  std::optional<NodeCommand> remedy(size_t item, const Assessment& state);
+  void collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const;
+
+  Subject subject_;
+  const World& world_;
+  JobFiles& files_;
+  SafetyJudge judge_;
+  std::optional<NodePicker> picker_;  // only while there is work, as it grows with the cluster
+  RepairLevel effort_ = RepairLevel::kReadable;
+  std::map<NodeId, std::deque<size_t>> queues_;
+  std::set<NodeId> to_visit_;  // may have both work and room for it
+  std::map<NodeId, unsigned> load_;
+  std::map<NodeId, int> incoming_;  // tasks that send to each node
+  std::map<uint64_t, Work> work_;
+  std::vector<bool> in_work_;
+  size_t rebuilds_ = 0;  // under way
+  uint64_t last_task_ = 0;
+  using Versions = std::pair<uint64_t, uint64_t>;
+  Versions scanned_;
+  Versions swept_;
+  Versions judged_;
+  Health health_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,254 @@
+#include "leader/job_queue.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "leader/counting.h"
+#include "protocol/names.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+namespace {
+
+std::vector<const pb::JobRecord*> oldest_first(const Records& records) {
+  std::vector<const pb::JobRecord*> all;
+  for (const auto& [id, record] : records.jobs()) all.push_back(&record);
+  std::ranges::sort(all, {}, &pb::JobRecord::submitted_unix_ms);
+  return all;
+}
+
+pb::JobRecord new_record(uint64_t job) {
+  if (job == 0) fail(Fault::kUsage, "a job needs an id");
+  pb::JobRecord record;
+  record.set_id(job);
+  record.set_submitted_unix_ms(unix_ms());
+  return record;
+}
+
+pb::Shortfall find_shortfall(NodeRegistry& registry, const pb::CommitLoad& load) {
+  const World& world = registry.world();
+  const auto& chunks = registry.file_index().of_job(load.job()).chunks;
+  const auto is_up = [&](NodeId node) { return world.up(node); };
+  pb::Shortfall shortfall;
+  for (const pb::Chunk& chunk : load.dataset().chunks()) {
+    const auto found = chunks.find(chunk.id());
+    if (found == chunks.end() || std::ranges::none_of(found->second, is_up)) {
+      fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
+    }
+    if (machines_keeping(world, found->second) >= 2) continue;
+    pb::Shortfall::Single& single = *shortfall.add_singles();
+    single.set_chunk(chunk.id());
+    single.set_holder(*std::ranges::find_if(found->second, is_up));
+  }
+  return shortfall;
+}
+
+}  // namespace
+
+JobQueue::JobQueue(LeaderContext& context, TableManager& tables) : context_(context), tables_(tables) {
+  for (const pb::JobRecord* record : oldest_first(context.records)) {
+    if (record->state() == pb::JOB_LOADING) loading_.insert(record->id());
+    if (record->state() == pb::JOB_QUEUED) open_.push_back({record->id(), true});
+  }
+  inform_registry();
+}
+
+void JobQueue::inform_registry() {
+  Ids jobs;
+  for (const Open& open : open_) {
+    if (open.run || open.inherited) jobs.push_back(open.job);
+  }
+  context_.registry.set_open_jobs(std::move(jobs));
+  context_.registry.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
+}
+
+void JobQueue::advance(int64_t now_ms) {
+  open_.remove_if([](const Open& open) { return open.run && open.run->over(); });
+  // A job that waits for an absent node does not hold up the queue.
+  const auto working = [](const Open& open) { return open.run && !open.run->waiting(); };
+  for (Open& open : open_) {
+    if (!open.run && !open.listing && std::ranges::count_if(open_, working) < kJobsAtOnce) {
+      open.run = std::make_shared<JobRun>(context_, context_.records.job(open.job), open.inherited);
+    }
+    if (open.run) open.run->advance(now_ms);
+  }
+  inform_registry();
+  for (const uint64_t job : std::set(loading_)) {
+    if (!tables_.pinned(job, now_ms))
+      end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
+  }
+}
+
+std::set<uint64_t> JobQueue::jobs_in_use() const {
+  std::set<uint64_t> jobs = loading_;
+  for (const Open& open : open_) jobs.insert({open.job, context_.records.job(open.job).chunks_job()});
+  return jobs;
+}
+
+bool JobQueue::busy() const {
+  return std::ranges::any_of(open_, [](const Open& open) { return !open.run || !open.run->waiting(); });
+}
+
+JobQueue::Open* JobQueue::find_open(uint64_t job) {
+  const auto found = std::ranges::find(open_, job, &Open::job);
+  return found == open_.end() ? nullptr : &*found;
+}
+
+void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
+  pb::JobRecord record = context_.records.job(job);
+  record.set_state(state);
+  record.set_error(error);
+  record.set_ended_unix_ms(unix_ms());
+  context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
+  loading_.erase(job);
+  tables_.unpin(job);
+  open_.remove_if([&](const Open& open) { return open.job == job; });
+}
+
+void JobQueue::begin_load(uint64_t job) {
+  if (context_.records.jobs().contains(job)) return;
+  context_.records.write(Records::Change().put_job(new_record(job)), {job, Counter::kLoad});
+  loading_.insert(job);
+  tables_.pin(job, steady_ms());
+}
+
+pb::JobRecord JobQueue::loading_record(uint64_t job) const {
+  const pb::JobRecord& record = context_.records.job(job);
+  if (record.state() == pb::JOB_LOADING) return record;
+  fail(record.state() == pb::JOB_CANCELLED ? Fault::kCancelled : Fault::kFailed, "the load has ended: {}",
+       record.error());
+}
+
+void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
+  check_name("dataset", request.name());
+  const Charge charge{request.job(), Counter::kLoad};
+  context_.registry.refresh(context_.registry.nodes_up(), charge, [=, this] {
+    answer_or_refuse(*call, [&] {
+      if (context_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
+      pb::JobRecord record = loading_record(request.job());
+      pb::Shortfall shortfall = find_shortfall(context_.registry, request);
+      if (!shortfall.singles().empty()) return shortfall;
+      record.set_state(pb::JOB_COMMITTED);
+      record.set_ended_unix_ms(unix_ms());
+      Records::Change change;
+      change.put_job(record)
+          .put("chunks", record.id(), request.dataset())
+          .point(true, request.name(), record.id());
+      context_.records.write(change, charge);
+      loading_.erase(record.id());
+      tables_.unpin(record.id());
+      return shortfall;
+    });
+  });
+}
+
+void JobQueue::fail_load(const pb::FailLoad& request) {
+  constexpr size_t kMaxErrorBytes = 4096;
+  if (loading_.contains(request.job()))
+    end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
+}
+
+void JobQueue::submit(const pb::Submit& request) {
+  const uint64_t job = request.job();
+  const pb::JobSpec& spec = request.spec();
+  if (context_.records.jobs().contains(job) && context_.records.job(job).has_spec()) return;
+  check_name("table", spec.table());
+  if (spec.layout().part_bytes() == 0) fail(Fault::kUsage, "--part-size must be above 0");
+  const bool upload = spec.input_kind() == pb::INPUT_UPLOAD;
+  if (!upload && context_.records.jobs().contains(job)) fail(Fault::kUsage, "that job id is taken");
+
+  pb::JobRecord record = upload ? loading_record(job) : new_record(job);
+  *record.mutable_spec() = spec;
+  record.set_state(pb::JOB_QUEUED);
+  const World& world = context_.registry.world();
+  record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
+  if (upload) {
+    record.set_chunks_job(job);
+    context_.records.write(Records::Change().put("chunks", job, request.upload()), {job, Counter::kLoad});
+    // The job can start on the chunks only once they are listed.
+    context_.registry.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
+      if (Open* open = find_open(job)) open->listing = false;
+    });
+  } else if (spec.input_kind() == pb::INPUT_DATASET) {
+    record.set_chunks_job(context_.records.resolve(true, spec.input()));
+  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
+    // A node that is down may have files, so the job must wait for it, unless it has been retired.
+    Ids nodes;
+    for (NodeId node = 0; node < world.nodes.size(); ++node) {
+      if (world.up(node) || !world.nodes[node].drained) nodes.push_back(node);
+    }
+    *record.mutable_local_nodes() = to_id_set(nodes);
+  } else if (spec.input_kind() != pb::INPUT_SHARED) {
+    fail(Fault::kUsage, "there is no such kind of input");
+  }
+  context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
+  loading_.erase(job);
+  tables_.unpin(job);
+  open_.push_back({.job = job, .listing = upload});
+}
+
+JobRun& JobQueue::run_of(const Call& call) {
+  const Open* open = find_open(call->charge.job);
+  if (open == nullptr || !open->run) fail(Fault::kCancelled, "the job is not running");
+  return *open->run;
+}
+
+pb::JobView JobQueue::cancel(uint64_t job) {
+  const Open* open = find_open(job);
+  if (open != nullptr && open->run) {
+    open->run->cancel();
+  } else if (context_.records.job(job).state() <= pb::JOB_QUEUED) {
+    end_unstarted(job, pb::JOB_CANCELLED, "the job was cancelled");
+  }
+  pb::JobView result = view(job, false);
+  *result.mutable_record() = context_.records.job(job);
+  return result;
+}
+
+pb::JobView JobQueue::view(uint64_t job, bool with_report) {
+  pb::JobView view;
+  *view.mutable_record() = context_.records.job(job);
+  if (const Open* open = find_open(job); open != nullptr && open->run && !open->run->over()) {
+    // The verdict is shown only with its full report.
+    view.mutable_record()->set_state(pb::JOB_RUNNING);
+    open->run->describe_progress(view);
+    if (with_report) *view.mutable_report() = open->run->report();
+    return view;
+  }
+  view.set_mirror_state(tables_.mirror_state(view.record()));
+  if (with_report) *view.mutable_report() = read_report(context_, job);
+  return view;
+}
+
+pb::JobList JobQueue::list() {
+  pb::JobList list;
+  for (const pb::JobRecord* record : oldest_first(context_.records)) {
+    if (record->has_spec() || record->state() == pb::JOB_LOADING)
+      *list.add_jobs() = view(record->id(), false);
+  }
+  return list;
+}
+
+void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
+  const pb::JobView now = view(request.job(), false);
+  const auto wait = [=, this] { watchers_.push_back({request, call, steady_ms() + request.wait_ms()}); };
+  if (request.report() && !request.mirrored() && request.wait_ms() == 0 &&
+      now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
+    tables_.recount(request.job(), false, wait);
+  } else {
+    wait();
+  }
+}
+
+void JobQueue::answer_watchers(int64_t now_ms) {
+  watchers_.remove_if([&](const Watcher& watcher) {
+    const pb::JobView now = view(watcher.request.job(), false);
+    const bool waits = now.record().state() <= pb::JOB_RUNNING ||
+                       (watcher.request.mirrored() && now.mirror_state() == pb::MIRROR_STATE_RUNNING);
+    if (waits && now_ms < watcher.deadline_ms) return false;
+    watcher.call->answer(view(watcher.request.job(), watcher.request.report()).SerializeAsString());
+    return true;
+  });
+}
+
+}  // namespace prefixsort

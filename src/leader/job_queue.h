@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "leader/job_run.h"
+#include "leader/table_manager.h"
+
+namespace prefixsort {
+
+// Takes in jobs and loads, runs a few at a time in order of arrival, and tells clients how they stand.
+// Requests throw to refuse. Those that take the call answer it themselves, perhaps later.
+class JobQueue {
+ public:
+  using Call = std::shared_ptr<Incoming>;
+
+  JobQueue(LeaderContext& context, TableManager& tables);
+
+  void advance(int64_t now_ms);
+  void answer_watchers(int64_t now_ms);
+  std::set<uint64_t> jobs_in_use() const;
+  bool busy() const;
+
+  void begin_load(uint64_t job);
+  void commit_load(const pb::CommitLoad& request, const Call& call);
+  void fail_load(const pb::FailLoad& request);
+  void submit(const pb::Submit& request);
+  void watch(const pb::WatchJob& request, const Call& call);
+  // The running job that an owner's call is charged to.
+  JobRun& run_of(const Call& call);
+  pb::JobView cancel(uint64_t job);
+  pb::JobList list();
+
+ private:
+  struct Open {
+    uint64_t job = 0;
+    bool inherited = false;
+    bool listing = false;
+    std::shared_ptr<JobRun> run;  // null while it is queued
+  };
+  struct Watcher {
+    pb::WatchJob request;
+    Call call;
+    int64_t deadline_ms = 0;
+  };
+
+  void inform_registry();
+  Open* find_open(uint64_t job);
+  pb::JobRecord loading_record(uint64_t job) const;
+  void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);
+  pb::JobView view(uint64_t job, bool with_report);
+
+  LeaderContext& context_;
+  TableManager& tables_;
+  std::list<Open> open_;
+  std::set<uint64_t> loading_;
+  std::list<Watcher> watchers_;
+};
+
+}  // namespace prefixsort

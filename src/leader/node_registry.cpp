@@ -1,0 +1,370 @@
+#include "leader/node_registry.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "exchange/slice_budget.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+NodeRegistry::NodeRegistry(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch,
+                           NodeId silent_leader, int64_t now_ms)
+    : network_(network),
+      mailbox_(std::move(mailbox)),
+      epoch_(epoch),
+      silent_leader_(silent_leader),
+      elected_ms_(now_ms),
+      expired_ms_(now_ms),
+      last_loss_ms_(now_ms) {}
+
+void NodeRegistry::follow(const ClusterFile& cluster) {
+  world_.nodes.resize(cluster.nodes.size());
+  members_.resize(cluster.nodes.size());
+  std::map<std::string, uint32_t> machines;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const NodeConfig& config = cluster.nodes[node];
+    NodeView& view = world_.nodes[node];
+    view.name = config.name;
+    view.machine = machines.try_emplace(config.machine, machines.size()).first->second;
+    view.drained = config.drained;
+  }
+  ++world_.version;
+}
+
+void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
+  if (peer.node >= members_.size()) return;
+  Member& member = members_[peer.node];
+  if (std::exchange(member.incarnation, peer.incarnation) != peer.incarnation)
+    lose(peer.node, "it has restarted");
+  member.heard_ms = at_ms;
+  member.heartbeat = heartbeat;
+  world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
+  world_.nodes[peer.node].serving_wait_ms = heartbeat.serving_wait_ms();
+  // A running task's changes are fetched when it ends, and charged to its job.
+  const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;
+  if (!member.asking && (!world_.up(peer.node) || behind)) {
+    member.next_charge =
+        world_.up(peer.node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
+    ask_inventory(peer.node);
+  }
+}
+
+void NodeRegistry::expire(int64_t now_ms) {
+  // While this thread was stalled it could not have heard anyone.
+  const int64_t stalled_ms = std::max<int64_t>(0, now_ms - std::exchange(expired_ms_, now_ms) - 500);
+  const int64_t limit_ms = silence_limit_ms(members_.size());
+  std::set<uint32_t> absent_machines;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    Member& member = members_[node];
+    member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
+    if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
+    world_.nodes[node].overdue = now_ms - member.heard_ms > overdue_limit_ms(members_.size());
+    if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
+    if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
+  }
+  if (now_ms >= next_announcement_ms_) announce_losses();
+  // One absent machine is to be expected: it is why there is a new leader.
+  const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;
+  complete_ = absent_machines.empty();
+  const bool as_expected = absent_machines == std::set{world_.machine(silent_leader_)};
+  assembled_ = assembled_ || complete_ || as_expected || now_ms - elected_ms_ > wait_ms;
+}
+
+bool NodeRegistry::hears_no_other_machine(int64_t now_ms) const {
+  const int64_t since_ms = now_ms - (2 * silence_limit_ms(members_.size()));
+  if (elected_ms_ > since_ms) return false;
+  std::set<uint32_t> machines;
+  for (NodeId node = 0; node < members_.size() && machines.size() < 2; ++node) {
+    if (members_[node].heard_ms > since_ms) machines.insert(world_.machine(node));
+  }
+  return machines.size() < 2;
+}
+
+bool NodeRegistry::hears_most_late(int64_t now_ms) const {
+  const int64_t since_ms = now_ms - (silence_limit_ms(members_.size()) / 2);
+  const size_t late =
+      std::ranges::count_if(members_, [&](const Member& one) { return one.overdue_ms > since_ms; });
+  return 2 * late >= members_.size();
+}
+
+void NodeRegistry::lose(NodeId node, std::string_view why) {
+  Member& member = members_[node];
+  if (!world_.up(node) && !member.asking) return;
+  ++member.generation;
+  member.asking = false;
+  member.version = 0;
+  for (Done& done : std::exchange(member.asked, {})) mailbox_->post(std::move(done));
+  for (Done& done : std::exchange(member.waiting, {})) mailbox_->post(std::move(done));
+  network_.disconnect(node);
+  if (!std::exchange(world_.nodes[node].up, false)) return;
+  log("node_lost", "{} is declared lost: {}", world_.nodes[node].name, why);
+  ++world_.version;
+  ++losses_;
+  complete_ = false;
+  last_loss_ms_ = steady_ms();
+  unannounced_.push_back(node);
+  if (expired_ms_ >= next_announcement_ms_) announce_losses();
+}
+
+// Tasks that wait for a paused node would otherwise wait for ever. This calls every busy node, so losses
+// that come close together share a round.
+void NodeRegistry::announce_losses() {
+  if (unannounced_.empty()) return;
+  next_announcement_ms_ = expired_ms_ + static_cast<int64_t>(members_.size());
+  pb::Request request;
+  for (const NodeId node : std::exchange(unannounced_, {})) request.mutable_cancel()->add_needing(node);
+  for (const NodeId other : nodes_up()) {
+    for (const auto& [payer, count] : members_[other].tasks)
+      call_with_retry(other, request, {payer.first, payer.second}, [](const Reply&) {});
+  }
+}
+
+std::vector<NodeId> NodeRegistry::nodes_up() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    if (world_.up(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> NodeRegistry::nodes_in_doubt(const std::vector<pb::Counts>& round) const {
+  std::set<NodeId> current;
+  for (const pb::Counts& counts : round) {
+    const Member& member = members_.at(counts.own().node());
+    if (counts.own().incarnation() == member.incarnation && counts.inventory_version() == member.version)
+      current.insert(counts.own().node());
+  }
+  std::vector<NodeId> nodes = nodes_up();
+  std::erase_if(nodes, [&](NodeId node) { return current.contains(node); });
+  return nodes;
+}
+
+Ids NodeRegistry::lost_within(int64_t age_ms) const {
+  Ids nodes;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    if (!world_.up(node) || steady_ms() - members_[node].started_ms < age_ms) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void NodeRegistry::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
+                        Network::Callback done) {
+  request.set_epoch(epoch_);
+  network_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
+                [mailbox = mailbox_, done = std::move(done)](Reply reply) {
+                  mailbox->post([done, reply = std::move(reply)]() mutable { done(std::move(reply)); });
+                });
+}
+
+void NodeRegistry::set_payer(uint64_t job, std::function<bool(uint64_t)> pay) {
+  payers_.erase(job);
+  if (pay) payers_[job] = std::move(pay);
+}
+
+bool NodeRegistry::pay(Charge charge, uint64_t bytes) {
+  const auto payer = payers_.find(charge.job);
+  return charge.counter != Counter::kSort || (payer != payers_.end() && payer->second(bytes));
+}
+
+void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done,
+                                   unsigned tries) {
+  constexpr unsigned kMostTries = 16;
+  constexpr uint64_t kUsualReplyBytes = 1000;
+  const Member& member = members_[node];
+  call(node, request, charge, 0,
+       [=, this, generation = member.generation, life = member.incarnation,
+        done = std::move(done)](Reply reply) mutable {
+         const bool stands = world_.up(node) && members_[node].generation == generation;
+         if (stands && tries > 0 && reply.body.size() > kUsualReplyBytes && !pay(charge, reply.body.size()))
+           lose(node, "its connections keep failing");
+         if (!stands || !reply.error || reply.outage == Outage::kNone) return done(std::move(reply));
+         // A task is worth a second wait on a silent link.
+         const bool hopeful = reply.outage == Outage::kBreak || (request.serial() != 0 && tries == 0);
+         if (hopeful && tries < kMostTries &&
+             pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
+           if (request.serial() != 0) request.set_repeated_for(life);
+           return call_with_retry(node, std::move(request), charge, std::move(done), tries + 1);
+         }
+         // Nobody could tell what the task goes on to do, or to spend.
+         if (request.serial() != 0) lose(node, reply.error->what());
+         done(std::move(reply));
+       });
+}
+
+void NodeRegistry::ask_inventory(NodeId node) {
+  Member& member = members_[node];
+  member.asking = true;
+  member.asked = std::exchange(member.waiting, {});
+  pb::Request request;
+  request.mutable_get_inventory()->set_since(member.version);
+  if (member.version == 0)
+    request.mutable_get_inventory()->mutable_open_jobs()->Assign(open_jobs_.begin(), open_jobs_.end());
+  call_with_retry(node, request, member.next_charge,
+                  [this, node, generation = member.generation](const Reply& reply) {
+                    Member& answering = members_[node];
+                    if (answering.generation != generation) return;
+                    if (reply.error || reply.from.incarnation != answering.incarnation) {
+                      lose(node, reply.error ? reply.error->what() : "it has restarted");
+                      return;
+                    }
+                    take_inventory(node, parse<pb::Inventory>(reply.body));
+                    answering.asking = false;
+                    const std::vector<Done> answered = std::exchange(answering.asked, {});
+                    if (!answering.waiting.empty()) ask_inventory(node);
+                    for (const Done& done : answered) done();
+                  });
+}
+
+void NodeRegistry::take_inventory(NodeId node, pb::Inventory inventory) {
+  Member& member = members_[node];
+  if (member.version == 0) {
+    // Later, that would stop tasks which count on its return.
+    if (std::ranges::count(unannounced_, node) > 0) announce_losses();
+    file_index_.clear(node);
+    member.fence = inventory.fence();
+    member.started_ms = steady_ms() - static_cast<int64_t>(inventory.uptime_ms());
+    world_.nodes[node].up = true;
+    ++world_.version;
+  }
+  member.version = inventory.version();
+  for (const pb::FileName& name : inventory.removed()) file_index_.remove(node, name);
+  for (pb::FileInfo& info : *inventory.mutable_added()) {
+    if (std::ranges::count(open_jobs_, info.name().job()) == 0) info.clear_source();
+    file_index_.add(node, info);
+  }
+}
+
+// Of a job that has ended, it matters only which sources are left.
+void NodeRegistry::set_open_jobs(Ids jobs) {
+  for (const uint64_t job : std::exchange(open_jobs_, std::move(jobs))) {
+    if (std::ranges::count(open_jobs_, job) > 0) continue;
+    for (auto& [source, metadata] : file_index_.of_job(job).sources) metadata = pb::SourceMetadata();
+  }
+}
+
+// Only the very next change is taken, so a receipt can never hide a removal or undo one.
+bool NodeRegistry::take_receipt(const pb::Receipt& receipt) {
+  if (!world_.up(receipt.node())) return false;
+  Member& member = members_[receipt.node()];
+  if (receipt.incarnation() != member.incarnation) return false;
+  if (receipt.version() <= member.version) return true;
+  if (member.asking || receipt.version() != member.version + 1) return false;
+  member.version = receipt.version();
+  file_index_.add(receipt.node(), receipt.info());
+  return true;
+}
+
+void NodeRegistry::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
+  const Done count_down = [left = std::make_shared<size_t>(nodes.size() + 1),
+                           done = std::make_shared<Done>(std::move(done))] {
+    if (--*left == 0) (*done)();
+  };
+  mailbox_->post(count_down);
+  for (const NodeId node : nodes) {
+    if (!world_.up(node)) {
+      mailbox_->post(count_down);
+      continue;
+    }
+    Member& member = members_[node];
+    member.waiting.push_back(count_down);
+    member.next_charge = charge;
+    if (!member.asking) ask_inventory(node);
+  }
+}
+
+void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
+                       std::function<void(const Outcome&)> settled) {
+  const Charge charge{job, command.counter};
+  const NodeId node = command.node;
+  const bool is_range = command.request.has_run_range();
+  const std::pair payer(job, command.counter);
+  ++members_[node].tasks[payer];
+  ++members_[node].changes_due;
+  if (command.target != kNoNode) ++members_[command.target].changes_due;
+  if (command.task != 0) command.request.set_serial(++last_serial_);
+  call_with_retry(node, std::move(command.request), charge,
+                  [=, this, task = command.task, target = command.target, returned = std::move(returned),
+                   settled = std::move(settled)](const Reply& reply) {
+                    if (--members_[node].tasks[payer] == 0) members_[node].tasks.erase(payer);
+                    --members_[node].changes_due;
+                    if (target != kNoNode) --members_[target].changes_due;
+                    if (task == 0) return;
+                    returned();
+                    Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
+                    auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
+                    if (!is_range && !reply.error && !reply.body.empty())
+                      *range.add_receipts() = parse<pb::Receipt>(reply.body);
+                    if (!range.error().empty())
+                      outcome.error.emplace(static_cast<Fault>(range.fault()), range.error());
+                    if (range.has_culprit()) outcome.culprit = range.culprit();
+                    outcome.troubled.assign(range.troubled().begin(), range.troubled().end());
+                    outcome.spending = range.spending();
+                    std::vector<NodeId> involved = {node};
+                    if (target != kNoNode) involved.push_back(target);
+                    if (outcome.culprit != kNoNode && outcome.culprit != target)
+                      involved.push_back(outcome.culprit);
+                    for (const pb::Receipt& receipt : range.receipts()) {
+                      if (!take_receipt(receipt)) continue;
+                      // The sender of a copy or a recovery file has changed nothing of its own.
+                      std::erase_if(involved, [&](NodeId one) { return !is_range || one == receipt.node(); });
+                    }
+                    if (involved.empty()) return settled(outcome);
+                    refresh(involved, charge, [settled, outcome] { settled(outcome); });
+                  });
+}
+
+void NodeRegistry::remove(const std::vector<PlacedFile>& files, Charge charge) {
+  std::map<NodeId, pb::Request> orders;
+  for (const auto& [node, name] : files) {
+    if (!world_.up(node)) continue;
+    file_index_.remove(node, name);
+    *orders[node].mutable_delete_files()->add_names() = name;
+  }
+  for (auto& [node, order] : orders) {
+    const auto is_chunk = [](const pb::FileName& name) { return name.kind() == pb::KIND_CHUNK; };
+    const bool ends_load = std::ranges::all_of(order.delete_files().names(), is_chunk);
+    order_deletion(node, std::move(order), ends_load ? Charge{charge.job, Counter::kLoad, true} : charge);
+  }
+}
+
+void NodeRegistry::order_deletion(NodeId node, pb::Request order, Charge charge) {
+  order.mutable_delete_files()->set_fence(members_[node].fence);
+  ++members_[node].changes_due;
+  ++deletions_[charge.job].orders;
+  call_with_retry(node, std::move(order), charge,
+                  [=, this, generation = members_[node].generation](const Reply& reply) {
+                    --members_[node].changes_due;
+                    if (reply.error && members_[node].generation == generation)
+                      lose(node, reply.error->what());
+                    refresh({node}, charge, [this, job = charge.job] {
+                      if (--deletions_[job].orders > 0) return;
+                      const auto ended = deletions_.extract(job);
+                      for (const Done& done : ended.mapped().waiting) done();
+                    });
+                  });
+}
+
+void NodeRegistry::after_deletions(uint64_t job, Done done) {
+  const auto found = deletions_.find(job);
+  if (found == deletions_.end()) return done();
+  found->second.waiting.push_back(std::move(done));
+}
+
+pb::StatusReply NodeRegistry::status() {
+  pb::StatusReply status;
+  status.set_epoch(epoch_);
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    pb::NodeStatus& entry = *status.add_nodes();
+    entry.set_up(world_.up(node));
+    entry.set_pid(members_[node].heartbeat.pid());
+    entry.set_files(file_index_.files_on(node));
+    entry.set_stored_bytes(file_index_.bytes_on(node));
+    *entry.mutable_last() = members_[node].heartbeat;
+  }
+  return status;
+}
+
+}  // namespace prefixsort

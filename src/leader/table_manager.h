@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "job/replica_repairer.h"
+#include "leader/context.h"
+
+namespace prefixsort {
+
+// The committed tables and datasets: keeps the current versions safe, keeps old ones for as long as
+// someone reads them, and clears away everything else that the catalogue says is dead.
+class TableManager {
+ public:
+  TableManager(LeaderContext& context, int64_t now_ms);
+
+  // `in_use` are the jobs that have not ended, and the datasets that they read.
+  void advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_running);
+
+  void pin(uint64_t job, int64_t now_ms) { pinned_ms_[job] = now_ms; }
+  void unpin(uint64_t job) { pinned_ms_.erase(job); }
+  bool pinned(uint64_t job, int64_t now_ms) const;
+  // Throws kMissing if the version is gone.
+  ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
+  bool has(uint64_t job) const { return kept_.contains(job); }
+  pb::MirrorState mirror_state(const pb::JobRecord& job);
+  // Brings the report's mirror bytes up to date, then calls `done`.
+  void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
+
+ private:
+  struct Kept {
+    std::shared_ptr<ReplicaRepairer> repairer;
+    bool mirror_recorded = false;
+    bool recount_due = false;
+  };
+  Kept& kept(uint64_t job);
+  void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void clear_away(const std::set<uint64_t>& needed);
+
+  LeaderContext& context_;
+  std::map<uint64_t, Kept> kept_;
+  std::map<uint64_t, int64_t> pinned_ms_;
+  std::map<uint64_t, bool>
+      was_mirrored_;  // of replaced tables, so that listing jobs need not read their reports
+  int64_t next_clearing_ms_ = 0;
+  bool recording_ = false;  // one table at a time, since each calls every node
+};
+
+}  // namespace prefixsort
