@@ -42,6 +42,7 @@ def parse() -> argparse.Namespace:
     add("--shim", default=str(REPOSITORY / "build" / "libdisk_shim.so"))
     add("--out", help="a new folder for the failures; by default a temporary one")
     add("--skip-fsync", action="store_true", help="plant a bug: data files are never really synced")
+    add("--sanitized", action="store_true", help="the binary has a sanitizer, so its memory is not checked")
     add("--keep", action="store_true", help="keep the runs that pass too")
     return parser.parse_args()
 

@@ -116,8 +116,7 @@ class Checker:
                 if len({str(event["json"][name]) for event in events}) > 1:
                     yield f"job {job}: its reports disagree on {name}"
 
-    @staticmethod
-    def check_report(report: Event, due: dict[str, int]) -> Findings:
+    def check_report(self, report: Event, due: dict[str, int]) -> Findings:
         for name, value in due.items():
             if report[name] != value:
                 yield f"{name} is {report[name]}, not {value}"
@@ -125,7 +124,7 @@ class Checker:
         if report["crash_free"] and report["bytes"]["sort"] > bound:
             yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
         for node in report["per_node"]:
-            if node["peak_memory_bytes"] > NODE_MEMORY_BYTES:
+            if node["peak_memory_bytes"] > NODE_MEMORY_BYTES and not self.of_kind("sanitized"):
                 yield f"{node['name']} took {node['peak_memory_bytes']} bytes of memory"
 
     def check_crash(self, event: Event, submit: Event) -> Findings:

@@ -79,6 +79,8 @@ def main(name: str, out: Path, options: Event) -> None:
     if options["nodes"]:
         nodes, machines = options["nodes"], options["machines"] or options["nodes"]
     bed = Testbed(Setup(Path(options["binary"]), Path(options["shim"]), out, nodes, machines))
+    if options["sanitized"]:
+        bed.record.add("sanitized")
     for node in bed.nodes if options["skip_fsync"] else ():
         node.disk.order("forgetful")
     try:
