@@ -9,6 +9,7 @@
 #include "catalog/cluster_file.h"
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -52,8 +53,11 @@ std::vector<std::string> addresses_of(const ClusterFile& cluster) {
 }
 
 void check_machines(const ClusterFile& cluster) {
-  std::set<std::string> machines;
-  for (const NodeConfig& node : cluster.nodes) machines.insert(node.machine);
+  std::map<std::string, std::string> machines;  // with their racks
+  for (const NodeConfig& node : cluster.nodes)
+    if (machines.emplace(node.machine, node.rack).first->second != node.rack)
+      fail(Fault::kUsage, "the nodes of machine '{}' are in different racks: give them the same",
+           node.machine);
   if (machines.size() < kLeastMachines)
     fail(Fault::kUsage, "a cluster needs at least three machines, and this one has {}: add more",
          machines.size());
@@ -99,6 +103,7 @@ class Field {
     require(json_.is_string(), "text, in quotes");
     return json_;
   }
+  std::string text_or_empty(const char* name) const { return has(name) ? (*this)[name].text() : ""; }
   uint64_t whole_number() const {
     require(json_.is_number_unsigned(), "a whole number");
     return json_;
@@ -144,8 +149,8 @@ void parse(const Field& file, ClusterFile& cluster) {
   const Path folder = cluster.path.parent_path();
   for (const Field& node : file["nodes"].items())
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
-                             node.has("http_address") ? node["http_address"].text() : "",
-                             node["dir"].path_from(folder), node.flag("drained")});
+                             node.text_or_empty("http_address"), node["dir"].path_from(folder),
+                             node.flag("drained"), node.text_or_empty("rack")});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
                             member["dir"].path_from(folder), member["beacon_address"].text()});
@@ -189,6 +194,7 @@ void ClusterFile::check() const {
   for (const NodeConfig& node : nodes) {
     check_name(node.name);
     check_name(node.machine);
+    if (!node.rack.empty()) check_name(node.rack);
     check_unique(names, node.name, "node name");
   }
   check_machines(*this);
@@ -224,6 +230,7 @@ void ClusterFile::save() const {
   for (const NodeConfig& node : nodes)
     json["nodes"].push_back({{"name", node.name},
                              {"machine", node.machine},
+                             {"rack", node.rack},
                              {"address", node.address},
                              {"http_address", node.http_address},
                              {"dir", place(node.dir)},

@@ -20,6 +20,7 @@ struct NodeConfig {
   std::string http_address;  // host:port
   Path dir;
   bool drained = false;  // takes no new data, and its copies move elsewhere
+  std::string rack{};    // machines that may fail together; empty if none was given
 
   bool operator==(const NodeConfig&) const = default;
 };

@@ -50,6 +50,7 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
   if (cluster.local) pid = running_pid(node_pid_file(cluster, node));
   return {{"name", config.name},
           {"machine", config.machine},
+          {"rack", config.rack.empty() ? Json() : Json(config.rack)},
           {"address", config.address},
           {"http_address", config.http_address},
           {"state", seen.up() && (pid || !cluster.local) ? "up" : "down"},
