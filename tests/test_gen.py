@@ -21,7 +21,27 @@ def test_shards_are_the_same_in_a_folder_on_standard_output_and_one_by_one(tmp_p
     assert gen(*recipe, "--shard", "2").stdout == shards[2]
 
 
-@pytest.mark.parametrize("arguments", [["url"], ["--bytes", "1Q"], ["--shards", "0"], ["--shard", "1"]])
+def test_a_night_is_the_one_before_with_its_changes():
+    def lines(*arguments):
+        return gen("captures", "--bytes", "1M", "--shards", "2", "--nights", *arguments).stdout.splitlines()
+
+    added, removed = (lines("first,moved", "--only", which) for which in ("added", "removed"))
+    assert added and removed
+    assert sorted(lines("first,moved") + removed) == sorted(lines("first") + added)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["url"],
+        ["--bytes", "1Q"],
+        ["--shards", "0"],
+        ["--shard", "1"],
+        ["--nights", "moved"],
+        ["--only", "added"],
+        ["tiny", "--nights", "first", "--one-host"],
+    ],
+)
 def test_wrong_usage_is_named(arguments):
     result = gen(*arguments)
     assert (result.returncode, result.stdout) == (2, b"")

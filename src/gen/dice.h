@@ -20,6 +20,7 @@ class Dice {
   }
   uint64_t between(uint64_t low, uint64_t high) { return low + below(high - low + 1); }
   bool one_in(uint64_t odds) { return below(odds) == 0; }
+  bool chance(double share) { return static_cast<double>(next() >> 11) * 0x1p-53 < share; }
 
   // A rank below 2^bits. Each doubling of the rank is as likely as the last, much as in Zipf's law.
   uint64_t rank(unsigned bits) {

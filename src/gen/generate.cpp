@@ -12,7 +12,8 @@ constexpr uint64_t kBlockBytes = uint64_t{2} << 20;
 // Blocks are numbered across shards, and each is drawn independently.
 std::string generate_block(const KeyRecipe& recipe, uint64_t number, uint64_t bytes) {
   // Topics from the top of the range, because sites and stems take theirs from the bottom.
-  KeyDraw draw{recipe.seed, Dice(recipe.seed, ~(2 * number)), Dice(recipe.seed, ~(number / 2 * 2 + 1))};
+  KeyDraw draw{recipe.seed, Dice(recipe.seed, ~(2 * number)), Dice(recipe.seed, ~(number / 2 * 2 + 1)),
+               recipe.bytes};
   std::string lines;
   lines.reserve(bytes + (size_t{8} << 10));
   while (lines.size() < bytes) {

@@ -55,8 +55,9 @@ void append_huge(KeyDraw& draw, std::string& out) {
 }
 
 constexpr auto kKinds = std::to_array<KeyKind>({
-    {"urls", "URLs of a crawl, with a few large sites and some duplicates", append_url},
-    {"cdx", "CDXJ index lines: SURT, timestamp and JSON", append_cdx_line},
+    {"urls", "URLs of a crawl, with a few large sites and some duplicates", append_url, true},
+    {"cdx", "CDXJ index lines: SURT, timestamp and JSON", append_cdx_line, true},
+    {"captures", "long CDXJ lines of several crawls, with about four captures a URL", append_capture, true},
     {"duplicates", "one URL half of the time, and 65,535 others", append_popular_url},
     {"binary", "random bytes: short distinguishing prefixes, long tails", append_binary},
     {"twins", "pairs in different shards that part after 4 to 258 bytes", append_twin},

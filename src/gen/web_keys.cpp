@@ -118,8 +118,12 @@ class Site {
   uint64_t layout_ = 0;
 };
 
-void append_page_url(uint64_t seed, Dice page, std::string& out) {
-  const Site site(seed, page.rank(kSiteBits));
+Site site_of(const KeyDraw& draw, Dice& page) {
+  return {draw.seed, draw.one_host ? 0 : page.rank(kSiteBits)};
+}
+
+void append_page_url(const KeyDraw& draw, Dice page, std::string& out) {
+  const Site site = site_of(draw, page);
   site.append_origin(out);
   site.append_path(page, out);
 }
@@ -129,29 +133,38 @@ Dice draw_page(KeyDraw& draw) {
   return {~draw.seed, draw.own.one_in(20) ? draw.own.rank(20) : draw.own.next()};
 }
 
+// A CDXJ line up to the end of its URL.
+void append_cdx_start(const KeyDraw& draw, Dice& page, std::string_view timestamp, std::string& out) {
+  const Site site = site_of(draw, page);
+  site.append_surt(out);
+  const size_t path_begin = out.size();
+  site.append_path(page, out);
+  const size_t path_bytes = out.size() - path_begin;
+  out.append(" ").append(timestamp).append(R"( {"url": ")");
+  site.append_origin(out);
+  out.append(out, path_begin, path_bytes);
+}
+
+// `month` counts from January 2025.
+std::string timestamp(uint64_t month, uint64_t second) {
+  return fmt::format(FMT_COMPILE("2025{:02}{:02}{:02}{:02}{:02}"), 1 + month, 1 + second / 86'400,
+                     second / 3600 % 24, second / 60 % 60, second % 60);
+}
+
 }  // namespace
 
-void append_url(KeyDraw& draw, std::string& out) { append_page_url(draw.seed, draw_page(draw), out); }
+void append_url(KeyDraw& draw, std::string& out) { append_page_url(draw, draw_page(draw), out); }
 
 void append_popular_url(KeyDraw& draw, std::string& out) {
-  append_page_url(draw.seed, {~draw.seed, draw.own.one_in(2) ? 0 : draw.own.rank(16)}, out);
+  append_page_url(draw, {~draw.seed, draw.own.one_in(2) ? 0 : draw.own.rank(16)}, out);
 }
 
 void append_cdx_line(KeyDraw& draw, std::string& out) {
   Dice page = draw_page(draw);
   Dice& visit = draw.own;
-  const Site site(draw.seed, page.rank(kSiteBits));
-  site.append_surt(out);
-  const size_t path_begin = out.size();
-  site.append_path(page, out);
-  const size_t path_bytes = out.size() - path_begin;
-
   const uint64_t second = visit.below(28 * 86'400);
   const uint64_t day = 1 + second / 86'400;
-  out += fmt::format(FMT_COMPILE(R"( 202502{:02}{:02}{:02}{:02} {{"url": ")"), day, second / 3600 % 24,
-                     second / 60 % 60, second % 60);
-  site.append_origin(out);
-  out.append(out, path_begin, path_bytes);
+  append_cdx_start(draw, page, timestamp(1, second), out);
   out.append(R"(", "mime": ")").append(page.one_in(8) ? "application/pdf" : "text/html");
   out.append(R"(", "status": ")").append(visit.one_in(10) ? "301" : "200");
   page.append(out.append(R"(", "digest": ")"), 32, kBase32Digits);
@@ -160,6 +173,45 @@ void append_cdx_line(KeyDraw& draw, std::string& out) {
   out += fmt::format(
       FMT_COMPILE(R"(", "filename": "crawl-2025-02/segments/{:04}/warc/202502{:02}-{:05}.warc.gz"}})"),
       second / 3600, day, visit.below(900));
+}
+
+// The fields of Common Crawl's index. Twelve crawls each have 100 segments of 900 files.
+void append_capture(KeyDraw& draw, std::string& out) {
+  constexpr uint64_t kBytesPerPage = 2000;
+  Dice& visit = draw.own;
+  const uint64_t pages = 1 + draw.total_bytes / kBytesPerPage;
+  Dice page(~draw.seed, visit.one_in(20) ? visit.rank(16) : visit.below(pages));
+  const uint64_t month = visit.below(12);
+  const uint64_t segment = visit.below(100);
+  Dice batch(draw.seed, month * 100 + segment);
+  const uint64_t begin_s = segment * 11'000 + batch.below(11'000);
+  append_cdx_start(draw, page, timestamp(month, begin_s + visit.below(10'800)), out);
+
+  const bool is_html = !page.one_in(8);
+  const bool is_found = !visit.one_in(8);
+  const std::string_view type = is_html ? "text/html" : "application/pdf";
+  out.append(R"(", "mime": ")").append(type).append(R"(", "mime-detected": ")");
+  out.append(is_html && page.one_in(5) ? "application/xhtml+xml" : type).append(R"(", "status": ")");
+  out.append(is_found ? "200" : visit.pick(Choices<4>{"301", "301", "302", "404"}));
+  // Half of the pages change between captures.
+  const uint64_t identity = page.next();
+  Dice content(identity, page.one_in(2) ? visit.next() : 0);
+  content.append(out.append(R"(", "digest": ")"), 32, kBase32Digits);
+  append_number(out.append(R"(", "length": ")"), 400 + page.rank(17) + content.below(300));
+  append_number(out.append(R"(", "offset": ")"), visit.below(1'200'000'000));
+  out += fmt::format(
+      FMT_COMPILE(
+          R"(", "filename": "crawl-data/WEB-MAIN-2025-{:02}/segments/{}.{}/{}/WEB-MAIN-{}-{}-{:05}.warc.gz")"),
+      5 + month * 4, 1'736'000'000'000 + month * 2'600'000'000 + begin_s, batch.below(100),
+      is_found ? "warc" : "crawldiagnostics", timestamp(month, begin_s), timestamp(month, begin_s + 10'800),
+      visit.below(900));
+  if (is_html && is_found) {
+    out.append(R"(, "charset": ")").append(page.one_in(12) ? "ISO-8859-1" : "UTF-8");
+    out.append(R"(", "languages": ")")
+        .append(page.pick(Choices<6>{"eng", "eng", "eng", "deu,eng", "fra", "jpn"}));
+    out += '"';
+  }
+  out += '}';
 }
 
 }  // namespace prefixsort
