@@ -1,9 +1,11 @@
 // Reads keys on standard input and prints, as JSON, their count, their bytes with one LF each, a digest
-// that adds up over any split of them, whether they are in order, and the first and last in hex. It shares
-// no code with the product, not even the hash.
+// that adds up over any split of them, whether they are in order, the first and last in hex, and, if they
+// are in order, the sum of their distinguishing prefixes. It shares no code with the product, not even the
+// hash.
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <iostream>
 #include <span>
@@ -25,6 +27,9 @@ int main() {
   uint64_t bytes = 0;
   uint64_t digest = 0;
   bool ordered = true;
+  size_t prefix_sum = 0;
+  size_t first_lcp = 0;
+  size_t last_lcp = 0;
   std::string first;
   std::string last;
   for (std::string key; std::getline(std::cin, key); last.swap(key)) {
@@ -32,8 +37,14 @@ int main() {
     bytes += key.size() + 1;
     digest += std::hash<std::string>{}(key);
     ordered = ordered && last <= key;
+    const size_t lcp = std::ranges::mismatch(last, key).in1 - last.begin();
+    prefix_sum += std::min(last.size(), 1 + std::max(last_lcp, lcp));
+    last_lcp = lcp;
+    if (keys == 2) first_lcp = lcp;
   }
-  fmt::print(R"({{"keys": {}, "bytes": {}, "digest": {}, "ordered": {}, "first": "{}", "last": "{}"}})", keys,
+  prefix_sum += std::min(last.size(), 1 + last_lcp);
+  fmt::print(R"({{"keys": {}, "bytes": {}, "digest": {}, "ordered": {}, "first": "{}", "last": "{}", )", keys,
              bytes, digest, ordered, to_hex(first), to_hex(last));
+  fmt::print(R"("prefix_sum": {}, "first_lcp": {}, "last_lcp": {}}})", prefix_sum, first_lcp, last_lcp);
   return std::cin.bad() ? 1 : 0;
 }

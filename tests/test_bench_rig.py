@@ -1,5 +1,6 @@
 """The benchmark rig's own instruments: the check of answers, the caps and the kernel's count."""
 
+import json
 import os
 import shutil
 import sys
@@ -9,7 +10,7 @@ import pytest
 
 from bench.rig import testbed, traffic
 from bench.rig.answers import add_up, check_parts, summarize
-from bench.rig.shell import BenchError, background, run
+from bench.rig.shell import BUILD, BenchError, background, run
 
 RECEIVER = """
 import socket
@@ -47,6 +48,25 @@ def test_the_check_accepts_only_the_sorted_input():
             check_parts(printers(*parts), expected)
     with pytest.raises(BenchError, match="exited with 1"):
         check_parts([*printers(r"\na\nb\nb\n\377\n"), ["false"]], expected)
+
+
+@pytest.mark.parametrize("cuts", [(), (1,), (2, 3), (1, 1, 2, 3, 4, 5), (4,)])
+def test_the_check_finds_d_however_the_keys_are_cut(cuts):
+    keys = ["", "abcd", "abcxyz", "abcxyz", "abd123", "b12"]
+    parts = ["".join(key + r"\n" for key in keys[a:b]) for a, b in zip((0, *cuts), (*cuts, None))]
+    assert check_parts(printers(*parts), add_up(summarize(printers(*parts)))) == 0 + 4 + 6 + 6 + 3 + 1
+
+
+def test_a_chain_of_nights_is_timed_and_checked(tmp_path):
+    nights = "first,appended,merge,merge-remove,moved,unchanged,new"
+    rig = [sys.executable, "-m", "bench.rig", "--loopback", "--nodes", "3", "--size", "3M"]
+    files = ["--disk", tmp_path, "--json", tmp_path / "json"]
+    run(["env", "-C", BUILD.parent, *rig, *files, "--nights", nights, "--gzip", "--reads"])
+    figures = json.loads((tmp_path / "json").read_text())
+    sizes = [trial["input_bytes"] for trial in figures["trials"]]
+    assert sizes[0] < sizes[1] < sizes[2] != sizes[3] != sizes[4] == sizes[5] != sizes[6]
+    assert all(min(trial["disk_bytes"]) > 0 for trial in figures["trials"])
+    assert len(figures["reads"]) == 1
 
 
 @pytest.mark.parametrize(

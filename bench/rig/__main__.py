@@ -7,24 +7,35 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
+from .nights import NightlyInput, generated_nights, stored_nights
 from .options import parse_options
-from .printing import floor_seconds, print_medians, print_trial, print_workload
+from .printing import link_seconds, print_medians, print_reads, print_trial, print_workload
 from .product import Product, ProductOptions, start_product
-from .shell import BenchError, run
+from .reads import Reads, compare_reads
+from .shell import BUILD, BenchError, Command, run
 from .spark import start_spark
 from .testbed import Links, Testbed, build_testbed
-from .trial import Contender, Trial, run_trial
+from .trial import Trial, run_trial
 from .workload import Workload, deal_shards
 
 
+def _gen(options: argparse.Namespace) -> Command:
+    shape = ["--size", options.size, "--shards", str(options.nodes), "--seed", options.seed]
+    changes = ["--add", options.add, "--drop", options.drop, *["--one-host"] * options.one_host]
+    return [BUILD / "prefixsort", "gen", options.kind, *shape, *changes]
+
+
+def _has_stored_nights(options: argparse.Namespace) -> bool:
+    return bool(options.input) and len(options.nights) > 1
+
+
 def _prepare_input(options: argparse.Namespace, work: Path) -> Workload:
-    source = options.input or work / "generated"
+    source = options.input / "1/keys" if _has_stored_nights(options) else options.input or work / "generated"
     if not options.input:
-        shape = ["--size", options.size, "--shards", str(options.nodes), "--seed", options.seed]
-        run([options.binary[0], "gen", options.kind, *shape, "--dir", source])
+        run([*_gen(options), "--nights", "first", "--dir", source])
     return deal_shards(source, options.nodes, work / "input")
 
 
@@ -43,13 +54,26 @@ def _scratch(work: Path, name: str, logs: Path | None) -> Iterator[Path]:
         shutil.rmtree(folder, ignore_errors=True)
 
 
+def _run_nights(options: argparse.Namespace, product: Product, first: Workload) -> Iterator[Trial]:
+    source = stored_nights(options.input, options.nodes) if options.input else generated_nights(_gen(options))
+    nightly = NightlyInput(first, source, options.nodes, options.gzip, product.workload.folder)
+    for night, kind in enumerate(options.nights, 1):
+        change = nightly.advance(kind)
+        product.workload = nightly.workload
+        product.change = change if product.can_merge() else None
+        trial = run_trial(product, product.testbed, product.workload)
+        trial.night, trial.night_kind = night, kind if product.change == change else f"{kind} as submit"
+        trial.disk_bytes = product.disk_bytes()
+        yield trial
+
+
 def _take_turns(
     options: argparse.Namespace, testbed: Testbed | None, workload: Workload, work: Path
-) -> Iterator[Trial]:
+) -> Generator[Trial | tuple[str, dict[str, Reads]], None, None]:
     """Each run of the product gets a fresh cluster. Spark stays up between its runs, to stay warm."""
     choices = ProductOptions(options.nodes, options.memory, options.mirror, options.optimize)
     with contextlib.ExitStack() as stack:
-        spark: Contender | None = None
+        spark = None
         if options.spark and testbed:
             folder = stack.enter_context(_scratch(work, "spark", options.logs))
             settings = dict(options.spark_conf)
@@ -59,12 +83,16 @@ def _take_turns(
                 name = str(binary) if len(options.binary) > 1 else "prefixsort"
                 with (
                     _scratch(work, f"build{number}-run{repeat}", options.logs) as folder,
-                    start_product(Product(name, binary, choices, testbed, workload, folder)) as product,
+                    _scratch(work, "tonight", None) as tonight,
                 ):
-                    trial = run_trial(product, testbed, workload)
-                yield trial
+                    own_input = dataclasses.replace(workload, folder=tonight)
+                    with start_product(Product(name, binary, choices, testbed, own_input, folder)) as product:
+                        yield from _run_nights(options, product, workload)
+                        if options.reads:
+                            yield name, compare_reads(product)
             if spark:
                 yield run_trial(spark, testbed, workload)
+                spark.discard()
 
 
 def _benchmark(options: argparse.Namespace) -> None:
@@ -73,20 +101,25 @@ def _benchmark(options: argparse.Namespace) -> None:
         workload = _prepare_input(options, work)
         links = Links(options.mbit, options.uplink_mbit, options.round_trip_ms, options.congestion)
         testbed = None if options.loopback else stack.enter_context(build_testbed(options.cores, links, work))
-        floor_s = floor_seconds(workload, testbed)
+        floor_s = link_seconds(workload.floor_bytes, testbed)
         print_workload(workload, floor_s)
-        trials = []
-        for trial in _take_turns(options, testbed, workload, work):
-            trials.append(trial)
-            print_trial(trial, workload)
+        trials, reads = [], []
+        for result in stack.enter_context(contextlib.closing(_take_turns(options, testbed, workload, work))):
+            if isinstance(result, Trial):
+                trials.append(result)
+                print_trial(result, workload)
+            else:
+                reads.append(result)
             sys.stdout.flush()
-    print_medians(trials, floor_s)
+    print_medians(trials, testbed, floor_s)
+    print_reads(reads)
     if options.json:
         figures = {
             "options": vars(options),
             "input": dataclasses.asdict(workload.totals),
             "floor": {"bytes": workload.floor_bytes, "seconds": floor_s},
             "trials": [dataclasses.asdict(trial) for trial in trials],
+            "reads": [(name, {table: vars(each) for table, each in both.items()}) for name, both in reads],
         }
         options.json.write_text(json.dumps(figures, default=str) + "\n")
 

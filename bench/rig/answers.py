@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from .shell import BUILD, BenchError, Command, run, show
+from .shell import BUILD, BenchError, Command, run_pipeline
 
 
 @dataclass(frozen=True)
@@ -18,6 +18,10 @@ class Summary:
     ordered: bool
     first: str  # hex, which sorts as the bytes do
     last: str
+    # Of sorted keys: D as if there were no others, and what the first and last share with their neighbours.
+    prefix_sum: int
+    first_lcp: int
+    last_lcp: int
 
 
 @dataclass(frozen=True)
@@ -28,8 +32,7 @@ class Totals:
 
 
 def _summarize_one(command: Command) -> Summary:
-    pipeline = f"{show(command)} | {show([BUILD / 'key_summary'])}"
-    return Summary(**json.loads(run(["bash", "-o", "pipefail", "-c", pipeline])))
+    return Summary(**json.loads(run_pipeline([command, [BUILD / "key_summary"]])))
 
 
 def summarize(commands: Sequence[Command]) -> list[Summary]:
@@ -46,8 +49,20 @@ def add_up(summaries: Sequence[Summary]) -> Totals:
     )
 
 
-def check_parts(part_readers: Sequence[Command], expected: Totals) -> None:
-    """Raises unless the parts, in this order, hold the input's keys, sorted."""
+def _prefix_sum(parts: Sequence[Summary]) -> int:
+    """D of sorted parts, none empty. The keys at their ends have a neighbour in another part."""
+    across = [len(os.path.commonprefix([a.last, b.first])) // 2 for a, b in itertools.pairwise(parts)]
+    total = 0
+    for part, before, after in zip(parts, [0, *across], [*across, 0], strict=False):
+        ends = [(part.first, part.first_lcp, before), (part.last, part.last_lcp, after)]
+        total += part.prefix_sum
+        for key, inside, outside in ends if part.keys > 1 else [(part.first, 0, max(before, after))]:
+            total += min(len(key) // 2, 1 + max(inside, outside)) - min(len(key) // 2, 1 + inside)
+    return total
+
+
+def check_parts(part_readers: Sequence[Command], expected: Totals) -> int:
+    """Raises unless the parts, in this order, hold the input's keys, sorted. Returns their D."""
     parts = summarize(part_readers)
     if add_up(parts) != expected:
         raise BenchError(f"wrong answer: the output has {add_up(parts)}, and the input {expected}")
@@ -58,3 +73,4 @@ def check_parts(part_readers: Sequence[Command], expected: Totals) -> None:
     for (number, before), (_, after) in itertools.pairwise(filled):
         if before.last > after.first:
             raise BenchError(f"wrong answer: part {number} ends after the next one starts")
+    return _prefix_sum([part for _, part in filled])

@@ -5,6 +5,7 @@ import os
 import tempfile
 from pathlib import Path
 
+from .nights import GENERATED_AS
 from .shell import BUILD
 
 
@@ -23,6 +24,29 @@ def _cores(text: str) -> list[int]:
 def _setting(text: str) -> tuple[str, str]:
     key, value = text.split("=", 1)
     return key, value
+
+
+def _nights(text: str) -> list[str]:
+    nights = []
+    for item in text.split(","):
+        name, _, repeats = item.partition(":")
+        if name not in GENERATED_AS:
+            raise argparse.ArgumentTypeError(f"{name} is none of {', '.join(GENERATED_AS)}")
+        nights += [name] * int(repeats or 1)
+    if nights[0] != "first" or "first" in nights[1:]:
+        raise argparse.ArgumentTypeError("the first night, and no other, must be called first")
+    return nights
+
+
+def _add_nights(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("nights").add_argument
+    kinds = f"on one cluster, such as first,merge,moved:3; of {', '.join(GENERATED_AS)}"
+    add("--nights", type=_nights, default=["first"], metavar="LIST", help=kinds)
+    add("--add", default="0.02", metavar="SHARE", help="lines that a night adds (%(default)s)")
+    add("--drop", default="0.01", metavar="SHARE", help="keys that a night drops (%(default)s)")
+    add("--one-host", action="store_true", help="all added keys are under one host")
+    add("--gzip", action="store_true", help="the nodes' files are gzip files")
+    add("--reads", action="store_true", help="at the end, time reads beside a fresh table's; needs curl")
 
 
 def _add_input(parser: argparse.ArgumentParser) -> None:
@@ -67,6 +91,7 @@ def parse_options() -> argparse.Namespace:
         description="Generates keys, sorts them on a cluster, checks the output, and prints time and bytes.",
     )
     _add_input(parser)
+    _add_nights(parser)
     _add_testbed(parser)
     _add_contenders(parser)
     parser.add_argument("--repeats", type=int, default=1, help="runs of each contender, taken in turns")
@@ -77,6 +102,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--nodes must be 3 or more, and --repeats 1 or more")
     if options.spark_only and not options.spark:
         parser.error("--spark-only needs --spark")
+    if options.spark and options.gzip:
+        parser.error("Spark is run on plain text only: drop --gzip")
     if options.loopback and options.spark:
         parser.error("Spark opens web ports, so it runs only in namespaces: drop --loopback")
     if not options.loopback and os.geteuid() != 0:

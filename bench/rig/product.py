@@ -2,13 +2,17 @@
 
 import contextlib
 import json
+import re
+import subprocess
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from .nights import Change
 from .shell import BenchError, Command, background, run, wait_until
 from .testbed import Testbed
+from .traffic import cpu_seconds
 from .trial import Trial
 from .workload import Workload
 
@@ -31,10 +35,18 @@ class Product:
     testbed: Testbed | None
     workload: Workload
     work: Path
+    change: Change | None = None  # if set, the next sort is a merge
+    pids: list[int] = field(default_factory=list)  # of the nodes, once they are ready
+
+    def on_client(self, command: Command) -> Command:
+        return self.testbed.client.wrap(command) if self.testbed else command
 
     def command(self, *words: str | Path) -> Command:
-        command: Command = ["env", f"PREFIXSORT_CLUSTER={self.work / 'cluster.json'}", self.binary, *words]
-        return self.testbed.client.wrap(command) if self.testbed else command
+        cluster = self.work / "cluster.json"
+        return self.on_client(["env", f"PREFIXSORT_CLUSTER={cluster}", self.binary, *words])
+
+    def can_merge(self) -> bool:
+        return re.search(r"^\s+merge\s", run([self.binary, "--help"]), re.MULTILINE) is not None
 
     def start_nodes(self, stack: contextlib.ExitStack) -> None:
         """One on each host of the testbed, until the stack is closed."""
@@ -52,15 +64,20 @@ class Product:
     def sort(self, trial: Trial) -> None:
         report = self.work / "report.json"
         choices = ["--mirror", self.options.mirror, "--optimize", self.options.optimize]
-        shards = self.workload.folder / "{node}" / "*"
-        run(self.command("submit", TABLE, "--local", shards, "--report", report, *choices))
+        job: Command = ["submit", TABLE, "--local", self.workload.folder / "{node}" / "*"]
+        if self.change:
+            removals = [f"--remove={path}" for path in self.change.removed]
+            job = ["merge", TABLE, "--local", self.change.added, *removals]
+        trial.cpu_seconds = -cpu_seconds(self.pids)
+        run(self.command(*job, "--report", report, *choices))
         trial.report = json.loads(report.read_text())
 
     def settle(self, trial: Trial) -> bool:
-        assert trial.report
+        assert trial.report and trial.cpu_seconds is not None
         mirrors_later = self.options.mirror == "after-commit"
         if mirrors_later:
             run(self.command("job", "wait", str(trial.report["job"]), "--mirrored"))
+        trial.cpu_seconds += cpu_seconds(self.pids)
         trial.final_report = json.loads(run(self.command("job", "report", str(trial.report["job"]))))
         return mirrors_later
 
@@ -68,14 +85,21 @@ class Product:
         parts = json.loads((self.work / "report.json").read_text())["parts"]
         return [self.command("cat", TABLE, "--part", str(part)) for part in range(parts)]
 
-    def discard(self) -> None:
-        run(self.command("rm", TABLE))
+    def disk_bytes(self) -> list[int]:
+        """Of each node's folder, without etcd's. A file with several names counts once."""
+        status = self.ask("cluster", "status", "--json")
+        skipped = [f"--exclude={member['dir']}" for member in status["etcd"]]
+        # `du` fails if a file goes while it walks, but still counts the rest.
+        walks = [["du", "-sB1", *skipped, node["dir"]] for node in status["nodes"]]
+        outputs = [subprocess.run(walk, capture_output=True, check=False).stdout for walk in walks]
+        return [int(output.split()[0]) for output in outputs]
 
     def is_ready(self) -> bool:
         try:
             status = json.loads(run(self.command("cluster", "status", "--json")))
         except BenchError:
             return False
+        self.pids = [node.get("pid") for node in status["nodes"]]
         return all(member["state"] == "up" for member in status["nodes"] + status["etcd"])
 
 

@@ -30,6 +30,11 @@ def run(command: Command, text: str = "", timeout_s: float = 3600) -> str:
     return done.stdout
 
 
+def run_pipeline(commands: Sequence[Command], output: Path | None = None) -> str:
+    line = " | ".join(map(show, commands)) + (f" > {show([output])}" if output else "")
+    return run(["bash", "-o", "pipefail", "-c", line])
+
+
 @contextlib.contextmanager
 def background(
     command: Command, log: Path, environment: Mapping[str, str] | None = None, pipes: bool = False

@@ -74,14 +74,17 @@ def _process_ticks(pid: int) -> int:
     return int(fields[11]) + int(fields[12])
 
 
+def cpu_seconds(pids: list[int]) -> float:
+    return sum(map(_process_ticks, pids)) / os.sysconf("SC_CLK_TCK")
+
+
 def _sample(testbed: Testbed, pids: list[int]) -> _Sample:
     now = time.monotonic()
     devices = json.loads(run(["ip", "-n", testbed.client.namespace, "-j", "-s", "link"]))
     sent = sum(device["stats64"]["rx"]["bytes"] for device in devices if device["ifname"].startswith("port"))
     cores = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
     idle_ticks = sum(int(ticks) for node in testbed.nodes for ticks in cores[f"cpu{node.core}"][4:6])
-    ticks_per_s = os.sysconf("SC_CLK_TCK")
-    return _Sample(now, sent, sum(map(_process_ticks, pids)) / ticks_per_s, idle_ticks / ticks_per_s)
+    return _Sample(now, sent, cpu_seconds(pids), idle_ticks / os.sysconf("SC_CLK_TCK"))
 
 
 @contextlib.contextmanager

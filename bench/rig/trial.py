@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from .answers import check_parts
-from .shell import Command
+from .shell import BenchError, Command
 from .testbed import Testbed
 from .traffic import Timeline, payload_bytes, record_timeline, reset_payload_counts, retransmitted_segments
 from .workload import Workload
@@ -16,10 +16,15 @@ from .workload import Workload
 @dataclass
 class Trial:
     contender: str
+    night: int = 1
+    night_kind: str = "first"
+    input_bytes: int = 0
     seconds: float = 0
     mirrored_seconds: float | None = None  # from the same start
     report: dict[str, Any] | None = None  # the product's, at commit
     final_report: dict[str, Any] | None = None  # and after the mirror
+    cpu_seconds: float | None = None  # of the nodes, to the end of the mirror
+    disk_bytes: list[int] = field(default_factory=list)  # of each node, afterwards
     kernel_bytes: int | None = None  # to the end of the mirror
     retransmitted_segments: int | None = None
     timeline: Timeline = field(default_factory=Timeline)
@@ -37,9 +42,6 @@ class Contender(Protocol):
     def part_readers(self) -> Sequence[Command]:
         """For each part of the output, in order, a command that prints it."""
 
-    def discard(self) -> None:
-        """Deletes the output."""
-
 
 @contextlib.contextmanager
 def _observed(testbed: Testbed, trial: Trial) -> Iterator[None]:
@@ -53,13 +55,14 @@ def _observed(testbed: Testbed, trial: Trial) -> Iterator[None]:
 
 
 def run_trial(contender: Contender, testbed: Testbed | None, workload: Workload) -> Trial:
-    trial = Trial(contender.name)
+    trial = Trial(contender.name, input_bytes=workload.totals.bytes)
     with _observed(testbed, trial) if testbed else contextlib.nullcontext():
         start = time.monotonic()
         contender.sort(trial)
         trial.seconds = time.monotonic() - start
         if contender.settle(trial):
             trial.mirrored_seconds = time.monotonic() - start
-    check_parts(contender.part_readers(), workload.totals)
-    contender.discard()
+    prefix_sum = check_parts(contender.part_readers(), workload.totals)
+    if trial.report and trial.report["distinguishing_prefix_sum"] != prefix_sum:
+        raise BenchError(f"wrong answer: D is {prefix_sum}, not {trial.report['distinguishing_prefix_sum']}")
     return trial

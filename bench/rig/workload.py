@@ -17,15 +17,21 @@ class Workload:
     floor_bytes: int
 
 
-def deal_shards(source: Path, nodes: int, folder: Path) -> Workload:
+def hand_of(source: Path, node: int, nodes: int) -> list[Path]:
+    """The shards that are dealt to one node."""
     shards = sorted(path for path in source.iterdir() if path.is_file())
     if len(shards) < nodes:
         raise BenchError(f"{source} holds {len(shards)} files; --input needs one for each of {nodes} nodes")
-    hands = [shards[node::nodes] for node in range(nodes)]
+    return shards[node::nodes]
+
+
+def deal_shards(source: Path, nodes: int, folder: Path) -> Workload:
+    hands = [hand_of(source, node, nodes) for node in range(nodes)]
     for node, hand in enumerate(hands):
         (folder / f"n{node}").mkdir(parents=True)
         for shard in hand:
             (folder / f"n{node}" / shard.name).symlink_to(shard)
     with ThreadPoolExecutor(min(16, os.cpu_count() or 1)) as pool:
         floor_bytes = sum(pool.map(lambda hand: int(run([BUILD / "floor_bytes", *hand])), hands))
-    return Workload(source, folder, add_up(summarize([["cat", shard] for shard in shards])), floor_bytes)
+    totals = add_up(summarize([["cat", shard] for hand in hands for shard in hand]))
+    return Workload(source, folder, totals, floor_bytes)

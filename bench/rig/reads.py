@@ -1,0 +1,67 @@
+"""Reads of a table that has been through many nights, beside those of a fresh one with the same keys."""
+
+import json
+import statistics
+import subprocess
+import time
+from dataclasses import dataclass, field
+from urllib.parse import urlencode
+
+from .product import TABLE, Product
+from .shell import BenchError, run, run_pipeline
+
+FRESH_TABLE = "fresh"
+LOOK_UPS = 300
+ROUNDS = 3
+
+
+@dataclass
+class Reads:
+    """One entry a round."""
+
+    cat_seconds: list[float] = field(default_factory=list)
+    look_up_median_ms: list[float] = field(default_factory=list)
+    look_up_p99_ms: list[float] = field(default_factory=list)
+
+
+def _some_keys(product: Product) -> list[bytes]:
+    path = max((product.workload.folder / "n0").iterdir(), key=lambda path: path.stat().st_size)
+    with subprocess.Popen(["gzip", "-dcf", path], stdout=subprocess.PIPE) as reader:
+        assert reader.stdout
+        return [line[:-1] for _, line in zip(range(LOOK_UPS), reader.stdout, strict=False)]
+
+
+def _time_look_ups(product: Product, table: str, keys: list[bytes]) -> list[float]:
+    """In milliseconds, over one HTTP connection."""
+    config = json.loads((product.work / "cluster.json").read_text())
+    secrets = product.work / config["secrets"]
+    base = f"{'https' if product.testbed else 'http'}://{config['nodes'][-1]['http_address']}"
+    lines = [f'header = "Authorization: Bearer {(secrets / "token").read_text().strip()}"']
+    lines += [f'cacert = "{secrets / "ca.pem"}"'] if product.testbed else []
+    for number, key in enumerate(keys):
+        lines += [f'url = "{base}/v1/tables/{table}/keys?{urlencode({"prefix": key})}"']
+        lines += [f'output = "{product.work}/answer-{number}"']
+    curl = ["curl", "-sS", "--noproxy", "*", "--fail", "--fail-early", "-w", r"%{time_total}\n", "-K", "-"]
+    seconds = run(product.on_client(curl), "\n".join(lines)).split()
+    for number, key in enumerate(keys):
+        if not (product.work / f"answer-{number}").read_bytes().startswith(key + b"\n"):
+            raise BenchError(f"wrong answer: {table} lacks {key!r}")
+    return [1000 * float(each) for each in seconds]
+
+
+def compare_reads(product: Product) -> dict[str, Reads]:
+    pattern = product.workload.folder / "{node}" / "*"
+    run(product.command("submit", FRESH_TABLE, "--local", pattern, "--mirror", "before-commit"))
+    keys = _some_keys(product)
+    reads = {TABLE: Reads(), FRESH_TABLE: Reads()}
+    for _ in range(ROUNDS):
+        for table, figures in reads.items():
+            start = time.monotonic()
+            size = int(run_pipeline([product.command("cat", table), ["wc", "-c"]]))
+            figures.cat_seconds.append(time.monotonic() - start)
+            if size != product.workload.totals.bytes:
+                raise BenchError(f"wrong answer: {table} has {size} bytes")
+            times_ms = _time_look_ups(product, table, keys)
+            figures.look_up_median_ms.append(statistics.median(times_ms))
+            figures.look_up_p99_ms.append(statistics.quantiles(times_ms, n=100)[98])
+    return reads
