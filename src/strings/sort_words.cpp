@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 
+#define VQSORT_ONLY_STATIC 1
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "strings/sort_words.cpp"
@@ -46,8 +47,26 @@ void sort_by_counting(std::span<KeyRef> keys) {
   for (size_t i = 0; i < keys.size(); ++i) keys[places[i] + taken[places[i]]++] = copies[i];
 }
 
+// vqsort (Blacher, Giesen, Sanders and Wassenberg), on pairs of a value and a key.
+void vqsort(std::span<KeyRef> keys) {
+#if HWY_MAJOR > 1 || HWY_MINOR >= 1
+  vectors::VQSortStatic(reinterpret_cast<hwy::K64V64*>(keys.data()), keys.size(), hwy::SortAscending());
+#else
+  // Debian 12's Highway 1.0.3 has no entry point that works without its library.
+  const vectors::SortTag<uint64_t> tag;
+  const vectors::detail::SharedTraits<vectors::detail::Traits128<vectors::detail::OrderAscendingKV128> >
+      traits;
+  HWY_ALIGN std::array<uint64_t, hwy::SortConstants::BufNum<uint64_t>(HWY_LANES(uint64_t))> buffer{};
+  vectors::detail::Generator random(keys.size());
+  auto* const lanes = reinterpret_cast<uint64_t*>(keys.data());
+  const size_t count = 2 * keys.size();
+  vectors::detail::Recurse(tag, traits, lanes, lanes + count, count, buffer.data(), random,
+                           (2 * std::bit_width(count)) + 4);
+#endif
+}
+
 void sort_words(std::span<KeyRef> keys) {
-  // vqsort 1.0.3 pads with the largest word, and would mix up its padding with keys that have it.
+  // vqsort pads with the largest word, and would mix up its padding with keys that have it.
   if (keys.size() > 32) {
     const auto largest =
         std::ranges::partition(keys, [](const KeyRef& key) { return key.word != UINT64_MAX; });
@@ -57,16 +76,7 @@ void sort_words(std::span<KeyRef> keys) {
   if (keys.size() <= 8) return sort_by_counting<8>(keys);
   if (keys.size() <= 16) return sort_by_counting<16>(keys);
   if (keys.size() <= 32) return sort_by_counting<32>(keys);
-  // vqsort (Blacher, Giesen, Sanders and Wassenberg), on pairs of a value and a key.
-  const vectors::SortTag<uint64_t> tag;
-  const vectors::detail::SharedTraits<vectors::detail::Traits128<vectors::detail::OrderAscendingKV128>>
-      traits;
-  HWY_ALIGN std::array<uint64_t, hwy::SortConstants::BufNum<uint64_t>(HWY_LANES(uint64_t))> buffer{};
-  vectors::detail::Generator random(keys.size());
-  auto* const lanes = reinterpret_cast<uint64_t*>(keys.data());
-  const size_t count = 2 * keys.size();
-  vectors::detail::Recurse(tag, traits, lanes, lanes + count, count, buffer.data(), random,
-                           (2 * std::bit_width(count)) + 4);
+  vqsort(keys);
 }
 #endif
 
