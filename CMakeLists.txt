@@ -1,12 +1,41 @@
 cmake_minimum_required(VERSION 3.25)
+
+set(install_hint "On Debian, run scripts/setup. docs/install.md covers other systems.")
+
+# Sets the variable to the path that find_program or find_library gives, or stops.
+function(require kind variable name)
+  cmake_language(CALL find_${kind} ${variable} ${name})
+  if(NOT ${variable})
+    message(FATAL_ERROR "The ${kind} ${name} is missing. ${install_hint}")
+  endif()
+endfunction()
+
+if(NOT CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  require(program CMAKE_CXX_COMPILER clang++-19)
+endif()
 project(prefixsort VERSION 0.3.0 LANGUAGES CXX)
+# g++ 12 accepts the code, but compiles `co_await f(Aggregate{...})` into a double free.
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL Clang OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR
+    "prefixsort needs Clang 19 or later, but ${CMAKE_CXX_COMPILER} is ${CMAKE_CXX_COMPILER_ID} "
+    "${CMAKE_CXX_COMPILER_VERSION}. Delete ${CMAKE_BINARY_DIR}, then build with CXX unset or set to such a "
+    "compiler. ${install_hint}")
+endif()
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
-add_link_options(-fuse-ld=lld -static-libstdc++ -static-libgcc)
+set(SANITIZE "" CACHE STRING "A value for -fsanitize; see scripts/sanitize")
+if(SANITIZE)
+  add_compile_options(-O1 -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SANITIZE})
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+require(program LLD ld.lld)
+add_link_options(-fuse-ld=lld)
 # Starting is mostly page faults, so drop what is unused and keep the static initialisers together.
 add_link_options(LINKER:--gc-sections,-z,keep-text-section-prefix)
 find_program(CCACHE ccache)
@@ -16,12 +45,14 @@ endif()
 
 # The binary is copied to hosts without packages, so all but libc is linked statically.
 set(libraries)
-foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium ssl crypto)
-  find_library(${name}_archive lib${name}.a REQUIRED)
+foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium idn2 unistring)
+  require(library ${name}_archive lib${name}.a)
   list(APPEND libraries ${${name}_archive})
 endforeach()
+require(library ssl_archive libssl.a)
+require(library crypto_archive libcrypto.a)
 find_package(Threads REQUIRED)
-find_program(PROTOC protoc REQUIRED)
+require(program PROTOC protoc)
 
 set(generated ${CMAKE_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated})
@@ -57,19 +88,27 @@ target_include_directories(core PUBLIC src)
 target_include_directories(core SYSTEM PUBLIC ${generated})
 target_compile_definitions(core PUBLIC FMT_HEADER_ONLY PREFIXSORT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(core PUBLIC ${libraries} Threads::Threads ${CMAKE_DL_LIBS})
+# OpenSSL is static too, except in a program with the property SYSTEM_OPENSSL.
+set(system_openssl $<BOOL:$<TARGET_PROPERTY:SYSTEM_OPENSSL>>)
+target_link_libraries(core INTERFACE
+  $<IF:${system_openssl},ssl,${ssl_archive}> $<IF:${system_openssl},crypto,${crypto_archive}>)
 
-add_executable(prefixsort ${commands})
-target_link_libraries(prefixsort PRIVATE core)
+add_library(commands OBJECT ${commands})
+target_link_libraries(commands PUBLIC core)
+add_executable(prefixsort)
+target_link_libraries(prefixsort PRIVATE commands)
 
 # One test program a folder, so that a change relinks little.
-find_package(GTest REQUIRED)
+# GoogleTest is linked by name, so that building the program alone does not need it.
 enable_testing()
+add_custom_target(unit_tests)
 file(GLOB folders RELATIVE ${CMAKE_SOURCE_DIR}/src src/*)
 foreach(folder ${folders})
   file(GLOB folder_tests CONFIGURE_DEPENDS src/${folder}/*_test.cpp)
   if(folder_tests)
     add_executable(${folder}_test ${folder_tests})
-    target_link_libraries(${folder}_test PRIVATE core GTest::gtest_main)
+    target_link_libraries(${folder}_test PRIVATE core gtest_main gtest)
+    add_dependencies(unit_tests ${folder}_test)
     add_test(NAME ${folder} COMMAND ${folder}_test)
   endif()
 endforeach()
@@ -81,6 +120,7 @@ foreach(program ${programs})
   add_executable(${name} ${program})
   target_link_libraries(${name} PRIVATE core)
 endforeach()
+target_include_directories(local_sort_bench SYSTEM PRIVATE bench/no_openmp)
 
 # The fault harness preloads this into each node.
 add_library(disk_shim SHARED tests/faults/disk_shim.cpp)

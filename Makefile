@@ -10,6 +10,7 @@ tools: build/build.ninja
 	cmake --build build -j $(JOBS)
 
 package: all
+	cmake --build build -j $(JOBS) --target packaged_prefixsort
 	cd build && cpack
 
 format:
@@ -18,5 +19,8 @@ format:
 clean:
 	rm -rf build
 
+# --fresh drops what a failed attempt has cached, such as a wrong compiler.
 build/build.ninja:
-	cmake -S . -B build -G Ninja -DCMAKE_CXX_COMPILER=clang++-19
+	@command -v cmake >/dev/null && command -v ninja >/dev/null || \
+	  { echo "cmake or ninja is missing. On Debian, run scripts/setup." >&2; exit 1; }
+	cmake --fresh -S . -B build -G Ninja

@@ -15,12 +15,17 @@ def run(*command, **options):
 
 
 @pytest.fixture(scope="module")
-def usr(tmp_path_factory):
+def package(tmp_path_factory):
     folder = tmp_path_factory.mktemp("package")
     run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder)
-    (package,) = folder.glob("prefixsort_*.deb")
-    run("dpkg-deb", "--extract", package, folder / "root")
-    return folder / "root/usr"
+    (path,) = folder.glob("prefixsort_*.deb")
+    return path
+
+
+@pytest.fixture(scope="module")
+def usr(package):
+    run("dpkg-deb", "--extract", package, package.parent / "root")
+    return package.parent / "root/usr"
 
 
 def help_pages(program, words=()):
@@ -38,9 +43,25 @@ def complete(usr, *words):
     return run("bash", "-c", script, "bash", path, "prefixsort", *words, text=True).split()
 
 
-def test_the_program_needs_only_libc(usr):
-    libraries = set(re.findall(r"^\s*(lib[\w+-]+)\.so", run("ldd", usr / "bin/prefixsort", text=True), re.M))
-    assert libraries - {"libm"} == {"libc"}
+def shared_libraries(program):
+    return set(re.findall(r"^\s*(lib[\w+-]+)\.so", run("ldd", program, text=True), re.M)) - {"libm"}
+
+
+def test_the_plain_program_needs_only_libc(tmp_path):
+    run("cmake", "--install", BUILD, "--prefix", tmp_path)
+    assert shared_libraries(BUILD / "prefixsort") == {"libc"}
+    assert shared_libraries(tmp_path / "bin/prefixsort") == {"libc"}
+
+
+def test_the_package_uses_the_systems_openssl(package, usr):
+    assert run("dpkg-deb", "--field", package, "Depends", text=True).count("libssl3") == 1
+    openssl = Path(re.findall(r"libssl\S+ => (\S+)", run("ldd", usr / "bin/prefixsort", text=True))[0])
+    assert shared_libraries(usr / "bin/prefixsort") == {"libssl"} | shared_libraries(openssl)
+
+
+def test_the_package_has_the_changelog(usr):
+    changelog = run("gzip", "-dc", usr / "share/doc/prefixsort/changelog.gz")
+    assert changelog == (BUILD.parent / "CHANGELOG.md").read_bytes()
 
 
 def test_the_manual_and_completion_cover_every_command_and_option(usr):
