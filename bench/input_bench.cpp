@@ -10,7 +10,7 @@ namespace {
 
 void measure(const std::string& pattern) {
   const int64_t start_ms = steady_ms();
-  const Listing listing(std::filesystem::absolute(pattern), {"/"}, std::filesystem::temp_directory_path());
+  const Listing listing({std::filesystem::absolute(pattern)}, {"/"}, std::filesystem::temp_directory_path());
   const int64_t listed_ms = steady_ms();
   LineReader reader(listing.shares({0}, 1));
   std::string buffer(size_t{2} << 20, '\0');

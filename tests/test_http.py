@@ -64,7 +64,8 @@ def test_jobs_on_input_at_the_cluster(api, shared_cluster, kind):
         if kind == "dataset"
         else f"{shared_cluster.inputs}/{name}." + {"shared": "*"}.get(kind, "{node}")
     )
-    job = api.run_job("POST", "/v1/jobs", {"table": name, kind: source, "unique": True, "mirror": "never"})
+    fields = {"table": name, kind: source, "unique": True, "mirror": "never"}
+    job = api.run_job("POST", "/v1/jobs", fields | ({"nodes": "n1"} if kind == "local" else {}))
     assert (job["state"], job["mirror_state"]) == ("committed", "off")
     assert job["job"] in [listed["job"] for listed in api.get("/v1/jobs")["jobs"]]
     assert api.get(f"/v1/jobs/{job['job']}/report") == shared_cluster.json("job", "report", job["job"])

@@ -224,7 +224,7 @@ def test_a_dataset_can_be_replaced_and_removed(shared_cluster, name):
 def test_progress_is_drawn_on_a_terminal_only(shared_cluster, name):
     assert b"\r" not in shared_cluster.run("submit", name, stdin=b"a\n").stderr
     screen, terminal = pty.openpty()
-    shared_cluster.start("submit", name, stderr=terminal).communicate(timeout=60)
+    shared_cluster.start("submit", name, "--allow-empty", stderr=terminal).communicate(timeout=60)
     os.close(terminal)
     shown = b""
     with contextlib.suppress(OSError):

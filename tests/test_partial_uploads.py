@@ -46,7 +46,7 @@ def test_those_of_a_silent_node_go_soon(cluster):
         return list(cluster.folder.glob("n[012]/scratch/*.upload"))
 
     write_input(cluster.inputs / "n3")
-    with cluster.start("load", "d", "--local", cluster.inputs / "{node}") as client:
+    with cluster.start("load", "d", "--local", cluster.inputs / "{node}", "--nodes=n3") as client:
         freeze_in_mid_upload(cluster.pid("n3"), uploads)
         wait_until(lambda: not uploads(), "the uploads to go", timeout=20)
         client.kill()

@@ -9,7 +9,7 @@ from cluster_fixture import wait_until
 from sorted_keys import read, table_names
 from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, TABLES
 
-RELEASES = {"0.1.0": TABLES, "0.2.0": TABLES | CDX_TABLES}
+RELEASES = {"0.1.0": TABLES, "0.2.0": TABLES | CDX_TABLES, "0.3.0": TABLES | CDX_TABLES}
 
 
 def restore(cluster, archive, lost):
@@ -45,6 +45,7 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
             read(cluster, table, "--part", len(listing["parts"]) - 1) == keys[-listing["parts"][-1]["keys"] :]
         )
         assert cluster.json("job", "report", listing["job"])["state"] == "committed"
+        assert listing["version"] == 1
     cluster.run("submit", "again", "--dataset", "loaded")
     assert read(cluster, "again") == sorted(KEYS)
     if release != "0.1.0":

@@ -20,6 +20,7 @@ enum class Fault : uint8_t {
   kDisk = 7,         // a read, write or sync failed
   kStale = 8,        // not the leader, or fenced off by a newer one
   kCancelled = 9,
+  kConflict = 10,  // the table is not at the version that the request expects
 };
 
 // An operational error. Its message names the file, node or option, and what to do next.

@@ -39,10 +39,11 @@ Rows traffic_rows(const Json& report) {
 }
 
 void print_summary(const Json& report) {
-  tell("committed {}: {} in {}, {} on {}", report["table"].get<std::string>(),
+  tell("committed {}: {} in {}, {} on {}{}", report["table"].get<std::string>(),
        format_count(report["keys"], "key"), format_count(report["parts"], "part"),
        format_duration(std::llround(report["seconds"].get<double>() * 1000)),
-       format_count(report["nodes"], "node"));
+       format_count(report["nodes"], "node"),
+       report.contains("version") ? ", as version " + report["version"].dump() : "");
   std::string traffic = format_columns("<><", traffic_rows(report));
   traffic.pop_back();
   write_message(traffic);
@@ -83,6 +84,7 @@ void announce_verdict(const ClusterClient& client, const pb::JobView& job) {
     fail(Fault::kFailed, "job {} failed and committed nothing: {}", job_name(record.id()),
          printable(record.error()));
   }
+  if (!has_report(job)) return tell("committed {}; its report is no longer kept", record.spec().table());
   if (record.has_spec()) print_summary(report_json(client, job));
 }
 

@@ -60,7 +60,7 @@ void wait(ClusterClient& client, const JobOptions& options) {
 void cancel(ClusterClient& client, const JobOptions& options) {
   const pb::JobState state = cancel_job(client, options.job).record().state();
   if (state == pb::JOB_COMMITTED) {
-    fail(Fault::kFailed, "job {} has already committed; `prefixsort rm` removes its table",
+    fail(Fault::kFailed, "job {} has already committed; `prefixsort rollback` undoes it",
          job_name(options.job));
   }
   tell("job {} {}", job_name(options.job), state == pb::JOB_FAILED ? "had already failed" : "is cancelled");

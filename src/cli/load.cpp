@@ -13,17 +13,19 @@ namespace {
 struct LoadOptions {
   std::string name;
   std::vector<std::string> files;
-  std::optional<std::string> local;
+  std::vector<std::string> local;
+  std::string nodes;
 };
 
 void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& options) {
   check_name("dataset", options.name);
+  check_patterns(options.local);
   const int64_t start_ms = steady_ms();
   ClientFiles files(options.files);
   ClusterClient client(load_cluster());
   Upload upload(client);
-  if (options.local) {
-    upload.store_local(*options.local);
+  if (!options.local.empty()) {
+    upload.store_local(options.local, options.nodes);
   } else {
     files.store(upload);
   }
@@ -39,13 +41,19 @@ void define_load(CLI::App& program) {
   CLI::Option* files =
       command.add_option("files", options->files, "The client's own files; standard input by default");
   const auto take_local = [options](const std::string& pattern) {
-    options->local = absolute_pattern(pattern);
+    options->local.push_back(absolute_pattern(pattern));
   };
+  CLI::Option* local = command
+                           .add_option_function<std::string>(
+                               "--local", take_local, "Each node's own files; {node} stands for its name")
+                           ->type_name("GLOB")
+                           ->trigger_on_parse()
+                           ->excludes(files->type_name("FILE"));
   command
-      .add_option_function<std::string>("--local", take_local,
-                                        "Each node's own files; {node} stands for its name")
-      ->type_name("GLOB")
-      ->excludes(files->type_name("FILE"));
+      .add_option("--nodes", options->nodes,
+                  "The nodes that hold --local input, as n0,n3 or ^n2; default: all")
+      ->type_name("LIST")
+      ->needs(local);
   command.callback([options, load_cluster = add_cluster_option(command)] { load(load_cluster, *options); });
 }
 

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/tables.h"
+#include "client/versions.h"
 
 namespace prefixsort {
 namespace {
@@ -21,15 +22,16 @@ std::string describe_copies(const Json& stored) {
 }
 
 std::string format_tables(const Json& list) {
-  Rows rows = {{"NAME", "KIND", "KEYS", "BYTES", "PARTS", "COPIES", "COMMITTED"}};
+  Rows rows = {{"NAME", "KIND", "VERSION", "KEYS", "BYTES", "PARTS", "COPIES", "COMMITTED"}};
   for (const std::string kind : {"table", "dataset"}) {
     for (const Json& stored : list[kind + "s"]) {
-      rows.push_back({stored["name"], kind, format_count(stored["keys"]), format_size(stored["bytes"]),
+      rows.push_back({stored["name"], kind, stored.contains("version") ? stored["version"].dump() : "-",
+                      format_count(stored["keys"]), format_size(stored["bytes"]),
                       stored.contains("parts") ? format_count(stored["parts"]) : "-", describe_copies(stored),
                       format_time(stored["committed_unix_ms"])});
     }
   }
-  return format_columns("<<>>><<", rows);
+  return format_columns("<<>>>><<", rows);
 }
 
 std::string format_parts(const Json& table) {
@@ -54,6 +56,30 @@ void list(ClusterClient& client, const LsOptions& options) {
   write_to_output(options.json ? to_text(json) : format_parts(json));
 }
 
+std::string format_versions(const Json& list) {
+  Rows rows = {{"VERSION", "KEYS", "BYTES", "PARTS", "COPIES", "COMMITTED", "JOB", ""}};
+  for (const Json& version : list["versions"]) {
+    rows.push_back({version["version"].dump(), format_count(version["keys"]), format_size(version["bytes"]),
+                    format_count(version["parts"]), describe_copies(version),
+                    format_time(version["committed_unix_ms"]), version["job"],
+                    version["current"].get<bool>() ? "current" : ""});
+  }
+  return format_columns(">>>><<<<", rows);
+}
+
+void define_versions(CLI::App& program) {
+  auto options = std::make_shared<LsOptions>();
+  CLI::App& command =
+      *program.add_subcommand("versions", "List a table's kept versions, which read as TABLE@N");
+  command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
+  command.add_flag("--json", options->json, "Print JSON");
+  command.callback([options, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    const Json json = versions_json(list_versions(client, options->table.value_or("")));
+    write_to_output(options->json ? to_text(json) : format_versions(json));
+  });
+}
+
 void define_ls(CLI::App& program) {
   auto options = std::make_shared<LsOptions>();
   CLI::App& command = *program.add_subcommand("ls", "List the tables and datasets, or one table's parts");
@@ -66,6 +92,7 @@ void define_ls(CLI::App& program) {
 }
 
 const Command ls_command(define_ls);
+const Command versions_command(define_versions);
 
 }  // namespace
 }  // namespace prefixsort

@@ -44,19 +44,19 @@ void write_report(const ClusterClient& client, const pb::JobView& job, const std
 
 // Hands the job over, and fills in its id as soon as it has one.
 void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecord& record) {
+  uint64_t announced = 0;
   const auto announce = [&](uint64_t job) {
+    if (std::exchange(announced, job) == job) return;
     record.set_id(job);
     if (!options.detach) tell("job {}", job_name(job));
   };
-  if (record.spec().input_kind() != pb::INPUT_UPLOAD) {
-    announce(new_job_id());
-    return submit_job(client, record.id(), record.spec());
-  }
+  if (record.spec().input_kind() != pb::INPUT_UPLOAD) return announce(submit_job(client, record.spec()));
   ClientFiles files(options.files);
-  Upload upload(client);
+  Upload upload(client, record.spec());
   announce(upload.job());
+  if (upload.is_repeat()) return;
   files.store(upload);
-  upload.submit(record.spec());
+  announce(upload.submit());
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
@@ -89,9 +89,10 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
   const auto add = [&](const char* name, pb::InputKind kind, const char* description) {
     const auto take = [&request = options.request, kind](const std::string& value) {
       request.input_kind = kind;
-      request.input = kind == pb::INPUT_DATASET ? value : absolute_pattern(value);
+      request.inputs.push_back(kind == pb::INPUT_DATASET ? value : absolute_pattern(value));
     };
-    CLI::Option* option = command.add_option_function<std::string>(name, take, description);
+    CLI::Option* option =
+        command.add_option_function<std::string>(name, take, description)->trigger_on_parse();
     for (CLI::Option* other : inputs) option->excludes(other);
     inputs.push_back(option->type_name(kind == pb::INPUT_DATASET ? "NAME" : "GLOB"));
   };
@@ -114,6 +115,16 @@ void define_submit(CLI::App& program) {
   add_setting("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
   add_setting("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
   add_setting("--patience", request.patience, "DURATION", "How long to wait for a node that the job needs");
+  add_setting("--nodes", request.nodes, "LIST",
+              "The nodes that hold --local input, as n0,n3 or ^n2; default: all");
+  add_setting("--keep", request.keep, "N", "How many versions the table keeps from now on; at first, 2");
+  add_setting("--max-shrink", request.max_shrink, "PERCENT", "Fail if the table would lose more of its keys");
+  add_setting("--if-version", request.if_version, "N", "Fail unless this version is current; 0 for no table");
+  add_setting("--request-id", request.request_id, "TEXT",
+              "If this table has had a job with this id, follow that one");
+  add_setting("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
+  command.add_flag("--allow-empty", request.allow_empty,
+                   "Let a result with no keys replace one that has some");
   command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
   command.add_flag("--skip-cdx-header", request.skip_cdx_header,
                    "Drop the header lines of CDX and CDXJ files");

@@ -58,6 +58,7 @@ Json identity_json(const pb::JobView& job) {
                {"submitted_unix_ms", record.submitted_unix_ms()},
                {"seconds", to_seconds(std::max<int64_t>(0, end_ms - record.submitted_unix_ms()))},
                {"mirror_state", kMirrorStateNames.at(job.mirror_state())}};
+  if (record.version() != 0) json["version"] = record.version();
   if (!record.error().empty()) json["error"] = record.error();
   return json;
 }
@@ -111,15 +112,20 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
     total.add(life);
     nodes[life.node()].add(life);
   }
+  std::map<NodeId, pb::Report::NodeInput> inputs;
+  for (const pb::Report::NodeInput& input : job.report().node_inputs()) inputs[input.node()] = input;
   Json unknown = Json::array();
   Json per_node = Json::array();
   for (const auto& [node, usage] : nodes) {
     if (usage.lost) unknown.push_back(client.node_name(node));
+    if (job.report().abridged()) continue;
     per_node.push_back({{"name", client.node_name(node)},
                         {"sent", sum(usage.sent)},
                         {"received", usage.received},
                         {"peak_memory_bytes", usage.peak_memory_bytes},
                         {"cpu_seconds", to_seconds(usage.cpu_ms)},
+                        {"input_files", inputs[node].files()},
+                        {"input_bytes", inputs[node].bytes()},
                         {"bytes", bytes_by_counter_json(usage.sent)},
                         {"messages", usage.messages},
                         {"sample_bytes", usage.sample_bytes}});
@@ -159,7 +165,13 @@ Json jobs_json(const ClusterClient& client, const pb::JobList& list) {
   return {{"jobs", std::move(jobs)}};
 }
 
+bool has_report(const pb::JobView& job) {
+  return job.record().state() != pb::JOB_COMMITTED || !job.record().has_spec() || job.report().ranges() > 0;
+}
+
 Json report_json(const ClusterClient& client, const pb::JobView& job) {
+  if (!has_report(job))
+    fail(Fault::kMissing, "the report of job {} is no longer kept", job_name(job.record().id()));
   Json json = identity_json(job);
   json["options"] = options_json(job.record().spec());
   json.update(keys_json(job));

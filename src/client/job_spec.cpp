@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <climits>
 #include <filesystem>
 
@@ -25,6 +26,34 @@ auto parse_positive(std::string_view option, const std::string& text, Parse pars
   }
 }
 
+template <typename Number>
+Number parse_number(std::string_view option, std::string_view text, Number least, Number most) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || !(number >= least && number <= most))
+    fail(Fault::kUsage, "{}: '{}' is not a number from {} to {}", option, text, least, most);
+  return number;
+}
+
+int parse_priority(const std::string& name) {
+  constexpr std::array<std::string_view, 3> kNames = {"low", "normal", "high"};
+  const auto* found = std::ranges::find(kNames, name);
+  if (found == kNames.end()) fail(Fault::kUsage, "--priority: '{}' is not one of high, normal and low", name);
+  return static_cast<int>(found - kNames.begin()) - 1;
+}
+
+void set_guards(const JobRequest& request, pb::JobSpec& spec) {
+  constexpr uint32_t kMostKept = 1000;
+  spec.set_allow_empty(request.allow_empty);
+  if (std::string_view percent = request.max_shrink; !percent.empty()) {
+    if (percent.ends_with('%')) percent.remove_suffix(1);
+    spec.set_max_shrink_percent(parse_number("--max-shrink", percent, 0.0, 100.0));
+  }
+  if (!request.if_version.empty())
+    spec.set_if_version(parse_number<uint64_t>("--if-version", request.if_version, 0, INT64_MAX));
+  if (!request.keep.empty()) spec.set_keep(parse_number("--keep", request.keep, 1U, kMostKept));
+}
+
 pb::MirrorMode parse_mirror_mode(const std::string& name) {
   const auto* found = std::ranges::find(kMirrorModeNames, name);
   if (found == kMirrorModeNames.end()) {
@@ -37,20 +66,30 @@ pb::MirrorMode parse_mirror_mode(const std::string& name) {
 
 pb::JobSpec JobRequest::to_spec() const {
   check_name("table", table);
-  if (input_kind == pb::INPUT_DATASET) check_name("dataset", input);
-  if ((input_kind == pb::INPUT_SHARED || input_kind == pb::INPUT_LOCAL) && !input.starts_with('/')) {
-    fail(Fault::kUsage, "the pattern '{}' must be an absolute path", input);
+  if (input_kind == pb::INPUT_DATASET) {
+    if (inputs.size() != 1) fail(Fault::kUsage, "--dataset: give one dataset; `merge` can add another");
+    check_name("dataset", inputs[0]);
+  } else if (input_kind != pb::INPUT_UPLOAD) {
+    check_patterns(inputs);
   }
-  // It is sent to every node, within the bound on sorting bytes.
-  if (input.size() > PATH_MAX)
-    fail(Fault::kUsage, "the pattern is longer than {} bytes; shorten it", PATH_MAX);
+  if (!nodes.empty() && input_kind != pb::INPUT_LOCAL) fail(Fault::kUsage, "--nodes goes only with --local");
+  constexpr size_t kMaxRequestIdBytes = 200;
+  if (request_id.size() > kMaxRequestIdBytes)
+    fail(Fault::kUsage, "--request-id is longer than {} bytes; shorten it", kMaxRequestIdBytes);
   if (optimize != "bytes" && optimize != "cpu") {
     fail(Fault::kUsage, "--optimize: '{}' is neither bytes nor cpu", optimize);
   }
   pb::JobSpec spec;
   spec.set_table(table);
   spec.set_input_kind(input_kind);
-  spec.set_input(input);
+  for (const std::string& input : inputs)
+    *(spec.input().empty() ? spec.mutable_input() : spec.add_more_inputs()) = input;
+  spec.set_nodes(nodes);
+  spec.set_merge(merge);
+  spec.set_from_scratch(from_scratch);
+  spec.set_request_id(request_id);
+  spec.set_priority(parse_priority(priority));
+  set_guards(*this, spec);
   spec.mutable_layout()->set_part_bytes(parse_positive("--part-size", part_size, parse_size));
   spec.mutable_layout()->set_unique(unique);
   spec.set_mirror(parse_mirror_mode(mirror));
@@ -58,6 +97,17 @@ pb::JobSpec JobRequest::to_spec() const {
   spec.set_optimize_cpu(optimize == "cpu");
   spec.set_patience_ms(parse_positive("--patience", patience, parse_duration_ms));
   return spec;
+}
+
+void check_patterns(const std::vector<std::string>& patterns) {
+  size_t bytes = 0;
+  for (const std::string& pattern : patterns) {
+    if (!pattern.starts_with('/')) fail(Fault::kUsage, "the pattern '{}' must be an absolute path", pattern);
+    bytes += pattern.size();
+  }
+  // They are sent to every node, within the bound on sorting bytes.
+  if (bytes > PATH_MAX)
+    fail(Fault::kUsage, "the patterns are longer than {} bytes in all; shorten them", PATH_MAX);
 }
 
 std::string mirror_mode_name(pb::MirrorMode mode) { return std::string(kMirrorModeNames.at(mode)); }

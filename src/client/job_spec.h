@@ -11,17 +11,29 @@ namespace prefixsort {
 struct JobRequest {
   std::string table;
   pb::InputKind input_kind = pb::INPUT_UPLOAD;
-  std::string input;  // the dataset's name, or an absolute pattern
+  std::vector<std::string> inputs;  // the dataset's name, or absolute patterns
   std::string part_size = "256M";
   std::string mirror = "after-commit";
   std::string optimize = "bytes";
   std::string patience = "10m";
+  std::string priority = "normal";
+  // Each of these is empty unless it is given.
+  std::string nodes;
+  std::string max_shrink;
+  std::string if_version;
+  std::string keep;
+  std::string request_id;
+  bool allow_empty = false;
+  bool merge = false;
+  bool from_scratch = false;
   bool unique = false;
   bool skip_cdx_header = false;
 
   pb::JobSpec to_spec() const;  // throws kUsage, naming the option
 };
 
+// Throws kUsage unless they may be sent to every node.
+void check_patterns(const std::vector<std::string>& patterns);
 std::string mirror_mode_name(pb::MirrorMode mode);
 std::string absolute_pattern(const std::string& pattern);
 

@@ -31,17 +31,22 @@ bool has_ended(const pb::JobView& job) {
   return state == pb::JOB_COMMITTED || state == pb::JOB_FAILED || state == pb::JOB_CANCELLED;
 }
 
-void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, const pb::Dataset& upload) {
+uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec) {
+  pb::Submit submit;
+  submit.set_job(new_job_id());
+  *submit.mutable_spec() = spec;
+  return submit_job(client, submit);
+}
+
+uint64_t submit_job(ClusterClient& client, const pb::Submit& submit) {
   pb::Request request;
-  request.mutable_submit()->set_job(job);
-  *request.mutable_submit()->mutable_spec() = spec;
-  *request.mutable_submit()->mutable_upload() = upload;
+  *request.mutable_submit() = submit;
   try {
-    client.ask(request, {.patience_ms = kHandOverPatienceMs});
+    return client.ask<pb::Accepted>(request, {.patience_ms = kHandOverPatienceMs}).job();
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable) throw;
     fail(Fault::kUnreachable, "{}. `prefixsort job status {}` will tell whether the job was accepted",
-         error.what(), job_name(job));
+         error.what(), job_name(submit.job()));
   }
 }
 

@@ -11,7 +11,9 @@ uint64_t new_job_id();
 uint64_t parse_job_id(const std::string& text);  // throws kUsage
 bool has_ended(const pb::JobView& job);
 
-void submit_job(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, const pb::Dataset& upload = {});
+// Returns the job, which is an earlier one if that had the same request id.
+uint64_t submit_job(ClusterClient& client, const pb::Submit& submit);
+uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec);
 // Returns when the job has ended, or after `wait_ms`.
 pb::JobView fetch_job(ClusterClient& client, uint64_t job, uint32_t wait_ms = 0);
 pb::JobView fetch_report(ClusterClient& client, uint64_t job);

@@ -9,7 +9,7 @@ constexpr int64_t kLocatePatienceMs = 1'500;
 
 pb::TableView open(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
                    std::optional<uint64_t> part) {
-  check_name("table", name);
+  VersionName::parse(name);
   pb::Request request;
   request.mutable_open_table()->set_name(name);
   if (part) request.mutable_open_table()->set_part(*part);

@@ -24,12 +24,6 @@ Json stored_json(const pb::TableSummary& summary) {
           {"unreadable", summary.ranges_unreadable()}};
 }
 
-Json table_json(const pb::TableSummary& summary) {
-  Json json = stored_json(summary);
-  json.update({{"mirrored", summary.mirrored()}, {"parts", summary.parts()}});
-  return json;
-}
-
 Json part_json(const OpenTable& table, const Part& part) {
   const pb::RangeView range = table.range(part.slice.range);
   std::set<std::string> machines;
@@ -86,11 +80,13 @@ pb::TableList list_tables(ClusterClient& client) {
   return client.ask<pb::TableList>(request);
 }
 
-void remove_table(ClusterClient& client, const std::string& name, bool is_dataset) {
+void remove_table(ClusterClient& client, const std::string& name, bool is_dataset,
+                  std::optional<uint64_t> if_version) {
   check_name(is_dataset ? "dataset" : "table", name);
   pb::Request request;
   request.mutable_remove()->set_name(name);
   request.mutable_remove()->set_dataset(is_dataset);
+  if (if_version) request.mutable_remove()->set_if_version(*if_version);
   request.mutable_remove()->set_request(random_id());
   client.ask(request);
 }
@@ -136,6 +132,12 @@ Part find_part(OpenTable& table, uint64_t number) {
   }
   fail(Fault::kMissing, "table {} has no part {}: it has {}, counted from 0", table.summary().name(), number,
        table.summary().parts());
+}
+
+Json table_json(const pb::TableSummary& summary) {
+  Json json = stored_json(summary);
+  json.update({{"version", summary.version()}, {"mirrored", summary.mirrored()}, {"parts", summary.parts()}});
+  return json;
 }
 
 Json tables_json(const pb::TableList& list) {

@@ -6,7 +6,8 @@
 namespace prefixsort {
 
 pb::TableList list_tables(ClusterClient& client);
-void remove_table(ClusterClient& client, const std::string& name, bool is_dataset);
+void remove_table(ClusterClient& client, const std::string& name, bool is_dataset,
+                  std::optional<uint64_t> if_version = std::nullopt);
 
 struct Part {
   uint64_t number = 0;
@@ -21,6 +22,7 @@ std::vector<Part> read_parts(OpenTable& table);
 // Throws kMissing if the table has no such part.
 Part find_part(OpenTable& table, uint64_t number);
 
+Json table_json(const pb::TableSummary& summary);
 Json tables_json(const pb::TableList& list);
 // The table and its parts.
 Json parts_json(OpenTable& table);

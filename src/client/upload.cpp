@@ -7,6 +7,7 @@
 #include "load/liveness.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
+#include "protocol/names.h"
 
 namespace prefixsort {
 namespace {
@@ -43,29 +44,32 @@ Placement place_on(const ClusterClient& client, const std::vector<NodeId>& targe
   return {targets, targets, are_apart, random_id()};
 }
 
-uint64_t begin_load(ClusterClient& client) {
+uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec) {
   pb::Request request;
-  request.set_begin_load(new_job_id());
-  client.ask(request);
-  return request.begin_load();
+  request.mutable_begin_load()->set_job(job);
+  *request.mutable_begin_load()->mutable_spec() = spec;
+  return client.ask<pb::Accepted>(request).job();
 }
 
 // The next few nodes after this one that are on other machines.
-void add_partners(const ClusterFile& cluster, const std::vector<NodeId>& nodes, size_t at,
+void add_partners(const ClusterFile& cluster, const std::vector<NodeId>& nodes, NodeId origin,
                   pb::LoadLocal& load) {
-  for (size_t step = 1; step < nodes.size() && load.partners_size() < kPartnersPerNode; ++step) {
-    const NodeId other = nodes[(at + step) % nodes.size()];
-    if (cluster.nodes[other].machine != cluster.nodes[nodes[at]].machine) load.add_partners(other);
+  const auto first = static_cast<size_t>(std::ranges::upper_bound(nodes, origin) - nodes.begin());
+  for (size_t step = 0; step < nodes.size() && load.partners_size() < kPartnersPerNode; ++step) {
+    const NodeId other = nodes[(first + step) % nodes.size()];
+    if (cluster.nodes[other].machine != cluster.nodes[origin].machine) load.add_partners(other);
   }
 }
 
 }  // namespace
 
-Upload::Upload(ClusterClient& client)
+Upload::Upload(ClusterClient& client, const pb::JobSpec& spec)
     : client_(client),
       status_(fetch_status(client)),
       targets_(find_targets(client.cluster(), status_)),
-      job_(begin_load(client)),
+      spec_(spec),
+      new_job_(new_job_id()),
+      job_(begin_load(client, new_job_, spec)),
       pin_(client, job_) {}
 
 Totals Upload::totals() const {
@@ -107,43 +111,47 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   });
 }
 
-void Upload::store_local(const std::string& pattern) {
-  run_or_fail([&] { gather_local(pattern); });
+void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes) {
+  std::vector<std::string> names;
+  for (const NodeConfig& node : client_.cluster().nodes) names.push_back(node.name);
+  run_or_fail([&] { gather_local(patterns, select_nodes(names, nodes)); });
 }
 
-void Upload::gather_local(const std::string& pattern) {
+void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& origins) {
   const ClusterFile& cluster = client_.cluster();
   if (static_cast<size_t>(status_.nodes_size()) > cluster.nodes.size()) {
     fail(Fault::kFailed, "{} lacks some of the nodes; fetch the current cluster file", cluster.path.string());
   }
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
-    if (is_up(status_, node) || cluster.nodes[node].drained) continue;
-    fail(Fault::kFailed, "node {} is down, so its files cannot be loaded; start it or drain it",
+  const std::vector<NodeId> nodes(origins.begin(), origins.end());
+  for (const NodeId node : nodes) {
+    if (is_up(status_, node)) continue;
+    fail(Fault::kFailed,
+         "node {} is down, so its files cannot be loaded; start it, or name the nodes that hold input with "
+         "--nodes",
          cluster.nodes[node].name);
   }
-  Liveness liveness(client_.network(), targets_);
+  Liveness liveness(client_.network(), nodes);
   Calls calls(client_.network(), [&] {
     check();
     liveness.check();
   });
-  for (size_t at = 0; at < targets_.size(); ++at) {
+  for (const NodeId node : nodes) {
     pb::Request request;
     request.mutable_load_local()->set_job(job_);
-    request.mutable_load_local()->set_pattern(pattern);
-    add_partners(cluster, targets_, at, *request.mutable_load_local());
-    calls.start(at, targets_[at], request, {{job_, Counter::kLoad}});
+    request.mutable_load_local()->mutable_patterns()->Assign(patterns.begin(), patterns.end());
+    add_partners(cluster, targets_, node, *request.mutable_load_local());
+    calls.start(node, node, request, {{job_, Counter::kLoad}});
   }
-  std::vector<pb::Loaded> loads(targets_.size());
+  std::map<NodeId, pb::Loaded> loads;
   while (calls.in_flight() > 0) {
-    const auto [at, reply] = calls.next();
-    if (reply.error) throw Error(*reply.error);
-    loads[at] = parse<pb::Loaded>(reply.body);
-    liveness.release(targets_[at]);
+    const auto [tag, reply] = calls.next_success();
+    const auto node = static_cast<NodeId>(tag);
+    loads[node] = parse<pb::Loaded>(reply.body);
+    if (!loads[node].unmatched().empty())
+      throw Error(Fault::kBadInput, describe_unmatched(loads[node].unmatched(), {cluster.nodes[node].name}));
+    liveness.release(node);
   }
-  if (std::ranges::all_of(loads, [](const pb::Loaded& load) { return load.files() == 0; })) {
-    fail(Fault::kBadInput, "{} matches no file on any node; check the pattern", pattern);
-  }
-  for (const pb::Loaded& load : loads) dataset_.mutable_chunks()->MergeFrom(load.chunks());
+  for (const auto& [node, load] : loads) dataset_.mutable_chunks()->MergeFrom(load.chunks());
 }
 
 void Upload::commit(const std::string& dataset_name) {
@@ -163,6 +171,14 @@ void Upload::commit(const std::string& dataset_name) {
   });
 }
 
-void Upload::submit(const pb::JobSpec& spec) { submit_job(client_, job_, spec, dataset_); }
+uint64_t Upload::submit() {
+  pb::Submit submit;
+  submit.set_job(job_);
+  *submit.mutable_spec() = spec_;
+  *submit.mutable_upload() = dataset_;
+  uint64_t job = 0;
+  run_or_fail([&] { job = submit_job(client_, submit); });
+  return job;
+}
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include "client/pin.h"
 #include "input/line_reader.h"
+#include "protocol/ids.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -18,27 +19,32 @@ struct UploadOptions {
 // gets deleted again.
 class Upload {
  public:
-  explicit Upload(ClusterClient& client);
+  // With a `spec`, the job takes its place among its table's now.
+  explicit Upload(ClusterClient& client, const pb::JobSpec& spec = {});
 
   uint64_t job() const { return job_; }
+  // Whether `job` is an earlier one with the same request id, so that nothing is left to do.
+  bool is_repeat() const { return job_ != new_job_; }
   Totals totals() const;
 
   // Call one of these two, once. If it throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
-  void store_local(const std::string& pattern);
+  void store_local(const std::vector<std::string>& patterns, std::string_view nodes);
 
   // And then one of these two.
   void commit(const std::string& dataset_name);
-  void submit(const pb::JobSpec& spec);
+  uint64_t submit();  // returns the job
 
  private:
   void check() const;
   void run_or_fail(const std::function<void()>& step);
-  void gather_local(const std::string& pattern);
+  void gather_local(const std::vector<std::string>& patterns, const Ids& origins);
 
   ClusterClient& client_;
   pb::StatusReply status_;
   std::vector<NodeId> targets_;  // live and not drained
+  pb::JobSpec spec_;
+  uint64_t new_job_;
   uint64_t job_;
   Pin pin_;
   pb::Dataset dataset_;

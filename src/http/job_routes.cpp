@@ -19,15 +19,31 @@ constexpr size_t kUploadThreads = 2;
 constexpr uint64_t kMaxWaitMs = 60'000;
 
 // A job's options, by their names in a JSON body or a query.
-std::map<std::string, std::string*> text_options(JobRequest& request) {
+std::map<std::string_view, std::string*> text_options(JobRequest& request) {
   return {{"part_size", &request.part_size},
           {"mirror", &request.mirror},
           {"optimize", &request.optimize},
-          {"patience", &request.patience}};
+          {"patience", &request.patience},
+          {"priority", &request.priority},
+          {"nodes", &request.nodes},
+          {"max_shrink", &request.max_shrink},
+          {"if_version", &request.if_version},
+          {"keep", &request.keep},
+          {"request_id", &request.request_id}};
 }
 
-std::map<std::string, bool*> flag_options(JobRequest& request) {
-  return {{"unique", &request.unique}, {"skip_cdx_header", &request.skip_cdx_header}};
+std::map<std::string_view, bool*> flag_options(JobRequest& request) {
+  return {{"unique", &request.unique},
+          {"skip_cdx_header", &request.skip_cdx_header},
+          {"allow_empty", &request.allow_empty}};
+}
+
+std::vector<std::string_view> option_names() {
+  JobRequest any;
+  std::vector<std::string_view> names;
+  for (const auto& [name, value] : text_options(any)) names.push_back(name);
+  for (const auto& [name, value] : flag_options(any)) names.push_back(name);
+  return names;
 }
 
 void take_field(JobRequest& request, const std::string& name, const Json& value) {
@@ -44,10 +60,10 @@ void take_field(JobRequest& request, const std::string& name, const Json& value)
     if (request.input_kind != pb::INPUT_UPLOAD)
       fail(Fault::kUsage, "give only one of dataset, shared and local");
     request.input_kind = inputs.at(name);
-    texts[name] = &request.input;
+    texts[name] = &request.inputs.emplace_back();
   }
   if (!texts.contains(name)) fail(Fault::kUsage, "'{}' is not a field of a job; see docs/http.md", name);
-  if (!value.is_string() && !value.is_number_unsigned()) fail(Fault::kUsage, "'{}' must be a string", name);
+  if (!value.is_string() && !value.is_number()) fail(Fault::kUsage, "'{}' must be a string", name);
   *texts.at(name) = value.is_string() ? value.get<std::string>() : value.dump();
 }
 
@@ -70,16 +86,15 @@ void submit(const ApiCall& call) {
   if (request.input_kind == pb::INPUT_UPLOAD) {
     fail(Fault::kUsage, "give one of dataset, shared and local, or PUT the keys to /v1/tables/NAME");
   }
-  const uint64_t job = new_job_id();
-  submit_job(call.client, job, request.to_spec());
-  answer_accepted(call, job);
+  answer_accepted(call, submit_job(call.client, request.to_spec()));
 }
 
 // The body goes to disk first, so that one that breaks off starts no job.
 void submit_body(const ApiCall& call) {
   JobRequest request{.table = call.names[0]};
-  for (const auto& [name, value] : text_options(request)) *value = call.target.text(name).value_or(*value);
-  for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(name);
+  for (const auto& [name, value] : text_options(request))
+    *value = call.target.text(std::string(name)).value_or(*value);
+  for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(std::string(name));
   const pb::JobSpec spec = request.to_spec();
 
   const Gateway::Slot turn = call.gateway.take_turn();
@@ -93,10 +108,10 @@ void submit_body(const ApiCall& call) {
     if (std::exchange(taken, true)) return std::nullopt;
     return InputPiece{File(::fcntl(spool.descriptor(), F_DUPFD_CLOEXEC, 0), "the request's body")};
   };
-  Upload upload(call.client);
+  Upload upload(call.client, spec);
+  if (upload.is_repeat()) return answer_accepted(call, upload.job());
   upload.store(pieces, {call.gateway.scratch(), bytes, kUploadThreads, kMaxWindowBytes});
-  upload.submit(spec);
-  answer_accepted(call, upload.job());
+  answer_accepted(call, upload.submit());
 }
 
 void list(const ApiCall& call) { call.answer(jobs_json(call.client, list_jobs(call.client))); }
@@ -121,10 +136,7 @@ void cancel(const ApiCall& call) {
 
 std::vector<Route> job_routes() {
   return {{"POST", "/v1/jobs", submit},
-          {"PUT",
-           "/v1/tables/*",
-           submit_body,
-           {"part_size", "mirror", "optimize", "patience", "unique", "skip_cdx_header"}},
+          {"PUT", "/v1/tables/*", submit_body, option_names()},
           {"GET", "/v1/jobs", list},
           {"GET", "/v1/jobs/*", status, {"wait"}},
           {"GET", "/v1/jobs/*/report", report},

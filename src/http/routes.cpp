@@ -16,6 +16,8 @@ unsigned status_of(const std::exception& error) {
       return 400;
     case Fault::kMissing:
       return 404;
+    case Fault::kConflict:
+      return 412;
     case Fault::kUnreachable:
     case Fault::kStale:
     case Fault::kCancelled:
@@ -32,7 +34,7 @@ void refuse(HttpConnection& connection, ResponseHead head, const std::string& me
 
 void route(Gateway& gateway, HttpConnection& connection, const std::string& method, const Target& target) {
   std::vector<std::string_view> allowed;
-  for (const auto routes : {job_routes, table_routes, cluster_routes}) {
+  for (const auto routes : {job_routes, table_routes, version_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;

@@ -30,6 +30,7 @@ struct Route {
 // docs/openapi.yaml describes them all.
 std::vector<Route> job_routes();
 std::vector<Route> table_routes();
+std::vector<Route> version_routes();
 std::vector<Route> cluster_routes();
 
 // Reads one request and answers it. `on_authorized` is called once it has shown the token.

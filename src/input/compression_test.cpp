@@ -110,7 +110,7 @@ TEST_F(CompressionTest, ALongKeyIsNamedByItsUnpackedLine) {
 
 TEST_F(CompressionTest, AFileBelongsToTheShareWhereItStarts) {
   write("a", gzip("1\n2\n"));
-  const Listing listing(folder_ / "*", {folder_}, folder_);
+  const Listing listing({folder_ / "*"}, {folder_}, folder_);
   EXPECT_EQ(read_all(listing.shares({0}, 1000)), "1\n2\n");
   EXPECT_EQ(read_all(listing.shares({1, 2, 4, 999}, 1000)), "");
 }

@@ -18,10 +18,12 @@ constexpr uint64_t kWeightPerFile = 4096;
 constexpr uint64_t kFilesPerMark = 256;
 constexpr uint64_t kFilesDescribed = 3;
 
+uint64_t to_ns(const timespec& time) {
+  return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + static_cast<uint64_t>(time.tv_nsec);
+}
+
 ListedFile listed(const std::string& path, const struct stat& status) {
-  const uint64_t modified_ns = static_cast<uint64_t>(status.st_mtim.tv_sec) * 1'000'000'000 +
-                               static_cast<uint64_t>(status.st_mtim.tv_nsec);
-  return {path, static_cast<uint64_t>(status.st_size), modified_ns};
+  return {path, static_cast<uint64_t>(status.st_size), to_ns(status.st_mtim)};
 }
 
 // A place from which the list can be read.
@@ -61,6 +63,7 @@ struct Listing::State {
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
+  std::string unmatched;
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
@@ -125,12 +128,18 @@ class Listing::Cursor {
   uint64_t weight_ = 0;  // where the reader's next file starts
 };
 
-Listing::Listing(const std::string& pattern, const std::vector<Path>& roots, const Path& scratch) {
+Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
+                 const Path& scratch, uint64_t until_ns) {
   auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
   FileSorter sorter(scratch);
-  for_each_match(pattern, state->roots, [&](const std::string& path, const struct stat& status) {
-    sorter.add(listed(path, status));
-  });
+  for (const std::string& pattern : patterns) {
+    bool matched = false;
+    for_each_match(pattern, state->roots, [&](const std::string& path, const struct stat& status) {
+      matched = true;
+      if (to_ns(status.st_ctim) <= until_ns) sorter.add(listed(path, status));
+    });
+    if (!matched) state->unmatched = pattern;
+  }
   sorter.finish([&](const ListedFile& file) { state->append(file); });
   state_ = std::move(state);
 }
@@ -138,6 +147,7 @@ Listing::Listing(const std::string& pattern, const std::vector<Path>& roots, con
 uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
+const std::string& Listing::unmatched() const { return state_->unmatched; }
 
 std::string Listing::describe() const {
   if (files() == 0) return "no files";

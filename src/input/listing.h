@@ -10,19 +10,21 @@
 
 namespace prefixsort {
 
-// The regular files that a pattern matches under the input roots. Nodes that see the same files get the
+// The regular files that some patterns match under the input roots. Nodes that see the same files get the
 // same listing, so a job's shares can be named by number and no file names cross the network.
 class Listing {
  public:
-  // `pattern` is absolute. A match that is unreadable or leads outside the roots throws kBadInput;
+  // Patterns are absolute. A match that is unreadable or leads outside the roots throws kBadInput;
   // no match at all does not. A million files take a few megabytes of memory at most: the rest goes to
-  // a nameless file in `scratch`.
-  Listing(const std::string& pattern, const std::vector<Path>& roots, const Path& scratch);
+  // a nameless file in `scratch`. Files that were made or changed after `until_ns` are left out.
+  Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch,
+          uint64_t until_ns = UINT64_MAX);
 
   uint64_t files() const;
-  uint64_t bytes() const;        // on disk
-  uint64_t fingerprint() const;  // of every name, size and modification time
-  std::string describe() const;  // the first few names, and how many more
+  uint64_t bytes() const;                // on disk
+  uint64_t fingerprint() const;          // of every name, size and modification time
+  std::string describe() const;          // the first few names, and how many more
+  const std::string& unmatched() const;  // a pattern that matches no file, or nothing
 
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.

@@ -14,7 +14,9 @@ namespace fs = std::filesystem;
 
 class ListingTest : public InputTest {
  protected:
-  Listing list(const std::string& pattern) const { return {folder_ / pattern, {folder_ / "root"}, folder_}; }
+  Listing list(const std::string& pattern) const {
+    return {{folder_ / pattern}, {folder_ / "root"}, folder_};
+  }
   std::string read(const std::string& pattern) const { return read_all(list(pattern).shares({0}, 1)); }
 };
 

@@ -13,6 +13,10 @@ class JobMachine {
   explicit JobMachine(JobSetting setting);
 
   // Events. Changes to the world and to the files need none: `advance` sees them.
+  void set_input(const pb::JobInput& input) {
+    job_.input = input;
+    sourcing_.look_again();
+  }
   void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
   void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
   void note_crash() { job_.crashed = true; }
@@ -40,6 +44,7 @@ class JobMachine {
   bool can_commit() const;
 
   const std::optional<SourceSet>& source_set() const { return sourcing_.source_set(); }
+  const Ids& sources() const { return sourcing_.members(); }  // of the latest source set, with the empty ones
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
   bool crashed() const { return job_.crashed; }
   bool waiting() const { return !waiting_for_.empty(); }

@@ -21,6 +21,7 @@ struct JobSetting {
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
 
+  pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
   NodePicker picker{world};
   int64_t now_ms = 0;
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one

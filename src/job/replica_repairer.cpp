@@ -10,6 +10,13 @@ constexpr unsigned kTasksPerNode = 3;
 
 }  // namespace
 
+Totals ReplicaRepairer::Subject::totals() const {
+  Totals sum;
+  for (const pb::Manifest::Range& range : manifest.ranges()) sum += to_totals(range.kept());
+  for (const pb::Chunk& chunk : dataset.chunks()) sum += to_totals(chunk.totals());
+  return sum;
+}
+
 ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& files)
     : subject_(std::move(subject)), world_(world), files_(files), judge_(world, files), in_work_(items()) {}
 

@@ -16,6 +16,8 @@ class ReplicaRepairer {
     pb::Manifest manifest;  // of a table
     KeyList splitters;
     pb::Dataset dataset;  // or of a dataset
+
+    Totals totals() const;
   };
   enum class RepairLevel : uint8_t {
     kReadable,  // only rebuild ranges that have no segment

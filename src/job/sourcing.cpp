@@ -86,21 +86,7 @@ void Sourcing::note_present(Cover found) {
 
 void Sourcing::adopt(Ids sources) {
   std::ranges::sort(sources);
-  uint64_t files = 0;
-  std::set<uint64_t> fingerprints;
-  for (const uint64_t source : sources) {
-    files += job_.files.sources.at(source).listed_files();
-    fingerprints.insert(job_.files.sources.at(source).listing_fingerprint());
-  }
-  const std::string& pattern = job_.record.spec().input();
-  if (splits_.shared() && fingerprints.size() > 1) {
-    job_.failure = fmt::format(
-        "the files that match {} changed during the job, or differ between nodes; submit again once they are "
-        "still, or use --local for each node's own files",
-        pattern);
-  } else if ((splits_.shared() || splits_.local()) && files == 0) {
-    job_.failure = fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
-  }
+
   source_set_ = line_up(sources);
   members_ = std::move(sources);
   for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
@@ -132,7 +118,7 @@ void Sourcing::assign(std::vector<bool> covered) {
     std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node); });
     if (readers.empty()) unreadable.push_back(open[at]);
     std::erase_if(readers, [&](NodeId node) { return overdue[node] || !job_.picker.rested(node); });
-    if (readers.empty()) continue;
+    if (readers.empty() || !splits_.fixed(open[at])) continue;
     const NodeId reader = std::ranges::min(
         readers, {}, [&](NodeId node) { return std::pair(job_.picker.slow(node), load[node]); });
     load[reader] += splits_.weight(open[at]);

@@ -39,6 +39,7 @@ class Sourcing {
   const std::optional<SourceSet>& source_set() const { return source_set_; }
   // The sources that are there, while the rest of the input cannot be read, if they are enough to plan by.
   const std::optional<SourceSet>& present() const { return present_; }
+  const Ids& members() const { return members_; }
   // Whether the node's part of the source set could be sorted elsewhere.
   bool can_do_without(NodeId node) const;
   size_t splits() const { return splits_.count(); }

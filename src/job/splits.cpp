@@ -1,5 +1,7 @@
 #include "job/splits.h"
 
+#include "protocol/names.h"
+
 #include <algorithm>
 
 namespace prefixsort {
@@ -13,6 +15,7 @@ constexpr size_t kSharesPerNode = 64;
 Splits::Splits(const JobSetting& job)
     : job_(job), kind_(job.record.spec().input_kind()), local_nodes_(to_ids(job.record.local_nodes())) {
   for (const pb::Chunk& chunk : job.dataset.chunks()) {
+    if (chunk.role() != pb::Chunk::INPUT) continue;
     if (chunk.header() && job.record.spec().skip_cdx_header()) {
       dropped_headers_ += to_totals(chunk.totals());
     } else {
@@ -32,6 +35,13 @@ std::vector<NodeId> Splits::holders(uint64_t split) const {
   return found == job_.chunk_files.chunks.end() ? std::vector<NodeId>() : found->second;
 }
 
+const pb::FileListing* Splits::listing(uint64_t split) const {
+  const auto& listings = job_.input.listings();
+  if (!local()) return listings.empty() ? nullptr : &listings[0];
+  const auto found = std::ranges::lower_bound(listings, local_nodes_[split], {}, &pb::FileListing::node);
+  return found != listings.end() && found->node() == local_nodes_[split] ? &*found : nullptr;
+}
+
 pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   pb::SortSplits command;
   command.set_source(source);
@@ -39,7 +49,8 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   command.set_input_kind(kind_);
   if (shared() || local()) {
     command.set_split_count(static_cast<uint32_t>(count_));
-    command.set_pattern(job_.record.spec().input());
+    for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);
+    *command.mutable_listing() = *listing(splits.front());
     command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
     return command;
   }
@@ -64,16 +75,13 @@ std::string Splits::describe(const Ids& splits) const {
   for (const uint64_t split : splits) {
     for (const NodeId node : holders(split)) {
       std::string name = job_.world.nodes.at(node).name;
-      for (const auto& [id, metadata] : job_.files.sources) {
-        if (origin_of(id) == node && !metadata.listed_names().empty())
-          name += " (" + metadata.listed_names() + ")";
-      }
+      if (const pb::FileListing* files = listing(split)) name += " (" + files->names() + ")";
       if (std::ranges::count(names, name) == 0) names.push_back(name);
     }
     if (names.size() >= kNamesShown) break;
   }
   if (names.empty()) return "both copies of some loaded input are gone; load it again";
-  return fmt::format("the only copy of {} is on {}, which cannot be reached; bring it back, or drain it",
+  return fmt::format("the only copy of {} is on {}, which cannot be reached; bring it back",
                      local() ? "the files that match " + input : "some loaded input", fmt::join(names, ", "));
 }
 

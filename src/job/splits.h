@@ -14,6 +14,9 @@ class Splits {
   size_t count() const { return count_; }
   // The nodes that hold a split, up or not. Empty if any node can read it.
   std::vector<NodeId> holders(uint64_t split) const;
+  // The files that a split is of. Null for a chunk, and until they are fixed.
+  const pb::FileListing* listing(uint64_t split) const;
+  bool fixed(uint64_t split) const { return !(shared() || local()) || listing(split) != nullptr; }
   bool shared() const { return kind_ == pb::INPUT_SHARED; }
   bool local() const { return kind_ == pb::INPUT_LOCAL; }
   uint64_t weight(uint64_t split) const { return chunks_.empty() ? 1 : chunks_[split]->totals().bytes(); }

@@ -54,6 +54,9 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     } else {
       machine_.emplace(JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_,
                                   chunks_, 0, catalog_.leader});
+      pb::JobInput input;
+      for (NodeId node = 0; node < nodes_.size(); ++node) input.add_listings()->set_node(node);
+      machine_->set_input(input);
       if (catalog_.plan) machine_->set_plan(*catalog_.plan);
       if (catalog_.epoch > 1) machine_->note_crash();
     }

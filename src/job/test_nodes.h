@@ -252,7 +252,7 @@ class SimulatedNodes {
     // The shares of web URLs.
     metadata.set_front_coded_bytes(totals.bytes / 3 * 2);
     metadata.set_prefix_credit(totals.bytes / 3);
-    metadata.set_listed_files(1);
+    metadata.set_files(1);
     store(node, name(pb::KIND_SOURCE, command.source()), std::move(info));
     return std::nullopt;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "job/versions.h"
 #include "leader/counting.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
@@ -10,19 +11,26 @@
 namespace prefixsort {
 namespace {
 
+// Jobs of release 0.3.0 have no sequence number.
+auto place_of(const pb::JobRecord* record) {
+  return std::tuple(record->sequence(), record->submitted_unix_ms(), record->id());
+}
+
+const std::string& table_of(const pb::JobRecord& record) {
+  return record.has_spec() ? record.spec().table() : record.loading_for();
+}
+
+pb::Accepted accepted(uint64_t job) {
+  pb::Accepted reply;
+  reply.set_job(job);
+  return reply;
+}
+
 std::vector<const pb::JobRecord*> oldest_first(const Records& records) {
   std::vector<const pb::JobRecord*> all;
   for (const auto& [id, record] : records.jobs()) all.push_back(&record);
-  std::ranges::sort(all, {}, &pb::JobRecord::submitted_unix_ms);
+  std::ranges::sort(all, {}, place_of);
   return all;
-}
-
-pb::JobRecord new_record(uint64_t job) {
-  if (job == 0) fail(Fault::kUsage, "a job needs an id");
-  pb::JobRecord record;
-  record.set_id(job);
-  record.set_submitted_unix_ms(unix_ms());
-  return record;
 }
 
 pb::Shortfall find_shortfall(NodeRegistry& registry, const pb::CommitLoad& load) {
@@ -47,6 +55,7 @@ pb::Shortfall find_shortfall(NodeRegistry& registry, const pb::CommitLoad& load)
 
 JobQueue::JobQueue(LeaderContext& context, TableManager& tables) : context_(context), tables_(tables) {
   for (const pb::JobRecord* record : oldest_first(context.records)) {
+    last_sequence_ = record->sequence();
     if (record->state() == pb::JOB_LOADING) loading_.insert(record->id());
     if (record->state() == pb::JOB_QUEUED) open_.push_back({record->id(), true});
   }
@@ -62,14 +71,67 @@ void JobQueue::inform_registry() {
   context_.registry.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
 }
 
+pb::JobRecord JobQueue::new_record(uint64_t job) {
+  if (job == 0) fail(Fault::kUsage, "a job needs an id");
+  pb::JobRecord record;
+  record.set_id(job);
+  record.set_submitted_unix_ms(unix_ms());
+  record.set_sequence(++last_sequence_);
+  return record;
+}
+
+// The job that was submitted to the same table with the same request id, or 0.
+uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
+  if (spec.request_id().empty()) return 0;
+  for (const auto& [job, record] : context_.records.jobs()) {
+    if (record.spec().request_id() == spec.request_id() && record.spec().table() == spec.table()) return job;
+  }
+  return 0;
+}
+
+// One that must end before this one starts, or 0.
+uint64_t JobQueue::job_ahead_of(const pb::JobRecord& record) const {
+  const auto is_ahead = [&](uint64_t job) {
+    const pb::JobRecord& other = context_.records.job(job);
+    return other.state() <= pb::JOB_QUEUED && table_of(other) == table_of(record) &&
+           place_of(&other) < place_of(&record);
+  };
+  if (const auto found = std::ranges::find_if(open_, is_ahead, &Open::job); found != open_.end())
+    return found->job;
+  const auto found = std::ranges::find_if(loading_, is_ahead);
+  return found == loading_.end() ? 0 : *found;
+}
+
+// Spares the client the wait, and the upload. The check that counts is at the commit.
+void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const {
+  if (spec.has_if_version() && job_ahead_of(record) == 0)
+    check_version(context_.records.table_or_empty(spec.table()), spec.table(), spec.if_version());
+}
+
+void JobQueue::start_jobs() {
+  std::vector<std::pair<const pb::JobRecord*, Open*>> queued;
+  size_t working = 0;
+  for (Open& open : open_) {
+    // A job that waits for an absent node holds up only its own table.
+    working += open.run && !open.run->waiting() ? 1 : 0;
+    if (!open.run && !open.listing) queued.emplace_back(&context_.records.job(open.job), &open);
+  }
+  std::ranges::sort(queued, {}, [](const auto& entry) {
+    return std::pair(-entry.first->spec().priority(), place_of(entry.first));
+  });
+  for (const auto& [record, open] : queued) {
+    // One place is kept for an urgent job.
+    if (working >= kJobsAtOnce + (record->spec().priority() > 0 ? 1 : 0)) return;
+    if (job_ahead_of(*record) != 0) continue;
+    open->run = std::make_shared<JobRun>(context_, tables_, *record, open->inherited);
+    ++working;
+  }
+}
+
 void JobQueue::advance(int64_t now_ms) {
   open_.remove_if([](const Open& open) { return open.run && open.run->over(); });
-  // A job that waits for an absent node does not hold up the queue.
-  const auto working = [](const Open& open) { return open.run && !open.run->waiting(); };
-  for (Open& open : open_) {
-    if (!open.run && !open.listing && std::ranges::count_if(open_, working) < kJobsAtOnce) {
-      open.run = std::make_shared<JobRun>(context_, context_.records.job(open.job), open.inherited);
-    }
+  start_jobs();
+  for (const Open& open : open_) {
     if (open.run) open.run->advance(now_ms);
   }
   inform_registry();
@@ -79,9 +141,12 @@ void JobQueue::advance(int64_t now_ms) {
   }
 }
 
-std::set<uint64_t> JobQueue::jobs_in_use() const {
-  std::set<uint64_t> jobs = loading_;
-  for (const Open& open : open_) jobs.insert({open.job, context_.records.job(open.job).chunks_job()});
+TableManager::Jobs JobQueue::jobs_in_use() const {
+  TableManager::Jobs jobs{.open = loading_, .running = busy()};
+  for (const Open& open : open_) {
+    jobs.open.insert(open.job);
+    jobs.read.insert(context_.records.job(open.job).chunks_job());
+  }
   return jobs;
 }
 
@@ -105,11 +170,17 @@ void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string
   open_.remove_if([&](const Open& open) { return open.job == job; });
 }
 
-void JobQueue::begin_load(uint64_t job) {
-  if (context_.records.jobs().contains(job)) return;
-  context_.records.write(Records::Change().put_job(new_record(job)), {job, Counter::kLoad});
+pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
+  const uint64_t job = request.job();
+  if (context_.records.jobs().contains(job)) return accepted(job);
+  if (const uint64_t earlier = find_request(request.spec()); earlier != 0) return accepted(earlier);
+  pb::JobRecord record = new_record(job);
+  record.set_loading_for(request.spec().table());
+  check_expected_version(record, request.spec());
+  context_.records.write(Records::Change().put_job(record), {job, Counter::kLoad});
   loading_.insert(job);
   tables_.pin(job, steady_ms());
+  return accepted(job);
 }
 
 pb::JobRecord JobQueue::loading_record(uint64_t job) const {
@@ -133,7 +204,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
       Records::Change change;
       change.put_job(record)
           .put("chunks", record.id(), request.dataset())
-          .point(true, request.name(), record.id());
+          .put_dataset(request.name(), record.id());
       context_.records.write(change, charge);
       loading_.erase(record.id());
       tables_.unpin(record.id());
@@ -148,43 +219,51 @@ void JobQueue::fail_load(const pb::FailLoad& request) {
     end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
 }
 
-void JobQueue::submit(const pb::Submit& request) {
+pb::Accepted JobQueue::submit(const pb::Submit& request) {
   const uint64_t job = request.job();
   const pb::JobSpec& spec = request.spec();
-  if (context_.records.jobs().contains(job) && context_.records.job(job).has_spec()) return;
+  if (context_.records.jobs().contains(job) && context_.records.job(job).has_spec()) return accepted(job);
+  if (const uint64_t earlier = find_request(spec); earlier != 0) {
+    if (loading_.contains(job))
+      end_unstarted(job, pb::JOB_CANCELLED, fmt::format("job {} has the same request id", job_name(earlier)));
+    return accepted(earlier);
+  }
   check_name("table", spec.table());
   if (spec.layout().part_bytes() == 0) fail(Fault::kUsage, "--part-size must be above 0");
-  const bool upload = spec.input_kind() == pb::INPUT_UPLOAD;
-  if (!upload && context_.records.jobs().contains(job)) fail(Fault::kUsage, "that job id is taken");
+  const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
+  record.mutable_spec()->clear_nodes();
+  record.clear_loading_for();
+  check_expected_version(record, spec);
   record.set_state(pb::JOB_QUEUED);
   const World& world = context_.registry.world();
   record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
-  if (upload) {
+  if (spec.input_kind() == pb::INPUT_UPLOAD && upload) {
     record.set_chunks_job(job);
+  } else if (spec.input_kind() == pb::INPUT_DATASET) {
+    record.set_chunks_job(context_.records.dataset(spec.input()));
+  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
+    // A node that is down or drained may have files too, so only the user can leave it out.
+    std::vector<std::string> names;
+    for (const NodeView& node : world.nodes) names.push_back(node.name);
+    *record.mutable_local_nodes() = to_id_set(select_nodes(names, spec.nodes()));
+  } else if (spec.input_kind() != pb::INPUT_SHARED) {
+    fail(Fault::kUsage, "there is no such kind of input");
+  }
+  if (upload) {
     context_.records.write(Records::Change().put("chunks", job, request.upload()), {job, Counter::kLoad});
     // The job can start on the chunks only once they are listed.
     context_.registry.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
       if (Open* open = find_open(job)) open->listing = false;
     });
-  } else if (spec.input_kind() == pb::INPUT_DATASET) {
-    record.set_chunks_job(context_.records.resolve(true, spec.input()));
-  } else if (spec.input_kind() == pb::INPUT_LOCAL) {
-    // A node that is down may have files, so the job must wait for it, unless it has been retired.
-    Ids nodes;
-    for (NodeId node = 0; node < world.nodes.size(); ++node) {
-      if (world.up(node) || !world.nodes[node].drained) nodes.push_back(node);
-    }
-    *record.mutable_local_nodes() = to_id_set(nodes);
-  } else if (spec.input_kind() != pb::INPUT_SHARED) {
-    fail(Fault::kUsage, "there is no such kind of input");
   }
   context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
   loading_.erase(job);
   tables_.unpin(job);
   open_.push_back({.job = job, .listing = upload});
+  return accepted(job);
 }
 
 JobRun& JobQueue::run_of(const Call& call) {
@@ -216,7 +295,12 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
     return view;
   }
   view.set_mirror_state(tables_.mirror_state(view.record()));
-  if (with_report) *view.mutable_report() = read_report(context_, job);
+  if (const uint64_t ahead = view.record().state() == pb::JOB_QUEUED ? job_ahead_of(view.record()) : 0)
+    view.set_phase(fmt::format("waiting: job {} was submitted to this table first", job_name(ahead)));
+  if (with_report)
+    *view.mutable_report() =
+        view.record().has_summary() ? view.record().summary() : read_report(context_, job);
+  view.mutable_record()->clear_summary();
   return view;
 }
 

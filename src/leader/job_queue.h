@@ -8,7 +8,8 @@
 
 namespace prefixsort {
 
-// Takes in jobs and loads, runs a few at a time in order of arrival, and tells clients how they stand.
+// Takes in jobs and loads, runs a few at a time, and tells clients how they stand. The jobs of one table
+// run one after another, in the order of their submission; an upload takes its place when it begins.
 // Requests throw to refuse. Those that take the call answer it themselves, perhaps later.
 class JobQueue {
  public:
@@ -18,13 +19,13 @@ class JobQueue {
 
   void advance(int64_t now_ms);
   void answer_watchers(int64_t now_ms);
-  std::set<uint64_t> jobs_in_use() const;
+  TableManager::Jobs jobs_in_use() const;
   bool busy() const;
 
-  void begin_load(uint64_t job);
+  pb::Accepted begin_load(const pb::BeginLoad& request);
   void commit_load(const pb::CommitLoad& request, const Call& call);
   void fail_load(const pb::FailLoad& request);
-  void submit(const pb::Submit& request);
+  pb::Accepted submit(const pb::Submit& request);
   void watch(const pb::WatchJob& request, const Call& call);
   // The running job that an owner's call is charged to.
   JobRun& run_of(const Call& call);
@@ -45,6 +46,11 @@ class JobQueue {
   };
 
   void inform_registry();
+  pb::JobRecord new_record(uint64_t job);
+  uint64_t find_request(const pb::JobSpec& spec) const;
+  uint64_t job_ahead_of(const pb::JobRecord& record) const;
+  void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
+  void start_jobs();
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);
@@ -55,6 +61,7 @@ class JobQueue {
   std::list<Open> open_;
   std::set<uint64_t> loading_;
   std::list<Watcher> watchers_;
+  uint64_t last_sequence_ = 0;
 };
 
 }  // namespace prefixsort

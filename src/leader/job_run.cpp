@@ -4,11 +4,17 @@
 #include "base/log.h"
 #include "base/usage.h"
 #include "job/tally.h"
+#include "job/versions.h"
 #include "leader/counting.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
+
+pb::MirrorState mirror_state_at_commit(const pb::JobSpec& spec) {
+  if (spec.mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
+  return spec.mirror() == pb::MIRROR_NEVER ? pb::MIRROR_STATE_OFF : pb::MIRROR_STATE_RUNNING;
+}
 
 JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record) {
   const auto cluster = context.host.cluster.get();
@@ -28,13 +34,15 @@ JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record) {
 
 }  // namespace
 
-JobRun::JobRun(LeaderContext& context, const pb::JobRecord& record, bool inherited)
+JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord& record, bool inherited)
     : context_(context),
+      tables_(tables),
       record_(record),
       machine_(setting_for(context, record)),
       plan_(context.records.get<pb::Plan>("plan", record.id())),
       losses_at_start_(context.registry.losses()),
       cpu_at_start_ms_(thread_cpu_ms()) {
+  machine_.set_input(survey_.input());
   if (plan_) machine_.set_plan(*plan_);
   // The nodes still have the last leader's text models, so none need be trained and sent anew.
   if (const uint64_t epoch = context.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
@@ -50,8 +58,23 @@ ClusterShape JobRun::shape() const {
   return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes};
 }
 
+// Returns false if the job has failed.
+bool JobRun::advance_input(int64_t now_ms) {
+  try {
+    check_guards(std::nullopt);
+  } catch (const Error& error) {
+    end(pb::JOB_FAILED, error.what(), {});
+    return false;
+  }
+  const InputSurvey::Hooks hooks{[this](uint64_t bytes) { return machine_.pay(bytes); },
+                                 [self = shared_from_this()] {}};
+  if (survey_.advance(now_ms, hooks)) machine_.set_input(survey_.input());
+  if (!survey_.failure().empty()) end(pb::JOB_FAILED, survey_.failure(), {});
+  return survey_.failure().empty();
+}
+
 void JobRun::advance(int64_t now_ms) {
-  if (phase_ >= Phase::kReporting) return;
+  if (phase_ >= Phase::kReporting || !advance_input(now_ms)) return;
   if (context_.registry.losses() != losses_at_start_) machine_.note_crash();
   if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
   answer_askers(now_ms);
@@ -205,11 +228,37 @@ void JobRun::confirm() {
   });
 }
 
+// `keys` are those of the result, once they are known.
+void JobRun::check_guards(std::optional<uint64_t> keys) {
+  const pb::JobSpec& spec = record_.spec();
+  const pb::Table table = context_.records.table_or_empty(spec.table());
+  if (spec.has_if_version()) check_version(table, spec.table(), spec.if_version());
+  if (keys) check_shrinkage(spec, tables_.keys_of(table), *keys);
+}
+
+void JobRun::note_inputs() {
+  const auto& sources = context_.registry.file_index().of_job(record_.id()).sources;
+  std::map<NodeId, pb::Report::NodeInput> inputs;
+  for (const uint64_t source : machine_.sources()) {
+    const auto found = sources.find(source);
+    if (found == sources.end()) continue;
+    const pb::InputSummary& read = found->second.input();
+    pb::Report::NodeInput& input = inputs[origin_of(source)];
+    input.set_files(input.files() + found->second.files());
+    input.set_bytes(input.bytes() + read.totals().bytes() + read.header_bytes() + read.removed_bytes());
+  }
+  for (auto& [node, input] : inputs) {
+    input.set_node(node);
+    *report_.add_node_inputs() = input;
+  }
+}
+
 void JobRun::commit(const Scheduler& scheduler) {
   Tally result;
   try {
     result = tally(context_.registry.file_index().of_job(record_.id()), scheduler.winners(),
                    scheduler.splitters());
+    check_guards(result.report.kept().keys());
   } catch (const Error& error) {
     end(pb::JOB_FAILED, error.what(), {});
     return;
@@ -218,7 +267,9 @@ void JobRun::commit(const Scheduler& scheduler) {
   report_.MergeFrom(result.report);
   report_.set_races(scheduler.races());
   Records::Change change;
-  change.put("manifest", record_.id(), result.manifest).point(false, record_.spec().table(), record_.id());
+  change.put("manifest", record_.id(), result.manifest);
+  record_.set_version(
+      tables_.add_version(record_.spec(), record_.id(), mirror_state_at_commit(record_.spec()), change));
   end(pb::JOB_COMMITTED, "", std::move(change));
 }
 
@@ -231,6 +282,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_state(state);
   record_.set_error(error);
   record_.set_ended_unix_ms(unix_ms());
+  note_inputs();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
   report_.set_crashed(machine_.crashed() || context_.registry.losses() != losses_at_start_);
   context_.registry.set_payer(record_.id(), nullptr);

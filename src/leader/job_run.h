@@ -6,7 +6,9 @@
 #include "job/job_machine.h"
 #include "job/sizing.h"
 #include "leader/context.h"
+#include "leader/input_survey.h"
 #include "leader/model_training.h"
+#include "leader/table_manager.h"
 
 namespace prefixsort {
 
@@ -14,7 +16,7 @@ namespace prefixsort {
 class JobRun : public std::enable_shared_from_this<JobRun> {
  public:
   // `inherited` says that an earlier leader may have started the job.
-  JobRun(LeaderContext& context, const pb::JobRecord& record, bool inherited);
+  JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord& record, bool inherited);
 
   void advance(int64_t now_ms);
   void cancel();
@@ -45,6 +47,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     int64_t deadline_ms = 0;
   };
 
+  bool advance_input(int64_t now_ms);
   void answer_askers(int64_t now_ms);
   void answer_cut_owners();
   void declare_lost(NodeId node);
@@ -53,6 +56,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void take_sample(const Reply& reply);
   void store_plan();
   void finish_planning();
+  void check_guards(std::optional<uint64_t> keys);
+  void note_inputs();
   void confirm();
   void commit(const Scheduler& scheduler);
   void end(pb::JobState state, const std::string& error, Records::Change change);
@@ -61,10 +66,12 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   Charge charge() const { return {record_.id(), Counter::kSort}; }
 
   LeaderContext& context_;
+  TableManager& tables_;
   pb::JobRecord record_;
   JobMachine machine_;
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
+  InputSurvey survey_{context_, record_};
   ModelTraining training_{context_, record_};
   std::deque<Asker> askers_;
   std::vector<std::shared_ptr<Incoming>> cut_owners_;

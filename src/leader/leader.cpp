@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "job/versions.h"
 #include "leader/table_views.h"
 
 namespace prefixsort {
@@ -83,7 +84,7 @@ void Leader::turn(int64_t now_ms) {
   jobs_.advance(now_ms);
   check_term();
   jobs_.answer_watchers(now_ms);
-  tables_.advance(now_ms, jobs_.jobs_in_use(), jobs_.busy());
+  tables_.advance(now_ms, jobs_.jobs_in_use());
 }
 
 void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
@@ -107,13 +108,13 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
         return status;
       });
     case pb::Request::kBeginLoad:
-      return answer([&] { jobs_.begin_load(request.begin_load()); });
+      return answer([&] { return jobs_.begin_load(request.begin_load()); });
     case pb::Request::kCommitLoad:
       return hand_over([&] { jobs_.commit_load(request.commit_load(), call); });
     case pb::Request::kFailLoad:
       return answer([&] { jobs_.fail_load(request.fail_load()); });
     case pb::Request::kSubmit:
-      return answer([&] { jobs_.submit(request.submit()); });
+      return answer([&] { return jobs_.submit(request.submit()); });
     case pb::Request::kWatchJob:
       return hand_over([&] { jobs_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:
@@ -138,6 +139,13 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return answer([&] { return locate_range(context_, tables_, request.locate()); });
     case pb::Request::kLocateSpread:
       return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
+    case pb::Request::kListVersions:
+      return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
+    case pb::Request::kRollback:
+      return answer([&] {
+        roll_back(request.rollback());
+        return list_versions(context_, tables_, request.rollback().name());
+      });
     case pb::Request::kRemove:
       return answer([&] { remove(request.remove()); });
     default:
@@ -152,15 +160,35 @@ void Leader::pin(uint64_t job) {
   tables_.pin(job, steady_ms());
 }
 
+void Leader::write_once(uint64_t request, const std::function<Records::Change()>& make_change) {
+  constexpr int kRequestsKept = 64;
+  pb::Removals seen = context_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
+  if (std::ranges::count(seen.requests(), request) > 0) return;
+  if (seen.requests_size() == kRequestsKept) seen.mutable_requests()->ExtractSubrange(0, 1, nullptr);
+  seen.add_requests(request);
+  context_.records.write(make_change().put("removals", 0, seen), {});
+}
+
 void Leader::remove(const pb::Remove& request) {
-  constexpr int kRemovalsKept = 64;
-  pb::Removals removals = context_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
-  if (std::ranges::count(removals.requests(), request.request()) > 0) return;
-  context_.records.resolve(request.dataset(), request.name());
-  if (removals.requests_size() == kRemovalsKept) removals.mutable_requests()->ExtractSubrange(0, 1, nullptr);
-  removals.add_requests(request.request());
-  context_.records.write(
-      Records::Change().point(request.dataset(), request.name(), 0).put("removals", 0, removals), {});
+  write_once(request.request(), [&] {
+    const std::string& name = request.name();
+    if (request.dataset()) {
+      context_.records.dataset(name);
+      return Records::Change().put_dataset(name, 0);
+    }
+    if (request.has_if_version())
+      check_version(context_.records.table_or_empty(name), name, request.if_version());
+    context_.records.table(name);
+    return Records::Change().put_table(name, {});
+  });
+}
+
+void Leader::roll_back(const pb::Rollback& request) {
+  write_once(request.request(), [&] {
+    pb::Table table = context_.records.table(request.name());
+    prefixsort::roll_back(table, request.name(), request.version());
+    return Records::Change().put_table(request.name(), table);
+  });
 }
 
 }  // namespace prefixsort

@@ -25,6 +25,9 @@ class Leader {
   void turn(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   void remove(const pb::Remove& request);
+  void roll_back(const pb::Rollback& request);
+  // Makes the change, unless the request has come before.
+  void write_once(uint64_t request, const std::function<Records::Change()>& make_change);
   void pin(uint64_t job);
 
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();

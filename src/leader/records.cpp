@@ -2,12 +2,30 @@
 
 #include "base/varint.h"
 #include "format/codec.h"
+#include "job/versions.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr char kVersion = 1;
 constexpr char kPackedVersion = 2;
+constexpr char kTableVersion = 3;
+
+template <typename Value>
+const Value& find_named(const std::map<std::string, Value>& named, const char* what,
+                        const std::string& name) {
+  const auto found = named.find(name);
+  if (found == named.end())
+    fail(Fault::kMissing, "there is no {} named {}; `prefixsort ls` shows them", what, name);
+  return found->second;
+}
+
+pb::Table parse_table(std::string_view value) {
+  if (value[0] == kTableVersion) return parse<pb::Table>(value.substr(1));
+  pb::Table table;
+  add_version(table, ByteReader(value.substr(1)).varint(), 0);
+  return table;
+}
 
 }  // namespace
 
@@ -19,8 +37,9 @@ Records::Change& Records::Change::put(std::string_view kind, uint64_t job,
   return *this;
 }
 
-Records::Change& Records::Change::put_report(uint64_t job, const pb::Report& report) {
-  pack(report.SerializeAsString(), Codec::kBalanced, values_[key_of("report", job)] = kPackedVersion);
+Records::Change& Records::Change::put_packed(std::string_view kind, uint64_t job,
+                                             const google::protobuf::MessageLite& message) {
+  pack(message.SerializeAsString(), Codec::kBalanced, values_[key_of(kind, job)] = kPackedVersion);
   return *this;
 }
 
@@ -29,8 +48,13 @@ Records::Change& Records::Change::drop(std::string_view kind, uint64_t job) {
   return *this;
 }
 
-Records::Change& Records::Change::point(bool dataset, const std::string& name, uint64_t job) {
-  std::string& value = values_[(dataset ? "dataset/" : "table/") + name];
+Records::Change& Records::Change::put_table(const std::string& name, const pb::Table& table) {
+  values_["table/" + name] = table.versions().empty() ? "" : kTableVersion + table.SerializeAsString();
+  return *this;
+}
+
+Records::Change& Records::Change::put_dataset(const std::string& name, uint64_t job) {
+  std::string& value = values_["dataset/" + name];
   if (job != 0) append_varint(value = kVersion, job);
   return *this;
 }
@@ -49,16 +73,18 @@ std::string Records::content_of(std::string_view value) {
 
 void Records::apply(const std::string& key, std::string_view value) {
   const bool present = !value.empty();
-  if (present && value[0] != kVersion && value[0] != kPackedVersion)
+  if (present && (value[0] < kVersion || value[0] > kTableVersion))
     fail(Fault::kCorrupt, "the record {} is of a later version; upgrade this node", key);
+  const std::string name = key.substr(key.find('/') + 1);
   if (key.starts_with("job/")) {
     auto record = parse<pb::JobRecord>(content_of(value));
     jobs_[record.id()] = record;
-  } else if (key.starts_with("table/") || key.starts_with("dataset/")) {
-    auto& names = key.starts_with("table/") ? tables_ : datasets_;
-    const std::string name = key.substr(key.find('/') + 1);
-    names.erase(name);
-    if (present) names[name] = ByteReader(value.substr(1)).varint();
+  } else if (key.starts_with("table/")) {
+    tables_.erase(name);
+    if (present) tables_[name] = parse_table(value);
+  } else if (key.starts_with("dataset/")) {
+    datasets_.erase(name);
+    if (present) datasets_[name] = ByteReader(value.substr(1)).varint();
   } else {
     values_.erase(key);
     if (present) values_[key] = value;
@@ -84,14 +110,13 @@ const pb::JobRecord& Records::job(uint64_t id) const {
   return found->second;
 }
 
-uint64_t Records::resolve(bool dataset, const std::string& name) const {
-  const auto found = names(dataset).find(name);
-  if (found == names(dataset).end()) {
-    fail(Fault::kMissing, "there is no {} named {}; `prefixsort ls` shows them",
-         dataset ? "dataset" : "table", name);
-  }
-  return found->second;
+const pb::Table& Records::table(const std::string& name) const { return find_named(tables_, "table", name); }
+
+pb::Table Records::table_or_empty(const std::string& name) const {
+  return tables_.contains(name) ? table(name) : pb::Table();
 }
+
+uint64_t Records::dataset(const std::string& name) const { return find_named(datasets_, "dataset", name); }
 
 Ids Records::jobs_with(std::string_view kind) const {
   const std::string prefix = std::string(kind) + "/";

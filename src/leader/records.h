@@ -15,10 +15,12 @@ namespace prefixsort {
 //   job/ID        JobRecord; kept for good, because only a record that says so lets a job's files go
 //   plan/ID       Plan         manifest/ID   Manifest
 //   chunks/ID     Dataset      report/ID     Report
-//   table/NAME    the id of the job that is the current version, as a varint; dataset/NAME likewise
+//   input/ID      JobInput     files/ID      InputFiles
+//   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals
 //
-// A report has lines for every node, so it is stored as the byte 2 and a packed block (format/codec.h).
+// table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as
+// version 1. Records with lines for every node are stored as the byte 2 and a packed block (format/codec.h).
 class Records {
  public:
   // Changes that are made all together or not at all.
@@ -26,9 +28,11 @@ class Records {
    public:
     Change& put_job(const pb::JobRecord& record) { return put("job", record.id(), record); }
     Change& put(std::string_view kind, uint64_t job, const google::protobuf::MessageLite& message);
-    Change& put_report(uint64_t job, const pb::Report& report);
+    Change& put_packed(std::string_view kind, uint64_t job, const google::protobuf::MessageLite& message);
+    Change& put_report(uint64_t job, const pb::Report& report) { return put_packed("report", job, report); }
     Change& drop(std::string_view kind, uint64_t job);
-    Change& point(bool dataset, const std::string& name, uint64_t job);  // job 0 removes the name
+    Change& put_dataset(const std::string& name, uint64_t job);          // job 0 removes the name
+    Change& put_table(const std::string& name, const pb::Table& table);  // one without versions is removed
 
     bool empty() const { return values_.empty(); }
 
@@ -49,8 +53,11 @@ class Records {
 
   const std::map<uint64_t, pb::JobRecord>& jobs() const { return jobs_; }
   const pb::JobRecord& job(uint64_t id) const;  // throws kMissing
-  const std::map<std::string, uint64_t>& names(bool dataset) const { return dataset ? datasets_ : tables_; }
-  uint64_t resolve(bool dataset, const std::string& name) const;  // throws kMissing
+  const std::map<std::string, pb::Table>& tables() const { return tables_; }
+  const pb::Table& table(const std::string& name) const;  // throws kMissing
+  pb::Table table_or_empty(const std::string& name) const;
+  const std::map<std::string, uint64_t>& datasets() const { return datasets_; }
+  uint64_t dataset(const std::string& name) const;  // throws kMissing
   // The jobs that have a record of this kind.
   Ids jobs_with(std::string_view kind) const;
 
@@ -68,7 +75,7 @@ class Records {
   std::unique_ptr<Catalog::Term> term_;
   bool in_doubt_ = false;
   std::map<uint64_t, pb::JobRecord> jobs_;
-  std::map<std::string, uint64_t> tables_;
+  std::map<std::string, pb::Table> tables_;
   std::map<std::string, uint64_t> datasets_;
   std::map<std::string, std::string> values_;  // the rest, as stored
 };

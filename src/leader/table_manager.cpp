@@ -1,9 +1,11 @@
 #include "leader/table_manager.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "job/versions.h"
 #include "leader/counting.h"
 
 namespace prefixsort {
@@ -15,6 +17,26 @@ constexpr int64_t kRepairDelayMs = 1500;
 // Mirrors yield to jobs, but not for ever.
 constexpr int64_t kMirrorYieldMs = 600'000;
 constexpr size_t kReportsKept = 256;
+
+using RepairLevel = ReplicaRepairer::RepairLevel;
+
+// Its size does not grow with the cluster, so it can be kept for good.
+pb::Report abridged(pb::Report report) {
+  pb::NodeCounts all;
+  all.mutable_sent()->Resize(kCounters, 0);
+  for (const pb::NodeCounts& life : report.nodes()) {
+    for (int at = 0; at < std::min<int>(life.sent_size(), kCounters); ++at)
+      all.set_sent(at, all.sent(at) + life.sent(at));
+  }
+  // Only those are left that say whose bytes are unknown.
+  auto& lives = *report.mutable_nodes();
+  lives.erase(std::remove_if(lives.begin(), lives.end(), std::not_fn(&pb::NodeCounts::lost)), lives.end());
+  for (pb::NodeCounts& life : lives) life.clear_sent();
+  *report.add_nodes() = all;
+  report.clear_node_inputs();
+  report.set_abridged(true);
+  return report;
+}
 
 }  // namespace
 
@@ -54,30 +76,73 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   return kept_[job] = {std::move(repairer), recorded};
 }
 
-void TableManager::advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_running) {
+void TableManager::advance(int64_t now_ms, Jobs jobs) {
   std::erase_if(pinned_ms_, [&](const auto& pin) { return now_ms - pin.second >= kPinMs; });
   const bool settled =
       now_ms - context_.registry.last_loss_ms() >= kRepairDelayMs || context_.registry.complete();
-  std::set<uint64_t> needed = in_use;
-  for (const bool dataset : {false, true}) {
-    for (const auto& [name, job] : context_.records.names(dataset)) {
-      if (!needed.insert(job).second && !dataset) continue;
-      const bool yields =
-          jobs_running && unix_ms() - context_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
-      const auto busy_effort =
-          yields ? ReplicaRepairer::RepairLevel::kSafe : ReplicaRepairer::RepairLevel::kFull;
-      tend(job, settled ? busy_effort : ReplicaRepairer::RepairLevel::kReadable, now_ms);
-    }
+  jobs_ = std::move(jobs);
+  if (std::exchange(may_drop_versions_, false)) drop_old_versions();
+  const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
+  std::set<uint64_t> needed = jobs_.open;
+  for (const auto& [name, table] : context_.records.tables()) {
+    for (const pb::Table::Version& version : table.versions()) needed.insert(version.job());
+    tend_versions(table, most, now_ms);
+  }
+  for (const auto& [name, job] : context_.records.datasets()) {
+    needed.insert(job);
+    tend(job, most, now_ms);
+  }
+  // What a job reads must stay readable even if its name is gone.
+  for (const uint64_t job : jobs_.read) {
+    if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
   }
   for (const auto& [job, at_ms] : pinned_ms_) {
-    if (needed.insert(job).second && has(job)) tend(job, ReplicaRepairer::RepairLevel::kReadable, now_ms);
+    if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
   }
   if (now_ms < next_clearing_ms_) return;
   next_clearing_ms_ = now_ms + 250;
   clear_away(needed);
 }
 
-void TableManager::tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms) {
+// The current version has the links first. An older one waits while a later one is being repaired, and its
+// mirror while a later one's runs.
+void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64_t now_ms) {
+  for (const pb::Table::Version& version : table.versions() | std::views::reverse) {
+    const uint64_t job = version.job();
+    if (jobs_.open.contains(job)) continue;
+    const bool yields =
+        jobs_.running && unix_ms() - context_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
+    tend(job, std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull), now_ms);
+    if (ReplicaRepairer& later = repairer(job); !later.idle())
+      most = std::min(most, later.health().at_risk > 0 ? RepairLevel::kReadable : RepairLevel::kSafe);
+  }
+}
+
+void TableManager::drop_old_versions() {
+  const auto state_of = [&](uint64_t job) { return mirror_state(context_.records.job(job)); };
+  for (auto [name, table] : std::map(context_.records.tables())) {
+    if (!prefixsort::drop_old_versions(table, state_of)) continue;
+    context_.records.write(Records::Change().put_table(name, table),
+                           clearing_charge(context_.records.job(current_version(table).job())));
+  }
+}
+
+uint64_t TableManager::add_version(const pb::JobSpec& spec, uint64_t job, pb::MirrorState state,
+                                   Records::Change& change) {
+  pb::Table table = context_.records.table_or_empty(spec.table());
+  prefixsort::add_version(table, job, spec.keep());
+  prefixsort::drop_old_versions(table, [&](uint64_t other) {
+    return other == job ? state : mirror_state(context_.records.job(other));
+  });
+  change.put_table(spec.table(), table);
+  return table.last_number();
+}
+
+uint64_t TableManager::keys_of(const pb::Table& table) {
+  return table.versions().empty() ? 0 : repairer(current_version(table).job()).subject().totals().keys;
+}
+
+void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   Kept& entry = kept(job);
   for (NodeCommand& command : entry.repairer->advance(now_ms, effort)) {
     entry.recount_due = true;
@@ -97,6 +162,7 @@ void TableManager::tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64
   recount(job, newly_mirrored, [this, job, newly_mirrored] {
     recording_ = false;
     if (has(job)) kept(job).mirror_recorded |= newly_mirrored;
+    may_drop_versions_ |= newly_mirrored;
   });
 }
 
@@ -121,15 +187,14 @@ pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
   if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
   if (job.spec().mirror() == pb::MIRROR_NEVER) return pb::MIRROR_STATE_OFF;
   if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
-  const auto& tables = context_.records.names(false);
-  if (const auto found = tables.find(job.spec().table());
-      found != tables.end() && found->second == job.id()) {
+  const pb::Table table = context_.records.table_or_empty(job.spec().table());
+  if (std::ranges::count(table.versions(), job.id(), &pb::Table::Version::job) > 0) {
     return kept(job.id()).mirror_recorded ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_RUNNING;
   }
   const auto [known, fresh] = was_mirrored_.try_emplace(job.id());
   if (fresh)
     known->second =
-        context_.records.get<pb::Report>("report", job.id()).value_or(pb::Report()).mirrored_ms() != 0;
+        context_.records.get<pb::Report>("report", job.id()).value_or(job.summary()).mirrored_ms() != 0;
   return known->second ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_NONE;
 }
 
@@ -142,7 +207,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
 
   Records::Change change;
   Charge charge;
-  for (const std::string_view kind : {"manifest", "plan", "chunks"}) {
+  for (const std::string_view kind : {"manifest", "plan", "chunks", "input", "files"}) {
     for (const uint64_t job : context_.records.jobs_with(kind)) {
       if (!dead(job)) continue;
       change.drop(kind, job);
@@ -153,7 +218,11 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   std::erase_if(reported, [&](uint64_t job) { return !dead(job); });
   std::ranges::sort(reported, std::greater(),
                     [&](uint64_t job) { return context_.records.job(job).ended_unix_ms(); });
-  for (size_t at = kReportsKept; at < reported.size(); ++at) change.drop("report", reported[at]);
+  for (size_t at = kReportsKept; at < reported.size(); ++at) {
+    pb::JobRecord record = context_.records.job(reported[at]);
+    *record.mutable_summary() = abridged(read_report(context_, record.id()));
+    change.put_job(record).drop("report", record.id());
+  }
   if (!change.empty()) context_.records.write(change, charge);
 
   FileIndex& file_index = context_.registry.file_index();

@@ -9,14 +9,18 @@
 
 namespace prefixsort {
 
-// The committed tables and datasets: keeps the current versions safe, keeps old ones for as long as
+// The committed tables and datasets: keeps their versions safe, keeps dropped ones for as long as
 // someone reads them, and clears away everything else that the catalogue says is dead.
 class TableManager {
  public:
   TableManager(LeaderContext& context, int64_t now_ms);
 
-  // `in_use` are the jobs that have not ended, and the datasets that they read.
-  void advance(int64_t now_ms, const std::set<uint64_t>& in_use, bool jobs_running);
+  struct Jobs {
+    std::set<uint64_t> open;  // not ended, or not yet reported
+    std::set<uint64_t> read;  // the datasets and versions that those read
+    bool running = false;
+  };
+  void advance(int64_t now_ms, Jobs jobs);
 
   void pin(uint64_t job, int64_t now_ms) { pinned_ms_[job] = now_ms; }
   void unpin(uint64_t job) { pinned_ms_.erase(job); }
@@ -25,6 +29,10 @@ class TableManager {
   ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
   bool has(uint64_t job) const { return kept_.contains(job); }
   pb::MirrorState mirror_state(const pb::JobRecord& job);
+  // Adds to `change` that the job's output becomes its table's current version, and returns the number.
+  uint64_t add_version(const pb::JobSpec& spec, uint64_t job, pb::MirrorState state, Records::Change& change);
+  // Of the table's current version; 0 if there is none.
+  uint64_t keys_of(const pb::Table& table);
   // Brings the report's mirror bytes up to date, then calls `done`.
   void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
 
@@ -36,13 +44,17 @@ class TableManager {
   };
   Kept& kept(uint64_t job);
   void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
+  void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
 
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
   std::map<uint64_t, int64_t> pinned_ms_;
   std::map<uint64_t, bool>
-      was_mirrored_;  // of replaced tables, so that listing jobs need not read their reports
+      was_mirrored_;               // of replaced tables, so that listing jobs need not read their reports
+  bool may_drop_versions_ = true;  // a mirror has ended since the last look
+  Jobs jobs_;
   int64_t next_clearing_ms_ = 0;
   bool recording_ = false;  // one table at a time, since each calls every node
 };

@@ -1,22 +1,22 @@
 #include "leader/table_views.h"
 
 #include "exchange/plan.h"
+#include "job/versions.h"
+#include "protocol/names.h"
 
 namespace prefixsort {
 namespace {
 
-pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name) {
+pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name,
+                           uint64_t version = 0) {
   const ReplicaRepairer::Subject& subject = repairer.subject();
   pb::TableSummary summary;
-  Totals totals;
-  for (const pb::Manifest::Range& range : subject.manifest.ranges()) {
-    totals += to_totals(range.kept());
+  for (const pb::Manifest::Range& range : subject.manifest.ranges())
     summary.set_parts(summary.parts() + range.parts());
-  }
-  for (const pb::Chunk& chunk : subject.dataset.chunks()) totals += to_totals(chunk.totals());
+  summary.set_version(version);
   summary.set_name(name);
   summary.set_job(subject.record.id());
-  *summary.mutable_totals() = to_message(totals);
+  *summary.mutable_totals() = to_message(subject.totals());
   summary.set_mirrored(repairer.mirrored());
   summary.set_ranges_at_risk(repairer.health().at_risk);
   summary.set_ranges_unreadable(repairer.health().unreadable);
@@ -61,16 +61,31 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
 
 pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
   pb::TableList list;
-  for (const bool dataset : {false, true}) {
-    for (const auto& [name, job] : context.records.names(dataset)) {
-      *(dataset ? list.add_datasets() : list.add_tables()) = summarize(context, tables.repairer(job), name);
-    }
+  for (const auto& [name, table] : context.records.tables()) {
+    const pb::Table::Version current = current_version(table);
+    *list.add_tables() = summarize(context, tables.repairer(current.job()), name, current.number());
   }
+  for (const auto& [name, job] : context.records.datasets())
+    *list.add_datasets() = summarize(context, tables.repairer(job), name);
+  return list;
+}
+
+pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name) {
+  const pb::Table& table = context.records.table(name);
+  std::map<uint64_t, uint64_t> jobs;
+  for (const pb::Table::Version& version : table.versions()) jobs[version.number()] = version.job();
+  pb::VersionList list;
+  for (const auto [number, job] : jobs)
+    *list.add_versions() = summarize(context, tables.repairer(job), name, number);
+  list.set_current(current_version(table).number());
+  list.set_keep(table.keep());
   return list;
 }
 
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request) {
-  const uint64_t job = context.records.resolve(false, request.name());
+  const auto [table_name, wanted] = VersionName::parse(request.name());
+  const pb::Table::Version version = find_version(context.records.table(table_name), table_name, wanted);
+  const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
   const ReplicaRepairer::Subject& table = repairer.subject();
   const pb::Bounds& bounds = request.bounds();
@@ -80,7 +95,7 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
       [&](std::string_view key) { return !bounds.has_to() || key < bounds.to(); });
 
   pb::TableView view;
-  *view.mutable_summary() = summarize(context, repairer, request.name());
+  *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
   *view.mutable_layout() = table.record.spec().layout();
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {

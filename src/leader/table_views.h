@@ -7,6 +7,7 @@ namespace prefixsort {
 // What clients are told of tables.
 
 pb::TableList list_tables(LeaderContext& context, TableManager& tables);
+pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name);
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request);

@@ -15,13 +15,15 @@ constexpr size_t kThreads = 2;
 pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const pb::LoadLocal& request,
                       const Path& scratch, const std::function<void()>& check, uint64_t max_window_bytes) {
   if (request.partners().empty()) fail(Fault::kFailed, "no node on another machine can hold a second copy");
+  pb::Loaded loaded;
+  loaded.set_unmatched(files.unmatched());
+  if (!files.unmatched().empty()) return loaded;
   ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, max_window_bytes});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
   pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});
-  pb::Loaded loaded;
   loaded.mutable_chunks()->Swap(dataset.mutable_chunks());
-  loaded.set_files(files.files());
+
   return loaded;
 }
 

@@ -8,6 +8,7 @@
 #include "load/load_watch.h"
 #include "node/file_service.h"
 #include "node/gathering.h"
+#include "node/input_files.h"
 #include "node/owning.h"
 #include "node/reading.h"
 #include "node/repairing.h"
@@ -172,6 +173,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         return inventory;
       });
       return true;
+    case pb::Request::kListInput:
+      answer_on(sampling_, call, [=, this] { return list_input(context_, request->list_input()); });
+      return true;
     case pb::Request::kSortSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
         sort_splits(context_, job, request->sort_splits(), *task);
@@ -268,7 +272,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
           if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
           watch.check();
         };
-        return load_local(context_.network, context_.self.node, list_own_files(context_, load.pattern()),
+        return load_local(context_.network, context_.self.node, list_files(context_, load.patterns(), true),
                           load, context_.store.scratch(), check, context_.limits.window_bytes);
       });
       return true;

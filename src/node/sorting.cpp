@@ -4,6 +4,7 @@
 #include <set>
 
 #include "input/read_ahead.h"
+#include "node/input_files.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 
@@ -80,27 +81,17 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                         std::move(write_backs));
 }
 
-// Notes count as sorting bytes. The cut falls between two characters.
-std::string shortened(std::string names) {
-  size_t end = 1000;
-  if (names.size() <= end) return names;
-  while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
-  return names.substr(0, end) + "...";
-}
-
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   const bool local = command.input_kind() == pb::INPUT_LOCAL;
-  const Listing files =
-      local ? list_own_files(node, command.pattern())
-            : Listing(command.pattern(), node.cluster.get()->input_roots, node.store.scratch());
+  const Listing files = list_fixed_input(node, command);
   // A node's own files are a single split.
   const Ids splits = local ? Ids{0} : to_ids(command.splits());
   const std::vector<uint32_t> shares(splits.begin(), splits.end());
   const uint32_t count = local ? 1 : std::max(1U, command.split_count());
   pb::SourceMetadata metadata;
-  metadata.set_listed_files(files.files());
-  metadata.set_listing_fingerprint(files.fingerprint());
-  if (local && files.files() > 0) metadata.set_listed_names(shortened(files.describe()));
+  const InputPieces pieces = files.shares(shares, count);
+  while (const std::optional<InputPiece> piece = pieces())
+    metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
   sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
               metadata, [&](const Totals&) { files.check_unchanged(shares, count); });
 }
@@ -130,15 +121,6 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 }
 
 }  // namespace
-
-Listing list_own_files(NodeContext& node, std::string pattern) {
-  constexpr std::string_view kMark = "{node}";
-  for (size_t at = pattern.find(kMark); at != std::string::npos;
-       at = pattern.find(kMark, at + node.name.size())) {
-    pattern.replace(at, kMark.size(), node.name);
-  }
-  return {pattern, node.cluster.get()->input_roots, node.store.scratch()};
-}
 
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   task.check();

@@ -117,10 +117,11 @@ std::vector<Path> Store::paths_of(const pb::FileInfo& info) const {
   return paths;
 }
 
-void Store::publish(const Path& draft, const pb::FileName& name) {
+void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) {
   const pb::FileInfo info = read_info(draft, name);
   File::open(draft).sync();
   const std::lock_guard lock(folders_mutex_);
+  if (replaces) receipt(name);  // throws if it has been set aside or removed meanwhile
   make_folder(folder_of(name.job()));
   move_file(draft, path_of(name));
   sync_folder(folder_of(name.job()));
@@ -160,7 +161,7 @@ void Store::sync_source(const pb::FileName& name) {
     KeyFileWriter writer(File::create(draft.path()), {});
     writer.add_record(Section::kMetadata, metadata.SerializeAsString());
     writer.finish();
-    publish(draft.path(), name);
+    publish(draft.path(), name, true);
   } catch (const Error& error) {
     // After a failed sync the kernel may have dropped the pages, so a second one would prove nothing.
     set_aside(name, error.what());

@@ -43,8 +43,8 @@ class Store {
   Path draft_path(uint64_t id = random_id()) const;
   Path path_of(const pb::FileName& name) const;
 
-  // Makes a draft durable under its name.
-  void publish(const Path& draft, const pb::FileName& name);
+  // Makes a draft durable under its name. One that `replaces` a file throws kMissing if that is gone.
+  void publish(const Path& draft, const pb::FileName& name, bool replaces = false);
   // Takes runs that can be read at once. They count as a copy only after `sync_source`, which fails
   // if one of their `write_backs` has.
   using WriteBacks = std::vector<std::shared_future<void>>;

@@ -69,6 +69,14 @@ TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
   EXPECT_FALSE(exists(store_->path_of(recovery).replace_filename("run-2-0")));
 }
 
+TEST_F(StoreTest, ASourceThatIsSetAsideWhileItSyncsStaysAway) {
+  const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
+  const auto set_aside = [&] { store_->set_aside(source, "damaged"); };
+  store_->add_source(source, {}, {draft()}, {std::async(std::launch::deferred, set_aside).share()});
+  EXPECT_THROW(store_->sync_source(source), Error);
+  expect_listed({}, 1);
+}
+
 TEST_F(StoreTest, ASourceWhoseWriteBackFailedNeverCountsAsSynced) {
   const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
   std::promise<void> write_back;
@@ -133,4 +141,5 @@ TEST_F(StoreTest, AFolderServesOneProcessOfOneNode) {
 }
 
 }  // namespace
+
 }  // namespace prefixsort

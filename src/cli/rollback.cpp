@@ -1,0 +1,32 @@
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/versions.h"
+
+namespace prefixsort {
+namespace {
+
+struct RollbackOptions {
+  std::string table;
+  uint64_t version = 0;
+};
+
+void define_rollback(CLI::App& program) {
+  auto options = std::make_shared<RollbackOptions>();
+  CLI::App& command = *program.add_subcommand("rollback", "Make a kept version of a table current again");
+  command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
+  command.add_option("version", options->version, "The version; by default, the one before the current")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->type_name("N");
+  command.callback([options, load_cluster = add_cluster_option(command)] {
+    ClusterClient client(load_cluster());
+    tell("{} is now at version {}", options->table,
+         roll_back(client, options->table, options->version).current());
+  });
+}
+
+const Command rollback_command(define_rollback);
+
+}  // namespace
+
+}  // namespace prefixsort

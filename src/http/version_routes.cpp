@@ -1,0 +1,22 @@
+#include "client/versions.h"
+#include "http/routes.h"
+#include "protocol/names.h"
+
+namespace prefixsort {
+namespace {
+
+void list(const ApiCall& call) { call.answer(versions_json(list_versions(call.client, call.names[0]))); }
+
+void rollback(const ApiCall& call) {
+  const std::optional<std::string> number = call.target.text("version");
+  const uint64_t version = number ? VersionName::parse(call.names[0] + "@" + *number).number : 0;
+  call.answer(versions_json(roll_back(call.client, call.names[0], version)));
+}
+
+}  // namespace
+
+std::vector<Route> version_routes() {
+  return {{"GET", "/v1/tables/*/versions", list}, {"POST", "/v1/tables/*/rollback", rollback, {"version"}}};
+}
+
+}  // namespace prefixsort

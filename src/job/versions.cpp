@@ -1,0 +1,100 @@
+#include "job/versions.h"
+
+#include <fmt/ranges.h>
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint32_t kDefaultKeep = 2;
+
+Ids numbers_of(const pb::Table& table) {
+  Ids numbers;
+  for (const pb::Table::Version& version : table.versions()) numbers.push_back(version.number());
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+uint64_t version_before(const pb::Table& table, const std::string& name) {
+  const pb::Table::Version current = current_version(table);
+  const Ids kept = numbers_of(table);
+  if (std::ranges::binary_search(kept, current.replaced())) return current.replaced();
+  if (kept.front() == current.number()) {
+    fail(Fault::kMissing, "no version of {} before {} is kept; `prefixsort versions {}` lists them", name,
+         current.number(), name);
+  }
+  return *std::prev(std::ranges::lower_bound(kept, current.number()));
+}
+
+}  // namespace
+
+pb::Table::Version current_version(const pb::Table& table) {
+  return table.versions().empty() ? pb::Table::Version() : *table.versions().rbegin();
+}
+
+pb::Table::Version find_version(const pb::Table& table, const std::string& name, uint64_t number) {
+  if (number == 0) return current_version(table);
+  const auto found = std::ranges::find(table.versions(), number, &pb::Table::Version::number);
+  if (found == table.versions().end()) {
+    fail(Fault::kMissing, "table {} has no version {}; it keeps {}", name, number,
+         fmt::join(numbers_of(table), ", "));
+  }
+  return *found;
+}
+
+void add_version(pb::Table& table, uint64_t job, uint32_t keep) {
+  const uint64_t replaced = current_version(table).number();
+  table.set_last_number(table.last_number() + 1);
+  pb::Table::Version& version = *table.add_versions();
+  version.set_number(table.last_number());
+  version.set_job(job);
+  version.set_replaced(replaced);
+  if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
+}
+
+void roll_back(pb::Table& table, const std::string& name, uint64_t number) {
+  number = find_version(table, name, number != 0 ? number : version_before(table, name)).number();
+  auto& versions = *table.mutable_versions();
+  const auto chosen = std::ranges::find(versions, number, &pb::Table::Version::number);
+  std::rotate(chosen, std::next(chosen), versions.end());
+}
+
+bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state) {
+  const int before = table.versions_size();
+  bool wants_mirrored = true;
+  for (int at = before - 1; at >= 0; --at) {
+    const pb::MirrorState state = mirror_state(table.versions(at).job());
+    const bool stays =
+        before - at <= static_cast<int>(table.keep()) || (wants_mirrored && state == pb::MIRROR_STATE_DONE);
+    if (state == pb::MIRROR_STATE_DONE || (at == before - 1 && state == pb::MIRROR_STATE_OFF))
+      wants_mirrored = false;
+    if (!stays) table.mutable_versions()->DeleteSubrange(at, 1);
+  }
+  return table.versions_size() < before;
+}
+
+void check_version(const pb::Table& table, const std::string& name, uint64_t expected) {
+  const uint64_t current = current_version(table).number();
+  if (current == expected) return;
+  if (current == 0)
+    fail(Fault::kConflict, "there is no table {}, but version {} was expected", name, expected);
+  if (expected == 0) fail(Fault::kConflict, "table {} exists already, at version {}", name, current);
+  fail(Fault::kConflict, "table {} is at version {}, but version {} was expected", name, current, expected);
+}
+
+void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys) {
+  if (new_keys >= old_keys) return;
+  if (new_keys == 0 && !spec.allow_empty()) {
+    fail(Fault::kBadInput, "the result has no keys, and table {} has {}; add --allow-empty to empty it",
+         spec.table(), old_keys);
+  }
+  const double lost = 100 * static_cast<double>(old_keys - new_keys);
+  if (spec.has_max_shrink_percent() && lost > spec.max_shrink_percent() * static_cast<double>(old_keys)) {
+    fail(Fault::kBadInput, "table {} would shrink by {:.3g}%, from {} keys to {}, but --max-shrink is {}",
+         spec.table(), lost / static_cast<double>(old_keys), old_keys, new_keys, spec.max_shrink_percent());
+  }
+}
+
+}  // namespace prefixsort

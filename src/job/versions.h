@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/ids.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// The rules for a table's versions: which is current, which are kept, and what may replace one.
+
+// An empty version if there is no such table.
+pb::Table::Version current_version(const pb::Table& table);
+// 0 finds the current one. Throws kMissing.
+pb::Table::Version find_version(const pb::Table& table, const std::string& name, uint64_t number);
+
+// Makes the job's output the current version. A `keep` of 0 leaves that setting as it is.
+void add_version(pb::Table& table, uint64_t job, uint32_t keep);
+// Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing.
+void roll_back(pb::Table& table, const std::string& name, uint64_t number);
+
+// Drops the versions beyond `keep` that were current longest ago, and returns whether there were any. But
+// a mirrored version stays until a later one is mirrored, or will never be.
+bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state);
+
+// Throws kConflict unless the table is at that version. 0 expects no table.
+void check_version(const pb::Table& table, const std::string& name, uint64_t expected);
+// Throws kBadInput if the job's guards forbid replacing so many keys by so few.
+void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys);
+
+}  // namespace prefixsort

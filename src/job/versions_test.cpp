@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "job/versions.h"
+
+namespace prefixsort {
+namespace {
+
+Ids kept(const pb::Table& table) {
+  Ids numbers;
+  for (const pb::Table::Version& version : table.versions()) numbers.push_back(version.number());
+  return numbers;
+}
+
+// Job N makes version N, and has the Nth state.
+Ids kept_after(const std::vector<pb::MirrorState>& states, uint32_t keep) {
+  pb::Table table;
+  for (uint64_t job = 1; job <= states.size(); ++job) add_version(table, job, keep);
+  drop_old_versions(table, [&](uint64_t job) { return states.at(job - 1); });
+  return kept(table);
+}
+
+constexpr auto kDone = pb::MIRROR_STATE_DONE;
+constexpr auto kRunning = pb::MIRROR_STATE_RUNNING;
+
+TEST(Versions, TwoAreKeptByDefault) { EXPECT_EQ(kept_after({kDone, kDone, kDone}, 0), Ids({2, 3})); }
+
+TEST(Versions, TheLastMirroredOneStaysUntilALaterOneIs) {
+  EXPECT_EQ(kept_after({kDone, kDone, kRunning, kRunning}, 1), Ids({2, 4}));
+  EXPECT_EQ(kept_after({kDone, kRunning, kRunning, kRunning}, 2), Ids({1, 3, 4}));
+  EXPECT_EQ(kept_after({kDone, kDone, kRunning}, 2), Ids({2, 3}));
+  EXPECT_EQ(kept_after({kDone, pb::MIRROR_STATE_OFF}, 1), Ids({2}));
+}
+
+TEST(Versions, ARollbackReturnsToTheOneThatWasReplaced) {
+  pb::Table table;
+  for (uint64_t job = 1; job <= 2; ++job) add_version(table, job, 0);
+  roll_back(table, "t", 0);
+  EXPECT_THROW(roll_back(table, "t", 0), Error);
+  add_version(table, 3, 0);
+  drop_old_versions(table, [](uint64_t) { return kDone; });
+  EXPECT_EQ(kept(table), Ids({1, 3})) << "the one that was rolled back goes first";
+  roll_back(table, "t", 0);
+  EXPECT_EQ(current_version(table).job(), 1);
+  EXPECT_THROW(roll_back(table, "t", 2), Error);
+  roll_back(table, "t", 3);
+  EXPECT_EQ(current_version(table).job(), 3);
+}
+
+TEST(Versions, ShrinkageIsAllowedUpToItsLimit) {
+  pb::JobSpec spec;
+  check_shrinkage(spec, 0, 0);
+  check_shrinkage(spec, 1000, 1);
+  EXPECT_THROW(check_shrinkage(spec, 1, 0), Error);
+  spec.set_max_shrink_percent(10);
+  check_shrinkage(spec, 1000, 900);
+  EXPECT_THROW(check_shrinkage(spec, 1000, 899), Error);
+}
+
+}  // namespace
+
+}  // namespace prefixsort

@@ -1,0 +1,59 @@
+#include "node/input_files.h"
+
+#include <fmt/ranges.h>
+#include <chrono>
+
+namespace prefixsort {
+namespace {
+
+// Names count as sorting bytes. The cut falls between two characters.
+std::string shortened(std::string names) {
+  size_t end = 400;
+  if (names.size() <= end) return names;
+  while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
+  return names.substr(0, end) + "...";
+}
+
+}  // namespace
+
+Listing list_files(NodeContext& node, const Patterns& patterns, bool local, uint64_t until_ns) {
+  constexpr std::string_view kMark = "{node}";
+  std::vector<std::string> own(patterns.begin(), patterns.end());
+  for (std::string& pattern : own) {
+    for (size_t at = 0; local && (at = pattern.find(kMark, at)) != std::string::npos; at += node.name.size())
+      pattern.replace(at, kMark.size(), node.name);
+  }
+  return {own, node.cluster.get()->input_roots, node.store.scratch(), until_ns};
+}
+
+pb::ListedInput list_input(NodeContext& node, const pb::ListInput& request) {
+  const Listing files = list_files(node, request.patterns(), request.local());
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  pb::ListedInput listed;
+  listed.set_unmatched(files.unmatched());
+  pb::FileListing& listing = *listed.mutable_listing();
+  listing.set_node(node.self.node);
+  listing.set_files(files.files());
+  listing.set_fingerprint(files.fingerprint());
+  listing.set_names(shortened(files.describe()));
+  listing.set_listed_ns(static_cast<uint64_t>(now.count()));
+  return listed;
+}
+
+Listing list_fixed_input(NodeContext& node, const pb::SortSplits& command) {
+  const bool local = command.input_kind() == pb::INPUT_LOCAL;
+  const pb::FileListing& fixed = command.listing();
+  const Listing now = list_files(node, command.patterns(), local);
+  if (now.fingerprint() == fixed.fingerprint()) return now;
+  // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
+  const Listing then = list_files(node, command.patterns(), local, fixed.listed_ns());
+  if (then.fingerprint() == fixed.fingerprint()) return then;
+  fail(Fault::kBadInput,
+       "the input is missing or has changed: when the job began, {} matched {}{}, and now it matches {}; {}",
+       fmt::join(command.patterns(), " and "), fixed.names(),
+       local ? "" : " on " + node.cluster.get()->nodes.at(fixed.node()).name, shortened(now.describe()),
+       local ? "restore the files and submit again"
+             : "submit again once they are still, or use --local if each node has files of its own");
+}
+
+}  // namespace prefixsort
