@@ -150,7 +150,7 @@ def test_scratch_folder_is_needed_only_to_spill(tmp_path, large):
     missing = {"TMPDIR": str(tmp_path / "missing")}
     assert output_of("-S", "1", input=b"b\na\n", env=missing) == b"a\nb\n"
     result = sort(large[0], "-S", "24M", env=missing)
-    assert (result.returncode, result.stdout) == (1, b"")
+    assert (result.returncode, result.stdout) == (2, b"")
     assert b"missing" in result.stderr and b"-T" in result.stderr
     assert output_of(large[0], "-S", "24M", "-T", tmp_path, env=missing) == large[1]
 
@@ -185,13 +185,13 @@ def test_a_failed_write_keeps_the_old_output(tmp_path, large, memory):
     old = write(tmp_path / "out", b"old\n")
     arguments = [large[0], "-o", old, "-S", memory, "-T", tmp_path, "--parallel=4"]
     result = sort(*arguments, preexec_fn=limit(resource.RLIMIT_FSIZE, 9 * MIB))
-    assert result.returncode == 1 and b"cannot write" in result.stderr
+    assert result.returncode == 2 and b"cannot write" in result.stderr
     assert (os.listdir(tmp_path), old.read_bytes()) == (["out"], b"old\n")
 
 
 def test_a_full_device_is_an_error(large):
     result = sort(large[0], "-o", "/dev/full", "--parallel=4")
-    assert result.returncode == 1 and b"/dev/full" in result.stderr
+    assert result.returncode == 2 and b"/dev/full" in result.stderr
 
 
 def test_a_kill_leaves_the_old_output_or_the_new(tmp_path, large):
@@ -238,6 +238,54 @@ def test_headers_are_dropped_only_on_request_and_keep_their_line_numbers():
     assert output_of(input=text) == b" CDX N b\n!a\n!meta\nb\n"
     assert output_of("--skip-cdx-header", input=text) == b"!a\nb\n"
     assert b":4: disorder" in sort("-c", "--skip-cdx-header", input=text).stderr
+    joined = b"a\n CDX N\nc\nb\n CDX N\n"
+    assert output_of("--skip-cdx-header", input=joined) == b"a\nb\nc\n"
+    assert b":4: disorder: b" in sort("-c", "--skip-cdx-header", input=joined).stderr
+
+
+@pytest.mark.parametrize("option", ["-C", "--check=quiet", "--check=silent"])
+def test_a_quiet_check_tells_only_of_trouble(option):
+    assert output_of(option, input=b"a\nb\n") == b""
+    result = sort(option, input=b"b\na\n")
+    assert (result.returncode, result.stdout, result.stderr) == (1, b"", b"")
+    result = sort(option, "absent")
+    assert result.returncode == 2 and b"absent" in result.stderr
+
+
+def test_options_that_scripts_for_gnu_sort_pass(tmp_path, large):
+    assert output_of("--version") == subprocess.check_output([PROGRAM, "--version"])
+    assert output_of("-su", "--stable", "--batch-size=1000", input=b"b\na\nb\n") == b"a\nb\n"
+    assert b":2: disorder" in sort("--check=diagnose-first", input=b"b\na\n").stderr
+    paths = [write(tmp_path / f"line\n{at}", b"%d\n" % (9 - at)) for at in range(5)]
+    names = b"\0".join(map(bytes, paths))
+    assert output_of("--files0-from=-", input=names) == b"5\n6\n7\n8\n9\n"
+    listed = write(tmp_path / "list", names + b"\0")
+    assert output_of("-m", "--batch-size", "2", "--files0-from", listed) == b"5\n6\n7\n8\n9\n"
+    for names in b"", b"a\0\0b", b"-":
+        result = sort("--files0-from=-", input=names)
+        assert result.returncode == 2 and b"--files0-from" in result.stderr
+
+
+def test_compress_program_makes_scratch_files_smaller(tmp_path):
+    text = lines(b"%07d" % (at * 7919 % 200_003) + b" 200 text/html" * 15 for at in range(200_000))
+    arguments = [write(tmp_path / "in", text), "-S", "24M", "-T", tmp_path, "--parallel=1"]
+    small_disk = limit(resource.RLIMIT_FSIZE, 9 * MIB)
+    assert sort(*arguments, preexec_fn=small_disk).returncode == 2
+    output = output_of(*arguments, "--compress-program=gzip", preexec_fn=small_disk)
+    assert output == lines(sorted(text.splitlines()))
+
+
+@pytest.mark.parametrize(
+    "kind, value",
+    [(resource.RLIMIT_AS, kib << 10) for kib in (100_000, 500_000, 2_000_000)]
+    + [(resource.RLIMIT_DATA, 300 * MIB), (resource.RLIMIT_NOFILE, 16), (resource.RLIMIT_NOFILE, 64)],
+)
+def test_many_threads_and_files_keep_within_ulimit(tmp_path, large, kind, value):
+    keys = large[1].splitlines()
+    paths = [write(tmp_path / str(i), lines(keys[i::200])) for i in range(200)]
+    for arguments in [large[0]], ["-S90%", *paths], ["-S64M", *paths], ["-m", *paths]:
+        output_of(*arguments, "--parallel=64", "-o", tmp_path / "out", preexec_fn=limit(kind, value))
+        assert (tmp_path / "out").read_bytes() == large[1]
 
 
 def test_bad_input_is_named_and_nothing_is_written(tmp_path):
@@ -245,7 +293,7 @@ def test_bad_input_is_named_and_nothing_is_written(tmp_path):
     write(tmp_path / "cut.gz", gzip.compress(lines(awkward_keys(1, 1000)))[:-20])
     for name, message in [("absent", b"absent"), ("long", b"long, line 3"), ("cut.gz", b"cut.gz")]:
         result = sort(name, "-o", "out", "--parallel=4", cwd=tmp_path)
-        assert result.returncode == 1 and message in result.stderr
+        assert result.returncode == 2 and message in result.stderr
     assert sorted(os.listdir(tmp_path)) == ["cut.gz", "long"]
 
 
@@ -260,9 +308,14 @@ def test_bad_input_is_named_and_nothing_is_written(tmp_path):
         ["--parallel", "0"],
         ["-c", "-o", "x"],
         ["-c", "a", "b"],
+        ["-C", "-c"],
+        ["--check=loud"],
+        ["--batch-size", "1"],
+        ["--files0-from", "absent"],
+        ["--files0-from", "-", "a"],
     ],
 )
 def test_wrong_usage_is_named(arguments):
     result = sort(*arguments)
     assert (result.returncode, result.stdout) == (2, b"")
-    assert arguments[0].encode() in result.stderr
+    assert arguments[0].partition("=")[0].encode() in result.stderr

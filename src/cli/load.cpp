@@ -4,6 +4,7 @@
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "cli/file_operands.h"
 #include "cli/terminal.h"
 #include "client/job_spec.h"
 
@@ -39,7 +40,7 @@ void define_load(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("load", "Store input on two machines, for `submit --dataset`");
   command.add_option("name", options->name, "The dataset to make or replace")->required()->type_name("NAME");
   CLI::Option* files =
-      command.add_option("files", options->files, "The client's own files; standard input by default");
+      add_file_operands(command, options->files, "The client's own files; standard input by default");
   const auto take_local = [options](const std::string& pattern) {
     options->local.push_back(absolute_pattern(pattern));
   };
@@ -48,7 +49,7 @@ void define_load(CLI::App& program) {
                                "--local", take_local, "Each node's own files; {node} stands for its name")
                            ->type_name("GLOB")
                            ->trigger_on_parse()
-                           ->excludes(files->type_name("FILE"));
+                           ->excludes(files);
   command
       .add_option("--nodes", options->nodes,
                   "The nodes that hold --local input, as n0,n3 or ^n2; default: all")

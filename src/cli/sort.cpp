@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <charconv>
+#include <climits>
 #include <cstdlib>
+#include <fstream>
+#include <iostream>
 #include <memory>
 
 #include "base/error.h"
 #include "base/size.h"
 #include "cli/command.h"
+#include "cli/file_operands.h"
 #include "sorter/machine.h"
 #include "sorter/sort_files.h"
 
@@ -21,7 +25,10 @@ struct Arguments {
   SortOptions options;
   std::string memory;
   bool merge = false;
-  bool check = false;
+  std::string check;  // how to report disorder; empty unless checking
+  bool check_quietly = false;
+  std::string compress_program;
+  std::string files_from;
 };
 
 // As in GNU sort, a bare number is in KiB, "b" means bytes, and "%" is a share of all memory.
@@ -39,8 +46,29 @@ uint64_t parse_memory(std::string_view text) {
   }
 }
 
+// The names in a list that `find -print0` wrote.
+std::vector<Path> read_file_names(const std::string& list) {
+  std::ifstream file;
+  if (list != "-") file.open(list, std::ios::binary);
+  std::istream& names = list == "-" ? std::cin : file;
+  std::vector<Path> paths;
+  for (std::string name; std::getline(names, name, '\0');) {
+    if (name.empty() || name == "-")
+      fail(Fault::kUsage, "--files0-from: name {} in {} is \"{}\", which is no file", paths.size() + 1, list,
+           name);
+    paths.emplace_back(name);
+  }
+  if (!names.eof()) fail(Fault::kUsage, "--files0-from: cannot read {}: {}", list, describe_errno(errno));
+  if (paths.empty()) fail(Fault::kUsage, "--files0-from: {} names no file", list);
+  return paths;
+}
+
 void complete(Arguments& arguments) {
   SortOptions& options = arguments.options;
+  options.compress_scratch = !arguments.compress_program.empty();
+  arguments.check_quietly =
+      arguments.check_quietly || arguments.check == "quiet" || arguments.check == "silent";
+  if (!arguments.files_from.empty()) options.inputs = read_file_names(arguments.files_from);
   if (options.inputs.empty()) options.inputs = {"-"};
   if (options.scratch_folders.empty()) {
     const char* const folder = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): no threads yet
@@ -49,7 +77,8 @@ void complete(Arguments& arguments) {
   const uint64_t usable_bytes = usable_memory_bytes();
   const uint64_t asked_bytes = arguments.memory.empty() ? usable_bytes / 2 : parse_memory(arguments.memory);
   options.memory_bytes = std::max(std::min(asked_bytes, usable_bytes), kLeastSortMemoryBytes);
-  options.threads = std::min({options.threads, kMostThreads, spare_descriptors() / 2});
+  options.threads =
+      std::min({options.threads, kMostThreads, spare_descriptors() / 2, fit_threads_to_address_space()});
 }
 
 void run(Arguments& arguments) {
@@ -57,7 +86,7 @@ void run(Arguments& arguments) {
   // Large buffers of one phase must go back to the system before the next phase takes its own.
   ::mallopt(M_MMAP_THRESHOLD, 512 << 10);  // NOLINT(concurrency-mt-unsafe): no threads yet
   const SortOptions& options = arguments.options;
-  if (arguments.check) {
+  if (!arguments.check.empty() || arguments.check_quietly) {
     if (options.inputs.size() > 1)
       fail(Fault::kUsage, "-c checks one file, so {} is one too many", options.inputs[1].string());
     check_files(options);
@@ -68,22 +97,55 @@ void run(Arguments& arguments) {
   }
 }
 
+// As in GNU sort, 1 is only for disorder, and any other trouble gives 2, as wrong usage does.
+void run_with_gnu_exit_codes(Arguments& arguments) {
+  try {
+    run(arguments);
+  } catch (const Disorder&) {
+    if (arguments.check_quietly) std::_Exit(1);
+    throw;
+  } catch (const std::bad_alloc&) {
+    fail(Fault::kUsage, "out of memory; lower -S or --parallel");
+  } catch (const std::exception& error) {
+    throw Error(Fault::kUsage, error.what());
+  }
+}
+
 void define_sort(CLI::App& program) {
   auto arguments = std::make_shared<Arguments>();
   SortOptions& options = arguments->options;
   options.threads = std::min(usable_cores(), kMostDefaultThreads);
   const CLI::Validator not_empty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");
+  const CLI::Validator known_check(
+      [](const std::string& text) {
+        const bool known = text == "true" || text == "diagnose-first" || text == "quiet" || text == "silent";
+        return known ? "" : "takes diagnose-first, quiet or silent";  // "true" is CLI11's word for no value
+      },
+      "");
 
   CLI::App* command = program.add_subcommand("sort", "Sort lines on this machine, as LC_ALL=C sort does");
-  command->add_option("files", options.inputs, "Plain, gzip or zstd; none, or -, is standard input")
-      ->type_name("FILE");
+  command->set_version_flag("--version", PREFIXSORT_VERSION);
+  CLI::Option* files =
+      add_file_operands(*command, options.inputs, "Plain, gzip or zstd; none, or -, is standard input");
+  command->add_option("--files0-from", arguments->files_from, "Read the files named here, each ended by NUL")
+      ->type_name("FILE")
+      ->check(not_empty)
+      ->excludes(files);
   CLI::Option* output =
       command->add_option("-o,--output", options.output, "Write here, atomically; it may be an input")
           ->type_name("FILE")
           ->check(not_empty);
   command->add_flag("-u,--unique", options.unique, "Keep one of equal lines; with -c, refuse equal lines");
   command->add_flag("-m,--merge", arguments->merge, "Merge files that are already sorted");
-  command->add_flag("-c,--check", arguments->check, "Only check that one file is sorted")->excludes(output);
+  CLI::Option* check = command
+                           ->add_flag("-c,--check", arguments->check,
+                                      "Only check that one file is sorted; --check=quiet is -C")
+                           ->check(known_check)
+                           ->take_last()
+                           ->excludes(output);
+  command->add_flag("-C", arguments->check_quietly, "As -c, but do not name the line")
+      ->excludes(output, check);
+  command->add_flag("-s,--stable")->description("Changes nothing, since whole lines are compared");
   command
       ->add_option("-S,--buffer-size", arguments->memory,
                    "Most memory to use (default: half of what is free)")
@@ -100,9 +162,17 @@ void define_sort(CLI::App& program) {
       ->type_name("N")
       ->take_last()
       ->check(CLI::Range(1, 1'000'000).description(""));
-  command->add_flag("--skip-cdx-header", options.skip_header,
-                    "Drop \" CDX\" and \"!\" lines that start a file");
-  command->callback([arguments] { run(*arguments); });
+  command->add_option("--batch-size", options.batch_size, "With -m, the most files to read at once")
+      ->type_name("N")
+      ->take_last()
+      ->check(CLI::Range(2, INT_MAX).description(""));
+  command
+      ->add_option("--compress-program", arguments->compress_program,
+                   "Compress scratch files; a built-in codec is used, and PROGRAM is not run")
+      ->type_name("PROGRAM")
+      ->take_last();
+  command->add_flag("--skip-cdx-header", options.skip_header, "Drop the header lines of CDX and CDXJ files");
+  command->callback([arguments] { run_with_gnu_exit_codes(*arguments); });
 }
 
 const Command sort_command(define_sort, "sort");

@@ -6,6 +6,7 @@
 #include "cli/client_files.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "cli/file_operands.h"
 #include "cli/follow_job.h"
 #include "cli/terminal.h"
 #include "client/job_json.h"
@@ -84,8 +85,7 @@ void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOption
 
 void add_input_options(CLI::App& command, SubmitOptions& options) {
   std::vector<CLI::Option*> inputs = {
-      command.add_option("files", options.files, "The client's own files; standard input by default")
-          ->type_name("FILE")};
+      add_file_operands(command, options.files, "The client's own files; standard input by default")};
   const auto add = [&](const char* name, pb::InputKind kind, const char* description) {
     const auto take = [&request = options.request, kind](const std::string& value) {
       request.input_kind = kind;

@@ -24,8 +24,17 @@ namespace fs = std::filesystem;
   fail(Fault::kDisk, "cannot create {}: {}", path.string(), describe_errno(number));
 }
 
+// As RFC 3986 has it: a scheme, and "://". As a path, "s3://bucket" would make a folder named "s3:".
+bool is_url(std::string_view text) {
+  const size_t end = text.find("://");
+  return end != std::string_view::npos && end > 0 && text.find('/') > end;
+}
+
 Path resolve(const Path& target) {
   if (target.empty()) fail(Fault::kUsage, "the folder to export to has no name");
+  if (is_url(target.native()))
+    fail(Fault::kUsage, "cannot export to {}: it is a URL. Export to a folder, and copy the files from there",
+         target.string());
   const Path real = fs::weakly_canonical(fs::absolute(target));
   return real.has_filename() ? real : real.parent_path();
 }

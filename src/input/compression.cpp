@@ -1,10 +1,5 @@
 #include "input/compression.h"
 
-#include <algorithm>
-#include <array>
-
-#include "base/error.h"
-
 namespace prefixsort {
 namespace {
 
@@ -33,19 +28,6 @@ bool resembles(std::string_view head, std::string_view magic) {
   return wrong <= 1;
 }
 
-void refuse_other_formats(std::string_view head, std::string_view name) {
-  struct Format {
-    std::string_view extension, magic;
-  };
-  constexpr std::array<Format, 4> kFormats = {
-      {{".bz2", "BZh"}, {".xz", "\xfd\x37zXZ"}, {".lz4", "\x04\x22\x4d\x18"}, {".zip", "PK\x03\x04"}}};
-  for (const Format& format : kFormats) {
-    if (name.ends_with(format.extension) && head.starts_with(format.magic))
-      fail(Fault::kBadInput, "{} is a {} file, but only plain text, gzip and zstd are read; unpack it first",
-           name, format.extension);
-  }
-}
-
 }  // namespace
 
 Compression detect_compression(std::string_view head, std::string_view name) {
@@ -53,7 +35,6 @@ Compression detect_compression(std::string_view head, std::string_view name) {
     return Compression::kGzip;
   if (is_zstd_header(head) || (name.ends_with(".zst") && resembles(head, kZstdMagic)))
     return Compression::kZstd;
-  refuse_other_formats(head, name);
   return Compression::kNone;
 }
 

@@ -82,25 +82,46 @@ TEST_F(CompressionTest, OnlyZerosMayFollowTheLastMember) {
 TEST_F(CompressionTest, BinaryKeysThatStartLikeGzipArePlain) {
   for (const std::string& text : {"\x1f\x8b\n"s, "\x1f\x8bzzzzzzzzzz\n"s, "\x1f\x8b\x08\x01zzzzzzzz\n"s})
     EXPECT_EQ(read(text), text);
-  EXPECT_EQ(read("plain\n", "unpacked.gz"), "plain\n");
+  EXPECT_EQ(read("a\nb\n", "unpacked.gz"), "a\nb\n");
 }
 
 TEST_F(CompressionTest, ASkippableFrameMayComeFirst) {
   EXPECT_EQ(read("\x50\x2a\x4d\x18\x02\0\0\0xy"s + zstd("a\n")), "a\n");
 }
 
-TEST_F(CompressionTest, AWindowOverTheLimitIsRefused) {
-  const auto frame = [](int window_log) {
-    return "\x28\xb5\x2f\xfd\0"s + static_cast<char>((window_log - 10) << 3) + "\x11\0\0k\n"s;
+TEST_F(CompressionTest, AWindowIsRefusedOnlyOnceItFillsPastTheLimit) {
+  // Blocks of 128 KiB of LFs, in a frame that does not state its size.
+  const auto frame = [](int window_log, int blocks) {
+    std::string bytes = "\x28\xb5\x2f\xfd\0"s + static_cast<char>((window_log - 10) << 3);
+    for (int i = 0; i < blocks; ++i) bytes += "\x02\0\x10\n"s;
+    return bytes + "\x11\0\0k\n"s;
   };
-  EXPECT_EQ(read(frame(27)), "k\n");
-  expect_refusal("window of over 128 MiB", [&] { read(frame(28)); });
-  expect_refusal("window of over 8.00 MiB",
-                 [&] { read_all(open_files({write("x", frame(24))}), {.max_window_bytes = 9 << 20}); });
+  const auto read_within_1_mib = [&](const std::string& bytes) {
+    return read_all(open_files({write("x", bytes)}), {.max_window_bytes = 1 << 20}).size();
+  };
+  EXPECT_EQ(read_within_1_mib(frame(20, 16)), (2 << 20) + 2);
+  EXPECT_EQ(read_within_1_mib(frame(31, 4) + frame(27, 4) + frame(20, 16)), (3 << 20) + 6);
+  expect_refusal("x needs a zstd window of 128 MiB, and the limit here is 1.00 MiB",
+                 [&] { read_within_1_mib(frame(27, 9)); });
 }
 
-TEST_F(CompressionTest, OtherFormatsAreNotSortedAsKeys) {
-  expect_refusal("unpack it first", [&] { read("BZh91AY&SY", "x.bz2"); });
+TEST_F(CompressionTest, RandomBinaryKeysAreNeverTakenForAnotherFormat) {
+  std::mt19937_64 random(1);
+  for (const std::string& start : {""s, "\xff\xfe"s, "\xfe\xff"s, "x\x9c"s, "x^"s, "x\x01"s, "BZh9"s,
+                                   "\xfd\x37zXZ"s, "\x1f\x9d\x90"s, "<html>"s, "PAR1"s}) {
+    for (int i = 0; i < 300; ++i) {
+      std::string text = start;
+      for (size_t size = 200 + (random() % 5000); text.size() < size;) text += static_cast<char>(random());
+      ASSERT_TRUE(read(i % 2 == 0 ? text : gzip(text)) == with_last_line_end(text)) << start << i;
+    }
+  }
+}
+
+TEST_F(CompressionTest, AChunksKeysMayLookLikeAnything) {
+  for (const std::string& text : {gzip("a\n") + "\n", "<!DOCTYPE html>\n"s}) {
+    std::optional piece = InputPiece{.file = File::open(write("chunk", zstd(text))), .is_chunk = true};
+    EXPECT_EQ(read_all([&] { return std::exchange(piece, std::nullopt); }), text);
+  }
 }
 
 TEST_F(CompressionTest, ALongKeyIsNamedByItsUnpackedLine) {

@@ -5,22 +5,43 @@
 
 #include "base/error.h"
 #include "base/size.h"
+#include "input/cdx_headers.h"
 #include "input/compression.h"
+#include "input/decoder.h"
 #include "input/file_source.h"
+#include "input/foreign_formats.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr std::string_view kCdxHeaderStart = " CDX ";
+// Narrows the file to the piece. Returns what unpacks it, if it is compressed.
+std::unique_ptr<Source> open_piece(FileSource& file, const InputPiece& piece, uint64_t max_window_bytes) {
+  const std::string name = file.name();
+  const Compression compression = piece.is_chunk ? Compression::kZstd : detect_compression(file.head(), name);
+  if (compression == Compression::kNone) {
+    refuse_binary_format(file.head(), name);
+    refuse_web_page(file.head(), name);
+    refuse_misnamed(file.head(), name);
+    file.keep_lines(piece.begin, piece.end);
+    return nullptr;
+  }
+  if (piece.begin > 0 || piece.end == 0) {
+    file.keep_lines(0, 0);
+    return nullptr;
+  }
+  return join_members(
+      compression == Compression::kGzip ? gzip_decoder(file) : zstd_decoder(file, max_window_bytes), name,
+      !piece.is_chunk);
+}
 
-bool is_header(std::string_view line) { return line.starts_with(kCdxHeaderStart) || line.starts_with('!'); }
-
-// Whether a file's header lines run on into the piece that `file` has been narrowed to.
-bool starts_in_header(const FileSource& file) {
-  for (uint64_t at = 0; at < file.begin(); at = file.line_start(at + 1, UINT64_MAX))
-    if (!is_header(file.peek(at, kCdxHeaderStart.size()))) return false;
-  return true;
+// In the state that a reader of the whole file has where the piece begins.
+CdxHeaders headers_at_begin(const FileSource& file) {
+  if (file.begin() >= CdxHeaders::kPreambleBytes) return CdxHeaders(file.begin());
+  std::string earlier = file.peek(0, file.begin());
+  CdxHeaders headers;
+  headers.remove({earlier.data(), earlier.rfind('\n') + 1}, [](std::string_view) {});
+  return headers;
 }
 
 // The caller's buffer while it fills:  [ whole lines | an unfinished line | room ]
@@ -38,17 +59,8 @@ class PieceReader {
  public:
   PieceReader(InputPiece piece, const LineReaderOptions& options)
       : file_(std::move(piece.file), std::move(piece.note_read)), options_(options) {
-    const Compression compression =
-        piece.known_plain ? Compression::kNone : detect_compression(file_.head(), file_.name());
-    if (compression == Compression::kNone) {
-      file_.keep_lines(piece.begin, piece.end);
-    } else if (piece.begin > 0 || piece.end == 0) {
-      file_.keep_lines(0, 0);
-    } else {
-      decoder_ = compression == Compression::kGzip ? decode_gzip(file_)
-                                                   : decode_zstd(file_, options.max_window_bytes);
-    }
-    in_header_ = options.take_header && starts_in_header(file_);
+    decoder_ = open_piece(file_, piece, options.max_window_bytes);
+    if (options.take_header) headers_ = headers_at_begin(file_);
   }
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
@@ -75,25 +87,14 @@ class PieceReader {
   void accept(Buffer& buffer, std::string_view lines) {
     accepted_bytes_ += lines.size();
     if (is_stream()) accepted_lines_ += count_line_ends(lines);
-    if (const size_t header_bytes = take_headers(lines); header_bytes > 0) {
-      const std::string_view rest = buffer.unfinished().substr(header_bytes);
-      std::memmove(buffer.data + buffer.whole_bytes, rest.data(), rest.size());
-      buffer.filled_bytes -= header_bytes;
-      lines.remove_suffix(header_bytes);
+    char* const start = buffer.data + buffer.whole_bytes;
+    const size_t kept_bytes =
+        options_.take_header ? headers_.remove({start, lines.size()}, options_.take_header) : lines.size();
+    if (kept_bytes < lines.size()) {
+      std::memmove(start + kept_bytes, start + lines.size(), buffer.unfinished().size() - lines.size());
+      buffer.filled_bytes -= lines.size() - kept_bytes;
     }
-    buffer.whole_bytes += lines.size();
-  }
-
-  size_t take_headers(std::string_view lines) {
-    size_t at = 0;
-    while (in_header_ && at < lines.size()) {
-      const std::string_view line = lines.substr(at, lines.find('\n', at) - at);
-      in_header_ = is_header(line);
-      if (!in_header_) break;
-      options_.take_header(line);
-      at += line.size() + 1;
-    }
-    return at;
+    buffer.whole_bytes += kept_bytes;
   }
 
   [[noreturn]] void refuse_long_key() const {
@@ -106,7 +107,7 @@ class PieceReader {
   FileSource file_;
   std::unique_ptr<Source> decoder_;
   const LineReaderOptions& options_;
-  bool in_header_ = false;
+  CdxHeaders headers_;
   uint64_t accepted_bytes_ = 0;
   uint64_t accepted_lines_ = 0;
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "input/compression.h"
 
 namespace prefixsort {
 
@@ -16,7 +17,7 @@ struct InputPiece {
   File file;  // may be a pipe; its path is the name used in messages
   uint64_t begin = 0;
   uint64_t end = UINT64_MAX;
-  bool known_plain = false;  // for lines that we stored ourselves, which may start with any bytes
+  bool is_chunk = false;  // of a dataset: zstd frames that we wrote, whose keys may look like any format
   std::function<void(uint64_t offset)> note_read;  // if set, told how far the file has been read
 };
 
@@ -28,14 +29,14 @@ using InputPieces = std::function<std::optional<InputPiece>()>;
 InputPieces open_files(std::vector<Path> paths);
 
 struct LineReaderOptions {
-  // If set, CDX and CDXJ header lines at the start of each file come here, without LF, instead.
+  // If set, CDX and CDXJ header lines (see CdxHeaders) come here, without LF, instead.
   std::function<void(std::string_view)> take_header;
   // A zstd frame that needs more memory than this is refused.
-  uint64_t max_window_bytes = uint64_t{128} << 20;
+  uint64_t max_window_bytes = kMostWindowBytes;
 };
 
-// Reads pieces as one stream of whole lines. A damaged file or a key over the limit throws kBadInput,
-// naming the file (and line). Not thread-safe.
+// Reads pieces as one stream of whole lines. A damaged file, one of another format, or a key over the limit
+// throws kBadInput, naming the file (and line). Not thread-safe.
 class LineReader {
  public:
   explicit LineReader(InputPieces pieces, LineReaderOptions options = {});

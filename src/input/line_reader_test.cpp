@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "input/cdx_headers.h"
 #include "input/test_support.h"
 
 namespace prefixsort {
@@ -78,16 +79,42 @@ TEST_F(LineReaderTest, BadNamesAreRefusedBeforeAnyIsRead) {
   expect_refusal("is a folder", [&] { open_files({folder_}); });
 }
 
-TEST_F(LineReaderTest, OnlyLeadingHeadersAreTakenWhereverTheFileIsCut) {
-  const std::string text = " CDX N b a\n!meta 1\n!meta 2\nkey\n!not a header\n CDX neither\n";
-  const Path path = write("index.cdx", text);
+TEST_F(LineReaderTest, TheSameHeadersAreTakenWhereverTheFileIsCut) {
+  const std::string mark = "\xef\xbb\xbf";
+  const std::string key(600, 'k');
+  const std::vector<std::pair<std::string, bool>> lines = {
+      {mark + "\r", false},   {"", false},
+      {" CDX N b a", true},   {mark + "!any", true},
+      {"!other", true},       {key, false},
+      {"!a key", false},      {mark + " CDX N\r", true},
+      {"!meta 0 {}", true},   {"!also a key", false},
+      {" CDXs", false},       {" CDX N\rkey\r", false},
+      {key + " CDX ", false}, {" CDX a", true},
+      {mark + "k", false},    {"!OpenWayback-CDXJ 1.0", true}};
+  std::string text;
+  std::string keys;
+  std::string headers;
+  for (const auto& [line, is_header] : lines) {
+    text += line + "\n";
+    (is_header ? headers : keys) += line + "\n";
+  }
+  const Path path = write("index.cdx", text.substr(0, text.size() - 1));
   EXPECT_EQ(read_all(open_files({path})), text);
   for (uint64_t cut = 0; cut <= text.size(); ++cut) {
-    std::string headers;
-    const auto take = [&](std::string_view line) { headers.append(line).append("|"); };
-    EXPECT_EQ(read_all(cut_at(path, {0, cut, UINT64_MAX}), {take}), "key\n!not a header\n CDX neither\n");
-    EXPECT_EQ(headers, " CDX N b a|!meta 1|!meta 2|");
+    std::string taken;
+    const auto take = [&](std::string_view line) { taken.append(line).append("\n"); };
+    ASSERT_EQ(read_all(cut_at(path, {0, cut, UINT64_MAX}), {take}), keys) << cut;
+    ASSERT_EQ(taken, headers) << cut;
   }
+}
+
+TEST_F(LineReaderTest, ThePreambleEndsAtTheSameLineWhereverTheFileIsCut) {
+  constexpr uint64_t kEnd = CdxHeaders::kPreambleBytes;
+  const std::string blanks(kEnd - 4, '\n');
+  const Path path = write("index.cdxj", blanks + "!a\n!b\n!c\n!meta 1\n");
+  for (uint64_t cut = kEnd - 6; cut < kEnd + 8; ++cut)
+    ASSERT_TRUE(read_all(cut_at(path, {0, cut, UINT64_MAX}), {[](std::string_view) {}}) == blanks + "!c\n")
+        << cut;
 }
 
 }  // namespace

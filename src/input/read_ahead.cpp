@@ -54,7 +54,7 @@ int64_t blocks_read_from_disks() {
 // A compressed file is read whole with its first piece, and not at all with the others.
 uint64_t end_of(const InputPiece& piece) {
   const uint64_t size = piece.file.size();
-  if (piece.known_plain || (piece.begin == 0 && piece.end >= size)) return std::min(piece.end, size);
+  if (piece.begin == 0 && piece.end >= size) return size;
   const std::string head = piece.file.read_at(0, std::min<uint64_t>(size, kHeadBytes));
   if (detect_compression(head, piece.file.path().string()) == Compression::kNone)
     return std::min(piece.end, size);

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <memory>
 
 namespace prefixsort {
 
@@ -13,13 +11,5 @@ class Source {
   // Reads up to `size` bytes, which must be positive. Returns 0 at the end, and from then on.
   virtual size_t read(char* out, size_t size) = 0;
 };
-
-class FileSource;
-
-// Decoders of any number of members or frames. Damage throws kBadInput. The file must outlive them.
-std::unique_ptr<Source> decode_gzip(FileSource& file);
-std::unique_ptr<Source> decode_zstd(FileSource& file, uint64_t max_window_bytes);
-
-constexpr size_t kPackedBufferBytes = size_t{64} << 10;
 
 }  // namespace prefixsort

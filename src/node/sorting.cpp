@@ -104,7 +104,8 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const InputPieces pieces = [&]() -> std::optional<InputPiece> {
     if (next == chunks.size()) return std::nullopt;
     const pb::FileName& name = chunks[next++];
-    return InputPiece{node.store.guard(name, [&] { return node.store.open(name); })};
+    return InputPiece{.file = node.store.guard(name, [&] { return node.store.open(name); }),
+                      .is_chunk = true};
   };
   try {
     sort_pieces(node, job, command, task, pieces, command.expected_bytes(), {}, [&](const Totals& totals) {

@@ -293,13 +293,10 @@ void check_file(File file, pb::Kind kind) {
     KeyFile(std::move(file)).check();
     return;
   }
-  // Damage to the magic bytes would make the reader take the chunk for plain text.
-  constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
-  if (file.read_at(0, kZstdMagic.size()) != kZstdMagic)
-    fail(Fault::kCorrupt, "{} is damaged", file.path().string());
+  if (file.size() == 0) fail(Fault::kCorrupt, "{} is damaged", file.path().string());
   LineReader lines([&]() -> std::optional<InputPiece> {
     if (!file.is_open()) return std::nullopt;
-    return InputPiece{std::exchange(file, {})};
+    return InputPiece{.file = std::exchange(file, {}), .is_chunk = true};
   });
   try {
     std::string buffer(kMaxKeyBytes + 1, '\0');

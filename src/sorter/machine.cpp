@@ -1,10 +1,13 @@
 #include "sorter/machine.h"
 
+#include <malloc.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <fstream>
 #include <string>
 
@@ -17,6 +20,8 @@ uint64_t soft_limit(int resource) {
   rlimit limit{};
   return ::getrlimit(resource, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
 }
+
+uint64_t address_space_bytes() { return std::min(soft_limit(RLIMIT_AS), soft_limit(RLIMIT_DATA)); }
 
 uint64_t number_in(const Path& path) {
   uint64_t number = 0;
@@ -57,10 +62,23 @@ uint64_t physical_memory_bytes() {
 }
 
 uint64_t usable_memory_bytes() {
-  return std::min({available_bytes(), control_group_limit_bytes(), soft_limit(RLIMIT_AS) / 2,
-                   soft_limit(RLIMIT_DATA) / 2});
+  return std::min({available_bytes(), control_group_limit_bytes(), address_space_bytes() / 2});
 }
 
 size_t spare_descriptors() { return std::max<uint64_t>(soft_limit(RLIMIT_NOFILE) / 2, 6) - 4; }
+
+size_t fit_threads_to_address_space() {
+  if (address_space_bytes() == RLIM_INFINITY) return SIZE_MAX;
+  constexpr uint64_t kArenaBytes = 128 << 20;              // glibc maps twice an arena's size, to align it
+  const uint64_t share_bytes = address_space_bytes() / 8;  // for stacks, and as much again for arenas
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no threads yet
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::min<uint64_t>(1 + (share_bytes / kArenaBytes), INT_MAX)));
+  pthread_attr_t defaults;
+  size_t stack_bytes = 0;
+  ::pthread_attr_init(&defaults);
+  ::pthread_attr_getstacksize(&defaults, &stack_bytes);
+  ::pthread_attr_destroy(&defaults);
+  return 1 + (share_bytes / stack_bytes);
+}
 
 }  // namespace prefixsort

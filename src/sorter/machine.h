@@ -12,4 +12,9 @@ uint64_t physical_memory_bytes();
 // How many inputs may be open at once, leaving room for scratch files.
 size_t spare_descriptors();
 
+// Under `ulimit -v` or `-d`, each thread's stack and malloc arena count in full, though little of them is
+// used. This keeps both within the half of the limit that `usable_memory_bytes` leaves, and returns the
+// most threads that may run. Call it before any thread starts.
+size_t fit_threads_to_address_space();
+
 }  // namespace prefixsort

@@ -13,8 +13,8 @@
 namespace prefixsort {
 namespace {
 
-// Small blocks keep the cursors of a wide merge in the cache. Packing them costs more than it saves.
-constexpr KeyFileOptions kScratchOptions = {.codec = Codec::kNone, .block_bytes = 8 << 10};
+// Small blocks keep the cursors of a wide merge in the cache. Packing them saves disk, but costs time.
+constexpr size_t kBlockBytes = 8 << 10;
 
 }  // namespace
 
@@ -94,8 +94,8 @@ class ScratchRuns::RunExtent : public Medium {
   std::function<void()> at_end_;
 };
 
-ScratchRuns::ScratchRuns(std::vector<Path> folders, uint64_t memory_bytes, size_t threads)
-    : RunStore(kScratchOptions),
+ScratchRuns::ScratchRuns(std::vector<Path> folders, uint64_t memory_bytes, size_t threads, bool compress)
+    : RunStore({.codec = compress ? Codec::kFast : Codec::kNone, .block_bytes = kBlockBytes}),
       folders_(std::move(folders)),
       lane_memory_bytes_(memory_bytes / threads),
       most_memory_lanes_(threads) {}

@@ -12,7 +12,7 @@ namespace prefixsort {
 // nothing behind. Each writing thread appends to a lane of its own, which takes at most one descriptor.
 class ScratchRuns : public RunStore {
  public:
-  ScratchRuns(std::vector<Path> folders, uint64_t memory_bytes, size_t threads);
+  ScratchRuns(std::vector<Path> folders, uint64_t memory_bytes, size_t threads, bool compress = false);
   ~ScratchRuns() override;
 
   std::unique_ptr<Medium> open(const Run& run) override;

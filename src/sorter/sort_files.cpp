@@ -50,8 +50,9 @@ std::deque<SortedTextCursor> open_sorted(const InputPieces& pieces, size_t count
 void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, const SortOptions& options) {
   constexpr size_t kLeastGroup = 16;
   const size_t threads = std::clamp<size_t>(most_open / kLeastGroup, 1, options.threads);
-  ScratchRuns store(options.scratch_folders, 0, threads);
-  const size_t group_size = std::max<size_t>((most_open / threads), 3) - 2;  // less a writer's share
+  ScratchRuns store(options.scratch_folders, 0, threads, options.compress_scratch);
+  const size_t group_size =
+      std::min(options.batch_size, std::max<size_t>(most_open / threads, 3) - 2);  // less a writer's share
   std::vector<Run> runs((options.inputs.size() + group_size - 1) / group_size);
   Crew().share(runs.size(), threads, [&](size_t group) {
     auto cursors = open_sorted(input.whole_files(), group_size, options);
@@ -72,7 +73,8 @@ void sort_files(const SortOptions& options) {
   const size_t threads = input.expected_bytes()
                              ? std::min(options.threads, 1 + (expected_bytes / kLeastShareBytes))
                              : options.threads;
-  ScratchRuns store(options.scratch_folders, options.memory_bytes - kProgramBytes - memory_bytes, threads);
+  ScratchRuns store(options.scratch_folders, options.memory_bytes - kProgramBytes - memory_bytes, threads,
+                    options.compress_scratch);
 
   ChunkPlan plan =
       plan_chunks(memory_bytes, threads, kReaderMemoryBytes + store.writer_memory_bytes(kMaxKeyBytes));
@@ -115,7 +117,7 @@ void merge_files(const SortOptions& options) {
   OutputFile output(options.output);
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
-  if (options.inputs.size() <= most_open) {
+  if (options.inputs.size() <= std::min(most_open, options.batch_size)) {
     auto cursors = open_sorted(input.whole_files(), most_open, options);
     Turns turns;
     LineWriter(output, turns, 0, options.unique).write_stretch(0, MergedCursor(pointers_to(cursors)));

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/error.h"
 #include "base/file.h"
 
 namespace prefixsort {
@@ -16,13 +17,20 @@ struct SortOptions {
   std::vector<Path> scratch_folders;
   uint64_t memory_bytes = kLeastSortMemoryBytes;  // for the whole process
   size_t threads = 1;
+  size_t batch_size = SIZE_MAX;  // the most inputs to merge at once; at least 2
+  bool compress_scratch = false;
   bool unique = false;
   bool skip_header = false;
 };
 
 void sort_files(const SortOptions& options);
 
-// These two take sorted inputs. A line out of order throws kBadInput, naming the file and line.
+// A line out of order. The message names its file and number.
+struct Disorder : Error {
+  explicit Disorder(const std::string& message) : Error(Fault::kBadInput, message) {}
+};
+
+// These two take sorted inputs, or throw Disorder.
 void merge_files(const SortOptions& options);
 void check_files(const SortOptions& options);
 

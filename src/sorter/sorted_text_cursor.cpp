@@ -25,21 +25,23 @@ SortedTextCursor::SortedTextCursor(InputPiece piece, Options options)
     : name_(piece.file.path()),
       piece_(std::move(piece)),
       refuse_repeats_(options.refuse_repeats),
-      reader_([this] { return std::exchange(piece_, std::nullopt); },
-              options.skip_header ? LineReaderOptions{[this](std::string_view) { ++lines_; }}
-                                  : LineReaderOptions{}),
+      skip_header_(options.skip_header),
+      reader_([this] { return std::exchange(piece_, std::nullopt); }),
       buffer_(kMaxKeyBytes + 1) {}
 
+// Headers are skipped here and not by the reader, so that each key's line number is known.
 std::optional<std::string_view> SortedTextCursor::read_line() {
-  if (unread_.empty()) {
-    entry_.key = kept_key_ = entry_.key;
-    unread_ = {buffer_.data(), reader_.read(buffer_.data(), buffer_.size())};
-    if (unread_.empty()) return std::nullopt;
+  while (true) {
+    if (unread_.empty()) {
+      entry_.key = kept_key_ = entry_.key;
+      unread_ = {buffer_.data(), reader_.read(buffer_.data(), buffer_.size())};
+      if (unread_.empty()) return std::nullopt;
+    }
+    const std::string_view line = unread_.substr(0, unread_.find('\n'));
+    unread_.remove_prefix(line.size() + 1);
+    ++lines_;
+    if (!skip_header_ || !headers_.is_header(line)) return line;
   }
-  const std::string_view line = unread_.substr(0, unread_.find('\n'));
-  unread_.remove_prefix(line.size() + 1);
-  ++lines_;
-  return line;
 }
 
 bool SortedTextCursor::next() {
@@ -62,8 +64,9 @@ bool SortedTextCursor::next() {
 }
 
 void SortedTextCursor::refuse(std::string_view line, bool is_repeat) const {
-  fail(Fault::kBadInput, "{}:{}: disorder: {}\nLine {} {} the line before it. Sort that file first{}.", name_,
-       lines_, excerpt(line), lines_, is_repeat ? "repeats" : "belongs above", is_repeat ? ", with -u" : "");
+  throw Disorder(fmt::format("{}:{}: disorder: {}\nLine {} {} the line before it. Sort that file first{}.",
+                             name_, lines_, excerpt(line), lines_, is_repeat ? "repeats" : "belongs above",
+                             is_repeat ? ", with -u" : ""));
 }
 
 }  // namespace prefixsort

@@ -4,15 +4,17 @@
 #include <optional>
 #include <string>
 
+#include "input/cdx_headers.h"
 #include "input/line_reader.h"
 #include "sorter/pages.h"
 #include "sorter/sort_chunks.h"
+#include "sorter/sort_files.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
 
 // A cursor over a text file that should already be in order. It gives a repeated key once, with its
-// count. A line out of order throws kBadInput, naming the file and line.
+// count. A line out of order throws Disorder.
 class SortedTextCursor {
  public:
   static constexpr uint64_t kMemoryBytes = kReaderMemoryBytes + (2 * kMaxKeyBytes);
@@ -34,6 +36,8 @@ class SortedTextCursor {
   std::string name_;
   std::optional<InputPiece> piece_;
   bool refuse_repeats_;
+  bool skip_header_;
+  CdxHeaders headers_;
   uint64_t lines_ = 0;
   LineReader reader_;
   Pages buffer_;

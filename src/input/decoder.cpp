@@ -1,0 +1,64 @@
+#include "input/decoder.h"
+
+#include <utility>
+
+#include "input/compression.h"
+#include "input/foreign_formats.h"
+
+namespace prefixsort {
+namespace {
+
+class JoinedMembers final : public Source {
+ public:
+  JoinedMembers(std::unique_ptr<Decoder> decoder, std::string name, bool checks_content)
+      : decoder_(std::move(decoder)), name_(std::move(name) + ", once unpacked,"), checks_(checks_content) {}
+
+  size_t read(char* out, size_t size) override {
+    while (unread_.empty()) {
+      if (const size_t got = in_member_ ? decoder_->read(out, size) : 0; got > 0) return got;
+      in_member_ = decoder_->next_member();
+      if (!in_member_) return 0;
+      if (checks_) read_head();
+    }
+    const size_t got = unread_.copy(out, size);
+    unread_.remove_prefix(got);
+    return got;
+  }
+
+ private:
+  void read_head() {
+    size_t size = 0;
+    for (size_t got = 1; got > 0 && size < head_.size(); size += got)
+      got = decoder_->read(head_.data() + size, head_.size() - size);
+    unread_ = {head_.data(), size};
+    // A later member may start inside a key, so a few bytes prove nothing there, and neither do tags.
+    constexpr size_t kLeastLaterBytes = 20;
+    if (at_start_ || size >= kLeastLaterBytes) refuse_binary_format(unread_, name_);
+    if (at_start_) refuse_web_page(unread_, name_);
+    at_start_ = at_start_ && size == 0;
+  }
+
+  std::unique_ptr<Decoder> decoder_;
+  std::string name_;
+  bool checks_;
+  bool at_start_ = true;
+  bool in_member_ = false;
+  std::array<char, kHeadBytes> head_;
+  std::string_view unread_;  // of the head
+};
+
+}  // namespace
+
+std::unique_ptr<Source> join_members(std::unique_ptr<Decoder> decoder, std::string name,
+                                     bool checks_content) {
+  return std::make_unique<JoinedMembers>(std::move(decoder), std::move(name), checks_content);
+}
+
+void PackedInput::refill(size_t least_bytes) {
+  end_ -= begin_;
+  std::memmove(buffer_.data(), buffer_.data() + std::exchange(begin_, 0), end_);
+  for (size_t got = 1; got > 0 && end_ < least_bytes; end_ += got)
+    got = file_.read(buffer_.data() + end_, buffer_.size() - end_);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+// Content that is not lines of keys. Each check takes the first kHeadBytes, or all if there are fewer, and
+// throws kBadInput with `name`, the format and what to do. Keys may be any bytes, so a magic number alone
+// is not enough: the bytes after it must fit the format too.
+namespace prefixsort {
+
+// Archives, compressed data, UTF-16 and UTF-32.
+void refuse_binary_format(std::string_view head, std::string_view name);
+
+// What a failed download leaves: an HTML or XML error page, or a reply with its HTTP headers.
+void refuse_web_page(std::string_view head, std::string_view name);
+
+// For a file that is not compressed. If its name says that it is, it must look like keys, as it does when
+// a browser has unpacked it.
+void refuse_misnamed(std::string_view head, std::string_view name);
+
+}  // namespace prefixsort
