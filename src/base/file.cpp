@@ -15,6 +15,11 @@ namespace {
 
 [[noreturn]] void fail_on(const char* action, const Path& path) {
   const int number = errno;
+  // These say nothing about the file or its disk, so they must not pass for damage.
+  if (number == EMFILE || number == ENFILE || number == ENOMEM) {
+    fail(Fault::kFailed, "cannot {} {}: {}{}", action, path.string(), describe_errno(number),
+         number == EMFILE ? "; raise `ulimit -n`" : "");
+  }
   fail(number == ENOENT ? Fault::kMissing : Fault::kDisk, "cannot {} {}: {}{}", action, path.string(),
        describe_errno(number), number == ENOSPC ? "; free some space and try again" : "");
 }

@@ -1,6 +1,7 @@
 #include "base/usage.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <ctime>
 #include <fstream>
@@ -32,6 +33,13 @@ uint64_t process_cpu_ms() { return clock_ms(CLOCK_PROCESS_CPUTIME_ID); }
 uint64_t thread_cpu_ms() { return clock_ms(CLOCK_THREAD_CPUTIME_ID); }
 uint64_t resident_bytes() { return status_bytes("VmRSS:"); }
 uint64_t peak_resident_bytes() { return status_bytes("VmHWM:"); }
+
+void raise_open_file_limit() {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+}
 
 CoreTicks core_ticks() {
   cpu_set_t allowed{};

@@ -9,6 +9,9 @@ uint64_t thread_cpu_ms();
 uint64_t resident_bytes();
 uint64_t peak_resident_bytes();
 
+// Up to the hard limit.
+void raise_open_file_limit();
+
 // How the cores that this process may run on have spent their time, whoever used them.
 struct CoreTicks {
   uint64_t idle = 0;

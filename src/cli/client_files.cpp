@@ -1,9 +1,7 @@
 #include "cli/client_files.h"
 
-#include <algorithm>
-
 #include "cli/progress_bar.h"
-#include "sorter/machine.h"
+#include "client/descriptors.h"
 
 namespace prefixsort {
 
@@ -27,7 +25,7 @@ void ClientFiles::store(Upload& upload) {
   on_stored(0);
   upload.store(std::move(pieces_), {.scratch = std::filesystem::temp_directory_path(),
                                     .expected_bytes = bytes_on_disk_,
-                                    .threads = std::clamp<size_t>(usable_cores(), 4, 16),
+                                    .threads = transfer_threads(16),
                                     .stored = on_stored});
 }
 

@@ -15,13 +15,16 @@ void verify(ClusterClient& client, const std::string& name) {
   });
   bar.clear();
   for (const std::string& warning : verdict.warnings) tell("warning: {}", warning);
+  for (const std::string& unread : verdict.unread) write_message(unread);
   for (const std::string& damage : verdict.damage) write_message(damage);
   if (!verdict.damage.empty()) {
     fail(Fault::kCorrupt,
          "table {} fails verification. Damaged files are rebuilt from other copies where there are any: "
-         "verify "
-         "again in a while, and if it still fails, sort the input again",
+         "verify again in a while, and if it still fails, sort the input again",
          name);
+  }
+  if (!verdict.unread.empty()) {
+    fail(Fault::kUnreachable, "table {} could not be verified, since some of it cannot be read now", name);
   }
   const pb::TableSummary& table = verdict.table;
   tell("{} is intact{}: {} in {}, in order, digest {:016x}", name,

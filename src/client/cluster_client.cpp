@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "client/descriptors.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -19,16 +20,6 @@ constexpr int64_t kRepeatAfterMs = 20'000;
 constexpr int64_t kFirstContactMs = 10'000;
 // If disks have kept every node from leading for this long, the user has to act.
 constexpr int64_t kDiskObstacleMs = 5'000;
-
-NetworkOptions client_options(const ClusterFile& cluster) {
-  const auto address_of = [&cluster](NodeId node) {
-    if (node >= cluster.nodes.size()) {
-      fail(Fault::kFailed, "it is not in {}; fetch the current cluster file", cluster.path.string());
-    }
-    return cluster.nodes[node].address;
-  };
-  return {.secret = cluster.token(), .tls = cluster.tls, .address_of = address_of};
-}
 
 }  // namespace
 
@@ -52,7 +43,7 @@ class ClusterClient::LeaderCall {
       }
     }
     fail(Fault::kUnreachable, "no leader of the cluster in {} answers ({}); see `prefixsort cluster status`",
-         client_.cluster_.path.string(), obstacle_.empty() ? trouble_ : obstacle_);
+         client_.cluster_.get()->path.string(), obstacle_.empty() ? trouble_ : obstacle_);
   }
 
  private:
@@ -65,7 +56,8 @@ class ClusterClient::LeaderCall {
 
   void send_to(NodeId candidate) {
     if (!candidates_.insert(candidate).second) return;
-    calls_.start(candidate, candidate, request_, {.timeout_ms = options_.hold_ms + kRepeatAfterMs});
+    calls_.start(candidate, candidate, request_,
+                 {.timeout_ms = options_.hold_ms + kRepeatAfterMs, .lane = Lane::kControl});
     next_search_ms_ = steady_ms() + options_.hold_ms + kDoubtAfterMs;
   }
 
@@ -74,9 +66,10 @@ class ClusterClient::LeaderCall {
     request.mutable_find_leader();
     // Each informant costs a handshake, and one is nearly always enough.
     const bool is_first = next_search_ms_ == 0;
+    const size_t nodes = (is_first ? client_.cluster_.get() : client_.reread())->nodes.size();
     for (size_t asked = 0; asked < (is_first ? 1 : kInformants); ++asked) {
-      const auto node = static_cast<NodeId>(client_.next_informant_++ % client_.cluster_.nodes.size());
-      calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs});
+      const auto node = static_cast<NodeId>(client_.next_informant_++ % nodes);
+      calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
     }
     const int64_t pause_ms = is_first ? kFirstSearchMs : kSearchEveryMs;
     next_search_ms_ = steady_ms() + (candidates_.empty() ? pause_ms : kDoubtAfterMs / 2);
@@ -132,15 +125,40 @@ ClusterClient::ClusterClient(ClusterFile cluster, std::shared_ptr<ReadBudget> re
     : cluster_(std::move(cluster)),
       read_budget_(std::move(read_budget)),
       next_informant_(random_id() >> 1),
-      network_(client_options(cluster_)) {}
+      network_(network_options()) {}
+
+NetworkOptions ClusterClient::network_options() const {
+  const auto address_of = [this](NodeId node) {
+    const auto cluster = listing(node);
+    if (node >= cluster->nodes.size()) {
+      fail(Fault::kFailed, "it is not in {}; fetch the current cluster file", cluster->path.string());
+    }
+    return cluster->nodes[node].address;
+  };
+  const auto cluster = cluster_.get();
+  return {.secret = cluster->token(),
+          .tls = cluster->tls,
+          .address_of = address_of,
+          .max_dialed_per_lane = connections_per_lane()};
+}
+
+std::shared_ptr<const ClusterFile> ClusterClient::reread() const {
+  const std::lock_guard lock(rereading_);
+  cluster_.poll();
+  return cluster_.get();
+}
+
+std::shared_ptr<const ClusterFile> ClusterClient::listing(NodeId node) const {
+  const auto cluster = cluster_.get();
+  return node < cluster->nodes.size() ? cluster : reread();
+}
 
 std::string ClusterClient::node_name(NodeId node) const {
-  return node < cluster_.nodes.size() ? cluster_.nodes[node].name : fmt::format("node {}", node);
+  return knows(node) ? cluster_.get()->nodes[node].name : fmt::format("node {}", node);
 }
 
 std::string ClusterClient::machine_name(NodeId node) const {
-  return node < cluster_.nodes.size() ? cluster_.nodes[node].machine
-                                      : fmt::format("machine of node {}", node);
+  return knows(node) ? cluster_.get()->nodes[node].machine : fmt::format("machine of node {}", node);
 }
 
 std::string ClusterClient::ask_leader(const pb::Request& request, const AskOptions& options) {

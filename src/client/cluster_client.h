@@ -3,7 +3,7 @@
 #include <atomic>
 #include <functional>
 
-#include "catalog/cluster_file.h"
+#include "catalog/cluster_watch.h"
 #include "client/read_budget.h"
 #include "protocol/calls.h"
 
@@ -21,10 +21,13 @@ class ClusterClient {
   explicit ClusterClient(ClusterFile cluster,
                          std::shared_ptr<ReadBudget> read_budget = std::make_shared<ReadBudget>());
 
-  const ClusterFile& cluster() const { return cluster_; }
+  // The cluster file as it is now: nodes may be added and drained during a long read or load.
+  ClusterFile cluster() const { return *reread(); }
   Network& network() { return network_; }
   ReadBudget& read_budget() const { return *read_budget_; }
-  // Also for nodes that joined after the cluster file was read.
+  // Whether the cluster file has the node. This host's copy may be out of date.
+  bool knows(NodeId node) const { return node < listing(node)->nodes.size(); }
+  // Also for nodes that it lacks.
   std::string node_name(NodeId node) const;
   std::string machine_name(NodeId node) const;
 
@@ -39,7 +42,13 @@ class ClusterClient {
   class LeaderCall;
   std::string ask_leader(const pb::Request& request, const AskOptions& options);
 
-  ClusterFile cluster_;
+  std::shared_ptr<const ClusterFile> reread() const;
+  // The cluster file, read again if it lacks the node.
+  std::shared_ptr<const ClusterFile> listing(NodeId node) const;
+  NetworkOptions network_options() const;
+
+  mutable std::mutex rereading_;
+  mutable ClusterWatch cluster_;
   std::shared_ptr<ReadBudget> read_budget_;
   std::atomic<NodeId> leader_ = kNoNode;
   std::atomic<uint64_t> next_informant_;

@@ -120,9 +120,15 @@ void CopyCall::look_for_copies() {
   const bool located = table_.locate(range_);
   const pb::RangeView view = table_.range(range_);
   const int64_t now_ms = steady_ms();
-  if (!view.unreadable()) last_readable_ms_ = now_ms;
+  const auto is_known = [&](NodeId holder) { return table_.client().knows(holder); };
+  const bool has_moved = !view.holders().empty() && std::ranges::none_of(view.holders(), is_known);
+  if (!view.unreadable() && !has_moved) last_readable_ms_ = now_ms;
   if (located && view.holders().empty()) last_rebuilding_ms_ = now_ms;
   if (now_ms - last_readable_ms_ > kUnreadableLimitMs) {
+    if (has_moved) {
+      fail(Fault::kUnreachable, "{} is on nodes that {} lacks; fetch the current cluster file",
+           table_.describe(range_), table_.client().cluster().path.string());
+    }
     fail(Fault::kUnreachable,
          "cannot read {}: too many of its copies are away or damaged; bring back the nodes that `prefixsort "
          "cluster status` shows as down",

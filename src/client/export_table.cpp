@@ -1,20 +1,18 @@
 #include "client/export_table.h"
 
-#include <algorithm>
-
+#include "client/descriptors.h"
 #include "client/even_parts.h"
 #include "client/table_cursor.h"
 #include "export/export_folder.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
-#include "sorter/machine.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kProgressEveryBytes = 4 << 20;
 
-size_t export_threads() { return std::clamp<size_t>(usable_cores(), 4, 32); }
+size_t export_threads() { return transfer_threads(32); }
 
 std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count) {
   const std::vector<Part> stored = read_parts(table);

@@ -167,7 +167,9 @@ void Upload::commit(const std::string& dataset_name) {
       copy_again(client_.network(), shortfall, placement, {job_, kCopyThreads, [this] { check(); }});
     }
     fail(Fault::kFailed,
-         "nodes keep failing, so the input is not on two machines; see `prefixsort cluster status`");
+         "the input is not on two machines: nodes keep failing, or {} does not say that they are drained; "
+         "see `prefixsort cluster status`",
+         client_.cluster().path.string());
   });
 }
 

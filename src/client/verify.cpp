@@ -63,6 +63,7 @@ class Verifier {
                  [&](size_t file) { verify_spread_file(table_.spread_copy()[static_cast<int>(file)]); });
     check_whole();
     std::ranges::sort(verdict_.damage);
+    std::ranges::sort(verdict_.unread);
     std::ranges::sort(verdict_.warnings);
     return verdict_;
   }
@@ -84,7 +85,7 @@ class Verifier {
       ++verdict_.good_copies;
     } catch (const Error& error) {
       const std::lock_guard lock(mutex_);
-      verdict_.damage.emplace_back(error.what());
+      (error.fault() == Fault::kCorrupt ? verdict_.damage : verdict_.unread).emplace_back(error.what());
     }
   }
 

@@ -9,6 +9,7 @@ struct Verdict {
   uint64_t good_copies = 0;           // of ranges
   uint64_t good_spread_files = 0;     // runs and recovery files
   std::vector<std::string> damage;    // the table, or a copy of it, is not what was committed
+  std::vector<std::string> unread;    // ranges of which no copy could be read, which proves no damage
   std::vector<std::string> warnings;  // copies that are missing or could not be reached
 };
 

@@ -46,7 +46,9 @@ pb::Shortfall find_shortfall(NodeRegistry& registry, const pb::CommitLoad& load)
     if (machines_keeping(world, found->second) >= 2) continue;
     pb::Shortfall::Single& single = *shortfall.add_singles();
     single.set_chunk(chunk.id());
-    single.set_holder(*std::ranges::find_if(found->second, is_up));
+    // The next copy goes to another machine than this holder's, and one on a drained node does not count.
+    const auto keeper = std::ranges::find_if(found->second, [&](NodeId node) { return world.keeps(node); });
+    single.set_holder(keeper != found->second.end() ? *keeper : *std::ranges::find_if(found->second, is_up));
   }
   return shortfall;
 }

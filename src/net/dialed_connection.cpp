@@ -20,12 +20,21 @@ std::shared_ptr<DialedConnection> DialedConnection::self() {
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
   if (calls_.empty()) trusted_ms_ = steady_ms();
-  const uint64_t number = calls_.add(options.charge, std::move(done));
+  ++awaited_;
+  const uint64_t number = calls_.add(options.charge, [this, done = std::move(done)](Reply reply) {
+    --awaited_;
+    last_ended_ms_ = steady_ms();
+    done(std::move(reply));
+  });
   if (options.timeout_ms > 0) {
     calls_.set_timeout(number, *context().io, options.timeout_ms,
                        [self = self(), number, options] { self->expire(number, options.timeout_ms); });
   }
   send({.call = number, .charge = options.charge, .body = std::move(request)});
+}
+
+std::optional<int64_t> DialedConnection::idle_since_ms() const {
+  return awaited_ == 0 ? std::optional(last_ended_ms_) : std::nullopt;
 }
 
 void DialedConnection::expire(uint64_t call, int64_t timeout_ms) {

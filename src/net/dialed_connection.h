@@ -16,6 +16,8 @@ class DialedConnection final : public Connection {
   // Starts to connect, after the first call was made.
   void dial();
   void watch(int64_t now_ms) override;
+  // When its last call ended. Nothing while a caller waits for a reply.
+  std::optional<int64_t> idle_since_ms() const;
 
  private:
   std::shared_ptr<DialedConnection> self();
@@ -33,6 +35,8 @@ class DialedConnection final : public Connection {
 
   std::string address_;
   OpenCalls calls_;
+  size_t awaited_ = 0;  // calls that have neither ended nor timed out
+  int64_t last_ended_ms_ = 0;
   bool probing_often_ = false;
   std::optional<Endpoint> endpoint_;
   int64_t trusted_ms_ = 0;  // when the path was last known to work, or of no concern

@@ -1,6 +1,7 @@
 #include "net/network.h"
 
 #include <boost/asio/post.hpp>
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -26,7 +27,18 @@ struct Network::State {
     boost::asio::post(*context.io, std::move(task));
   }
 
+  struct Call {
+    NodeId peer;
+    std::string request;
+    CallOptions options;
+    Callback done;
+  };
+
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
+  std::shared_ptr<DialedConnection> connection_to(NodeId peer, Lane lane);
+  bool make_room(Lane lane);
+  void send(Call call);
+  void send_waiting(Lane lane);
   void call_self(std::string request, CallOptions options, Callback done);
   void reject(const Error& error, Callback done);
   void disconnect(NodeId peer);
@@ -40,7 +52,8 @@ struct Network::State {
   NetworkContext context;
   Socket listener{*context.io};
   boost::asio::steady_timer ticker{*context.io};
-  std::map<std::pair<NodeId, Lane>, std::weak_ptr<DialedConnection>> dialed;
+  std::map<Lane, std::map<NodeId, std::weak_ptr<DialedConnection>>> dialed;
+  std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
   OpenCalls own_calls;
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
@@ -56,15 +69,56 @@ void Network::State::call(NodeId peer, std::string request, CallOptions options,
                   std::move(done));
   }
   if (peer == context.options.self.node) return call_self(std::move(request), options, std::move(done));
-  auto& slot = dialed[{peer, options.lane}];
-  auto connection = slot.lock();
-  const bool fresh = !connection || connection->closed();
+  Call call{peer, std::move(request), options, std::move(done)};
+  if (connection_to(peer, options.lane)) return send(std::move(call));
+  waiting[options.lane].push_back(std::move(call));
+  send_waiting(options.lane);
+}
+
+std::shared_ptr<DialedConnection> Network::State::connection_to(NodeId peer, Lane lane) {
+  const auto found = dialed[lane].find(peer);
+  auto connection = found == dialed[lane].end() ? nullptr : found->second.lock();
+  return connection && !connection->closed() ? connection : nullptr;
+}
+
+bool Network::State::make_room(Lane lane) {
+  auto& peers = dialed[lane];
+  if (peers.size() < context.options.max_dialed_per_lane) return true;
+  std::optional<std::pair<int64_t, NodeId>> idlest;
+  for (const auto& [peer, weak] : peers) {
+    const auto connection = connection_to(peer, lane);
+    const std::optional<int64_t> since_ms = connection ? connection->idle_since_ms() : INT64_MIN;
+    if (since_ms && (!idlest || *since_ms < idlest->first)) idlest = {*since_ms, peer};
+  }
+  if (!idlest) return false;
+  if (const auto connection = connection_to(idlest->second, lane)) connection->close("it was idle");
+  peers.erase(idlest->second);
+  return true;
+}
+
+void Network::State::send_waiting(Lane lane) {
+  std::deque<Call>& calls = waiting[lane];
+  while (!calls.empty() && (connection_to(calls.front().peer, lane) || make_room(lane))) {
+    Call call = std::move(calls.front());
+    calls.pop_front();
+    send(std::move(call));
+  }
+}
+
+void Network::State::send(Call call) {
+  const Lane lane = call.options.lane;
+  auto connection = connection_to(call.peer, lane);
+  const bool fresh = !connection;
   if (fresh) {
     // Not make_shared, whose memory the weak pointer would keep.
-    connection = std::make_unique<DialedConnection>(context, peer, options.charge);
-    slot = connection;
+    connection = std::make_unique<DialedConnection>(context, call.peer, call.options.charge);
+    dialed[lane][call.peer] = connection;
   }
-  connection->call(std::move(request), options, std::move(done));
+  connection->call(std::move(call.request), call.options,
+                   [this, lane, done = std::move(call.done)](Reply reply) {
+                     if (!waiting[lane].empty()) post([this, lane] { send_waiting(lane); });
+                     done(std::move(reply));
+                   });
   if (fresh) connection->dial();
 }
 
@@ -89,7 +143,7 @@ void Network::State::reject(const Error& error, Callback done) {
 
 void Network::State::disconnect(NodeId peer) {
   for (const Lane lane : {Lane::kMain, Lane::kControl}) {
-    const auto entry = dialed.extract({peer, lane});
+    const auto entry = dialed[lane].extract(peer);
     if (!entry) continue;
     if (const auto connection = entry.mapped().lock()) connection->close("this end gave up on it");
   }
@@ -126,6 +180,10 @@ void Network::State::stop() {
   ticker.cancel();
   close_socket(listener);
   for (const auto& connection : connections()) connection->close("this process is shutting down");
+  for (auto& [lane, calls] : waiting) {
+    for (Call& call : std::exchange(calls, {}))
+      reject({Fault::kUnreachable, "this process is shutting down"}, std::move(call.done));
+  }
   own_calls.fail_all({Fault::kUnreachable, "this process is shutting down"});
 }
 

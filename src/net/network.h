@@ -20,9 +20,13 @@ struct NetworkOptions {
   bool tls = false;
   std::function<std::string(NodeId)> address_of;  // host:port; may throw
   int64_t dead_path_ms = 30'000;  // calls fail once the peer's kernel has not answered for about this long
+  // Beyond this many connections in a lane, a call to a new peer closes the one that has been idle longest.
+  // If all are busy it waits, and its timeout starts once it is sent.
+  size_t max_dialed_per_lane = SIZE_MAX;
 };
 
-// Heartbeats and commands have a connection of their own, so that they never queue or break with keys.
+// Heartbeats, commands and questions to the leader have a connection of their own, so that they never queue
+// or break with keys.
 enum class Lane : uint8_t { kMain, kControl };
 
 // How a connection failed, if a new one may well get through. A peer that refuses it is gone.
