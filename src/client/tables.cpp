@@ -1,6 +1,7 @@
 #include "client/tables.h"
 
 #include <set>
+#include <utility>
 
 #include "client/job_spec.h"
 #include "client/table_cursor.h"
@@ -12,6 +13,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kListingThreads = 8;
+constexpr uint64_t kPartsHeld = 8192;
 
 Json stored_json(const pb::TableSummary& summary) {
   return {{"name", summary.name()},
@@ -41,35 +43,81 @@ Json part_json(const OpenTable& table, const Part& part) {
           {"at_risk", range.at_risk()}};
 }
 
-// The sizes of some of a range's parts, from `first` on. Only segments list them, so if none answers, the
-// keys are read from the spread copy and cut again.
-pb::PartSizes fetch_part_sizes(OpenTable& table, size_t range, uint64_t first, NodeId holder) {
-  constexpr uint64_t kKeysPerPoll = 4096;
-  pb::PartSizes sizes;
-  const auto accept = [&](const std::string& body) {
-    sizes = parse<pb::PartSizes>(body);
-    if (sizes.keys().empty() || sizes.keys_size() != sizes.bytes_size())
-      fail(Fault::kCorrupt, "its list of parts is cut short");
-  };
-  pb::Request request;
-  request.mutable_read_parts()->set_first(first);
-  CopyCall call(table, range, request, holder);
-  std::unique_lock cutting(table.cutting(), std::defer_lock);
-  for (call.start_waiting(); !call.wants_spread_copy() || !cutting.try_lock();) {
-    if (call.poll(accept)) return sizes;
+// Numbers a range's parts as their sizes come, and hands each on once.
+class PartLister {
+ public:
+  PartLister(OpenTable& table, size_t range, NodeId holder, const PartVisitor& visit)
+      : table_(table), range_(range), view_(table.range(range)), holder_(holder), visit_(visit) {}
+
+  void run() {
+    while (listed_ < view_.parts()) fetch();
   }
 
-  pb::PartSizes cut;
-  PartCutter cutter([&](const pb::PartSizes& some) { cut.MergeFrom(some); }, table.layout().part_bytes());
-  TableCursor cursor(table, {.slices = {table.whole(range)}});
-  for (uint64_t keys = 1; cursor.next(); ++keys) {
-    cutter.add(cursor.entry().key.size() + 1, cursor.entry().count);
-    if (keys % kKeysPerPoll == 0 && call.poll(accept, 0)) return sizes;
+ private:
+  // Only segments list the sizes, so if none answers, the keys are read from the spread copy and cut again.
+  void fetch() {
+    constexpr uint64_t kKeysPerPoll = 4096;
+    const uint64_t first = listed_;
+    pb::PartSizes sizes;
+    const auto accept = [&](const std::string& body) {
+      sizes = parse<pb::PartSizes>(body);
+      if (sizes.keys().empty() || sizes.keys_size() != sizes.bytes_size())
+        fail(Fault::kCorrupt, "its list of parts is cut short");
+    };
+    pb::Request request;
+    request.mutable_read_parts()->set_first(first);
+    CopyCall call(table_, range_, request, holder_);
+    std::unique_lock cutting(table_.cutting(), std::defer_lock);
+    for (call.start_waiting(); !call.wants_spread_copy() || !cutting.try_lock();) {
+      if (call.poll(accept)) return take(first, sizes);
+    }
+
+    uint64_t cut = 0;
+    const auto take_cut = [&](const pb::PartSizes& some) {
+      take(std::exchange(cut, cut + some.keys_size()), some);
+    };
+    PartCutter cutter(take_cut, table_.layout().part_bytes());
+    TableCursor cursor(table_, {.slices = {table_.whole(range_)}});
+    for (uint64_t keys = 1; cursor.next(); ++keys) {
+      cutter.add(cursor.entry().key.size() + 1, cursor.entry().count);
+      if (keys % kKeysPerPoll == 0 && call.poll(accept, 0)) return take(first, sizes);
+    }
+    if (cutter.finish() < view_.parts())
+      fail(Fault::kCorrupt, "{} has too few keys", table_.describe(range_));
   }
-  if (cutter.finish() <= first) fail(Fault::kCorrupt, "{} has too few keys", table.describe(range));
-  cut.mutable_keys()->ExtractSubrange(0, static_cast<int>(first), nullptr);
-  cut.mutable_bytes()->ExtractSubrange(0, static_cast<int>(first), nullptr);
-  return cut;
+
+  // The sizes start at the range's part `first`.
+  void take(uint64_t first, const pb::PartSizes& sizes) {
+    for (uint64_t at = listed_ - first; std::cmp_less(at, sizes.keys_size()); ++at) {
+      const Part part{view_.first_part() + listed_++,
+                      {range_, keys_, keys_ + sizes.keys(static_cast<int>(at))},
+                      sizes.bytes(static_cast<int>(at))};
+      keys_ = part.slice.end;
+      bytes_ += part.bytes;
+      const bool is_whole = keys_ == view_.totals().keys() && bytes_ == view_.totals().bytes();
+      if (listed_ > view_.parts() || is_whole != (listed_ == view_.parts())) {
+        fail(Fault::kCorrupt, "the sizes of {} do not add up to what was committed", table_.describe(range_));
+      }
+      visit_(part);
+    }
+  }
+
+  OpenTable& table_;
+  size_t range_;
+  pb::RangeView view_;
+  NodeId holder_;
+  const PartVisitor& visit_;
+  uint64_t listed_ = 0;
+  uint64_t keys_ = 0;
+  uint64_t bytes_ = 0;
+};
+
+void visit_range(OpenTable& table, size_t range, NodeId holder, const PartVisitor& visit) {
+  const pb::RangeView view = table.range(range);
+  // The manifest says all about a range of one part, even if no copy can be read.
+  if (view.parts() == 1 && holder == kNoNode)
+    return visit({view.first_part(), table.whole(range), view.totals().bytes()});
+  PartLister(table, range, holder, visit).run();
 }
 
 }  // namespace
@@ -92,43 +140,44 @@ void remove_table(ClusterClient& client, const std::string& name, bool is_datase
 }
 
 std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder) {
-  const pb::RangeView view = table.range(range);
-  // The manifest says all about a range of one part, even if no copy can be read.
-  if (view.parts() == 1 && holder == kNoNode)
-    return {{view.first_part(), table.whole(range), view.totals().bytes()}};
   std::vector<Part> parts;
-  uint64_t keys = 0;
-  uint64_t bytes = 0;
-  while (parts.size() < view.parts()) {
-    const pb::PartSizes sizes = fetch_part_sizes(table, range, parts.size(), holder);
-    for (int at = 0; at < sizes.keys_size(); ++at) {
-      parts.push_back(
-          {view.first_part() + parts.size(), {range, keys, keys + sizes.keys(at)}, sizes.bytes(at)});
-      keys += sizes.keys(at);
-      bytes += sizes.bytes(at);
-    }
-  }
-  if (parts.size() != view.parts() || keys != view.totals().keys() || bytes != view.totals().bytes()) {
-    fail(Fault::kCorrupt, "the sizes of {} do not add up to what was committed", table.describe(range));
-  }
+  visit_range(table, range, holder, [&](const Part& part) { parts.push_back(part); });
   return parts;
 }
 
+// Small ranges are fetched several at a time. A large one is visited as it comes.
+void visit_parts(OpenTable& table, const PartVisitor& visit) {
+  for (size_t first = 0; first < table.ranges();) {
+    size_t end = first;
+    for (uint64_t parts = 0; end < table.ranges() && (parts += table.range(end).parts()) <= kPartsHeld;)
+      ++end;
+    if (end == first) {
+      visit_range(table, first++, kNoNode, visit);
+      continue;
+    }
+    std::vector<std::vector<Part>> by_range(end - first);
+    Crew().share(by_range.size(), kListingThreads,
+                 [&](size_t at) { by_range[at] = read_parts(table, first + at); });
+    for (const std::vector<Part>& parts : by_range) std::ranges::for_each(parts, std::cref(visit));
+    first = end;
+  }
+}
+
 std::vector<Part> read_parts(OpenTable& table) {
-  std::vector<std::vector<Part>> by_range(table.ranges());
-  Crew().share(table.ranges(), kListingThreads,
-               [&](size_t range) { by_range[range] = read_parts(table, range); });
   std::vector<Part> parts;
-  for (const std::vector<Part>& some : by_range) parts.insert(parts.end(), some.begin(), some.end());
+  visit_parts(table, [&](const Part& part) { parts.push_back(part); });
   return parts;
 }
 
 Part find_part(OpenTable& table, uint64_t number) {
   for (size_t range = 0; range < table.ranges(); ++range) {
     const pb::RangeView view = table.range(range);
-    if (number >= view.first_part() && number - view.first_part() < view.parts()) {
-      return read_parts(table, range)[number - view.first_part()];
-    }
+    if (number < view.first_part() || number - view.first_part() >= view.parts()) continue;
+    Part found;
+    visit_range(table, range, kNoNode, [&](const Part& part) {
+      if (part.number == number) found = part;
+    });
+    return found;
   }
   fail(Fault::kMissing, "table {} has no part {}: it has {}, counted from 0", table.summary().name(), number,
        table.summary().parts());
@@ -149,10 +198,22 @@ Json tables_json(const pb::TableList& list) {
 
 Json parts_json(OpenTable& table) {
   Json parts = Json::array();
-  for (const Part& part : read_parts(table)) parts.push_back(part_json(table, part));
+  visit_parts(table, [&](const Part& part) { parts.push_back(part_json(table, part)); });
   Json json = table_json(table.summary());
   json["parts"] = std::move(parts);
   return json;
+}
+
+void write_parts_json(OpenTable& table, const std::function<void(std::string_view)>& write) {
+  Json head = table_json(table.summary());
+  head.erase("parts");
+  const std::string text = head.dump();
+  write(text.substr(0, text.size() - 1) + R"(,"parts":[)");
+  visit_parts(table, [&](const Part& part) {
+    if (part.number > 0) write(",");
+    write(part_json(table, part).dump());
+  });
+  write("]}\n");
 }
 
 }  // namespace prefixsort

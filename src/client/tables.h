@@ -19,6 +19,9 @@ struct Part {
 std::vector<Part> read_parts(OpenTable& table, size_t range, NodeId holder = kNoNode);
 // All parts of a table that was opened without bounds.
 std::vector<Part> read_parts(OpenTable& table);
+// The same in order, in memory that does not grow with their number.
+using PartVisitor = std::function<void(const Part&)>;
+void visit_parts(OpenTable& table, const PartVisitor& visit);
 // Throws kMissing if the table has no such part.
 Part find_part(OpenTable& table, uint64_t number);
 
@@ -26,5 +29,7 @@ Json table_json(const pb::TableSummary& summary);
 Json tables_json(const pb::TableList& list);
 // The table and its parts.
 Json parts_json(OpenTable& table);
+// The same as one line of text, in pieces.
+void write_parts_json(OpenTable& table, const std::function<void(std::string_view)>& write);
 
 }  // namespace prefixsort
