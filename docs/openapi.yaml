@@ -144,6 +144,7 @@ paths:
         - {name: prefix, in: query, description: Keys that start with this, schema: {type: string}}
         - {name: from, in: query, description: Keys from this one on, schema: {type: string}}
         - {name: to, in: query, description: Keys below this one, schema: {type: string}}
+        - {name: limit, in: query, description: At most this many lines, schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Keys"}
         default: {$ref: "#/components/responses/Error"}
@@ -168,6 +169,17 @@ paths:
       summary: Metrics of the whole cluster, for Prometheus
       responses:
         "200": {description: The text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      summary: Whether a leader answers this node, so that it can serve. If not, 503.
+      security: []
+      responses:
+        "200":
+          description: It can serve
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {const: ok}}}
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:

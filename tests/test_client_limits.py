@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 from cluster_fixture import BINARY, Cluster, wait_until
-from http_client import Api
 from placed_input import deal, place
 from sorted_keys import as_lines, read, submit, urls
 
@@ -39,11 +38,9 @@ def test_more_nodes_than_file_descriptors(large_cluster, tmp_path, limit):
 
 def test_nodes_that_are_short_of_descriptors_are_not_damaged(cluster):
     submit(cluster, "t", "--mirror", "before-commit", keys=KEYS[:1000])
-    api = Api(cluster)
-    api.get("/v1/tables/t/keys")
     pid = cluster.pid(cluster.json("ls", "t", "--json")["parts"][0]["nodes"][0])
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    # Room for a client's two connections, and for no file.
+    # At one of these limits there is room for the client's connections, and for no file.
     used = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
     for spare in range(1, 4):
         limit = [number for number in range(1000) if number not in used][spare]

@@ -1,15 +1,19 @@
 """The HTTP API and the metrics."""
 
+import base64
 import contextlib
 import gzip
 import http.client
 import json
+import re
 import socket
+import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 import pytest
+from cluster_fixture import wait_until
 from http_client import SPECIFICATION, Api
 from prometheus_client.parser import text_string_to_metric_families
 from sorted_keys import as_lines, odd_keys, read, submit, table_names, urls
@@ -92,7 +96,7 @@ def test_cancel(api, shared_cluster):
 
 def test_every_operation_needs_the_token(api):
     for path, operations in SPECIFICATION["paths"].items():
-        for method in set(operations) - {"parameters"}:
+        for method in set(operations) - {"parameters"} if path != "/healthz" else []:
             for wrong in ["", "Bearer ", f"Bearer {api.token[:-1]}", f"Bearer {api.token[:-1]}?"]:
                 api.call(method.upper(), path.replace("{table}", "http"), None, {"Authorization": wrong}, 401)
     assert api.get("/v1/tables/http")["keys"] == len(KEYS)
@@ -131,6 +135,7 @@ def test_a_cluster_needs_no_read_only_token(cluster):
         ("GET", "/v1/tables/http/parts/-1", None, 400, "-1"),
         ("GET", "/v1/tables/http/keys?prefx=a", None, 400, "prefx"),
         ("GET", "/v1/tables/http/keys?prefix=%f", None, 400, "%25"),
+        ("GET", "/v1/tables/http/keys?limit=-1", None, 400, "limit"),
         ("GET", "/v1/tables/http/keys?to=a&to=b", None, 400, "twice"),
         ("GET", "/v1/jobs/%ff", None, 400, "id"),
         ("GET", "/v1/jobs/0123456789ab/report", None, 404, "0123456789ab"),
@@ -160,16 +165,19 @@ def test_requests_that_are_malformed_oversized_or_cut_short(api, shared_cluster)
     assert send(api, "GET /v1/tables HTTP/1.1\r\nTOKEN\r\n\r\n" * 3).count(b"HTTP/1.1 200") == 3
 
 
-def test_silent_connections_do_not_keep_callers_out(api):
+@pytest.mark.parametrize("sent", ["", "GET /", "GET /v1/tables HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n"])
+def test_idle_connections_do_not_keep_callers_out(api, sent):
+    host, port = api.address.split(":")
     with contextlib.ExitStack() as stack:
-        silent = [stack.enter_context(contextlib.closing(api.connect())) for _ in range(100)]
-        for connection in silent:
-            connection.connect()
+        for _ in range(300):
+            last = stack.enter_context(socket.create_connection((host, int(port)), timeout=30))
+            last.sendall(sent.format(api.token).encode())
+        patient = stack.enter_context(socket.create_connection((host, int(port)), timeout=30))
+        patient.sendall(b"GET / HTTP/1.1\r\n")
         api.get("/v1/tables")
-        # The first made room, long before the last has timed out.
-        assert silent[0].sock.recv(1) == b""
-        silent[-1].request("GET", "/")
-        assert silent[-1].getresponse().status == 200
+        # So that answer did not have to wait until the idle ones timed out.
+        patient.sendall(b"\r\n")
+        assert patient.recv(12) == b"HTTP/1.1 200"
 
 
 def test_metrics(api):
@@ -186,6 +194,13 @@ def test_https_and_a_stream_that_breaks_off(cluster):
     cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"tls": True}))
     cluster.up()
     api = Api(cluster)
+    for request in ["GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n", "hello\r\n\r\n"]:
+        host, port = api.address.split(":")
+        api.tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+        plain = socket.create_connection((host, int(port)), timeout=30)
+        with api.tls.wrap_socket(plain, server_hostname=host, suppress_ragged_eofs=False) as connection:
+            connection.sendall(request.encode())
+            assert connection.makefile("rb").read().endswith(b"}\n")
     assert api.tls and send(api, "GET /v1/tables HTTP/1.1\r\n\r\n")[:4] != b"HTTP"
     submit(cluster, "t", keys=[b"a" * 1000] * 50_000 + KEYS)
     assert api.get("/v1/tables/t/keys?prefix=org") == as_lines(key for key in KEYS if key.startswith(b"org"))
@@ -193,3 +208,124 @@ def test_https_and_a_stream_that_breaks_off(cluster):
     cluster.kill("n0")
     with pytest.raises((http.client.IncompleteRead, OSError)):
         response.read()
+
+
+CHUNKS = "2\r\nz\n\r\n0\r\n\r\n"
+
+
+@pytest.mark.parametrize(
+    "headers, body, status, named",
+    [
+        ([], "", 411, "Content-Length"),
+        ([], "z\n", 411, "Content-Length"),
+        (["Content-Length: 2", "Content-Range: bytes 500-501/502"], "z\n", 400, "Content-Range"),
+        (["Transfer-Encoding: identity"], "z\n", 400, "chunked"),
+        (["Transfer-Encoding:"], "z\n", 400, "chunked"),
+        (["Transfer-Encoding: identity", "Content-Length: 2"], "z\n", 400, "not both"),
+        (["Content-Length: 2", "Transfer-Encoding: chunked"], CHUNKS, 400, "Transfer-Encoding"),
+        (["Transfer-Encoding: chunked, gzip"], CHUNKS, 400, "chunked"),
+        (["Transfer-Encoding: chunked, chunked"], CHUNKS, 501, "chunked"),
+        (["Transfer-Encoding: gzip, chunked"], CHUNKS, 501, "chunked"),
+        (["Transfer-Encoding: gzip", "Transfer-Encoding: chunked"], CHUNKS, 501, "chunked"),
+        (["Transfer-Encoding: chunked"], "z\n\r\n\r\n", 400, "chunk"),
+        (["Content-Length: 2", "Content-Length: 1"], "z\n", 400, "Content-Length"),
+        (["Content-Length: -2"], "z\n", 400, "Content-Length"),
+        (["Content-Length: 2", "Content-Encoding: br"], "z\n", 415, "br"),
+        (["Content-Length: 2", "Content-Encoding: aws-chunked"], "z\n", 415, "aws-chunked"),
+        (["Content-Length: 2", "Content-Encoding: gzip", "Content-Encoding: gzip"], "z\n", 415, "gzip, gzip"),
+        (["Content-Length: 2", "Content-Encoding: gzip"], "z\n", 400, "gzip"),
+        (["Content-Length: 0", "Content-Encoding: zstd"], "", 400, "zstd"),
+        (["Content-Length: 2", "Content-Type: multipart/form-data; boundary=x"], "z\n", 415, "multipart"),
+        (["Content-Length: 2", "Expect: more"], "z\n", 417, "Expect"),
+        (["Content-Length: 2", "Host: a", "Host: b"], "z\n", 400, "Host"),
+    ],
+    ids=str,
+)
+def test_a_body_that_is_not_plainly_the_whole_input_starts_no_job(api, headers, body, status, named):
+    jobs = api.get("/v1/jobs")["jobs"]
+    answer = send(api, "\r\n".join(["PUT /v1/tables/http HTTP/1.1", "TOKEN", *headers, "", body])).decode()
+    assert answer.startswith(f"HTTP/1.1 {status}") and named in answer.partition("\r\n\r\n")[2]
+    assert [job["job"] for job in api.get("/v1/jobs")["jobs"]] == [job["job"] for job in jobs]
+
+
+@pytest.mark.parametrize("version, coding", [("1.1", "identity"), ("1.0", "chunked")])
+def test_a_body_of_unclear_length_is_not_taken_for_a_request(api, version, coding):
+    start = f"HTTP/{version}\r\nTransfer-Encoding: {coding}"
+    inner = "GET /v1/tables HTTP/1.1\r\nTOKEN\r\n\r\n"
+    answer = send(api, f"GET /v1/tables {start}\r\nConnection: keep-alive\r\nTOKEN\r\n\r\n{inner}")
+    assert re.findall(rb"HTTP/1.1 (\d+)", answer) == [b"400"]
+
+
+@pytest.mark.parametrize("coding", ["identity", "gzip", "X-Gzip", "zstd"])
+def test_content_encodings(api, coding):
+    packer = {"identity": "cat", "X-Gzip": "gzip"}.get(coding, coding)
+    body = subprocess.run([packer], input=b"b\na\n", capture_output=True, check=True).stdout
+    job = api.call("PUT", f"/v1/tables/http-{coding}", body, {"Content-Encoding": coding}, 202)["job"]
+    assert api.get(f"/v1/jobs/{job}?wait=60s")["state"] == "committed"
+    assert api.get(f"/v1/tables/http-{coding}/keys") == b"a\nb\n"
+
+
+def test_a_proxy_may_send_the_whole_url(api):
+    assert api.get(f"http://{api.address}/v1/tables/http/keys?prefix=%3C") == b"<script>\n"
+
+
+@pytest.mark.parametrize("limit", [0, 1, 100, 5_000, 10**9])
+def test_limit(api, limit):
+    assert api.get(f"/v1/tables/http/keys?limit={limit}") == as_lines(KEYS[:limit])
+    found = api.get(f"/v1/tables/http/keys?prefix=o&limit={limit}")
+    assert found == as_lines([key for key in KEYS if key.startswith(b"o")][:limit])
+
+
+def test_head_is_get_without_the_body(api):
+    paths = ["/", "/healthz", "/v1/tables", "/v1/tables/http", "/v1/tables/absent", "/v1/tables/http/parts/1"]
+    paths += [f"/v1/tables/http/keys{query}" for query in ["", "?prefix=a", "?prefix=o"]]
+    with contextlib.closing(api.connect()) as connection:
+        for path in paths:
+            heads = []
+            for method in ["HEAD", "GET"]:
+                connection.request(method, path, headers={"Authorization": f"Bearer {api.token}"})
+                response = connection.getresponse()
+                assert bool(response.read()) == (method == "GET") and not response.will_close
+                heads.append((response.status, set(response.headers), response.headers["Content-Type"]))
+            assert heads[0] == heads[1]
+
+
+def test_a_password_or_a_cookie_may_carry_the_token_of_a_read(api):
+    for token, status in [(api.token, 200), ("wrong", 401)]:
+        basic = {"Authorization": "Basic " + base64.b64encode(f"pywb:{token}".encode()).decode()}
+        for headers in [basic, {"Authorization": "", "Cookie": f"a=b; cdx_auth_token={token}"}]:
+            api.get("/v1/tables", headers=headers, status=status)
+            api.call("DELETE", "/v1/tables/http", headers=headers, status=401)
+
+
+def test_health(cluster):
+    name = min({"n0", "n1"} - {cluster.leader()})
+    api = Api(cluster, node=int(name[1:]))
+    api.token = ""
+    assert api.get("/healthz") == {"status": "ok"}
+    cluster.kill(cluster.leader(), "etcd-m0", "etcd-m1")
+    wait_until(lambda: api.open("GET", "/healthz").status == 503, "the loss of the leader to show")
+    cluster.up()
+    wait_until(lambda: api.open("HEAD", "/healthz").status == 200, "the new leader to show")
+
+
+def test_look_ups_pass_stalled_downloads_and_long_waits(cluster):
+    submit(cluster, "t", keys=[b"a" * 1000] * 50_000 + KEYS)
+    api = Api(cluster)
+    authorization = {"Authorization": f"Bearer {api.token}"}
+    loading = cluster.start("submit", "u", stdin=subprocess.PIPE)
+    job = loading.stderr.readline().split()[1].decode()
+    with contextlib.ExitStack() as stack:
+        for target in ["/v1/tables/t/keys", "/v1/tables/t/keys?prefix=a"] * 100:
+            connection = stack.enter_context(contextlib.closing(api.connect()))
+            connection.request("GET", target, headers=authorization)
+        wait_until(lambda: api.open("GET", "/v1/tables/t/keys").status == 503, "all transfers to be taken")
+        for prefix in [b"org,host2)", b"<", b"org"]:
+            found = api.get("/v1/tables/t/keys?" + urlencode({"prefix": prefix}))
+            assert found == as_lines(key for key in KEYS if key.startswith(prefix))
+        for _ in range(200):
+            connection = stack.enter_context(contextlib.closing(api.connect()))
+            connection.request("GET", f"/v1/jobs/{job}?wait=60s", headers=authorization)
+        assert api.get("/v1/tables/t/keys?prefix=%3C") == b"<script>\n"
+        assert api.get(f"/v1/jobs/{job}")["state"] == "loading"
+    loading.communicate(b"a\n", timeout=60)

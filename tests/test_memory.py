@@ -5,6 +5,7 @@ import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlencode
 
 import pytest
 from cluster_fixture import wait_until
@@ -102,3 +103,65 @@ def test_a_lost_range_of_huge_keys_from_many_origins_is_read_over_http(make_clus
     assert text == as_lines(keys)
     assert peak_bytes(cluster.pid(f"n{server}")) <= LIMIT_BYTES
     cluster.resume(lost)
+
+
+def highest_peak(cluster):
+    return max(peak_bytes(cluster.pid(f"n{node}")) for node in range(cluster.nodes))
+
+
+def peak_after_three_jobs(make_cluster, threads):
+    cluster = make_cluster(nodes=NODES, memory="64M", threads=threads)
+    cluster.run("gen", "cdx", "--bytes", "400M", "--shards", NODES, "--dir", cluster.inputs)
+    options = ["--shared", cluster.inputs / "*", "--mirror", "before-commit"]
+    jobs = [cluster.start("submit", f"t{number}", *options) for number in range(3)]
+    assert [job.wait(timeout=300) for job in jobs] == [0] * 3
+    return highest_peak(cluster)
+
+
+def test_threads_cost_next_to_no_memory(make_cluster):
+    one, many = (peak_after_three_jobs(make_cluster, threads) for threads in [1, 32])
+    print(one >> 20, many >> 20)
+    assert many <= min(LIMIT_BYTES, one + (8 << 20))
+
+
+@pytest.mark.parametrize("name", ["huge", "huge_twins"])
+def test_huge_keys_are_read_over_http_during_three_jobs(make_cluster, name):
+    cluster = make_cluster(nodes=NODES, memory="64M", threads=8)
+    shares = INPUTS[name](random.Random(1))
+    keys = sorted(key for share in shares for key in share)
+    pattern = place(cluster, "huge", shares)
+    cluster.run("submit", "t", "--local", pattern)
+    options = ["--local", pattern, "--mirror", "before-commit"]
+    jobs = [cluster.start("submit", f"u{number}", *options) for number in range(3)]
+
+    def read(query, wanted):
+        while True:
+            assert Api(cluster).get(f"/v1/tables/t/keys?{query}") == wanted
+            if all(job.poll() is not None for job in jobs):
+                return
+
+    reads = [("", as_lines(keys))] * 2
+    for start in [key[:20] for key in keys[:: len(keys) // 4]]:
+        reads.append((urlencode({"from": start, "limit": 3}), as_lines([k for k in keys if k >= start][:3])))
+    with ThreadPoolExecutor(len(reads)) as readers:
+        list(readers.map(read, *zip(*reads)))
+    assert [job.returncode for job in jobs] == [0] * 3
+    print(highest_peak(cluster) >> 20)
+    assert highest_peak(cluster) <= LIMIT_BYTES
+
+
+@pytest.mark.parametrize("holder", ["up", "paused"])
+def test_a_million_parts_are_listed_over_http(make_cluster, holder):
+    cluster = make_cluster(nodes=4, memory="64M")
+    keys = [b"%07d" % number for number in range(1_000_000)]
+    sort_placed(cluster, "t", deal(keys, cluster.nodes), "--part-size", "8")
+    others = {f"n{node}" for node in range(cluster.nodes)} - {cluster.leader()}
+    paused = [max(others)] if holder == "paused" else []
+    api = Api(cluster, node=int(min(others)[1:]))
+    cluster.pause(*paused)
+    parts = json.load(api.open("GET", "/v1/tables/t"))["parts"]
+    assert [(part["part"], part["keys"]) for part in parts] == [(number, 1) for number in range(len(keys))]
+    assert api.get("/v1/tables/t/parts/999999") == b"0999999\n"
+    cluster.resume(*paused)
+    print(highest_peak(cluster) >> 20)
+    assert highest_peak(cluster) <= LIMIT_BYTES

@@ -25,13 +25,20 @@ std::string_view check_blocks(std::string_view blocks) {
   return blocks;
 }
 
-std::string key_after(std::string_view key) { return std::string(key) + '\0'; }
+std::string key_after(std::string_view key) {
+  std::string after(key.size() + 1, '\0');
+  key.copy(after.data(), key.size());
+  return after;
+}
 
 }  // namespace
 
 BlockStream::BlockStream(OpenTable& table, ReadOptions options)
-    : table_(table), options_(std::move(options)), batch_bytes_(kFirstBatchBytes) {
-  if (options_.slices.empty() || options_.bounds.is_empty()) return;
+    : table_(table),
+      options_(std::move(options)),
+      ended_(options_.slices.empty() || options_.bounds.is_empty()),
+      batch_bytes_(kFirstBatchBytes) {
+  if (ended_) return;
   place_ = {bounds().from, bounds().from.empty() ? std::optional<uint64_t>(0) : std::nullopt};
   request();
 }
@@ -49,7 +56,8 @@ void BlockStream::request() {
 }
 
 bool BlockStream::next(Batch& batch) {
-  if (!call_ && !spread_) return false;
+  if (ended_) return false;
+  if (!call_ && !spread_) request();
   started_ms_ = steady_ms();
   if (call_) call_->start_waiting(std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, 2'000));
   while (!try_spread_copy() && !poll_segments(CopyCall::kLeastHedgeMs)) continue;
@@ -65,7 +73,10 @@ bool BlockStream::next(Batch& batch) {
     place_ = {"", 0};
     spread_.reset();
   }
-  if (slice_ < options_.slices.size() && !batch.reaches_bound && !spread_) request();
+  ended_ = slice_ == options_.slices.size() || batch.reaches_bound;
+  // A batch that a long key has swollen takes the room of the next one too.
+  const bool has_room = batch.blocks.size() < size_t{2} * table_.client().read_budget().batch_bytes;
+  if (!ended_ && !spread_ && has_room) request();
   return true;
 }
 

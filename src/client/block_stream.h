@@ -48,6 +48,7 @@ class BlockStream {
 
   OpenTable& table_;
   ReadOptions options_;
+  bool ended_;
   size_t slice_ = 0;  // whose `begin` moves on as it is fetched
   Place place_;
   Batch batch_;

@@ -29,6 +29,9 @@ bool TableCursor::next() {
 bool TableCursor::next_batch() {
   if (range_totals_.keys > 0) check_range();
   const size_t range = batch_.slice.range;
+  // With long keys each of these is large, so they go before the next come.
+  blocks_ = BlockCursor({});
+  std::string().swap(batch_.blocks);
   const bool more = stream_.next(batch_);
   if (batch_.slice.range != range) range_totals_ = {};
   before_from_ = true;

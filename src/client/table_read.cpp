@@ -20,18 +20,25 @@ std::vector<OrdinalSpan> slices_of(OpenTable& table, const Selection& selection)
 
 TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection)
     : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part),
-      cursor_(table_, {.slices = slices_of(table_, selection), .bounds = bounds_of(selection)}) {}
+      cursor_(table_, {.slices = slices_of(table_, selection), .bounds = bounds_of(selection)}),
+      lines_left_(selection.limit) {}
 
 void TableRead::write_lines(const std::function<void(std::string_view)>& write) {
   constexpr size_t kPieceBytes = 64 << 10;
   std::string piece(kPieceBytes, '\0');
   size_t used = 0;
-  while (cursor_.next()) {
+  while (lines_left_ > 0 && cursor_.next()) {
     const std::string_view key = cursor_.entry().key;
-    for (uint64_t left = cursor_.entry().count; left > 0; --left) {
+    const uint64_t count = std::min(cursor_.entry().count, lines_left_);
+    lines_left_ -= count;
+    for (uint64_t left = count; left > 0; --left) {
       if (used + key.size() >= piece.size()) [[unlikely]] {
         if (used > 0) write({piece.data(), std::exchange(used, 0)});
-        piece.resize(std::max(piece.size(), key.size() + 1));
+        if (key.size() >= piece.size()) {
+          write(key);
+          piece[used++] = '\n';
+          continue;
+        }
       }
       used += key.copy(&piece[used], key.size());
       piece[used++] = '\n';

@@ -9,6 +9,7 @@ struct Selection {
   std::optional<uint64_t> part;
   std::string prefix;
   KeyBounds bounds;
+  uint64_t limit = UINT64_MAX;  // only the first so many
 };
 
 // An open table, and a cursor over the selected keys.
@@ -17,12 +18,13 @@ class TableRead {
   TableRead(ClusterClient& client, const std::string& name, const Selection& selection);
 
   const pb::TableSummary& summary() const { return table_.summary(); }
-  // Hands over the keys as lines, in pieces of bounded size however often a key repeats.
+  // Hands over the keys as lines, in small pieces however long a key is and however often it repeats.
   void write_lines(const std::function<void(std::string_view)>& write);
 
  private:
   OpenTable table_;
   TableCursor cursor_;
+  uint64_t lines_left_;
 };
 
 }  // namespace prefixsort

@@ -10,6 +10,7 @@ namespace {
 
 // Within the time that Prometheus gives a scrape.
 constexpr int64_t kStatusPatienceMs = 8'000;
+constexpr int64_t kProbePatienceMs = 2'000;
 
 Json node_json(const ClusterClient& client, NodeId id, const pb::NodeStatus& node) {
   const std::vector<NodeConfig>& configs = client.cluster().nodes;
@@ -51,6 +52,19 @@ void metrics(const ApiCall& call) {
 }
 
 }  // namespace
+
+void serve_health(Gateway& gateway, HttpConnection& connection) {
+  // The cheapest question that only a working leader answers: there is no job 0.
+  pb::Request request;
+  request.set_pin(0);
+  try {
+    gateway.client()->ask(request, {.patience_ms = kProbePatienceMs});
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing)
+      fail(Fault::kUnreachable, "no leader answers this node; see `prefixsort cluster status`");
+  }
+  connection.respond({}, to_text({{"status", "ok"}}, -1));
+}
 
 std::vector<Route> cluster_routes() {
   return {{"GET", "/v1/cluster", describe}, {"GET", "/metrics", metrics}};

@@ -17,28 +17,38 @@ constexpr uint64_t kMostTurns = 32;
 constexpr uint32_t kBatchBytes = 256 << 10;
 constexpr uint64_t kLeastMergeBytes = 6 << 20;  // enough for a thousand origins
 
-bool bears(const std::string& authorization, const std::string& token) {
-  constexpr std::string_view kScheme = "Bearer ";
-  return authorization.size() == kScheme.size() + token.size() &&
-         ::strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) == 0 &&
-         CRYPTO_memcmp(&authorization[kScheme.size()], token.data(), token.size()) == 0;
+constexpr uint64_t kNodeBytesPerConnection = 1 << 20;
+constexpr uint64_t kMostConnections = 1024;
+
+size_t turns_of(const ClusterFile& cluster) {
+  return std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns);
+}
+
+bool is_token(const std::string& shown, const std::string& token) {
+  return shown.size() == token.size() && CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
 }
 
 }  // namespace
 
 Gateway::Gateway(const ClusterFile& cluster, NodeId self)
-    : cluster_path_(cluster.path),
+    : self_(self),
+      cluster_path_(cluster.path),
       scratch_(cluster.nodes.at(self).dir),
       token_(cluster.token()),
       read_only_token_(cluster.read_only_token()),
-      free_turns_(std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns)) {
+      max_connections_(std::min(cluster.memory_bytes / kNodeBytesPerConnection, kMostConnections)),
+      turns_(turns_of(cluster)),
+      lookup_turns_(turns_of(cluster)),
+      long_stays_(max_connections_ * 7 / 8),
+      transfers_(max_connections_ * 3 / 4) {
   read_budget_->batch_bytes = kBatchBytes;
   read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
 }
 
-Gateway::Access Gateway::access_of(const std::string& authorization) const {
-  if (bears(authorization, token_)) return Access::kFull;
-  return read_only_token_ && bears(authorization, *read_only_token_) ? Access::kReadOnly : Access::kNone;
+Gateway::Access Gateway::access_of(const RequestHead& request) const {
+  const std::string shown = request.token();
+  if (is_token(shown, token_)) return Access::kFull;
+  return read_only_token_ && is_token(shown, *read_only_token_) ? Access::kReadOnly : Access::kNone;
 }
 
 // The cluster file changes when nodes are added or drained.
@@ -59,18 +69,27 @@ bool Gateway::drop_idle_client() {
 }
 
 Gateway::Slot Gateway::take_turn() {
-  std::unique_lock lock(mutex_);
-  if (!turn_freed_.wait_for(lock, kWaitForTurn, [this] { return free_turns_ > 0; })) {
-    throw HttpError(503, "this node is busy with other transfers; try again, or ask another node");
-  }
-  --free_turns_;
-  return {this, [](Gateway* gateway) { gateway->end_turn(); }};
+  return std::make_shared<std::array<Slot, 3>>(
+      std::array{transfers_.take({}, "transfers"), take_long_stay(), turns_.take(kWaitForTurn, "transfers")});
 }
 
-void Gateway::end_turn() {
-  const std::lock_guard lock(mutex_);
-  ++free_turns_;
-  turn_freed_.notify_one();
+Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTurn, "look-ups"); }
+
+Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
+
+Gateway::Slot Gateway::Quota::take(std::chrono::seconds patience, std::string_view rivals) {
+  std::unique_lock lock(mutex_);
+  if (!freed_.wait_for(lock, patience, [this] { return free_ > 0; })) {
+    throw HttpError(503,
+                    fmt::format("this node is busy with other {}; try again, or ask another node", rivals));
+  }
+  --free_;
+  lock.unlock();
+  return {this, [](Quota* quota) {
+            const std::lock_guard lock(quota->mutex_);
+            ++quota->free_;
+            quota->freed_.notify_one();
+          }};
 }
 
 }  // namespace prefixsort

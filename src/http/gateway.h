@@ -3,6 +3,8 @@
 #include <condition_variable>
 
 #include "client/cluster_client.h"
+#include "http/lookup_statistics.h"
+#include "http/request_head.h"
 
 namespace prefixsort {
 
@@ -13,28 +15,51 @@ class Gateway {
   Gateway(const ClusterFile& cluster, NodeId self);
 
   const Path& scratch() const { return scratch_; }
+  NodeId self() const { return self_; }
+  size_t max_connections() const { return max_connections_; }
+  LookupStatistics& lookups() { return lookups_; }
+
   enum class Access : uint8_t { kNone, kReadOnly, kFull };
-  Access access_of(const std::string& authorization) const;
+  Access access_of(const RequestHead& request) const;
 
   std::shared_ptr<ClusterClient> client();
   // True once there is no client left.
   bool drop_idle_client();
 
-  // The right to move keys. Waits a while for a turn, then throws HttpError.
-  using Slot = std::unique_ptr<Gateway, void (*)(Gateway*)>;
+  // Each of these throws HttpError if it cannot be had.
+  using Slot = std::shared_ptr<void>;
+  // The memory to move any amount of keys, at the client's pace. Waits a while for it.
   Slot take_turn();
+  // The memory to read a few keys. It is never held while waiting for a client.
+  Slot take_lookup_turn();
+  // The right to keep a connection for long. Some connections are always left for look-ups.
+  Slot take_long_stay();
 
  private:
-  void end_turn();
+  class Quota {
+   public:
+    explicit Quota(size_t size) : free_(size) {}
+    Slot take(std::chrono::seconds patience, std::string_view rivals);
 
+   private:
+    std::mutex mutex_;
+    std::condition_variable freed_;
+    size_t free_;
+  };
+
+  NodeId self_;
   Path cluster_path_;
   Path scratch_;
   std::string token_;
   std::optional<std::string> read_only_token_;
   std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
+  size_t max_connections_;
+  Quota turns_;
+  Quota lookup_turns_;
+  Quota long_stays_;
+  Quota transfers_;  // that have a turn or wait for one
+  LookupStatistics lookups_;
   std::mutex mutex_;
-  std::condition_variable turn_freed_;
-  uint64_t free_turns_;
   std::shared_ptr<ClusterClient> client_;
   std::filesystem::file_time_type cluster_written_;
   int64_t last_used_ms_ = 0;

@@ -1,6 +1,7 @@
 #include "http/http_connection.h"
 
 #include <fcntl.h>
+#include <fmt/chrono.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -67,8 +68,8 @@ struct HttpConnection::State {
     io.restart();
     io.run_for(std::chrono::milliseconds(limit_ms));
     if (io.stopped()) return result;
-    socket.close(result);
-    io.run();
+    // An operation of several steps may have begun the next one by the time that it is cancelled.
+    for (Code ignored; !io.stopped(); io.poll()) socket.cancel(ignored);
     throw ClientGone("timed out");
   }
 
@@ -80,23 +81,29 @@ struct HttpConnection::State {
 
   template <typename Buffers>
   void write(const Buffers& buffers) {
+    writing = true;
     const Code code = wait_on_stream(
         kPieceLimitMs, [&](auto& stream, auto done) { asio::async_write(stream, buffers, done); });
     if (code) throw ClientGone(code.message());
+    writing = false;
   }
 
-  bool may_keep_alive() const { return parser && parser->is_done() && parser->keep_alive(); }
+  bool may_keep_alive() const { return !ending && parser && parser->is_done() && parser->keep_alive(); }
+  bool omits_body() const { return request.method == "HEAD"; }
 
   // Without a size, the body is chunked.
   std::string format_head(const ResponseHead& head, std::optional<size_t> body_bytes) {
     responded = true;
     http::response<http::empty_body> response(http::int_to_status(head.status), 11);
-    response.set(http::field::content_type, head.content_type);
+    response.set(http::field::date, fmt::format("{:%a, %d %b %Y %T} GMT", fmt::gmtime(std::time(nullptr))));
     response.set(http::field::cache_control, "no-store");
     response.set("X-Content-Type-Options", "nosniff");
     for (const auto& [name, value] : head.fields) response.set(name, value);
     response.keep_alive(may_keep_alive());
-    body_bytes ? response.content_length(*body_bytes) : response.chunked(true);
+    if (head.status != 304) {
+      response.set(http::field::content_type, head.content_type);
+      body_bytes ? response.content_length(*body_bytes) : response.chunked(true);
+    }
     std::ostringstream text;
     text << response.base();
     return text.str();
@@ -107,8 +114,11 @@ struct HttpConnection::State {
   std::optional<asio::ssl::stream<Tcp::socket&>> tls;
   boost::beast::flat_buffer input{kMaxHeadBytes + kBodyPieceBytes};
   std::optional<http::request_parser<http::buffer_body>> parser;
+  RequestHead request;
+  bool ending = false;
   bool responded = false;
   bool streaming = false;
+  bool writing = false;  // stays set if that fails
 };
 
 HttpConnection::HttpConnection(const File& socket, const TlsContext& tls)
@@ -126,9 +136,11 @@ HttpConnection::HttpConnection(const File& socket, const TlsContext& tls)
 
 HttpConnection::~HttpConnection() = default;
 
-RequestHead HttpConnection::read_head() {
+const RequestHead& HttpConnection::read_head() {
   State& state = *state_;
   state.responded = false;
+  state.request = {};
+  state.ending = true;  // unless it is clear where the next request starts
   auto& parser = state.parser.emplace();
   parser.header_limit(kMaxHeadBytes);
   parser.body_limit(UINT64_MAX);
@@ -136,9 +148,14 @@ RequestHead HttpConnection::read_head() {
     http::async_read_header(stream, state.input, parser, done);
   }));
   const auto& request = parser.get();
-  return {std::string(request.method_string()), std::string(request.target()),
-          std::string(request[http::field::authorization])};
+  state.request = {std::string(request.method_string()), std::string(request.target()), request.version()};
+  for (const auto& field : request) state.request.add_field(field.name_string(), field.value());
+  state.request.check_framing();
+  state.ending = false;
+  return state.request;
 }
+
+const RequestHead& HttpConnection::request() const { return state_->request; }
 
 void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take) {
   State& state = *state_;
@@ -146,8 +163,9 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
   const auto check_size = [&](uint64_t bytes) {
     if (bytes > max_bytes) throw HttpError(413, "the request's body is over " + format_size(max_bytes));
   };
+  BodyCheck body(state.request);
   check_size(parser.content_length().value_or(0));
-  if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+  if (state.request.field("expect") && state.request.version >= 11) {
     state.write(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
   }
   state.input.reserve(kBodyPieceBytes);  // Beast reads no more at a time than there is room for
@@ -160,32 +178,36 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
     if (code != http::error::need_buffer) check_parsed(code);
     const size_t size = piece.size() - parser.get().body().size;
     check_size(bytes += size);
+    body.add({piece.data(), size});
     take({piece.data(), size});
   }
+  body.finish();
 }
 
 void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
   const std::string text = state_->format_head(head, body.size());
-  if (state_->parser->get().method() == http::verb::head) body = {};
+  if (state_->omits_body()) body = {};
   state_->write(std::array{asio::buffer(text), asio::buffer(body)});
 }
 
 void HttpConnection::start_stream(const ResponseHead& head) {
-  if (state_->parser->get().version() < 11) {
-    throw HttpError(505, "keys are served over HTTP/1.1 only: in 1.0 a broken stream looks like a whole one");
+  if (state_->request.version < 11) {
+    throw HttpError(505, "a long answer needs HTTP/1.1: in 1.0 a broken stream looks like a whole one");
   }
   state_->streaming = true;
   state_->write(asio::buffer(state_->format_head(head, std::nullopt)));
 }
 
 void HttpConnection::write_chunk(std::string_view bytes) {
-  if (!bytes.empty()) state_->write(http::make_chunk(asio::buffer(bytes)));
+  if (!bytes.empty() && !state_->omits_body()) state_->write(http::make_chunk(asio::buffer(bytes)));
 }
 
 void HttpConnection::end_stream() {
-  state_->write(http::make_chunk_last());
+  if (!state_->omits_body()) state_->write(http::make_chunk_last());
   state_->streaming = false;
 }
+
+void HttpConnection::end_after_response() { state_->ending = true; }
 
 bool HttpConnection::has_responded() const { return state_->responded; }
 
@@ -194,6 +216,11 @@ bool HttpConnection::is_reusable() const { return state_->may_keep_alive() && !s
 // Closing on unread input would reset the connection, and could take the response with it.
 void HttpConnection::close() {
   State& state = *state_;
+  // TLS tells a whole response from a cut one by this alert, so a broken stream gets none.
+  if (state.tls && !state.streaming && !state.writing) {
+    SSL_set_shutdown(state.tls->native_handle(), SSL_RECEIVED_SHUTDOWN);  // the client's is not awaited
+    state.wait(kLingerMs, [&](auto done) { state.tls->async_shutdown(done); });
+  }
   Code code;
   state.socket.shutdown(Tcp::socket::shutdown_send, code);
   std::string ignored(kBodyPieceBytes, '\0');

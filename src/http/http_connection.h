@@ -7,6 +7,7 @@
 #include <string>
 
 #include "catalog/cluster_file.h"
+#include "http/request_head.h"
 
 namespace prefixsort {
 
@@ -14,12 +15,6 @@ struct TlsCertificate;
 using TlsContext = std::shared_ptr<TlsCertificate>;
 // The cluster's certificate, or nothing if the cluster has no TLS.
 TlsContext load_tls_context(const ClusterFile& cluster);
-
-struct RequestHead {
-  std::string method;
-  std::string target;
-  std::string authorization;
-};
 
 struct ResponseHead {
   unsigned status = 200;
@@ -33,17 +28,21 @@ class HttpConnection {
   HttpConnection(const File& socket, const TlsContext& tls);
   ~HttpConnection();
 
-  // Throws HttpError if the request does not parse.
-  RequestHead read_head();
+  // Throws HttpError if the request does not parse, or if it is unclear where its body ends.
+  const RequestHead& read_head();
+  const RequestHead& request() const;
+  // Throws HttpError unless the body is whole, and is what its headers say.
   void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
 
-  // Either one whole response,
+  // A response to HEAD loses its body here. Either one whole response,
   void respond(const ResponseHead& head, std::string_view body);
   // or a chunked one. Without `end_stream` it lacks its last chunk, which every client takes for an error.
   void start_stream(const ResponseHead& head);
   void write_chunk(std::string_view bytes);
   void end_stream();
 
+  // The next response will say that it is the last.
+  void end_after_response();
   bool has_responded() const;
   // Whether another request may follow. If not, call `close`.
   bool is_reusable() const;

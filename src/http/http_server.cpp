@@ -1,5 +1,6 @@
 #include "http/http_server.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <list>
@@ -14,7 +15,8 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kMaxConnections = 64;
+// The kernel holds a connection back until it sends something, or for this long.
+constexpr int kDeferSeconds = 10;
 constexpr int kTidyEveryMs = 1'000;
 // A new connection has this long to show its token before it can lose its place.
 constexpr int64_t kGraceMs = 250;
@@ -23,22 +25,38 @@ constexpr int64_t kNeverIdle = INT64_MAX;
 // One connection and its thread.
 class Session {
  public:
-  Session(File socket, const TlsContext& tls, Gateway& gateway)
-      : socket_(std::move(socket)), thread_([this, &tls, &gateway] { run(tls, gateway); }) {}
+  Session(File socket, const TlsContext& tls, Gateway& gateway, const std::atomic<bool>& crowded)
+      : socket_(std::move(socket)),
+        crowded_(crowded),
+        thread_([this, &tls, &gateway] { run(tls, gateway); }) {}
   ~Session() { hang_up(); }
 
   bool has_ended() const { return ended_; }
   int64_t idle_since_ms() const { return idle_since_ms_; }
   void hang_up() const { ::shutdown(socket_.descriptor(), SHUT_RDWR); }
+  // The first call lets the session close in good order.
+  void evict() { ::shutdown(socket_.descriptor(), std::exchange(evicted_, true) ? SHUT_RDWR : SHUT_RD); }
 
  private:
+  void serve(Gateway& gateway, HttpConnection& connection) {
+    const auto on_authorized = [&] {
+      idle_since_ms_ = kNeverIdle;
+      if (crowded_) connection.end_after_response();
+    };
+    do {
+      serve_request(gateway, connection, on_authorized);
+      if (idle_since_ms_ == kNeverIdle) idle_since_ms_ = steady_ms();
+    } while (connection.is_reusable());
+  }
+
   void run(const TlsContext& tls, Gateway& gateway) {
     try {
       HttpConnection connection(socket_, tls);
-      do {
-        serve_request(gateway, connection, [this] { idle_since_ms_ = kNeverIdle; });
-        if (idle_since_ms_ == kNeverIdle) idle_since_ms_ = steady_ms();
-      } while (connection.is_reusable());
+      try {
+        serve(gateway, connection);
+      } catch (const ClientGone&) {
+        idle_since_ms_ = 0;
+      }
       connection.close();
     } catch (const ClientGone&) {
       // Nobody is left to tell.
@@ -50,6 +68,8 @@ class Session {
   }
 
   File socket_;
+  const std::atomic<bool>& crowded_;
+  bool evicted_ = false;
   std::atomic<int64_t> idle_since_ms_ = steady_ms();  // with no authorized request in progress
   std::atomic<bool> ended_ = false;
   std::jthread thread_;
@@ -62,6 +82,8 @@ class HttpServer::Listener {
   Listener(const ClusterFile& cluster, NodeId self)
       : gateway_(cluster, self), tls_(load_tls_context(cluster)) {
     listen_on(socket_, cluster.nodes.at(self).http_address);
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferSeconds,
+                 sizeof kDeferSeconds);
     thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   }
 
@@ -78,15 +100,16 @@ class HttpServer::Listener {
       pollfd waiting{socket_.native_handle(), POLLIN, 0};
       const bool has_caller = ::poll(&waiting, 1, is_quiet ? -1 : kTidyEveryMs) > 0;
       sessions_.remove_if([](const Session& session) { return session.has_ended(); });
+      crowded_ = sessions_.size() > gateway_.max_connections() * 7 / 8;
       if (!has_caller || stop.stop_requested()) continue;
-      sessions_.size() < kMaxConnections ? accept() : make_room();
+      sessions_.size() < gateway_.max_connections() ? accept() : make_room();
     }
   }
 
   void accept() {
     try {
       if (std::optional<Socket> socket = accept_from(socket_)) {
-        sessions_.emplace_back(File(socket->release(), "a connection"), tls_, gateway_);
+        sessions_.emplace_back(File(socket->release(), "a connection"), tls_, gateway_, crowded_);
       }
     } catch (const std::exception& error) {
       log("http_accept_failed", "{}", error.what());
@@ -96,15 +119,17 @@ class HttpServer::Listener {
 
   // Silent or unauthorized connections give way. Behind busy ones, callers wait in the kernel's queue.
   void make_room() {
-    const Session& idlest = *std::ranges::min_element(sessions_, {}, &Session::idle_since_ms);
-    if (idlest.idle_since_ms() < steady_ms() - kGraceMs) idlest.hang_up();
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    Session& idlest = *std::ranges::min_element(sessions_, {}, &Session::idle_since_ms);
+    if (idlest.idle_since_ms() < steady_ms() - kGraceMs) idlest.evict();
+    std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
 
   Gateway gateway_;
   TlsContext tls_;
   boost::asio::io_context io_{1};
   Socket socket_{io_};
+  // While it is set, connections are not kept alive, so that callers in the queue get their turn.
+  std::atomic<bool> crowded_ = false;
   std::list<Session> sessions_;
   std::jthread thread_;
 };

@@ -118,6 +118,7 @@ void list(const ApiCall& call) { call.answer(jobs_json(call.client, list_jobs(ca
 
 void status(const ApiCall& call) {
   const uint64_t wait_ms = std::min(parse_duration_ms(call.target.text("wait").value_or("0")), kMaxWaitMs);
+  const Gateway::Slot stay = wait_ms > 0 ? call.gateway.take_long_stay() : nullptr;
   call.answer(job_json(call.client,
                        fetch_job(call.client, parse_job_id(call.names[0]), static_cast<uint32_t>(wait_ms))));
 }

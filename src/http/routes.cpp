@@ -5,7 +5,6 @@
 #include "http/status_page.h"
 
 namespace prefixsort {
-namespace {
 
 unsigned status_of(const std::exception& error) {
   if (const auto* refusal = dynamic_cast<const HttpError*>(&error)) return refusal->status();
@@ -27,18 +26,23 @@ unsigned status_of(const std::exception& error) {
   }
 }
 
+namespace {
+
 void refuse(HttpConnection& connection, ResponseHead head, const std::string& message) {
   if (head.status == 401) head.fields["WWW-Authenticate"] = "Bearer";
+  if (head.status == 415) head.fields["Accept-Encoding"] = "gzip, zstd";
   connection.respond(head, to_text({{"error", message}}, -1));
 }
 
-void route(Gateway& gateway, HttpConnection& connection, const std::string& method, const Target& target) {
+void route(Gateway& gateway, HttpConnection& connection, const Target& target) {
+  const std::string_view method =
+      connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
   for (const auto routes : {job_routes, table_routes, version_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;
-      allowed.push_back(route.method);
+      allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
       if (route.method != method) continue;
       target.allow_only(route.parameters);
       const std::shared_ptr<ClusterClient> client = gateway.client();
@@ -54,18 +58,19 @@ void route(Gateway& gateway, HttpConnection& connection, const std::string& meth
 
 void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized) {
   try {
-    const RequestHead request = connection.read_head();
+    const RequestHead& request = connection.read_head();
     const Target target(request.target);
-    if (request.method == "GET" && serve_status_page(connection, target)) return;
-    const Gateway::Access access = gateway.access_of(request.authorization);
+    if (request.is_read() && serve_status_page(connection, target)) return;
+    if (request.is_read() && target.match("/healthz")) return serve_health(gateway, connection);
+    const Gateway::Access access = gateway.access_of(request);
     if (access == Gateway::Access::kNone) {
       throw HttpError(401, "send the cluster's token as 'Authorization: Bearer TOKEN'");
     }
-    if (access == Gateway::Access::kReadOnly && request.method != "GET") {
-      throw HttpError(403, "the read-only token allows only GET; send the one in the file 'token'");
+    if (access == Gateway::Access::kReadOnly && !request.is_read()) {
+      throw HttpError(403, "the read-only token allows only GET and HEAD; send the one in the file 'token'");
     }
     on_authorized();
-    route(gateway, connection, request.method, target);
+    route(gateway, connection, target);
   } catch (const ClientGone&) {
     throw;
   } catch (const std::exception& error) {

@@ -21,7 +21,7 @@ struct ApiCall {
 };
 
 struct Route {
-  std::string_view method;  // a GET must change nothing, since the read-only token allows it
+  std::string_view method;  // a GET also serves HEAD, and the read-only token allows it
   std::string_view path;    // a star stands for one step
   void (*serve)(const ApiCall&);
   std::vector<std::string_view> parameters;
@@ -32,6 +32,11 @@ std::vector<Route> job_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
 std::vector<Route> cluster_routes();
+
+// Needs no token, so it says no more than whether a leader answers this node.
+void serve_health(Gateway& gateway, HttpConnection& connection);
+
+unsigned status_of(const std::exception& error);
 
 // Reads one request and answers it. `on_authorized` is called once it has shown the token.
 void serve_request(Gateway& gateway, HttpConnection& connection, const std::function<void()>& on_authorized);

@@ -1,9 +1,6 @@
-#include <charconv>
-
 #include "client/table_read.h"
 #include "client/tables.h"
-#include "http/routes.h"
-#include "protocol/ids.h"
+#include "http/read_response.h"
 
 namespace prefixsort {
 namespace {
@@ -11,9 +8,11 @@ namespace {
 void list(const ApiCall& call) { call.answer(tables_json(list_tables(call.client))); }
 
 void list_parts(const ApiCall& call) {
-  const Gateway::Slot turn = call.gateway.take_turn();
-  OpenTable table(call.client, call.names[0]);
-  call.answer(parts_json(table));
+  serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
+    OpenTable table(call.client, call.names[0]);
+    response.start(table.summary(), {});
+    write_parts_json(table, [&](std::string_view text) { response.write(text); });
+  });
 }
 
 void remove(const ApiCall& call) {
@@ -21,33 +20,22 @@ void remove(const ApiCall& call) {
   call.answer({{"removed", call.names[0]}});
 }
 
-// The head waits for the first keys, so that a read that cannot start gets a status that says so.
 void stream(const ApiCall& call, const Selection& selection) {
-  const Gateway::Slot turn = call.gateway.take_turn();
-  TableRead read(call.client, call.names[0], selection);
-  const auto write = [&](std::string_view lines) {
-    if (!call.connection.has_responded()) {
-      call.connection.start_stream(
-          {.content_type = "text/plain", .fields = {{"Prefixsort-Job", job_name(read.summary().job())}}});
-    }
-    call.connection.write_chunk(lines);
-  };
-  read.write_lines(write);
-  write({});
-  call.connection.end_stream();
+  const bool is_narrow = !selection.prefix.empty() || !selection.bounds.from.empty() || selection.bounds.to ||
+                         selection.limit != UINT64_MAX;
+  serve_read(call, is_narrow ? ReadKind::kLookup : ReadKind::kBulk, [&](ReadResponse& response) {
+    TableRead read(call.client, call.names[0], selection);
+    response.start(read.summary(), {.content_type = "text/plain"});
+    read.write_lines([&](std::string_view lines) { response.write(lines); });
+  });
 }
 
-void stream_part(const ApiCall& call) {
-  const std::string_view text = call.names[1];
-  uint64_t part = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), part);
-  if (error != std::errc() || end != text.end()) fail(Fault::kUsage, "'{}' is not a part's number", text);
-  stream(call, {.part = part});
-}
+void stream_part(const ApiCall& call) { stream(call, {.part = parse_number("a part", call.names[1])}); }
 
 void stream_keys(const ApiCall& call) {
   stream(call, {.prefix = call.target.text("prefix").value_or(""),
-                .bounds = {call.target.text("from").value_or(""), call.target.text("to")}});
+                .bounds = {call.target.text("from").value_or(""), call.target.text("to")},
+                .limit = call.target.number("limit").value_or(UINT64_MAX)});
 }
 
 }  // namespace
@@ -57,7 +45,7 @@ std::vector<Route> table_routes() {
           {"GET", "/v1/tables/*", list_parts},
           {"DELETE", "/v1/tables/*", remove},
           {"GET", "/v1/tables/*/parts/*", stream_part},
-          {"GET", "/v1/tables/*/keys", stream_keys, {"prefix", "from", "to"}}};
+          {"GET", "/v1/tables/*/keys", stream_keys, {"prefix", "from", "to", "limit"}}};
 }
 
 }  // namespace prefixsort

@@ -4,19 +4,10 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {
-
-std::vector<std::string_view> split(std::string_view text, char separator) {
-  std::vector<std::string_view> pieces;
-  while (!text.empty()) {
-    const size_t end = std::min(text.find(separator), text.size());
-    if (end > 0) pieces.push_back(text.substr(0, end));
-    text.remove_prefix(std::min(end + 1, text.size()));
-  }
-  return pieces;
-}
 
 // A plus is a space, as forms and most client libraries write it.
 std::string unescape(std::string_view text) {
@@ -37,15 +28,24 @@ std::string unescape(std::string_view text) {
 
 }  // namespace
 
+uint64_t parse_number(std::string_view what, std::string_view text) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end())
+    fail(Fault::kUsage, "{} must be a number from 0 up, not '{}'", what, text);
+  return number;
+}
+
 Target::Target(std::string_view text) {
+  // A proxy may send the whole URL.
+  if (const size_t slashes = text.find("://"); !text.starts_with('/') && slashes != std::string_view::npos)
+    text.remove_prefix(std::min(text.find_first_of("/?", slashes + 3), text.size()));
   const size_t mark = std::min(text.find('?'), text.size());
   for (const std::string_view step : split(text.substr(0, mark), '/')) steps_.push_back(unescape(step));
   for (const std::string_view pair : split(text.substr(std::min(mark + 1, text.size())), '&')) {
     const size_t equals = std::min(pair.find('='), pair.size());
     const std::string name = unescape(pair.substr(0, equals));
-    if (!parameters_.emplace(name, unescape(pair.substr(std::min(equals + 1, pair.size())))).second) {
-      fail(Fault::kUsage, "the parameter '{}' is given twice", name);
-    }
+    parameters_.emplace(name, unescape(pair.substr(std::min(equals + 1, pair.size()))));
   }
 }
 
@@ -72,8 +72,20 @@ void Target::allow_only(const std::vector<std::string_view>& names) const {
 }
 
 std::optional<std::string> Target::text(const std::string& name) const {
-  const auto found = parameters_.find(name);
-  return found == parameters_.end() ? std::nullopt : std::optional(found->second);
+  const std::vector<std::string> values = texts(name);
+  if (values.size() > 1) fail(Fault::kUsage, "the parameter '{}' is given twice", name);
+  return values.empty() ? std::nullopt : std::optional(values[0]);
+}
+
+std::vector<std::string> Target::texts(const std::string& name) const {
+  std::vector<std::string> values;
+  for (auto [at, end] = parameters_.equal_range(name); at != end; ++at) values.push_back(at->second);
+  return values;
+}
+
+std::optional<uint64_t> Target::number(const std::string& name) const {
+  const std::optional<std::string> value = text(name);
+  return value ? std::optional(parse_number(name, *value)) : std::nullopt;
 }
 
 bool Target::flag(const std::string& name) const {

@@ -8,6 +8,9 @@
 
 namespace prefixsort {
 
+// Throws kUsage, naming `what`, unless the text is a whole number.
+uint64_t parse_number(std::string_view what, std::string_view text);
+
 // A request's path and query, with percent escapes undone. Mistakes throw kUsage.
 class Target {
  public:
@@ -18,12 +21,15 @@ class Target {
 
   // A misspelt parameter must not pass for an absent one.
   void allow_only(const std::vector<std::string_view>& names) const;
+  // Throws if it is given twice.
   std::optional<std::string> text(const std::string& name) const;
+  std::vector<std::string> texts(const std::string& name) const;
+  std::optional<uint64_t> number(const std::string& name) const;
   bool flag(const std::string& name) const;
 
  private:
   std::vector<std::string> steps_;
-  std::map<std::string, std::string> parameters_;
+  std::multimap<std::string, std::string> parameters_;
 };
 
 }  // namespace prefixsort

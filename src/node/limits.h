@@ -60,4 +60,11 @@ struct Limits {
   size_t page_bytes;         // of a reply to a reader
 };
 
+// How many heaps the allocator may keep. Memory that is freed in one is of no use in another, so each costs
+// its own peak, and a small node has no room for one a thread.
+inline int heap_arenas(const ClusterFile& cluster) {
+  constexpr uint64_t kBytesPerArena = 256 << 20;
+  return static_cast<int>(std::clamp<uint64_t>(cluster.memory_bytes / kBytesPerArena, 1, cluster.threads));
+}
+
 }  // namespace prefixsort

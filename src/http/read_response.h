@@ -1,0 +1,26 @@
+#pragma once
+
+#include "http/routes.h"
+
+namespace prefixsort {
+
+// The response to a read of a table, whose size is not known in advance.
+class ReadResponse {
+ public:
+  virtual ~ReadResponse() = default;
+
+  // Call this first, with the version that has been opened. It applies the request's preconditions.
+  virtual void start(const pb::TableSummary& version, ResponseHead head) = 0;
+  virtual void write(std::string_view bytes) = 0;
+  // Counts bytes that were read but may not be written.
+  virtual void count_read(uint64_t bytes) = 0;
+};
+
+enum class ReadKind : uint8_t { kLookup, kBulk };
+
+// Answers with what `read` writes. A look-up is finished before any of it is sent, so it never waits for a
+// slow client, neither its own nor another's. One that turns out large is begun again as a bulk read, which
+// goes at its client's pace. `read` must let all exceptions through.
+void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read);
+
+}  // namespace prefixsort
