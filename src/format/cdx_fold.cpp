@@ -4,6 +4,7 @@
 #include "format/cdx_fold.h"
 
 #include <algorithm>
+#include <cstdint>
 #include <optional>
 
 namespace prefixsort {
