@@ -45,7 +45,7 @@ endif()
 
 # The binary is copied to hosts without packages, so all but libc is linked statically.
 set(libraries)
-foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium idn2 unistring)
+foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium)
   require(library ${name}_archive lib${name}.a)
   list(APPEND libraries ${${name}_archive})
 endforeach()
