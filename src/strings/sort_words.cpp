@@ -19,10 +19,10 @@
 #include <hwy/contrib/sort/vqsort-inl.h>
 #include <hwy/highway.h>
 
+#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2
 HWY_BEFORE_NAMESPACE();
 namespace prefixsort::HWY_NAMESPACE {
 
-#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX2
 namespace vectors = hwy::HWY_NAMESPACE;
 
 // A key's place is the number of smaller words, counted without a branch.
@@ -78,10 +78,10 @@ void sort_words(std::span<KeyRef> keys) {
   if (keys.size() <= 32) return sort_by_counting<32>(keys);
   vqsort(keys);
 }
-#endif
 
 }  // namespace prefixsort::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
+#endif
 
 #if HWY_ONCE
 // Highway's own assertions call this, in builds with sanitizers or without optimisation.
