@@ -1,4 +1,4 @@
-"""What `make` and `scripts/setup` do on a machine that is not ready for them."""
+"""The layer check, and what `make` and `scripts/setup` do on a machine that is not ready for them."""
 
 import os
 import shutil
@@ -6,6 +6,8 @@ import subprocess
 
 import pytest
 from cluster_fixture import REPOSITORY
+
+from scripts.check_layers import violations
 
 
 @pytest.fixture
@@ -78,3 +80,21 @@ def test_setup_installs_nothing_if_that_would_remove_a_package(tmp_path):
     assert done.returncode == 1
     assert "would have to remove: libboost-dev" in done.stderr
     assert not words
+
+
+def test_the_layer_check_names_each_wrong_include_and_unlisted_folder(tmp_path):
+    files = {
+        "docs/architecture.md": "## Source layout\n\n| `base` | `top` |\n| `mid`, `top` | |\n",
+        "src/base/a.h": '#include <sys/stat.h>\n#include "base/b.h"\n#include "mid/b.h"\n',
+        "src/mid/b.proto": 'import "top/c.proto";\n',
+        "src/top/c.cpp": '#include "base/a.h"\n#include "mid/b.h"\n',
+        "src/new/d.h": "",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(text)
+    assert [line.split(",")[0] for line in violations(tmp_path)] == [
+        "src/base/a.h:3: base includes mid",
+        "src/mid/b.proto:1: mid includes top",
+        'src/new is missing from the table under "Source layout" in docs/architecture.md',
+    ]
