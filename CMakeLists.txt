@@ -88,8 +88,9 @@ target_include_directories(core PUBLIC src)
 target_include_directories(core SYSTEM PUBLIC ${generated})
 target_compile_definitions(core PUBLIC FMT_HEADER_ONLY PREFIXSORT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(core PUBLIC ${libraries} Threads::Threads ${CMAKE_DL_LIBS})
-# OpenSSL is static too, except in a program with the property SYSTEM_OPENSSL.
-set(system_openssl $<BOOL:$<TARGET_PROPERTY:SYSTEM_OPENSSL>>)
+# OpenSSL is static too, except in a program with the property SYSTEM_OPENSSL, and under sanitizers, which
+# can tell its code from ours only in a shared library.
+set(system_openssl $<OR:$<BOOL:$<TARGET_PROPERTY:SYSTEM_OPENSSL>>,$<BOOL:${SANITIZE}>>)
 target_link_libraries(core INTERFACE
   $<IF:${system_openssl},ssl,${ssl_archive}> $<IF:${system_openssl},crypto,${crypto_archive}>)
 
@@ -101,6 +102,7 @@ target_link_libraries(prefixsort PRIVATE commands)
 # One test program a folder, so that a change relinks little.
 # GoogleTest is linked by name, so that building the program alone does not need it.
 enable_testing()
+include(GoogleTest)
 add_custom_target(unit_tests)
 file(GLOB folders RELATIVE ${CMAKE_SOURCE_DIR}/src src/*)
 foreach(folder ${folders})
@@ -109,7 +111,11 @@ foreach(folder ${folders})
     add_executable(${folder}_test ${folder_tests})
     target_link_libraries(${folder}_test PRIVATE core gtest_main gtest)
     add_dependencies(unit_tests ${folder}_test)
-    add_test(NAME ${folder} COMMAND ${folder}_test)
+    if(SANITIZE)  # several times slower, so the tests of a folder run side by side
+      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST)
+    else()
+      add_test(NAME ${folder} COMMAND ${folder}_test)
+    endif()
   endif()
 endforeach()
 
