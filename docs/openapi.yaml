@@ -3,6 +3,9 @@ info:
   title: prefixsort
   version: "1"
   summary: Sort keys into tables, and read them. Every node serves this API; http.md has examples and limits.
+  description: >
+    Every GET is also a HEAD. A read of a table has an ETag, and takes If-Match (412) and If-None-Match (304).
+    Wherever a table is read, NAME@N stands for its version N.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security:
   - token: []
@@ -110,7 +113,16 @@ paths:
         - {name: patience, in: query, schema: {$ref: "#/components/schemas/Patience"}}
         - {name: unique, in: query, schema: {type: boolean, default: false}}
         - {name: skip_cdx_header, in: query, schema: {type: boolean, default: false}}
+        - {name: allow_empty, in: query, schema: {$ref: "#/components/schemas/AllowEmpty"}}
+        - {name: max_shrink, in: query, schema: {$ref: "#/components/schemas/MaxShrink"}}
+        - {name: keep, in: query, schema: {$ref: "#/components/schemas/Keep"}}
+        - {name: priority, in: query, schema: {$ref: "#/components/schemas/Priority"}}
+        - {name: request_id, in: query, schema: {$ref: "#/components/schemas/RequestId"}}
+        - {$ref: "#/components/parameters/if_version"}
+        - {$ref: "#/components/parameters/If-Match"}
+        - {$ref: "#/components/parameters/If-None-Match"}
       requestBody:
+        required: true
         description: Lines, plain or packed with gzip or zstd. At most 1 GiB as sent.
         content: {application/octet-stream: {}}
       responses:
@@ -120,6 +132,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a table. Reads that are under way finish.
+      parameters:
+        - {$ref: "#/components/parameters/if_version"}
+        - {$ref: "#/components/parameters/If-Match"}
+        - {$ref: "#/components/parameters/If-None-Match"}
       responses:
         "200":
           description: It is removed
@@ -148,6 +164,48 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Keys"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/cdx:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: The captures of a URL, from a table of CDX or CDXJ lines. cdx.md explains the parameters.
+      parameters:
+        - {name: url, in: query, required: true, schema: {type: string}}
+        - {name: matchType, in: query, schema: {enum: [exact, prefix, host, domain], default: exact}}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: closest, in: query, schema: {oneOf: [{$ref: "#/components/schemas/Timestamp"}, {const: now}]}}
+        - {name: sort, in: query, schema: {enum: [regular, reverse, closest]}}
+        - {name: reverse, in: query, schema: {type: boolean, default: false}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+        - {name: filter, in: query, schema: {type: array, maxItems: 32, items: {type: string}}}
+        - {name: collapse, in: query, schema: {type: string}}
+        - {name: collapseTime, in: query, schema: {type: integer, minimum: 0}}
+        - {name: output, in: query, schema: {enum: [json, cdxj, text]}}
+        - {name: fl, in: query, schema: {type: string}}
+        - {name: gzip, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200": {description: A line for each capture, content: {text/plain: {}, text/x-ndjson: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/versions:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: The versions that are kept
+      responses:
+        "200":
+          description: The versions
+          content: {application/json: {schema: {$ref: "#/components/schemas/Versions"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/rollback:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Make a kept version current again
+      parameters:
+        - {name: version, in: query, description: By default the one before, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The versions, afterwards
+          content: {application/json: {schema: {$ref: "#/components/schemas/Versions"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
       summary: The nodes, as of their last heartbeats
@@ -170,6 +228,12 @@ paths:
       responses:
         "200": {description: The text exposition format, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /metrics/node:
+    get:
+      summary: Only the metrics that this node alone knows, of its disk and its look-ups
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       summary: Whether a leader answers this node, so that it can serve. If not, 503.
@@ -189,7 +253,14 @@ components:
       description: The file `token` in the cluster's secrets folder. For GET, `read-only-token` will do
   parameters:
     job: {name: job, in: path, required: true, schema: {$ref: "#/components/schemas/JobId"}}
-    table: {name: table, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    table:
+      name: table
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9._-]{0,199}(@[0-9]+)?$"}
+    if_version: {name: if_version, in: query, schema: {$ref: "#/components/schemas/IfVersion"}}
+    If-Match: {name: If-Match, in: header, description: "ETags, or *; else 412", schema: {type: string}}
+    If-None-Match: {name: If-None-Match, in: header, description: "ETags, or *; else 412", schema: {type: string}}
   responses:
     Error:
       description: What went wrong, and what to do next
@@ -197,8 +268,9 @@ components:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}
     Keys:
-      description: Keys in order, each ended by LF, in chunks. A read that fails midway has no last chunk.
+      description: Keys in order, each ended by LF. Many come in chunks, and a read that fails has no last chunk.
       headers:
+        ETag: {description: Names this version of the table, schema: {type: string}}
         Prefixsort-Job:
           description: The job that made this version of the table
           schema: {$ref: "#/components/schemas/JobId"}
@@ -210,6 +282,25 @@ components:
     Mirror: {enum: [after-commit, before-commit, never], default: after-commit}
     Optimize: {enum: [bytes, cpu], default: bytes}
     Patience: {type: string, default: 10m}
+    Priority: {enum: [high, normal, low], default: normal}
+    RequestId: {type: string, maxLength: 200, description: One that was seen before gives that job again}
+    AllowEmpty: {type: boolean, default: false, description: No keys may replace a table that has some}
+    MaxShrink: {type: [number, string], description: Fail if the table would lose over this percentage of keys}
+    IfVersion: {type: [integer, string], description: Fail unless the table is at this version; 0 for no table}
+    Keep: {type: [integer, string], description: How many versions the table keeps from now on; 2 at first}
+    Timestamp: {type: string, pattern: "^[0-9]{0,14}$"}
+    Versions:
+      type: object
+      required: [current, keep, versions]
+      properties:
+        current: {type: integer}
+        keep: {type: integer}
+        versions:
+          type: array
+          items:
+            $ref: "#/components/schemas/Stored"
+            required: [version, current, mirrored, parts]
+            properties: {current: {type: boolean}, mirrored: {type: boolean}, parts: {type: integer}}
     Accepted: {type: object, required: [job], properties: {job: {$ref: "#/components/schemas/JobId"}}}
     JobRequest:
       type: object
@@ -227,6 +318,13 @@ components:
         patience: {$ref: "#/components/schemas/Patience"}
         unique: {type: boolean, default: false}
         skip_cdx_header: {type: boolean, default: false}
+        nodes: {type: string, description: "Who holds `local` input, as in n0,n1 or ^n3; all by default"}
+        allow_empty: {$ref: "#/components/schemas/AllowEmpty"}
+        max_shrink: {$ref: "#/components/schemas/MaxShrink"}
+        if_version: {$ref: "#/components/schemas/IfVersion"}
+        keep: {$ref: "#/components/schemas/Keep"}
+        priority: {$ref: "#/components/schemas/Priority"}
+        request_id: {$ref: "#/components/schemas/RequestId"}
     JobState:
       type: object
       required: [job, table, state, submitted_unix_ms, seconds, mirror_state]
@@ -234,6 +332,7 @@ components:
         job: {$ref: "#/components/schemas/JobId"}
         table: {type: string, description: Empty while input is being loaded}
         state: {enum: [loading, queued, running, committed, failed, cancelled]}
+        version: {type: integer, description: That the job has committed}
         error: {type: string}
         submitted_unix_ms: {type: integer}
         seconds: {type: number}
@@ -281,6 +380,8 @@ components:
               received: {type: integer}
               peak_memory_bytes: {type: integer}
               cpu_seconds: {type: number}
+              input_files: {type: integer}
+              input_bytes: {type: integer}
               bytes: {$ref: "#/components/schemas/Bytes"}
     Stored:
       type: object
@@ -288,6 +389,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         job: {$ref: "#/components/schemas/JobId"}
+        version: {type: integer, description: Of a table}
         keys: {type: integer}
         bytes: {type: integer, description: Each key with one LF}
         stored_bytes: {type: integer}

@@ -107,7 +107,7 @@ def test_the_read_only_token_allows_every_get_and_nothing_else(api, shared_clust
     reader = {"Authorization": f"Bearer {token}"}
     job = api.get("/v1/tables/http")["job"]
     for path, operations in SPECIFICATION["paths"].items():
-        target = path.format(table="http", job=job, part=0)
+        target = path.format(table="http", job=job, part=0) + "?url=example.org" * path.endswith("/cdx")
         for method in set(operations) - {"parameters"}:
             api.call(method.upper(), target, None, reader, 200 if method == "get" else 403)
     assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
@@ -180,9 +180,25 @@ def test_idle_connections_do_not_keep_callers_out(api, sent):
         assert patient.recv(12) == b"HTTP/1.1 200"
 
 
+def scrape(api, path="/metrics"):
+    families = text_string_to_metric_families(api.get(path).decode())
+    return {(s.name, *sorted(s.labels.values())): s.value for family in families for s in family.samples}
+
+
 def test_metrics(api):
-    families = text_string_to_metric_families(api.get("/metrics").decode())
-    values = {(s.name, *sorted(s.labels.values())): s.value for family in families for s in family.samples}
+    before = scrape(api, "/metrics/node")
+    api.get("/v1/tables/http/keys?prefix=a")
+    api.get("/v1/tables/absent/keys?prefix=a", status=404)
+    assert api.run_job("POST", "/v1/jobs", {"table": "http-unmade", "shared": "/absent"})["state"] == "failed"
+    values = scrape(api)
+    for name, growth in [("duration_seconds_count", 1), ("errors_total", 0)]:
+        assert values[f"prefixsort_lookup_{name}", "n2"] == before[f"prefixsort_lookup_{name}", "n2"] + growth
+    assert values["prefixsort_node_disk_free_bytes", "n2"] > 0
+    committed = api.get("/v1/tables/http")["committed_unix_ms"] / 1e3
+    assert values["prefixsort_table_last_commit_timestamp_seconds", "http"] == committed
+    assert values["prefixsort_table_last_job_duration_seconds", "http"] > 0
+    assert [values["prefixsort_table_last_job_failed", name] for name in ["http", "http-unmade"]] == [0, 1]
+    assert values["prefixsort_leader_up",] == 1 and values["prefixsort_etcd_alarm", "NOSPACE"] == 0
     assert [values["prefixsort_node_up", node["name"]] for node in api.get("/v1/cluster")["nodes"]] == [1] * 4
     assert values["prefixsort_table_keys", "http"] == len(KEYS)
     assert values["prefixsort_jobs", "committed"] >= 1
@@ -194,6 +210,7 @@ def test_https_and_a_stream_that_breaks_off(cluster):
     cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"tls": True}))
     cluster.up()
     api = Api(cluster)
+    assert api.tls
     for request in ["GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n", "hello\r\n\r\n"]:
         host, port = api.address.split(":")
         api.tls.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
@@ -201,7 +218,7 @@ def test_https_and_a_stream_that_breaks_off(cluster):
         with api.tls.wrap_socket(plain, server_hostname=host, suppress_ragged_eofs=False) as connection:
             connection.sendall(request.encode())
             assert connection.makefile("rb").read().endswith(b"}\n")
-    assert api.tls and send(api, "GET /v1/tables HTTP/1.1\r\n\r\n")[:4] != b"HTTP"
+    assert send(api, "GET /v1/tables HTTP/1.1\r\n\r\n")[:4] != b"HTTP"
     submit(cluster, "t", keys=[b"a" * 1000] * 50_000 + KEYS)
     assert api.get("/v1/tables/t/keys?prefix=org") == as_lines(key for key in KEYS if key.startswith(b"org"))
     response = api.open("GET", "/v1/tables/t/keys")
@@ -298,6 +315,17 @@ def test_a_password_or_a_cookie_may_carry_the_token_of_a_read(api):
             api.call("DELETE", "/v1/tables/http", headers=headers, status=401)
 
 
+def test_an_alarm_of_etcd_shows_in_the_metrics(cluster):
+    config = json.loads(cluster.file.read_text())
+    secrets = cluster.folder / config["secrets"]
+    tls = ssl.create_default_context(cafile=secrets / "ca.pem")
+    tls.load_cert_chain(secrets / "cert.pem", secrets / "key.pem")
+    etcd = http.client.HTTPSConnection(config["etcd"][0]["address"], context=tls)
+    etcd.request("POST", "/v3/maintenance/alarm", json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE"}))
+    assert etcd.getresponse().status == 200
+    assert scrape(Api(cluster))["prefixsort_etcd_alarm", "NOSPACE"] == 1
+
+
 def test_health(cluster):
     name = min({"n0", "n1"} - {cluster.leader()})
     api = Api(cluster, node=int(name[1:]))
@@ -305,6 +333,8 @@ def test_health(cluster):
     assert api.get("/healthz") == {"status": "ok"}
     cluster.kill(cluster.leader(), "etcd-m0", "etcd-m1")
     wait_until(lambda: api.open("GET", "/healthz").status == 503, "the loss of the leader to show")
+    values = scrape(Api(cluster, node=int(name[1:])))
+    assert values["prefixsort_leader_up",] == values["prefixsort_etcd_up",] == 0
     cluster.up()
     wait_until(lambda: api.open("HEAD", "/healthz").status == 200, "the new leader to show")
 
@@ -329,3 +359,62 @@ def test_look_ups_pass_stalled_downloads_and_long_waits(cluster):
         assert api.get("/v1/tables/t/keys?prefix=%3C") == b"<script>\n"
         assert api.get(f"/v1/jobs/{job}")["state"] == "loading"
     loading.communicate(b"a\n", timeout=60)
+
+
+def tag_of(api, table):
+    return api.open("HEAD", f"/v1/tables/{table}").headers["ETag"]
+
+
+def test_conditional_reads(api):
+    tag = tag_of(api, "http")
+    for path in ["", "/keys", "/keys?prefix=a", "/parts/0", "/cdx?url=example.org&gzip=true", "@1/keys"]:
+        for header, value, status in [
+            ("If-Match", f'"other", {tag}', 200),
+            ("If-Match", "*", 200),
+            ("If-Match", '"other"', 412),
+            ("If-Match", f"W/{tag}", 412),
+            ("If-None-Match", '"other"', 200),
+            ("If-None-Match", f"W/{tag}", 304),
+            ("If-None-Match", "*", 304),
+            ("If-None-Match", tag.strip('"'), 400),
+        ]:
+            response = api.open("GET", f"/v1/tables/http{path}", headers={header: value})
+            assert (response.status, response.headers["ETag"]) == (status, tag if status < 400 else None)
+    unchanged = "GET /v1/tables/http/keys HTTP/1.1\r\nTOKEN\r\nIf-None-Match: *\r\n\r\n"
+    assert re.fullmatch(rb"(HTTP/1.1 304 (.+\n)+?\r\n){2}", send(api, unchanged * 2))
+
+
+def test_conditional_changes(api):
+    path = "/v1/tables/http-guarded"
+
+    def put(body, headers):
+        return api.get(f"/v1/jobs/{api.call('PUT', path, body, headers, 202)['job']}?wait=60s")["state"]
+
+    api.call("PUT", path, b"x\n", {"If-Match": "*"}, 412)
+    assert put(b"a\n", {"If-None-Match": "*"}) == "committed"
+    first = tag_of(api, "http-guarded")
+    assert put(b"b\n", {"If-Match": first}) == "committed"
+    for headers in [{"If-None-Match": "*"}, {"If-Match": first}, {"If-Match": ""}]:
+        api.call("PUT", path, b"x\n", headers, 412)
+        api.call("DELETE", path, None, headers, 412)
+    api.call("DELETE", f"{path}?if_version=1", status=412)
+    api.call("POST", f"{path}/rollback", None, {"If-Match": first}, 400)
+    assert api.get(f"{path}/keys") == b"b\n"
+
+    assert [version["current"] for version in api.get(f"{path}/versions")["versions"]] == [False, True]
+    assert api.call("POST", f"{path}/rollback")["current"] == 1
+    api.call("DELETE", path, None, {"If-Match": first})
+    assert put(b"c\n", {}) == "committed"
+    api.call("DELETE", path, None, {"If-Match": first}, 412)
+
+
+def test_of_racing_conditional_writers_one_wins(api):
+    def create(number):
+        response = api.open("PUT", "/v1/tables/http-raced", b"%d\n" % number, {"If-None-Match": "*"})
+        assert response.status in (202, 412)
+        return response.status == 202 and api.get(f"/v1/jobs/{json.load(response)['job']}?wait=60s")["state"]
+
+    with ThreadPoolExecutor(8) as pool:
+        states = list(pool.map(create, range(8)))
+    assert states.count("committed") == 1
+    assert api.get("/v1/tables/http-raced/keys") == b"%d\n" % states.index("committed")

@@ -66,6 +66,8 @@ def test_the_page_shows_a_real_cluster(browser, cluster):
     assert report["job"] in text_of(browser, "bytes") and "20,000 keys" in text_of(browser, "bytes")
     assert count(browser, ".bar .sort") == 1 and count(browser, ".columns > div") == 4
     assert "urls table mirrored 20,000" in text_of(browser, "tables")
+    assert "as version 1." in text_of(browser, "bytes") and "Built on" not in text_of(browser, "bytes")
+    assert browser.find_element(By.CSS_SELECTOR, "#tables td:nth-child(7)").text == "1"
     assert markup in text_of(browser, "jobs") and count(browser, "img, b") == 0
     browser.find_element(By.LINK_TEXT, failed).click()
     wait_for_text(browser, "bytes", f"{failed}, failed")
@@ -87,6 +89,8 @@ def as_thousand_nodes(api, job):
     cluster["nodes"] = [cluster["nodes"][at % 4] | name for at, name in enumerate(names)]
     report["per_node"] = [report["per_node"][at % 4] | name for at, name in enumerate(names)]
     tables["tables"][0]["at_risk"] = 3
+    report |= {"base_version": 6, "changed": {"added": 2000, "removed": 1000}}
+    report |= {"input_bytes": 1 << 30, "total_bytes": 1 << 25}
     ended = api.get(f"/v1/jobs/{job}")
     running = {"job": "1" * 12, "state": "running", "phase": "exchanging", "done": 2, "total": 5}
     return answers | {"v1/jobs": {"jobs": [ended, ended | running | {"stragglers": ["n777"]}]}}
@@ -103,6 +107,8 @@ def test_trouble_stands_out_among_a_thousand_nodes(browser, shared_cluster):
     wait_for_text(browser, "headline", "998 of 1,000 nodes up")
     for words in ["Down: n399, n799", "Stragglers: n777", "one more lost machine"]:
         assert words in text_of(browser, "alerts")
+    for words in ["Built on version 6: 2,000 keys added and 1,000 removed", "96.8% less"]:
+        assert words in text_of(browser, "bytes")
     assert "exchanging 40%" in text_of(browser, "jobs")
     assert count(browser, "#node-map i") == count(browser, ".columns > div") == 1000
     assert [row.split()[0] for row in text_of(browser, "nodes").splitlines()[1:4]] == ["n399", "n799", "n777"]

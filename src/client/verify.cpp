@@ -103,7 +103,8 @@ class Verifier {
 
   // The spread copy is freed as soon as the mirror is whole, which may be during the check.
   bool is_still_needed(const pb::TableView::Placed& file) {
-    const OpenTable now(client_, table_.summary().name(), std::nullopt);
+    const OpenTable now(client_, fmt::format("{}@{}", verdict_.table.name(), verdict_.table.version()),
+                        std::nullopt);
     return std::ranges::any_of(now.spread_copy(), [&](const pb::TableView::Placed& other) {
       return other.SerializeAsString() == file.SerializeAsString();
     });

@@ -18,6 +18,13 @@ inline std::vector<std::string_view> split(std::string_view text, char separator
   return pieces;
 }
 
+// Takes what comes before the first space off the text, and the space too.
+inline std::string_view take_word(std::string_view& text) {
+  const std::string_view word = text.substr(0, text.find(' '));
+  text.remove_prefix(std::min(word.size() + 1, text.size()));
+  return word;
+}
+
 inline std::string_view trimmed(std::string_view text, std::string_view letters = " \t") {
   text.remove_prefix(std::min(text.find_first_not_of(letters), text.size()));
   return text.substr(0, text.find_last_not_of(letters) + 1);

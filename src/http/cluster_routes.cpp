@@ -1,3 +1,4 @@
+#include "catalog/etcd_client.h"
 #include "client/job_json.h"
 #include "client/jobs.h"
 #include "client/status.h"
@@ -8,8 +9,10 @@
 namespace prefixsort {
 namespace {
 
-// Within the time that Prometheus gives a scrape.
-constexpr int64_t kStatusPatienceMs = 8'000;
+// Together within the time that Prometheus gives a scrape.
+constexpr int64_t kStatusPatienceMs = 6'000;
+constexpr int64_t kEtcdPatienceMs = 1'500;
+
 constexpr int64_t kProbePatienceMs = 2'000;
 
 Json node_json(const ClusterClient& client, NodeId id, const pb::NodeStatus& node) {
@@ -44,12 +47,46 @@ Json cluster_json(ClusterClient& client) {
 
 void describe(const ApiCall& call) { call.answer(cluster_json(call.client)); }
 
-void metrics(const ApiCall& call) {
-  const Json cluster = cluster_json(call.client);
-  const std::string text =
-      format_metrics(cluster, list_jobs(call.client), tables_json(list_tables(call.client)));
-  call.connection.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8"}, text);
+std::optional<std::set<std::string>> fetch_etcd_alarms(const ClusterFile& cluster) {
+  try {
+    EtcdAccess access(cluster, nullptr);
+    const auto reply =
+        EtcdClient(access).call("maintenance/alarm", {{"action", "GET"}}, for_ms(kEtcdPatienceMs));
+    std::set<std::string> names;
+    for (const auto& alarm : reply.value("alarms", nlohmann::json::array()))
+      names.insert(alarm.value("alarm", ""));
+    return names;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
+
+std::optional<std::string> fetch_cluster_metrics(ClusterClient& client) {
+  try {
+    const Json cluster = cluster_json(client);
+    return format_cluster_metrics(cluster, list_jobs(client), tables_json(list_tables(client)));
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable) throw;
+    return std::nullopt;
+  }
+}
+
+void answer_metrics(const ApiCall& call, const std::string& others) {
+  Gateway& gateway = call.gateway;
+  call.connection.respond(
+      {.content_type = "text/plain; version=0.0.4; charset=utf-8"},
+      format_node_metrics(call.client.node_name(gateway.self()), gateway.lookups(), gateway.scratch()) +
+          others);
+}
+
+// It answers without a leader too, since that is when etcd's alarms matter.
+void metrics(const ApiCall& call) {
+  const auto alarms = fetch_etcd_alarms(call.client.cluster());
+  const std::optional<std::string> cluster = fetch_cluster_metrics(call.client);
+  answer_metrics(call, format_health_metrics(cluster.has_value(), alarms) + cluster.value_or(""));
+}
+
+void node_metrics(const ApiCall& call) { answer_metrics(call, ""); }
 
 }  // namespace
 
@@ -67,7 +104,8 @@ void serve_health(Gateway& gateway, HttpConnection& connection) {
 }
 
 std::vector<Route> cluster_routes() {
-  return {{"GET", "/v1/cluster", describe}, {"GET", "/metrics", metrics}};
+  return {
+      {"GET", "/v1/cluster", describe}, {"GET", "/metrics", metrics}, {"GET", "/metrics/node", node_metrics}};
 }
 
 }  // namespace prefixsort

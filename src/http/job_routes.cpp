@@ -6,7 +6,7 @@
 #include "client/jobs.h"
 #include "client/upload.h"
 #include "http/http_error.h"
-#include "http/routes.h"
+#include "http/preconditions.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -95,7 +95,8 @@ void submit_body(const ApiCall& call) {
   for (const auto& [name, value] : text_options(request))
     *value = call.target.text(std::string(name)).value_or(*value);
   for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(std::string(name));
-  const pb::JobSpec spec = request.to_spec();
+  pb::JobSpec spec = request.to_spec();
+  if (const auto version = expected_version(call)) spec.set_if_version(*version);
 
   const Gateway::Slot turn = call.gateway.take_turn();
   const File spool = File::temporary(call.gateway.scratch());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/clock.h"
 #include "client/job_json.h"
 
 namespace prefixsort {
@@ -27,6 +28,7 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
 });
 
 constexpr auto kTableMetrics = std::to_array<Metric>({
+    {"table_version", "version", "The number of the current version."},
     {"table_keys", "keys", "Keys in the table."},
     {"table_bytes", "bytes", "The table's keys, each with an LF."},
     {"table_stored_bytes", "stored_bytes", "What the table takes on disk."},
@@ -52,14 +54,18 @@ std::string label(std::string_view name, const std::string& value) {
 class Exposition {
  public:
   void start(std::string_view name, std::string_view help) {
-    name_ = fmt::format("prefixsort_{}", name);
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
+    start(name, help, name.ends_with("_total") ? "counter" : "gauge");
   }
 
-  void add(const std::string& labels, const Json& value) {
+  void start(std::string_view name, std::string_view help, std::string_view type) {
+    name_ = fmt::format("prefixsort_{}", name);
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  void add(const std::string& labels, const Json& value, std::string_view suffix = {}) {
     const Json number = value.is_boolean() ? Json(value.get<bool>() ? 1 : 0) : value;
-    text_ += fmt::format("{}{{{}}} {}\n", name_, labels, number.dump());
+    text_ +=
+        fmt::format("{}{}{} {}\n", name_, suffix, labels.empty() ? "" : "{" + labels + "}", number.dump());
   }
 
   void add_all(std::span<const Metric> metrics, std::string_view label_name, const Json& objects) {
@@ -76,9 +82,74 @@ class Exposition {
   std::string text_;
 };
 
+double seconds(int64_t ms) { return static_cast<double>(ms) / 1e3; }
+
+void add_table_times(Exposition& out, const pb::JobList& jobs, const Json& tables) {
+  out.start("table_last_commit_timestamp_seconds", "When the current version was committed.");
+  for (const Json& table : tables)
+    out.add(label("table", table["name"]), seconds(table["committed_unix_ms"]));
+
+  std::map<std::string, const pb::JobRecord*> last_ended;
+  std::map<std::string, int64_t> open_since_ms;
+  for (const pb::JobView& job : jobs.jobs()) {
+    const pb::JobRecord& record = job.record();
+    const std::string& table = record.has_spec() ? record.spec().table() : record.loading_for();
+    if (table.empty()) continue;
+    if (record.state() <= pb::JOB_RUNNING) {
+      open_since_ms.emplace(table, record.submitted_unix_ms());
+    } else {
+      last_ended[table] = &record;
+    }
+  }
+  out.start("table_last_job_duration_seconds", "From submission to verdict, of the last job that has ended.");
+  for (const auto& [table, job] : last_ended)
+    out.add(label("table", table), seconds(job->ended_unix_ms() - job->submitted_unix_ms()));
+  out.start("table_last_job_failed", "Whether that job failed.");
+  for (const auto& [table, job] : last_ended) out.add(label("table", table), job->state() == pb::JOB_FAILED);
+  out.start("table_open_job_age_seconds", "Since the oldest job that has not ended was submitted.");
+  for (const auto& [table, since_ms] : open_since_ms)
+    out.add(label("table", table), seconds(unix_ms() - since_ms));
+}
+
 }  // namespace
 
-std::string format_metrics(const Json& cluster, const pb::JobList& jobs, const Json& tables) {
+std::string format_node_metrics(const std::string& node, const LookupStatistics& lookups, const Path& disk) {
+  Exposition out;
+  const std::string labels = label("node", node);
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(disk, error);
+  out.start("node_disk_free_bytes", "Room left on the disk of the node's folder; 0 if that is gone.");
+  out.add(labels, error ? 0 : space.available);
+  out.start("lookup_errors_total", "Look-ups at this node that failed through no fault of their client.");
+  out.add(labels, lookups.errors.load());
+  out.start("lookup_duration_seconds", "The time that look-ups at this node took to find their keys.",
+            "histogram");
+  const auto& limits_us = LookupStatistics::kBucketsUs;
+  uint64_t count = 0;
+  for (size_t at = 0; at < lookups.counts.size(); ++at) {
+    const std::string limit =
+        at < limits_us.size() ? fmt::to_string(static_cast<double>(limits_us[at]) / 1e6) : "+Inf";
+    out.add(labels + "," + label("le", limit), count += lookups.counts[at], "_bucket");
+  }
+  out.add(labels, static_cast<double>(lookups.total_us) / 1e6, "_sum");
+  out.add(labels, count, "_count");
+  return out.take();
+}
+
+std::string format_health_metrics(bool leader_answers, const std::optional<std::set<std::string>>& alarms) {
+  Exposition out;
+  out.start("leader_up",
+            "Whether a leader answers. If not, the metrics of jobs, tables and other nodes are left out.");
+  out.add("", leader_answers);
+  out.start("etcd_up", "Whether a quorum of etcd answers.");
+  out.add("", alarms.has_value());
+  if (!alarms) return out.take();
+  out.start("etcd_alarm", "Whether etcd has raised the alarm. It then refuses writes.");
+  for (const char* name : {"NOSPACE", "CORRUPT"}) out.add(label("alarm", name), alarms->contains(name));
+  return out.take();
+}
+
+std::string format_cluster_metrics(const Json& cluster, const pb::JobList& jobs, const Json& tables) {
   Exposition out;
   out.start("leader_epoch", "Grows with each change of leader.");
   out.add(label("node", cluster["leader"]), cluster["epoch"]);
@@ -95,6 +166,7 @@ std::string format_metrics(const Json& cluster, const pb::JobList& jobs, const J
             std::ranges::count_if(jobs.jobs(), is_in_state));
   }
   out.add_all(kTableMetrics, "table", tables["tables"]);
+  add_table_times(out, jobs, tables["tables"]);
   out.add_all(kDatasetMetrics, "dataset", tables["datasets"]);
   return out.take();
 }

@@ -1,5 +1,6 @@
 #include "http/read_response.h"
 
+#include "http/preconditions.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -20,6 +21,10 @@ class PieceWriter : public ReadResponse {
   void start(const pb::TableSummary& version, ResponseHead head) final {
     head_ = std::move(head);
     head_.fields["Prefixsort-Job"] = job_name(version.job());
+    head_.fields["ETag"] = entity_tag(version);
+    if (!is_not_modified(connection_.request(), version)) return;
+    head_.status = 304;
+    throw NoBodyWanted();
   }
 
   void write(std::string_view bytes) final {

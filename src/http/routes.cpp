@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "http/http_error.h"
+#include "http/preconditions.h"
 #include "http/status_page.h"
 
 namespace prefixsort {
@@ -38,13 +39,16 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target) {
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  for (const auto routes : {job_routes, table_routes, version_routes, cluster_routes}) {
+  for (const auto routes : {job_routes, table_routes, version_routes, cdx_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;
       allowed.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
       if (route.method != method) continue;
       target.allow_only(route.parameters);
+      if (method != "GET" && is_conditional(connection.request()) &&
+          std::ranges::count(route.parameters, "if_version") == 0)
+        fail(Fault::kUsage, "this request takes neither If-Match nor If-None-Match; see docs/http.md");
       const std::shared_ptr<ClusterClient> client = gateway.client();
       return route.serve({gateway, *client, connection, target, std::move(*names)});
     }

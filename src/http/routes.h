@@ -31,6 +31,7 @@ struct Route {
 std::vector<Route> job_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
+std::vector<Route> cdx_routes();
 std::vector<Route> cluster_routes();
 
 // Needs no token, so it says no more than whether a leader answers this node.

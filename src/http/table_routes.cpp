@@ -1,5 +1,6 @@
 #include "client/table_read.h"
 #include "client/tables.h"
+#include "http/preconditions.h"
 #include "http/read_response.h"
 
 namespace prefixsort {
@@ -16,7 +17,7 @@ void list_parts(const ApiCall& call) {
 }
 
 void remove(const ApiCall& call) {
-  remove_table(call.client, call.names[0], false);
+  remove_table(call.client, call.names[0], false, expected_version(call));
   call.answer({{"removed", call.names[0]}});
 }
 
@@ -43,7 +44,7 @@ void stream_keys(const ApiCall& call) {
 std::vector<Route> table_routes() {
   return {{"GET", "/v1/tables", list},
           {"GET", "/v1/tables/*", list_parts},
-          {"DELETE", "/v1/tables/*", remove},
+          {"DELETE", "/v1/tables/*", remove, {"if_version"}},
           {"GET", "/v1/tables/*/parts/*", stream_part},
           {"GET", "/v1/tables/*/keys", stream_keys, {"prefix", "from", "to", "limit"}}};
 }

@@ -22,6 +22,7 @@ export function showJobs(jobs) {
   const columns = [
     ["Job", "", (job) => element("a", { href: `#${job.job}` }, job.job)],
     ["Table", "name", (job) => job.table || "–"],
+    ["Version", "number", (job) => String(job.version ?? "–")],
     ["State", "", (job) => styled(STATE_STYLES[job.state] ?? "", job.state)],
     ["Submitted", "", (job) => new Date(job.submitted_unix_ms).toLocaleString()],
     ["Time", "number", (job) => duration(job.seconds)],
@@ -68,10 +69,20 @@ function perNode(nodes) {
   ];
 }
 
+// Only the input's size is known of what a first night would have sent, so the saving is stated against that.
+function changes({ base_version: base, changed, input_bytes: inputBytes, total_bytes: sentBytes }) {
+  if (!base || !changed) return [];
+  const lines = [`Built on version ${base}: ${plural(changed.added, "key")} added and ${count(changed.removed)} removed.`];
+  if (sentBytes >= inputBytes) return lines;
+  const percent = Math.floor((1000 * (inputBytes - sentBytes)) / inputBytes) / 10;
+  return [...lines, `That took ${size(sentBytes)} on the wire, ${percent}% less than the input's ${size(inputBytes)}.`];
+}
+
 function remarks(report) {
   const lines = [];
   if (report.state === "committed") {
-    lines.push(`${plural(report.keys, "key")} in ${plural(report.parts, "part")}.`,
+    lines.push(`${plural(report.keys, "key")} in ${plural(report.parts, "part")}, as version ${report.version ?? 1}.`,
+      ...changes(report),
       `Their distinguishing prefixes add up to D = ${size(report.distinguishing_prefix_sum)}.`,
       `Sorting sent ${size(report.bytes.sort)}, and its bound is ${size(report.sort_bound)}.`);
   }

@@ -40,6 +40,7 @@ function showTables(stored) {
     ["Keys", "number", (each) => count(each.keys)],
     ["Bytes", "number", (each) => size(each.bytes)],
     ["On disk", "number", (each) => size(each.stored_bytes)],
+    ["Version", "number", (each) => String(each.version ?? "–")],
     ["Parts", "number", (each) => (each.kind === "table" ? count(each.parts) : "–")],
     ["Committed", "", (each) => new Date(each.committed_unix_ms).toLocaleString()],
   ];

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/json.h"
+
+namespace prefixsort {
+
+// A capture in an index: `SURT TIMESTAMP` and then either CDX columns or, in CDXJ, a JSON object.
+// The text must outlive it.
+class CdxLine {
+ public:
+  explicit CdxLine(std::string_view text);
+
+  std::string_view text() const { return text_; }
+  std::string_view urlkey() const { return urlkey_; }
+  std::string_view timestamp() const { return timestamp_; }
+
+  // All fields, by pywb's names. What follows the timestamp in any other kind of line is the field "rest".
+  const Json& fields() const;
+  // Also by wayback's names.
+  std::optional<std::string> field(std::string_view name) const;
+
+ private:
+  std::string_view text_;
+  std::string_view urlkey_;
+  std::string_view timestamp_;
+  std::string_view rest_;
+  mutable Json fields_;  // null until they are needed
+};
+
+// pywb's name for a field, such as "status" for wayback's "statuscode".
+std::string_view pywb_name(std::string_view name);
+
+}  // namespace prefixsort

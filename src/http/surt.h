@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace prefixsort {
+
+// A URL's key in a CDX index, by the Internet Archive's rules, which pywb and OpenWayback share:
+// "HTTP://www.Example.org:80/A/../B/?z=1&a=2#top" gives "org,example)/b?a=2&z=1".
+std::string to_surt(std::string_view url);
+
+}  // namespace prefixsort
