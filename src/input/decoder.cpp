@@ -58,7 +58,8 @@ void PackedInput::refill(size_t least_bytes) {
   end_ -= begin_;
   std::memmove(buffer_.data(), buffer_.data() + std::exchange(begin_, 0), end_);
   for (size_t got = 1; got > 0 && end_ < least_bytes; end_ += got)
-    got = file_.read(buffer_.data() + end_, buffer_.size() - end_);
+    got = file_.read(buffer_.data() + end_, kBytes - end_);
+  if (end_ < least_bytes) std::memset(buffer_.data() + end_, 0, kPaddingBytes);
 }
 
 }  // namespace prefixsort

@@ -33,12 +33,14 @@ std::unique_ptr<Source> join_members(std::unique_ptr<Decoder> decoder, std::stri
 // A decoder's window on its file.
 class PackedInput {
  public:
-  static constexpr size_t kBytes = size_t{128} << 10;
+  static constexpr size_t kBytes = size_t{64} << 10;
+  static constexpr size_t kPaddingBytes = 1024;
 
   explicit PackedInput(FileSource& file) : file_(file) {}
 
   std::string name() const { return file_.name(); }
-  // The next bytes: at least `least_bytes`, up to kBytes, unless the file ends first.
+  // The next bytes: at least `least_bytes`, up to kBytes, unless the file ends first. Then kPaddingBytes
+  // of zeros follow them.
   std::string_view peek(size_t least_bytes = 1) {
     if (end_ - begin_ < least_bytes) refill(least_bytes);
     return {buffer_.data() + begin_, end_ - begin_};
@@ -51,7 +53,7 @@ class PackedInput {
   FileSource& file_;
   size_t begin_ = 0;
   size_t end_ = 0;
-  std::array<char, kBytes> buffer_;
+  std::array<char, kBytes + kPaddingBytes> buffer_;
 };
 
 }  // namespace prefixsort
