@@ -59,12 +59,6 @@ constexpr auto kHeaderEntries = [] {
   return entries;
 }();
 
-constexpr auto kAllBytes = [] {
-  std::array<char, 300> bytes{};
-  for (size_t i = 0; i < 256; ++i) bytes[i] = static_cast<char>(i);
-  return bytes;
-}();
-
 class BitReader {
  public:
   BitReader(const char* bytes, unsigned skipped_bits) : next_(bytes) {
@@ -150,20 +144,42 @@ struct Output {
   const char* const history = output.history;
   const char* const out_limit = output.limit;
   Stop stop = Stop::kLimit;
+  const auto put_literal = [&](uint32_t entry) __attribute__((always_inline)) {
+    in.skip(entry);
+    *out++ = static_cast<char>(entry >> 16);
+    return codes.lengths.find(in.bits());
+  };
   in.refill();
   uint32_t entry = codes.lengths.find(in.bits());
   while (in.next_byte() < in_limit && out < out_limit) {
+    if ((entry & kLiteral) != 0) {
+      entry = put_literal(entry);
+      if ((entry & kLiteral) != 0) {
+        entry = put_literal(entry);
+        if ((entry & kLiteral) != 0) {
+          entry = put_literal(entry);
+          in.refill();
+          continue;
+        }
+      }
+      in.refill();
+    }
     if ((entry & kRare) != 0) [[unlikely]] {
       if ((entry & kMissing) != 0) entry = codes.lengths.find_long(in.bits());
+      if ((entry & kLiteral) != 0) {
+        entry = put_literal(entry);
+        in.refill();
+        continue;
+      }
       if ((entry & kRare) != 0) {
         in.skip(entry);
         stop = (entry & kEndOfBlock) != 0 ? Stop::kEndOfBlock : Stop::kBadCode;
         break;
       }
     }
-    const uint32_t match_mask = computed((entry >> 15 & 1) - 1);
-    const size_t value = in.take_number(entry);
-    entry = codes.distances.find(in.bits()) & match_mask;
+    // A match takes 48 bits at most, which leaves enough to look up the next entry.
+    const size_t length = in.take_number(entry);
+    entry = codes.distances.find(in.bits());
     if ((entry & kRare) != 0) [[unlikely]] {
       if ((entry & kMissing) != 0) entry = codes.distances.find_long(in.bits());
       if ((entry & kRare) != 0) {
@@ -178,10 +194,8 @@ struct Output {
       stop = Stop::kBadDistance;
       break;
     }
-    const size_t length = value & match_mask;
-    copy_step(out, __builtin_unpredictable(match_mask != 0) ? computed<const char*>(out - distance) : computed(&kAllBytes[value]));
-    if (length > std::min(distance, kCopyBytes)) [[unlikely]] copy_match(out, distance, length);
-    out += length + (match_mask + 1);
+    copy_match(out, distance, length);
+    out += length;
   }
   reader = in;
   output.next = out;
