@@ -4,6 +4,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/cpu.h"
+
 namespace prefixsort {
 namespace {
 
@@ -16,17 +18,14 @@ bool starts_as_header(std::string_view line) {
 }
 
 // Whether a line that may be a header starts after this byte. No branches, so that loops use vectors.
-bool precedes_candidate(const char* at) {
+[[gnu::always_inline]] inline bool precedes_candidate(const char* at) {
   return static_cast<bool>(static_cast<int>(at[0] == '\n') &
                            (static_cast<int>((at[1] | 1) == '!') |
                             static_cast<int>(at[1] == kByteOrderMark[0])));  // ' ' | 1 is '!'
 }
 
 // The start of the first such line after `from`, or else the end.
-#ifdef __x86_64__
-[[gnu::target_clones("arch=x86-64-v3", "default")]]
-#endif
-size_t next_candidate(const char* text, size_t size, size_t from) {
+[[gnu::always_inline]] inline size_t next_candidate(const char* text, size_t size, size_t from) {
   constexpr size_t kStretchBytes = 256;
   for (; from + kStretchBytes < size; from += kStretchBytes) {
     uint8_t found = 0;
@@ -61,7 +60,7 @@ size_t CdxHeaders::remove(std::span<char> lines, const std::function<void(std::s
       take(line);
       continue;
     }
-    if (!in_preamble_) next = next_candidate(text.data(), text.size(), next - 1);
+    if (!in_preamble_) next = run_fastest<next_candidate>(text.data(), text.size(), next - 1);
     if (kept_bytes < at) std::memmove(lines.data() + kept_bytes, lines.data() + at, next - at);
     kept_bytes += next - at;
   }

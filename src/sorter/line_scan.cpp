@@ -6,16 +6,15 @@
 #include <bit>
 #include <cstring>
 
+#include "base/cpu.h"
+
 namespace prefixsort {
 namespace {
 
 using Bytes __attribute__((ext_vector_type(kScanStepBytes))) = char;
 using Bits __attribute__((ext_vector_type(kScanStepBytes))) = bool;
 
-#ifdef __x86_64__
-[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
-#endif
-size_t scan(const char* text, size_t size, uint16_t* ends) {
+[[gnu::always_inline]] inline size_t scan(const char* text, size_t size, uint16_t* ends) {
   size_t count = 0;
   for (size_t at = 0; at < size; at += kScanStepBytes) {
     Bytes bytes;
@@ -35,7 +34,7 @@ size_t scan(const char* text, size_t size, uint16_t* ends) {
 }  // namespace
 
 size_t find_line_ends(std::string_view text, uint16_t* ends) {
-  size_t count = scan(text.data(), text.size(), ends);
+  size_t count = run_fastest<scan>(text.data(), text.size(), ends);
   while (count > 0 && ends[count - 1] >= text.size()) --count;
   return count;
 }
