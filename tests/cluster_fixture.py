@@ -17,6 +17,7 @@ def run(*words, stdin=b"", check=True, timeout=120, env=None, cwd=None):
     """Runs prefixsort and returns the finished process, whose output is bytes."""
     command = [str(word) for word in (BINARY, *words)]
     environment = {name: value for name, value in os.environ.items() if name != "PREFIXSORT_CLUSTER"}
+    environment["RES_OPTIONS"] = "attempts:0"  # made-up host names go to no name server
     done = subprocess.run(
         command,
         input=stdin,
@@ -143,3 +144,78 @@ class Cluster:
         """Kills the processes, then starts them and any others that are down."""
         self.kill(*names)
         self.up()
+
+
+class Hosts:
+    """A cluster as on real hosts: one loopback address a machine, and nodes that run etcd themselves."""
+
+    def __init__(self, folder, machines, env=None):
+        self.folder = Path(folder)
+        self.file = self.folder / "config" / "cluster.json"
+        self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
+        self.processes = {}
+        # Addresses that are unique to this run, so that the default ports are free.
+        self.network = f"127.{1 + hash(self.folder) % 250}.{hash(self.folder) // 250 % 250}"
+        hosts = ",".join(map(self.host, range(machines)))
+        options = ["--data-dir", self.folder / "data", "--memory", "64M", "--threads", 1]
+        run("cluster", "init", "--dir", self.file.parent, "--hosts", hosts, *options)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.processes)
+
+    def host(self, machine):
+        return f"{self.network}.{machine + 1}"
+
+    def run(self, *words, **options):
+        return run(*words, env=self.env, **options)
+
+    def status(self):
+        return json.loads(self.run("cluster", "status", "--json").stdout)
+
+    def folders(self, machine):
+        data = self.folder / "data"
+        return [folder for folder in (data / f"n{machine}", data / f"etcd-m{machine}") if folder.exists()]
+
+    def log(self, machine):
+        return (self.folder / f"n{machine}.log").read_text()
+
+    def start(self, *machines, file=None):
+        for machine in machines:
+            words = [str(BINARY), "node", "--cluster", str(file or self.file), "--name", f"n{machine}"]
+            with (self.folder / f"n{machine}.log").open("a") as log:
+                self.processes[machine] = subprocess.Popen(
+                    words, env=os.environ | self.env, stderr=log, start_new_session=True
+                )
+
+    def kill(self, *machines):
+        """All stop before any can see another go, as in a power cut."""
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for machine in machines:
+                os.killpg(self.processes[machine].pid, number)
+        for machine in machines:
+            self.processes.pop(machine).wait()
+
+    def destroy(self, machine):
+        self.kill(*{machine} & set(self.processes))
+        for folder in self.folders(machine):
+            shutil.rmtree(folder)
+
+    def await_healthy(self):
+        """Until all that run are up, and their copies of the catalogue have caught up."""
+
+        def is_healthy():
+            status = self.status()
+            running = [
+                process
+                for process in status["nodes"] + status["etcd"]
+                if int(process["machine"][1:]) in self.processes
+            ]
+            return status["leader"] and all(
+                process["state"] == "up" and (not process.get("keeper") or process.get("caught_up", True))
+                for process in running
+            )
+
+        wait_until(is_healthy, "the cluster to be healthy", timeout=60)

@@ -47,7 +47,18 @@ def test_up_says_how_to_get_etcd(tmp_path):
 
 @pytest.mark.parametrize(
     ("hosts", "message"),
-    [("a,b", "three machines"), ("a,b,a", "three machines"), ("a,b,c:80", "'c:80'"), ("a,b,$(c)", "'$(c)'")],
+    [
+        ("a,b", "three machines"),
+        ("a,b,a", "three machines"),
+        ("a.example.org,A.example.org.,b.example.org", "three machines"),
+        ("2001:db8::1,[2001:0DB8:0::1],b", "three machines"),
+        ("10.0.0.1,::ffff:10.0.0.1,b", "three machines"),
+        ("localhost,127.0.0.1,127.0.0.2", "three machines"),
+        ("a,a.example.org,b", "may be one host"),
+        ("10.0.0.8,10.0.0.010,b", "leading zeros"),
+        ("a,b,c:80", "'c:80'"),
+        ("a,b,$(c)", "'$(c)'"),
+    ],
 )
 def test_init_refuses_wrong_hosts(tmp_path, hosts, message):
     assert message in refusal(2, "cluster", "init", "--dir", tmp_path / "c", "--hosts", hosts)
@@ -66,7 +77,7 @@ def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
         ("n3", "m2", "[2001:db8::1]:9000"),
         ("n4", "m3", "c.example:9000"),
     ]
-    assert written["keepers"] == ["n0", "n1", "n3"]
+    assert written["keepers"] == ["n0", "n1", "n3", "n4"]
     assert written["tls"]
 
 

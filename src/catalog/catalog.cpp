@@ -1,5 +1,7 @@
 #include "catalog/catalog.h"
 
+#include <fmt/ranges.h>
+
 #include "base/clock.h"
 #include "base/log.h"
 #include "catalog/keeper.h"
@@ -14,45 +16,52 @@ struct Shared {
   explicit Shared(Catalog::Options given) : options(std::move(given)) {}
 
   // Most nodes never call etcd, so they never load the certificates.
-  EtcdAccess& etcd() {
+  std::shared_ptr<EtcdAccess> etcd() {
+    const auto cluster = options.cluster();
     const std::scoped_lock lock(mutex);
-    if (!access) {
-      access = std::make_unique<EtcdAccess>(options.cluster, options.meter);
+    if (!access || !access->matches(*cluster)) {
+      access = std::make_shared<EtcdAccess>(*cluster, options.meter);
       access->preferred = options.self % access->addresses.size();
     }
-    return *access;
+    return access;
   }
 
   const Catalog::Options options;
   std::mutex mutex;
-  std::unique_ptr<EtcdAccess> access;
+  std::shared_ptr<EtcdAccess> access;
   std::atomic<int> terms = 0;  // held or being won by this node
 };
 
 class LeaderTerm final : public Catalog::Term {
  public:
-  LeaderTerm(std::shared_ptr<Shared> shared, std::unique_ptr<Lease> lease)
+  LeaderTerm(std::shared_ptr<Shared> shared, std::shared_ptr<EtcdAccess> access, std::unique_ptr<Lease> lease)
       : shared_(std::move(shared)),
+        access_(std::move(access)),
         lease_(std::move(lease)),
         keepers_(shared_->options, *lease_),
-        store_(shared_->etcd(), *lease_) {
+        store_(*access_, *lease_) {
     ++shared_->terms;
   }
   ~LeaderTerm() override {
     lease_->end({});
+    if (feed_) feed_->wake();
     --shared_->terms;
   }
 
   void begin() {
-    Recovered recovered = recover(keepers_, store_);
+    Recovered recovered = recover(keepers_, store_, shared_->options.cluster()->keepers);
     records_ = std::move(recovered.records);
+    const auto recorded = records_.extract(kConfigKey);
+    config_ = recovered.config;
     head_ = recovered.head;
     epoch_ = head_.epoch;
-    // What was found may never have reached a majority. It must, under this epoch, before it is served.
-    feed_ = std::make_unique<KeeperFeed>(keepers_, shared_->etcd(), *lease_, recovered.previous, head_);
-    feed_->await_majority();
-    EtcdClient etcd(shared_->etcd());
+    // What was found may never have reached a quorum. It must, under this epoch, before it is served.
+    feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered.previous, head_, config_);
+    feed_->await_quorum();
+    if (!recorded || recorded.mapped() != config_.SerializeAsString()) write_config(config_);
+    EtcdClient etcd(*access_);
     lease_->announce(etcd, epoch_);
+    config_thread_ = std::jthread([this] { maintain_config(); });
   }
 
   uint64_t epoch() const override { return epoch_; }
@@ -62,18 +71,57 @@ class LeaderTerm final : public Catalog::Term {
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {
     const std::scoped_lock lock(write_mutex_);
+    return write_locked(changes, charge);
+  }
+
+ private:
+  uint64_t write_locked(const Catalog::Records& changes, Charge charge) {
     const uint64_t bytes_before = store_.wire_bytes();
     const Stamp next{epoch_, head_.sequence + 1};
     or_end_term([&] {
       store_.write(head_, next, changes, charge);
       feed_->add(next, changes, charge);
-      feed_->await_majority();
+      feed_->await_quorum();
     });
     head_ = next;
     return store_.wire_bytes() - bytes_before;
   }
 
- private:
+  // A config applies from its own write on.
+  void write_config(keeper::Config config) {
+    const std::scoped_lock lock(write_mutex_);
+    config_ = std::move(config);
+    feed_->set_config(config_);
+    write_locked({{kConfigKey, config_.SerializeAsString()}}, {});
+  }
+
+  // Follows the cluster file's list of keepers, and records which are out.
+  void maintain_config() {
+    try {
+      while (holds()) {
+        const auto cluster = shared_->options.cluster();
+        if (!access_->matches(*cluster)) fail(Fault::kStale, "etcd's members have changed");
+        if (cluster->revision >= config_.file_revision())
+          feed_->set_learners({cluster->keepers.begin(), cluster->keepers.end()});
+        const KeeperHealth health = feed_->await_health();
+        while (auto next = next_config(config_, cluster->keepers, cluster->revision, health)) {
+          write_config(std::move(*next));
+          if (config_.rules_size() == 1) log_rule(config_.rules(0));
+        }
+      }
+    } catch (const std::exception& error) {
+      lease_->end(error.what());
+    }
+  }
+
+  void log_rule(const keeper::Rule& rule) const {
+    std::vector<std::string> names;
+    for (const NodeId keeper : rule.required().empty() ? rule.keepers() : rule.required())
+      names.push_back(keepers_.name(keeper));
+    log("keepers_changed", "a write now needs {} of {}", rule.required().empty() ? "most" : "all",
+        fmt::join(names, ", "));
+  }
+
   void or_end_term(const std::function<void()>& action) {
     if (!holds()) fail(Fault::kStale, "this node no longer leads");
     try {
@@ -85,6 +133,7 @@ class LeaderTerm final : public Catalog::Term {
   }
 
   std::shared_ptr<Shared> shared_;
+  std::shared_ptr<EtcdAccess> access_;
   std::unique_ptr<Lease> lease_;
   KeeperGroup keepers_;
   uint64_t epoch_ = 0;
@@ -92,7 +141,9 @@ class LeaderTerm final : public Catalog::Term {
   std::mutex write_mutex_;
   EtcdStore store_;
   Stamp head_;
+  keeper::Config config_;
   std::unique_ptr<KeeperFeed> feed_;
+  std::jthread config_thread_;
 };
 
 }  // namespace
@@ -126,7 +177,8 @@ Catalog::Catalog(Options options) : state_(std::make_unique<State>(std::move(opt
 Catalog::~Catalog() = default;
 
 std::optional<Catalog::Leader> Catalog::leader() {
-  EtcdClient etcd(state_->shared->etcd());
+  const auto access = state_->shared->etcd();
+  EtcdClient etcd(*access);
   const std::optional<LeaderKey> key = read_leader_key(etcd);
   if (!key || key->epoch == 0 || state_->is_left_over(*key)) return std::nullopt;
   state_->note_obstacle({});
@@ -137,15 +189,16 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
   State& state = *state_;
   const std::scoped_lock lock(state.campaign_mutex);
   if (steady_ms() < state.rest_until_ms) return nullptr;
-  EtcdClient etcd(state.shared->etcd());
+  const auto access = state.shared->etcd();
+  EtcdClient etcd(*access);
   std::optional<int64_t> won_ms;
   try {
     const std::optional<LeaderKey> key = read_leader_key(etcd);
     if (key && !state.is_left_over(*key)) return nullptr;
-    auto lease = Lease::acquire(state.shared->etcd(), etcd, state.shared->options.self, key);
+    auto lease = Lease::acquire(*access, etcd, state.shared->options.self, key);
     if (!lease) return nullptr;
     won_ms = steady_ms();
-    auto term = std::make_unique<LeaderTerm>(state.shared, std::move(lease));
+    auto term = std::make_unique<LeaderTerm>(state.shared, access, std::move(lease));
     term->begin();
     state.note_obstacle({});
     return term;

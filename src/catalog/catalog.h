@@ -18,7 +18,7 @@ namespace prefixsort {
 class Catalog {
  public:
   struct Options {
-    ClusterFile cluster;
+    std::function<std::shared_ptr<const ClusterFile>()> cluster;  // as it is now
     NodeId self = kNoNode;
     Path folder;             // for this node's records
     Meter* meter = nullptr;  // takes the bytes to and from etcd

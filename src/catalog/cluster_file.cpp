@@ -146,6 +146,7 @@ void parse(const Field& file, ClusterFile& cluster) {
   if (const uint64_t version = file["version"].whole_number(); version != kVersion)
     fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
          version, kVersion);
+  if (file.has("revision")) cluster.revision = file["revision"].whole_number();
   const Path folder = cluster.path.parent_path();
   for (const Field& node : file["nodes"].items())
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
@@ -183,6 +184,7 @@ ClusterFile ClusterFile::load(const Path& path) {
   try {
     parse(Field(Json::parse(text)), cluster);
     cluster.check();
+    cluster.even_out_keepers();
   } catch (const std::exception& error) {
     fail(Fault::kFailed, "the cluster file {} is not valid: {}", cluster.path.string(), error.what());
   }
@@ -207,10 +209,21 @@ void ClusterFile::check() const {
     fail(Fault::kUsage, "a node needs 1 to {} threads", kMostThreads);
 }
 
-void ClusterFile::save() const {
+// Two majorities of an even number share two keepers, so one of them may go back in time.
+void ClusterFile::even_out_keepers() {
+  for (NodeId node = 0; node < nodes.size() && keepers.size() % 2 == 1; ++node) {
+    const auto is_beside = [&](NodeId keeper) { return nodes[keeper].machine == nodes[node].machine; };
+    if (!nodes[node].drained && std::ranges::none_of(keepers, is_beside)) keepers.push_back(node);
+  }
+}
+
+void ClusterFile::save() {
+  even_out_keepers();
   check();
+  ++revision;
   const Path folder = path.parent_path();
   Json json = {{"version", kVersion},
+               {"revision", revision},
                {"local", local},
                {"tls", tls || leaves_loopback(*this)},
                {"secrets", shorten(folder, secrets)},

@@ -38,6 +38,7 @@ struct EtcdConfig {
 // The cluster file, the same on every host. Nodes are only ever appended, because ids are positions.
 struct ClusterFile {
   Path path;
+  uint64_t revision = 0;  // rises with each change that a command makes
   std::vector<NodeConfig> nodes;
   std::vector<EtcdConfig> etcd;
   std::vector<NodeId> keepers;  // the nodes that record the catalogue on their data disks
@@ -54,7 +55,9 @@ struct ClusterFile {
   // Checks everything, at least three machines included. Relative paths count from the file's folder.
   static ClusterFile load(const Path& path);
   void check() const;  // what `load` checks; throws kUsage
-  void save() const;
+  void save();         // as the next revision
+  // Adds a keeper if their number is odd and a machine has none. `load` and `save` do this.
+  void even_out_keepers();
   std::string token() const;
   std::optional<std::string> read_only_token() const;  // for HTTP; a cluster need not have one
   NodeId find_node(const std::string& name) const;     // throws kUsage

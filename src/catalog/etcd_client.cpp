@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/clock.h"
@@ -27,6 +28,10 @@ bool is_final_refusal(unsigned status) {
 
 EtcdAccess::EtcdAccess(const ClusterFile& cluster, Meter* meter) : credentials(cluster), meter(meter) {
   for (const EtcdConfig& member : cluster.etcd) addresses.push_back(member.address);
+}
+
+bool EtcdAccess::matches(const ClusterFile& cluster) const {
+  return std::ranges::equal(addresses, cluster.etcd, {}, {}, &EtcdConfig::address);
 }
 
 EtcdClient::Json EtcdClient::call(const std::string& method, const Json& request,

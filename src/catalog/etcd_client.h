@@ -9,9 +9,15 @@
 
 namespace prefixsort {
 
+// etcd_store.cpp and lease.cpp describe their values.
+constexpr std::string_view kEtcdHeadKey = "1/h";
+constexpr std::string_view kEtcdLeaderKey = "leader";
+
 // What the etcd clients of one process share.
 struct EtcdAccess {
   EtcdAccess(const ClusterFile& cluster, Meter* meter);
+  // Whether the file still names the same members.
+  bool matches(const ClusterFile& cluster) const;
 
   EtcdCredentials credentials;
   std::vector<std::string> addresses;

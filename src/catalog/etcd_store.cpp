@@ -16,7 +16,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view kHeadKey = "1/h";
 constexpr std::string_view kRecordsBegin = "1/r";
 constexpr std::string_view kRecordsEnd = "1/s";
 constexpr size_t kPieceBytes = size_t{128} << 10;
@@ -54,11 +53,11 @@ Json erase(std::string_view begin, std::string_view end) {
 }
 
 Json head_is(Stamp stamp) {
-  if (stamp == Stamp{}) return {{"key", to_base64(kHeadKey)}, {"target", "VERSION"}, {"version", 0}};
-  return {{"key", to_base64(kHeadKey)}, {"target", "VALUE"}, {"value", to_base64(encode(stamp))}};
+  if (stamp == Stamp{}) return {{"key", to_base64(kEtcdHeadKey)}, {"target", "VERSION"}, {"version", 0}};
+  return {{"key", to_base64(kEtcdHeadKey)}, {"target", "VALUE"}, {"value", to_base64(encode(stamp))}};
 }
 
-Json read_head() { return Json::array({{{"request_range", {{"key", to_base64(kHeadKey)}}}}}); }
+Json read_head() { return Json::array({{{"request_range", {{"key", to_base64(kEtcdHeadKey)}}}}}); }
 
 Stamp head_in(const Json& response) {
   const Json& range = response.at("responses").at(0).at("response_range");
@@ -78,14 +77,26 @@ EtcdStore::Snapshot EtcdStore::snapshot() {
 }
 
 std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, const Visit& visit) {
+  return scan(snapshot, std::string(kRecordsBegin), kRecordsEnd, visit);
+}
+
+std::string EtcdStore::read(const Snapshot& snapshot, const std::string& key) {
+  std::string found;
+  scan(snapshot, prefix_of(key), prefix_of(key) + '\xff',
+       [&](const std::string&, std::string value) { found = std::move(value); });
+  return found;
+}
+
+std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, std::string begin, std::string_view end,
+                                         const Visit& visit) {
   std::vector<std::string> leftovers;
   std::string key;
   std::string value;
-  std::string next(kRecordsBegin);
+  std::string next = std::move(begin);
   for (bool more = true; more;) {
     const Json page = etcd_.call("kv/range",
                                  {{"key", to_base64(next)},
-                                  {"range_end", to_base64(kRecordsEnd)},
+                                  {"range_end", to_base64(end)},
                                   {"limit", kPiecesPerPage},
                                   {"revision", std::to_string(snapshot.revision)}},
                                  lease_.while_held());
@@ -142,7 +153,7 @@ void EtcdStore::clear(Stamp from, Stamp to) {
 }
 
 void EtcdStore::transact(Stamp from, Stamp to, Json operations, Charge charge) {
-  if (to != from) operations.push_back(put(kHeadKey, encode(to)));
+  if (to != from) operations.push_back(put(kEtcdHeadKey, encode(to)));
   const Json response = etcd_.call("kv/txn",
                                    {{"compare", Json::array({lease_.guard(), head_is(from)})},
                                     {"success", std::move(operations)},

@@ -22,6 +22,8 @@ class EtcdStore {
   Snapshot snapshot();
   // Visits each record. Returns etcd's keys of any pieces that an unfinished write has left.
   std::vector<std::string> scan(const Snapshot& snapshot, const Visit& visit);
+  // One record's value, or nothing.
+  std::string read(const Snapshot& snapshot, const std::string& key);
 
   // Each of these throws kStale unless the head is `from`, and moves it to `to`.
   void write(Stamp from, Stamp to, const RecordMap& changes, Charge charge);
@@ -31,6 +33,8 @@ class EtcdStore {
   uint64_t wire_bytes() const { return etcd_.wire_bytes(); }
 
  private:
+  std::vector<std::string> scan(const Snapshot& snapshot, std::string begin, std::string_view end,
+                                const Visit& visit);
   void transact(Stamp from, Stamp to, nlohmann::json operations, Charge charge);
 
   EtcdClient etcd_;

@@ -40,10 +40,6 @@ std::string HostPort::text() const {
   return is_ipv6(host) ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
 }
 
-bool HostPort::is_loopback() const {
-  in_addr number{};
-  if (inet_pton(AF_INET, host.c_str(), &number) == 1) return ntohl(number.s_addr) >> 24 == IN_LOOPBACKNET;
-  return host == "localhost" || host == "::1";
-}
+bool HostPort::is_loopback() const { return names_loopback(host); }
 
 }  // namespace prefixsort

@@ -4,6 +4,7 @@
 #include "catalog/keeper.h"
 
 #include <charconv>
+#include <random>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -17,6 +18,11 @@ constexpr uint64_t kSlackBytes = uint64_t{4} << 20;
 constexpr const char* kLogName = "records";
 constexpr const char* kDraftName = "records.draft";
 constexpr const char* kPromiseName = "promise";
+
+uint64_t random_incarnation() {
+  std::random_device source;
+  return std::uniform_int_distribution<uint64_t>()(source);
+}
 
 std::string promise_text(uint64_t epoch) {
   return fmt::format("1 {} {:016x}\n", epoch, checksum(std::to_string(epoch)));
@@ -32,6 +38,8 @@ std::optional<uint64_t> read_promise(const Path& path) {
 
 }  // namespace
 
+Keeper::Keeper(Path folder) : folder_(std::move(folder)), incarnation_(random_incarnation()) {}
+
 keeper::Answer Keeper::serve(const keeper::Request& request) {
   const std::scoped_lock lock(mutex_);
   if (!loaded_) load();
@@ -40,6 +48,11 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);
   set_stamp(answer.mutable_stamp(), stamp());
+  if (log_) answer.set_config(log_->config());
+  answer.set_incarnation(incarnation_);
+  verified_ = verified_ && standing_ == keeper::SOUND;
+  answer.set_verified(verified_);
+  answer.mutable_lost()->Assign(lost_.begin(), lost_.end());
   // Enough to write the whole log afresh, and to go on appending.
   reserve_.refill((log_ ? log_->size_bytes() : 0) + kSlackBytes);
   return answer;
@@ -76,7 +89,12 @@ void Keeper::load() {
 
 bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
   if (request.action_case() == keeper::Request::ACTION_NOT_SET) return true;
+  if (request.has_give_up()) {
+    lost_.insert(request.give_up());
+    return true;
+  }
   if (request.epoch() < promised_epoch()) return false;
+  if (request.has_verify()) return verify(request.verify());
   if (request.has_fence()) return fence(request.epoch());
   if (request.has_append()) return append(request.append());
   if (request.has_install()) return install(request.install());
@@ -88,6 +106,13 @@ bool Keeper::fence(uint64_t epoch) {
   // An epoch is granted once, so that two leaders never share one.
   if (epoch == promised_epoch()) return false;
   write_promise(epoch);
+  return true;
+}
+
+bool Keeper::verify(uint64_t incarnation) {
+  if (incarnation != incarnation_) return false;
+  verified_ = true;
+  lost_.clear();
   return true;
 }
 

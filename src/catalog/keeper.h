@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 
+#include "catalog/quorum.h"
 #include "catalog/record_log.h"
 #include "catalog/reserve.h"
 
@@ -12,7 +13,7 @@ namespace prefixsort {
 // latest leader that it has heard of.
 class Keeper {
  public:
-  explicit Keeper(Path folder) : folder_(std::move(folder)) {}
+  explicit Keeper(Path folder);
 
   // Whatever it accepts is synced before it returns. Thread-safe.
   keeper::Answer serve(const keeper::Request& request);
@@ -23,6 +24,7 @@ class Keeper {
   void load();
   bool act(const keeper::Request& request, keeper::Answer& answer);
   bool fence(uint64_t epoch);
+  bool verify(uint64_t incarnation);
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
   void write_promise(uint64_t epoch);
@@ -36,6 +38,9 @@ class Keeper {
   std::mutex mutex_;
   bool loaded_ = false;
   keeper::Standing standing_ = keeper::EMPTY;
+  const uint64_t incarnation_;
+  bool verified_ = false;
+  NodeSet lost_;  // forgotten once a leader serves
   uint64_t fenced_epoch_ = 0;
   std::optional<RecordLog> log_;
   uint64_t compact_bytes_ = 0;  // the log's size when it was last written afresh

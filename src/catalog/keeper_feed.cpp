@@ -13,7 +13,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kProbeGap{1000};
 constexpr milliseconds kRetryGap{200};
 constexpr milliseconds kLeaseCheckGap{25};
-// After a majority, the others get a moment: a keeper that lags is one fewer to outvote an old disk.
+// After a quorum, the others get a moment: each further copy is one more that may be lost.
 constexpr milliseconds kGrace{50};
 constexpr int64_t kOutOfReachMs = 10000;
 constexpr size_t kRecentBytes = size_t{1} << 20;
@@ -22,16 +22,11 @@ constexpr size_t kPageBytes = size_t{256} << 10;
 
 }  // namespace
 
-KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head)
-    : group_(group),
-      access_(access),
-      lease_(lease),
-      epoch_(head.epoch),
-      head_(previous),
-      followers_(group.size(), Follower{.progress_ms = steady_ms()}) {
+KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head,
+                       keeper::Config config)
+    : group_(group), access_(access), lease_(lease), epoch_(head.epoch), head_(previous) {
   add(head, {}, {});
-  for (size_t keeper = 0; keeper < group.size(); ++keeper)
-    threads_.emplace_back([this, keeper] { follow(keeper); });
+  set_config(std::move(config));
 }
 
 KeeperFeed::~KeeperFeed() {
@@ -40,7 +35,37 @@ KeeperFeed::~KeeperFeed() {
     lease_.end({});
   }
   changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (auto& [keeper, follower] : followers_) follower.thread.join();
+}
+
+void KeeperFeed::set_config(keeper::Config config) {
+  const std::scoped_lock lock(mutex_);
+  config_ = std::move(config);
+  start_followers();
+}
+
+void KeeperFeed::set_learners(NodeSet learners) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(learners_, std::move(learners)) != learners_) start_followers();
+}
+
+void KeeperFeed::start_followers() {
+  fed_ = members_of(config_);
+  fed_.insert(learners_.begin(), learners_.end());
+  for (const NodeId keeper : fed_) {
+    const auto [entry, is_new] = followers_.try_emplace(keeper, Follower{.progress_ms = steady_ms()});
+    if (is_new) entry->second.thread = std::jthread([this, keeper] { follow(keeper); });
+  }
+  changed_.notify_all();
+}
+
+KeeperHealth KeeperFeed::await_health() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kRetryGap);
+  // A leader whose own link fails hears from nobody after the first failure, and so blames nobody.
+  return {followers_where(
+              [&](const Follower& one) { return one.stamp >= head_ && one.failures_seen == failures_; }),
+          followers_where(&Follower::failed)};
 }
 
 void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge) {
@@ -63,49 +88,74 @@ void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge) {
   changed_.notify_all();
 }
 
-void KeeperFeed::await_majority() {
+void KeeperFeed::await_quorum() {
   std::unique_lock lock(mutex_);
-  while (count_level() < group_.majority()) {
-    if (!lease_.holds()) fail(Fault::kStale, "the term ended before a majority of the keepers had the write");
+  const auto is_level = [&](const Follower& follower) { return follower.stamp >= head_; };
+  while (!is_write_quorum(config_, followers_where(is_level))) {
+    if (!lease_.holds()) fail(Fault::kStale, "the term ended before a quorum of the keepers had the write");
     changed_.wait_for(lock, kLeaseCheckGap);
   }
-  const auto is_done = [&](const Follower& follower) { return !follower.answers || follower.stamp >= head_; };
-  changed_.wait_for(lock, kGrace, [&] { return std::ranges::all_of(followers_, is_done); });
-  for (Follower& follower : followers_) follower.answers = follower.stamp >= head_;
+  const auto is_awaited = [&](const Follower& follower) { return follower.answers && !is_level(follower); };
+  changed_.wait_for(lock, kGrace, [&] { return followers_where(is_awaited).empty(); });
+  for (auto& [keeper, follower] : followers_) follower.answers = is_level(follower);
   charge_ = {};
 }
 
-size_t KeeperFeed::count_level() const {
-  return std::ranges::count_if(followers_, [&](const Follower& follower) { return follower.stamp >= head_; });
+NodeSet KeeperFeed::followers_where(const std::function<bool(const Follower&)>& holds) const {
+  NodeSet found;
+  for (const NodeId keeper : fed_)
+    if (holds(followers_.at(keeper))) found.insert(keeper);
+  return found;
 }
 
-void KeeperFeed::follow(size_t keeper) {
+void KeeperFeed::follow(NodeId keeper) {
   bool known = false;
-  bool reported = false;
   while (lease_.holds()) {
     try {
       step(keeper, known);
-      if (followers_[keeper].stamp) reported = false;
     } catch (const std::exception& error) {
-      if (!std::exchange(reported, true) && lease_.holds()) log("keeper_behind", "{}", error.what());
       known = false;
       std::unique_lock lock(mutex_);
-      followers_[keeper].stamp.reset();
-      followers_[keeper].answers = false;
+      Follower& follower = followers_.at(keeper);
+      if (!std::exchange(follower.failed, true)) {
+        ++failures_;
+        if (lease_.holds()) log("keeper_behind", "{}", error.what());
+      }
+      follower.stamp.reset();
+      follower.answers = false;
       changed_.notify_all();
       changed_.wait_for(lock, kRetryGap, [&] { return !lease_.holds(); });
     }
-    check_majority_in_reach();
+    check_quorum_in_reach();
   }
 }
 
 // Sends the keeper the one thing that it needs next. `known` says whether its last answer still stands.
-void KeeperFeed::step(size_t keeper, bool& known) {
+void KeeperFeed::step(NodeId keeper, bool& known) {
   std::unique_lock lock(mutex_);
-  const std::optional<Stamp> stamp = followers_[keeper].stamp;
+  Follower& follower = followers_.at(keeper);
+  if (!fed_.contains(keeper)) {
+    known = false;
+    follower.stamp.reset();
+    changed_.wait_for(lock, kProbeGap);
+    return;
+  }
+  const std::optional<Stamp> stamp = follower.stamp;
   if (stamp >= head_) {
-    followers_[keeper].progress_ms = steady_ms();
-    if (changed_.wait_for(lock, kProbeGap, [&] { return stamp < head_ || !lease_.holds(); })) return;
+    follower.progress_ms = steady_ms();
+    follower.failed = false;
+    // The lease is checked after the answer came, so no later leader can have confirmed a write before it.
+    if (!follower.verified && lease_.holds()) {
+      keeper::Request verify;
+      verify.set_epoch(epoch_);
+      verify.set_verify(follower.incarnation);
+      lock.unlock();
+      ask(keeper, verify);
+      return;
+    }
+    const auto has_work = [&] { return stamp < head_ || !lease_.holds(); };
+    changed_.wait_for(lock, kProbeGap, [&] { return has_work() || follower.failures_seen != failures_; });
+    if (has_work()) return;
     known = false;
   }
   const auto next =
@@ -122,21 +172,28 @@ void KeeperFeed::step(size_t keeper, bool& known) {
   }
 }
 
-keeper::Answer KeeperFeed::ask(size_t keeper, const keeper::Request& request, Charge charge) {
+keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Charge charge) {
+  std::unique_lock lock(mutex_);
+  const uint64_t failures = failures_;
+  lock.unlock();
   keeper::Answer answer = group_.ask(keeper, request, charge);
   if (answer.promised_epoch() > epoch_) {
     lease_.end(fmt::format("keeper {} knows a later leader", group_.name(keeper)));
     fail(Fault::kStale, "this node no longer leads");
   }
-  const std::scoped_lock lock(mutex_);
-  followers_[keeper].stamp =
+  lock.lock();
+  Follower& follower = followers_.at(keeper);
+  follower.stamp =
       answer.standing() == keeper::SOUND ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
-  followers_[keeper].answers = true;
+  follower.answers = true;
+  follower.incarnation = answer.incarnation();
+  follower.verified = answer.verified();
+  follower.failures_seen = failures;
   changed_.notify_all();
   return answer;
 }
 
-void KeeperFeed::send_everything(size_t keeper) {
+void KeeperFeed::send_everything(NodeId keeper) {
   EtcdStore store(access_, lease_);
   // An emptied keeper has forgotten its promises. This read proves that no later leader was given one.
   const EtcdStore::Snapshot snapshot = store.snapshot();
@@ -166,19 +223,19 @@ void KeeperFeed::send_everything(size_t keeper) {
   send_page();
 }
 
-void KeeperFeed::note_progress(size_t keeper) {
+void KeeperFeed::note_progress(NodeId keeper) {
   const std::scoped_lock lock(mutex_);
-  followers_[keeper].progress_ms = steady_ms();
+  followers_.at(keeper).progress_ms = steady_ms();
 }
 
-void KeeperFeed::check_majority_in_reach() {
+void KeeperFeed::check_quorum_in_reach() {
   const std::scoped_lock lock(mutex_);
   // A keeper whose call is still open has not failed yet: a large write may be slow.
-  const auto is_lost = [](const Follower& follower) {
-    return !follower.stamp && steady_ms() - follower.progress_ms > kOutOfReachMs;
+  const auto is_in_reach = [](const Follower& follower) {
+    return follower.stamp || steady_ms() - follower.progress_ms <= kOutOfReachMs;
   };
-  if (group_.size() - std::ranges::count_if(followers_, is_lost) < group_.majority())
-    lease_.end("a majority of the keepers is out of reach");
+  if (!is_write_quorum(config_, followers_where(is_in_reach)))
+    lease_.end("too many keepers are out of reach");
 }
 
 }  // namespace prefixsort

@@ -9,17 +9,25 @@ namespace prefixsort {
 
 // Keeps every keeper level with etcd during one term, on a thread a keeper. One that has missed more
 // than the last few writes, or comes back empty or old, is sent the whole catalogue. Ends the lease if a
-// keeper knows a later leader, or if a majority stays out of reach.
+// keeper knows a later leader, or if a quorum stays out of reach.
 class KeeperFeed {
  public:
   // etcd's head must already be `head`, the first stamp of the term, which follows `previous` unchanged.
-  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head);
+  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head,
+             keeper::Config config);
   ~KeeperFeed();  // ends the lease
 
   // Passes on the write that etcd has just ordered.
   void add(Stamp stamp, const RecordMap& changes, Charge charge);
-  // Returns once a majority has synced the last write. Throws kStale.
-  void await_majority();
+  // Returns once a quorum has synced the last write. Throws kStale.
+  void await_quorum();
+  // Makes this the config of the writes to come.
+  void set_config(keeper::Config config);
+  // These nodes are kept level too, though they are not keepers yet.
+  void set_learners(NodeSet learners);
+  // Waits a moment for news of the keepers, and then tells how they are.
+  KeeperHealth await_health();
+  void wake() { changed_.notify_all(); }
 
  private:
   struct Write {
@@ -31,15 +39,21 @@ class KeeperFeed {
     std::optional<Stamp> stamp;  // only if it answers, and is sound
     bool answers = true;
     int64_t progress_ms = 0;
+    uint64_t incarnation = 0;
+    bool verified = false;
+    bool failed = false;
+    uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent
+    std::jthread thread{};
   };
 
-  void follow(size_t keeper);
-  void step(size_t keeper, bool& known);
-  keeper::Answer ask(size_t keeper, const keeper::Request& request, Charge charge = {});
-  void send_everything(size_t keeper);
-  void note_progress(size_t keeper);
-  void check_majority_in_reach();
-  size_t count_level() const;
+  void start_followers();
+  void follow(NodeId keeper);
+  void step(NodeId keeper, bool& known);
+  keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});
+  void send_everything(NodeId keeper);
+  void note_progress(NodeId keeper);
+  void check_quorum_in_reach();
+  NodeSet followers_where(const std::function<bool(const Follower&)>& holds) const;
 
   const KeeperGroup& group_;
   EtcdAccess& access_;
@@ -52,8 +66,11 @@ class KeeperFeed {
   Charge charge_;  // of the last write, until that is confirmed
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;
-  std::vector<Follower> followers_;
-  std::vector<std::thread> threads_;
+  keeper::Config config_;
+  NodeSet learners_;
+  NodeSet fed_;            // the config's members and the learners
+  uint64_t failures_ = 0;  // how often a keeper has begun to fail
+  std::map<NodeId, Follower> followers_;
 };
 
 }  // namespace prefixsort

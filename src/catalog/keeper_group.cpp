@@ -15,31 +15,36 @@ constexpr std::chrono::milliseconds kLeaseCheckGap{25};
 
 // Shared with the callbacks, which may come after the caller has given up.
 struct KeeperGroup::Round {
-  Round(size_t keepers, size_t calls) : answers(keepers), open_calls(calls) {}
+  explicit Round(size_t calls) : open_calls(calls) {}
 
   std::mutex mutex;
   std::condition_variable changed;
-  Answers answers;
+  KeeperAnswers answers;
   size_t open_calls;
   std::string failure = "no answer";
   std::string disk_failure;
 };
 
-keeper::Answer KeeperGroup::ask(size_t keeper, const keeper::Request& request, Charge charge) const {
-  const auto round = std::make_shared<Round>(size(), 1);
+std::string KeeperGroup::name(NodeId keeper) const {
+  const auto cluster = options_.cluster();
+  return keeper < cluster->nodes.size() ? cluster->nodes[keeper].name : fmt::format("node {}", keeper);
+}
+
+keeper::Answer KeeperGroup::ask(NodeId keeper, const keeper::Request& request, Charge charge) const {
+  const auto round = std::make_shared<Round>(1);
   std::string bytes = request.SerializeAsString();
   const int64_t timeout_ms = kAskMs + static_cast<int64_t>(bytes.size() / kSlowestBytesPerMs);
   send(keeper, std::move(bytes), charge, round);
-  wait(*round, timeout_ms, [](const Answers&) { return false; });
+  wait(*round, timeout_ms, [](const KeeperAnswers&) { return false; });
   const std::scoped_lock lock(round->mutex);
-  std::optional<keeper::Answer>& answer = round->answers[keeper];
-  if (!answer) fail(Fault::kUnreachable, "keeper {}: {}", name(keeper), round->failure);
-  return std::move(*answer);
+  if (round->answers.empty()) fail(Fault::kUnreachable, "keeper {}: {}", name(keeper), round->failure);
+  return std::move(round->answers.at(keeper));
 }
 
-KeeperGroup::Answers KeeperGroup::ask_all(const keeper::Request& request, const Enough& enough) const {
-  const auto round = std::make_shared<Round>(size(), size());
-  for (size_t keeper = 0; keeper < size(); ++keeper) send(keeper, request.SerializeAsString(), {}, round);
+KeeperAnswers KeeperGroup::ask_all(const NodeSet& keepers, const keeper::Request& request,
+                                   const Enough& enough) const {
+  const auto round = std::make_shared<Round>(keepers.size());
+  for (const NodeId keeper : keepers) send(keeper, request.SerializeAsString(), {}, round);
   wait(*round, kAskAllMs, enough);
   const std::scoped_lock lock(round->mutex);
   if (!round->disk_failure.empty() && !enough(round->answers))
@@ -47,21 +52,20 @@ KeeperGroup::Answers KeeperGroup::ask_all(const keeper::Request& request, const 
   return round->answers;
 }
 
-void KeeperGroup::send(size_t keeper, std::string request, Charge charge,
+void KeeperGroup::send(NodeId keeper, std::string request, Charge charge,
                        const std::shared_ptr<Round>& round) const {
-  options_.call_peer(options_.cluster.keepers[keeper], std::move(request), charge,
-                     [round, keeper](const Reply& reply) {
-                       const std::scoped_lock lock(round->mutex);
-                       keeper::Answer answer;
-                       if (reply.error) {
-                         round->failure = reply.error->what();
-                         if (reply.error->fault() == Fault::kDisk) round->disk_failure = round->failure;
-                       } else if (answer.ParseFromString(reply.body)) {
-                         round->answers[keeper] = std::move(answer);
-                       }
-                       --round->open_calls;
-                       round->changed.notify_all();
-                     });
+  options_.call_peer(keeper, std::move(request), charge, [round, keeper](const Reply& reply) {
+    const std::scoped_lock lock(round->mutex);
+    keeper::Answer answer;
+    if (reply.error) {
+      round->failure = reply.error->what();
+      if (reply.error->fault() == Fault::kDisk) round->disk_failure = round->failure;
+    } else if (answer.ParseFromString(reply.body)) {
+      round->answers[keeper] = std::move(answer);
+    }
+    --round->open_calls;
+    round->changed.notify_all();
+  });
 }
 
 void KeeperGroup::wait(Round& round, int64_t timeout_ms, const Enough& enough) const {

@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "catalog/recovery.h"
-
 namespace prefixsort {
 namespace {
 
@@ -20,6 +18,7 @@ class KeeperTest : public testing::Test {
 
   void restart() { keeper_.emplace(folder_); }
   keeper::Answer inspect() { return keeper_->serve({}); }
+  keeper::Answer serve(const keeper::Request& request) { return keeper_->serve(request); }
   void scrub() { keeper_->scrub(); }
   Stamp stamp() { return to_stamp(inspect().stamp()); }
 
@@ -157,22 +156,16 @@ TEST_F(KeeperTest, TheLogStaysSmallAndMatchesAModel) {
   }
 }
 
-// One letter a keeper: Sound, Doubtful, Empty, or - for no answer.
-bool suffice(std::string_view letters) {
-  KeeperGroup::Answers answers(letters.size());
-  for (size_t at = 0; at < letters.size(); ++at) {
-    if (letters[at] == '-') continue;
-    answers[at].emplace().set_accepted(true);
-    answers[at]->set_standing(static_cast<keeper::Standing>(std::string_view("EDS").find(letters[at])));
-  }
-  return answers_suffice(answers);
-}
-
-TEST(Recovery, NeedsAMajorityOfSoundKeepersOrAllOfThem) {
-  for (const char* enough : {"SS-", "EEE", "SEE", "SDE", "DD-", "SSSS--"})
-    EXPECT_TRUE(suffice(enough)) << enough;
-  for (const char* too_few : {"S--", "SE-", "SD-", "EE-", "DE-", "SSSE--", "SSS---"})
-    EXPECT_FALSE(suffice(too_few)) << too_few;
+TEST_F(KeeperTest, IsVerifiedOnlyUntilItRestarts) {
+  ASSERT_TRUE(install({1, 1}, {{kConfigKey, "config"}}));
+  keeper::Request verify;
+  verify.set_epoch(1);
+  verify.set_verify(inspect().incarnation());
+  EXPECT_FALSE(inspect().verified());
+  EXPECT_TRUE(serve(verify).verified());
+  restart();
+  EXPECT_FALSE(serve(verify).verified());
+  EXPECT_EQ(inspect().config(), "config");
 }
 
 }  // namespace

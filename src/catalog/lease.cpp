@@ -20,7 +20,7 @@ constexpr std::chrono::milliseconds kRenewalGap{500};
 constexpr int64_t kPatienceMs = 2000;
 constexpr int64_t kResignMs = 500;
 
-std::string leader_key() { return to_base64("leader"); }
+std::string leader_key() { return to_base64(kEtcdLeaderKey); }
 
 Json put_leader(NodeId node, uint64_t epoch, uint64_t lease_id) {
   const Json put = {{"key", leader_key()},

@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "catalog/file_identity.h"
+#include "catalog/quorum.h"
 
 namespace prefixsort {
 namespace {
@@ -87,8 +88,7 @@ RecordLog RecordLog::open(const Path& path) {
   const uint64_t total_bytes = File::open(path).size();
   RecordLog log;
   log.file_ = File::open_for_writing(path);
-  const ScanEnd end =
-      scan_file(log.file_, total_bytes, [&](keeper::Entry& entry) { log.stamp_ = to_stamp(entry.stamp()); });
+  const ScanEnd end = scan_file(log.file_, total_bytes, [&](keeper::Entry& entry) { log.note(entry); });
   log.size_bytes_ = std::min(end.offset, total_bytes);
   log.intact_ = !end.damaged && log.read(0, kHeadBytes) == head_for(log.file_);
   if (log.intact_ && end.offset < total_bytes &&
@@ -130,7 +130,13 @@ void RecordLog::append(const keeper::Entry& entry) {
   file_.write_at(size_bytes_, bytes_of(FrameHead{size, check_of(size), checksum(bytes)}));
   file_.write_at(size_bytes_ + sizeof(FrameHead), bytes);
   size_bytes_ += sizeof(FrameHead) + size;
+  note(entry);
+}
+
+void RecordLog::note(const keeper::Entry& entry) {
   stamp_ = to_stamp(entry.stamp());
+  for (const keeper::Change& change : entry.changes())
+    if (change.key() == kConfigKey) config_ = change.value();
 }
 
 std::string RecordLog::read(uint64_t offset, size_t most_bytes) const {

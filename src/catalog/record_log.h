@@ -7,7 +7,7 @@
 
 namespace prefixsort {
 
-// A file of changes to the catalogue. Only its length and last stamp are held in memory.
+// A file of changes to the catalogue. Only its length, last stamp and config are held in memory.
 class RecordLog {
  public:
   static RecordLog create(const Path& path);
@@ -17,6 +17,7 @@ class RecordLog {
   static RecordMap replay(std::string_view bytes, Stamp expected);
 
   Stamp stamp() const { return stamp_; }
+  const std::string& config() const { return config_; }
   uint64_t size_bytes() const { return size_bytes_; }
   // False if the file is a copy, or is damaged anywhere but in a last, unfinished append.
   bool is_intact() const { return intact_; }
@@ -30,11 +31,13 @@ class RecordLog {
   void copy_live_records(RecordLog& out) const;
 
  private:
+  void note(const keeper::Entry& entry);
   void for_each_entry(const std::function<void(keeper::Entry&)>& visit) const;
 
   File file_;
   uint64_t size_bytes_ = 0;
   Stamp stamp_;
+  std::string config_;
   bool intact_ = true;
 };
 

@@ -10,26 +10,44 @@
 namespace prefixsort {
 namespace {
 
-using Answers = KeeperGroup::Answers;
+// The config of the newest state that has been seen so far. It says who must be asked for a newer one.
+struct KnownConfig {
+  // Returns whether the config has changed.
+  bool learn(Stamp seen, const std::string& bytes) {
+    if (seen <= stamp) return false;
+    stamp = seen;
+    if (bytes.empty() || bytes == config.SerializeAsString()) return false;
+    if (!config.ParseFromString(bytes)) fail(Fault::kCorrupt, "the catalogue's list of keepers is damaged");
+    return true;
+  }
+  bool learn(const KeeperAnswers& answers) {
+    bool changed = false;
+    for (const auto& [node, answer] : answers) changed |= learn(to_stamp(answer.stamp()), answer.config());
+    return changed;
+  }
 
-bool has_accepted(const std::optional<keeper::Answer>& answer) { return answer && answer->accepted(); }
+  keeper::Config config;
+  Stamp stamp;
+};
 
-Stamp stamp_of(const std::optional<keeper::Answer>& answer) {
-  return answer && answer->accepted() ? to_stamp(answer->stamp()) : Stamp{};
-}
-
-Answers ask_enough(const KeeperGroup& keepers, const keeper::Request& request) {
-  Answers answers = keepers.ask_all(request, answers_suffice);
-  if (answers_suffice(answers)) return answers;
+KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
+                              KnownConfig& known) {
+  const auto is_enough = [&](const KeeperAnswers& answers) { return is_read_quorum(known.config, answers); };
+  KeeperAnswers answers;
+  do {
+    answers = keepers.ask_all(members_of(known.config), request, is_enough);
+  } while (known.learn(answers));
+  if (is_enough(answers)) return answers;
   std::vector<std::string> absent;
-  for (size_t keeper = 0; keeper < answers.size(); ++keeper)
-    if (!has_accepted(answers[keeper])) absent.push_back(keepers.name(keeper));
+  for (const NodeId keeper : members_of(known.config))
+    if (!answers.contains(keeper) || !answers[keeper].accepted()) absent.push_back(keepers.name(keeper));
   fail(Fault::kUnreachable,
-       "the catalogue's latest records may be on {}: start them, with empty disks if those are lost",
-       fmt::join(absent, ", "));
+       "the catalogue's latest records may be on {0}: start them. If they are gone for good, start them with "
+       "empty disks, or run `prefixsort cluster recover --without {0}`",
+       fmt::join(absent, ","));
 }
 
-RecordMap fetch_records(const KeeperGroup& keepers, size_t keeper, uint64_t epoch, Stamp stamp) {
+RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, uint64_t epoch, Stamp stamp) {
   std::string bytes;
   keeper::Request request;
   request.set_epoch(epoch);
@@ -43,35 +61,25 @@ RecordMap fetch_records(const KeeperGroup& keepers, size_t keeper, uint64_t epoc
 
 }  // namespace
 
-bool answers_suffice(const Answers& answers) {
-  const auto count = [&](keeper::Standing standing) -> size_t {
-    return std::ranges::count_if(
-        answers, [&](const auto& answer) { return has_accepted(answer) && answer->standing() == standing; });
-  };
-  const size_t majority = answers.size() / 2 + 1;
-  // With every keeper here, no newer record exists anywhere. That also covers a brand-new cluster.
-  const bool all_here = std::ranges::all_of(answers, has_accepted);
-  // If every disk is a copy, the whole cluster was moved or restored on purpose.
-  const bool all_moved = count(keeper::SOUND) == 0 && count(keeper::DOUBTFUL) >= majority;
-  return count(keeper::SOUND) >= majority || all_here || all_moved;
-}
-
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store) {
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const NodeId> first_keepers) {
   const EtcdStore::Snapshot in_etcd = store.snapshot();
+  KnownConfig known{majority_config(first_keepers), {}};
+  known.learn(in_etcd.head, store.read(in_etcd, kConfigKey));
   uint64_t epoch = in_etcd.head.epoch + 1;
-  for (const auto& answer : ask_enough(keepers, {}))
-    if (answer) epoch = std::max(epoch, answer->promised_epoch() + 1);
+  for (const auto& [node, answer] : ask_read_quorum(keepers, {}, known))
+    epoch = std::max(epoch, answer.promised_epoch() + 1);
 
   keeper::Request fence;
   fence.set_epoch(epoch);
   fence.set_fence(true);
-  const Answers fenced = ask_enough(keepers, fence);
+  const KeeperAnswers fenced = ask_read_quorum(keepers, fence, known);
   // A keeper that has found rot still names its last write, but could not hand it over.
-  const auto newest = std::ranges::max_element(fenced, {}, [](const auto& answer) {
-    return std::pair(stamp_of(answer), answer && answer->standing() == keeper::SOUND);
+  const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
+    return std::pair(to_stamp(entry.second.stamp()), entry.second.standing() == keeper::SOUND);
   });
 
-  Recovered result{.previous = std::max(stamp_of(*newest), in_etcd.head)};
+  Recovered result{.previous = std::max(to_stamp(newest.stamp()), in_etcd.head),
+                   .config = without_lost_keepers(known.config, fenced)};
   result.head = {epoch, result.previous.sequence + 1};
   if (result.previous == in_etcd.head) {
     const auto keep = [&](std::string key, std::string value) {
@@ -80,7 +88,6 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store) {
     store.drop_leftovers(in_etcd.head, result.head, store.scan(in_etcd, keep));
     return result;
   }
-  const size_t source = newest - fenced.begin();
   log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
       in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
       result.previous.sequence);

@@ -6,16 +6,15 @@
 namespace prefixsort {
 
 struct Recovered {
-  RecordMap records;
+  RecordMap records{};
   Stamp previous;  // the newest state that was found
-  Stamp head;      // the same records under the new leader's epoch
+  Stamp head{};    // the same records under the new leader's epoch
+  keeper::Config config;
 };
 
-// Whether these answers are sure to include the last confirmed write.
-bool answers_suffice(const KeeperGroup::Answers& answers);
-
 // A new leader's first act: fences the keepers, finds the newest state among them and etcd, and leaves
-// it in etcd under a new epoch. Throws kUnreachable if too few keepers answer.
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store);
+// it in etcd under a new epoch. Throws kUnreachable if too few keepers answer. A catalogue
+// that does not name its keepers yet has the `first_keepers`.
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const NodeId> first_keepers);
 
 }  // namespace prefixsort

@@ -4,7 +4,9 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/host_list.h"
+#include "client/status.h"
 #include "cluster/drain.h"
+#include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
 #include "cluster/local_files.h"
@@ -76,7 +78,7 @@ void define_down(CLI::App& parent) {
 std::string notes_on(const Json& node, const Json& leader) {
   std::vector<std::string_view> notes;
   if (node["name"] == leader) notes.emplace_back("leader");
-  if (node["keeper"]) notes.emplace_back("keeper");
+  if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
   if (node["drained"]) notes.emplace_back("drained");
   return fmt::format("{}", fmt::join(notes, ", "));
 }
@@ -177,10 +179,27 @@ void define_drain(CLI::App& parent) {
   });
 }
 
+void define_recover(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("recover", "Stop waiting for keepers that are gone for good");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command->add_option("--without", *names, "Their nodes, with commas between")
+      ->required()
+      ->delimiter(',')
+      ->type_name("NODES");
+  command->callback([names, load_cluster = add_cluster_option(*command)] {
+    const ClusterFile cluster = load_cluster();
+    NodeSet lost;
+    for (const std::string& name : *names) lost.insert(cluster.find_node(name));
+    recover_without(cluster, lost);
+    fmt::print(stderr, "The cluster serves without {}.\n", fmt::join(*names, ", "));
+  });
+}
+
 const Command kCluster([](CLI::App& program) {
   CLI::App* cluster = program.add_subcommand("cluster", "Set up, inspect and stop a cluster");
   cluster->require_subcommand(1);
-  for (const auto define : {define_up, define_status, define_down, define_init, define_add, define_drain})
+  for (const auto define :
+       {define_up, define_status, define_down, define_init, define_add, define_drain, define_recover})
     define(*cluster);
 });
 

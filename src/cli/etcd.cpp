@@ -12,8 +12,10 @@ void run_member(const ClusterFile& cluster, const std::string& machine) {
   if (member == cluster.etcd.end())
     fail(Fault::kUsage, "--machine {} has no etcd member in {}: `prefixsort cluster status` lists them",
          machine, cluster.path.string());
-  EtcdMember(cluster, member - cluster.etcd.begin()).wait();
-  fail(Fault::kFailed, "the etcd of {} was killed: `prefixsort cluster up` starts it again", machine);
+  const std::string end = EtcdMember(cluster, member - cluster.etcd.begin()).wait();
+  fail(Fault::kFailed,
+       "the etcd of {} {}. Its files in {} are kept, and `prefixsort cluster up` starts it again", machine,
+       end, member->dir.string());
 }
 
 const Command kEtcd([](CLI::App& program) {

@@ -12,10 +12,8 @@
 namespace prefixsort {
 namespace {
 
-// In lower case, so that two spellings of one host never count as two machines.
 std::vector<std::string> hosts_in(std::string text) {
-  for (char& byte : text)
-    byte = byte == ',' ? ' ' : static_cast<char>(std::tolower(static_cast<unsigned char>(byte)));
+  std::ranges::replace(text, ',', ' ');
   std::istringstream words(text);
   return {std::istream_iterator<std::string>(words), {}};
 }

@@ -1,10 +1,10 @@
 #include "node/node.h"
 
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
+#include "base/usage.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cluster/etcd_member.h"
@@ -15,16 +15,13 @@ namespace {
 
 void prepare_process(const ClusterFile& cluster) {
   // A node has two connections for each peer.
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
+  raise_open_file_limit();
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
 
   // The memory budget counts what is in use. An arena for each thread would keep the peak of each, and
   // handing pages back after every range would cost more in page faults than the merge itself.
   // NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread so far
-  ::mallopt(M_ARENA_MAX, static_cast<int>(cluster.threads));
+  ::mallopt(M_ARENA_MAX, heap_arenas(cluster));
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 16, 256 << 20)));
   // NOLINTEND(concurrency-mt-unsafe)

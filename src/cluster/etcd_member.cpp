@@ -1,18 +1,17 @@
 #include "cluster/etcd_member.h"
 
 #include <sys/wait.h>
-#include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
-#include <sstream>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "cluster/etcd_program.h"
 #include "cluster/etcd_setup.h"
 #include "cluster/local_files.h"
-#include "cluster/process.h"
 
 namespace prefixsort {
 namespace {
@@ -21,8 +20,12 @@ constexpr int64_t kPollMs = 25;
 constexpr int64_t kSlowPollMs = 250;
 constexpr int64_t kEagerMs = 3000;
 constexpr int64_t kRetryMs = 500;
+constexpr int kMostRetryDoublings = 3;
+constexpr int64_t kFirstAuditMs = 1000;
+constexpr int64_t kAuditGapMs = 4000;
 // Members that are just starting still show their beacons, and must be given time to elect.
 constexpr int64_t kAbandonAfterMs = 5000;
+constexpr const char* kRemoved = "it is no longer in etcd's member list";
 
 }  // namespace
 
@@ -40,12 +43,13 @@ class EtcdMember::Supervisor {
     wait();
   }
 
-  void wait() {
+  std::string wait() {
     if (thread_.joinable()) thread_.join();
+    return last_end_;
   }
 
  private:
-  enum class End : uint8_t { kByUs, kKilled, kGaveUp };
+  enum class End : uint8_t { kByUs, kKilled, kExited };
 
   const EtcdConfig& config() const { return cluster_.etcd[index_]; }
   size_t majority() const { return cluster_.etcd.size() / 2 + 1; }
@@ -57,25 +61,29 @@ class EtcdMember::Supervisor {
   }
 
   void run() {
-    End end = End::kByUs;
     do {
       try {
-        const std::optional<EtcdSetup::Command> command = decide(end == End::kGaveUp);
-        if (command) end = run_etcd(*command);
-        if (end == End::kKilled && cluster_.local) return;
+        minor_version_ = etcd_minor_version();
+        const std::optional<EtcdSetup::Command> command = decide();
+        const End end = command ? run_etcd(*command) : End::kByUs;
+        const bool cannot_start = !has_ever_served_ && failed_starts_ > kMostRetryDoublings;
+        if (cluster_.local && (end == End::kKilled || cannot_start)) return;
       } catch (const std::exception& error) {
         log("etcd_not_started", "{}", error.what());
       }
       beacon_.reset();
-    } while (pause(kRetryMs));
+    } while (pause(kRetryMs << std::clamp(failed_starts_ - 1, 0, kMostRetryDoublings)));
   }
 
-  std::optional<EtcdSetup::Command> decide(bool gave_up) {
+  std::optional<EtcdSetup::Command> decide() {
     const EtcdDisk disk = setup_.disk();
     if (disk == EtcdDisk::kOwn) {
-      // etcd exits when the leader remembers entries that its disk lacks, or if it has been removed.
-      const std::optional<size_t> peer = gave_up ? setup_.find_serving_peer() : std::nullopt;
-      return peer ? rejoin(*peer) : setup_.command();
+      const bool has_doubts = !disk_fault_.empty() || failed_starts_ > 0;
+      const std::optional<size_t> peer = has_doubts ? setup_.find_serving_peer() : std::nullopt;
+      if (peer && setup_.was_removed(*peer)) disk_fault_ = kRemoved;
+      if (peer && !disk_fault_.empty()) return rejoin(*peer, disk_fault_);
+      disk_fault_.clear();
+      return setup_.command(minor_version_);
     }
     log("etcd_waiting", "{} is {}, so this member waits for a quorum of the others, or for all of them",
         config().dir.string(), disk == EtcdDisk::kCopy ? "a copy" : "empty");
@@ -84,63 +92,80 @@ class EtcdMember::Supervisor {
     do {
       const Beacons beacons = count_beacons(cluster_);
       if (beacons.total() == cluster_.etcd.size() && beacons.copies < majority()) {
-        setup_.empty_disk();
-        return setup_.command();
+        setup_.set_disk_aside();
+        return setup_.command(minor_version_);
       }
-      if (disk == EtcdDisk::kCopy && beacons.copies >= majority()) return setup_.command();
-      if (const std::optional<size_t> peer = setup_.find_serving_peer()) return rejoin(*peer);
+      if (disk == EtcdDisk::kCopy && beacons.copies >= majority()) return setup_.command(minor_version_);
+      if (const std::optional<size_t> peer = setup_.find_serving_peer())
+        return rejoin(*peer, "it has no files of its own");
     } while (pause(steady_ms() - start_ms < kEagerMs ? kPollMs : kSlowPollMs));
     return std::nullopt;
   }
 
-  EtcdSetup::Command rejoin(size_t peer) {
-    log("etcd_rejoining", "removing this member and adding it anew, through {}", cluster_.etcd[peer].machine);
-    return setup_.rejoin(peer);
+  EtcdSetup::Command rejoin(size_t peer, std::string_view reason) {
+    log("etcd_rejoining", "{}: removing this member and adding it anew, through {}", reason,
+        cluster_.etcd[peer].machine);
+    EtcdSetup::Command command = setup_.rejoin(peer, minor_version_);
+    disk_fault_.clear();
+    return command;
   }
 
   End run_etcd(const EtcdSetup::Command& command) {
-    const Process child = Process::start_child(command, {"GOMAXPROCS=4"});
-    std::optional<int> status;
-    try {
-      if (cluster_.local && exists(pid_folder(cluster_))) child.save(etcd_pid_file(cluster_, index_));
-      status = watch(child);
-    } catch (const std::exception& error) {
-      log("etcd_stopped", "{}", error.what());
-    }
-    if (!status) {
-      // Asked politely, etcd takes seconds to hand over. It is built to survive this.
-      child.send(SIGKILL);
-      ::waitpid(child.pid(), nullptr, 0);
-    } else if (WIFSIGNALED(*status)) {
-      log("etcd_killed", "by signal {}", WTERMSIG(*status));
+    EtcdRun etcd(command);
+    if (cluster_.local && exists(pid_folder(cluster_))) etcd.process().save(etcd_pid_file(cluster_, index_));
+    const std::optional<int> status = watch(etcd);
+    if (status && WIFSIGNALED(*status)) {
+      last_end_ = fmt::format("was killed by signal {}", WTERMSIG(*status));
+      log("etcd_killed", "{}", last_end_);
       return End::kKilled;
     }
     if (cluster_.local) remove(etcd_pid_file(cluster_, index_));
-    if (status) log("etcd_exited", "with code {}", WEXITSTATUS(*status));
-    return status ? End::kGaveUp : End::kByUs;
+    if (!status) return End::kByUs;
+    ++failed_starts_;
+    last_end_ = fmt::format("exited with code {}: {}", WEXITSTATUS(*status), etcd.last_words());
+    log("etcd_exited", "{}", last_end_);
+    if (etcd.blames_its_files()) disk_fault_ = "etcd reports that its files are damaged or old";
+    return End::kExited;
   }
 
-  // Returns the child's wait status, or nothing if it is to be ended.
-  std::optional<int> watch(const Process& child) {
+  // Returns etcd's wait status, or nothing if it is to be ended.
+  std::optional<int> watch(EtcdRun& etcd) {
     bool has_served = false;
     int64_t hopeful_ms = steady_ms();
+    int64_t next_audit_ms = steady_ms() + kFirstAuditMs;
+    EtcdHistoryCheck history = setup_.history_check();
     while (pause(has_served ? kSlowPollMs : kPollMs)) {
-      int status = 0;
-      if (::waitpid(child.pid(), &status, WNOHANG) == child.pid()) return status;
+      if (const std::optional<int> status = etcd.poll()) return status;
       if (!has_served && setup_.serves()) {
-        has_served = true;
         setup_.mark_disk_as_own();
+        has_served = has_ever_served_ = true;
+        failed_starts_ = 0;
         beacon_.reset();
       }
       if (has_served) setup_.reserve_space();
+      if (steady_ms() >= next_audit_ms && setup_.disk() == EtcdDisk::kOwn) {
+        disk_fault_ = audit(history);
+        if (!disk_fault_.empty()) break;
+        next_audit_ms = steady_ms() + kAuditGapMs;
+      }
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();
       if (steady_ms() - hopeful_ms < kAbandonAfterMs) continue;
-      child.send(SIGKILL);
-      setup_.empty_disk();
+      etcd.process().send(SIGKILL);
+      setup_.set_disk_aside();
       log("etcd_abandoned", "most members have lost their disks: starting over, from the keepers' records");
       break;
     }
     return std::nullopt;
+  }
+
+  // What shows that the running member's disk is of no use, if anything does.
+  std::string audit(EtcdHistoryCheck& history) {
+    try {
+      const std::optional<size_t> peer = setup_.serves() ? std::nullopt : setup_.find_serving_peer();
+      return peer && setup_.was_removed(*peer) ? kRemoved : history.find_split().value_or("");
+    } catch (const std::exception&) {
+      return "";
+    }
   }
 
   bool quorum_is_lost_for_good() {
@@ -154,6 +179,11 @@ class EtcdMember::Supervisor {
   const size_t index_;
   EtcdSetup setup_;
   std::optional<Beacon> beacon_;
+  int minor_version_ = 0;
+  int failed_starts_ = 0;  // exits since it last served
+  bool has_ever_served_ = false;
+  std::string disk_fault_;  // the evidence against its own disk
+  std::string last_end_;
   std::mutex mutex_;
   std::condition_variable wake_;
   bool stopping_ = false;
@@ -161,20 +191,12 @@ class EtcdMember::Supervisor {
 };
 
 EtcdMember::EtcdMember(const ClusterFile& cluster, size_t index) {
-  require_etcd_program();
+  etcd_minor_version();
   supervisor_ = std::make_unique<Supervisor>(cluster, index);
 }
 
 EtcdMember::~EtcdMember() = default;
 
-void EtcdMember::wait() { supervisor_->wait(); }
-
-void require_etcd_program() {
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(path != nullptr ? path : "/bin:/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');)
-    if (::access((Path(folder) / "etcd").c_str(), X_OK) == 0) return;
-  fail(Fault::kMissing, "the etcd program is not on the PATH: install it with `apt-get install etcd-server`");
-}
+std::string EtcdMember::wait() { return supervisor_->wait(); }
 
 }  // namespace prefixsort

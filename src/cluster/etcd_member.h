@@ -10,27 +10,29 @@ namespace prefixsort {
 // order, and none votes from an empty disk or from a restored copy:
 //
 //   its disk      the others                    it
-//   its own       anything                      starts from the disk; rejoins if etcd then gives up
-//   not its own   have a quorum                 is removed, emptied and added anew
+//   its own       anything                      starts from the disk, and again whenever etcd exits
+//   its own       have a quorum, and the disk   is removed, sets its files aside and is added anew
+//                 is shown to be of no use
+//   not its own   have a quorum                 the same
 //   a copy        most have copies too          starts from the disk: the whole cluster was moved
 //   not its own   none has its own              founds a new etcd, which the next leader fills
 //   not its own   anything else                 waits
-//   its own       most don't, so no quorum      empties its disk, so that all can found a new etcd
+//   its own       most don't, so no quorum      sets its files aside, so that all can found a new etcd
+//
+// A disk is shown to be of no use if etcd ends by reporting damage or lost entries, if the member is no
+// longer in etcd's list, or by EtcdHistoryCheck. An exit alone shows nothing.
 class EtcdMember {
  public:
   // Returns at once. Throws if the `etcd` program or the certificates are missing.
   EtcdMember(const ClusterFile& cluster, size_t index);
   ~EtcdMember();
 
-  // In a local cluster a killed etcd stays down, and this then returns. Elsewhere it is started again.
-  void wait();
+  // In a local cluster an etcd that is killed, or that cannot start, stays down. This then returns why.
+  std::string wait();
 
  private:
   class Supervisor;
   std::unique_ptr<Supervisor> supervisor_;
 };
-
-// Throws unless `etcd` is on the PATH.
-void require_etcd_program();
 
 }  // namespace prefixsort

@@ -1,9 +1,18 @@
-// A member's folder holds etcd's own `member/` and a mark, `joined`: "1 " | that file's identity | LF.
+// A member's folder holds:
+//
+//   member/             etcd's own files
+//   joined              "1 " | this file's identity | LF; written once the member has served from them
+//   id                  its id in etcd's member list
+//   member.old/         the last files that had served and were set aside
+//   member.unfinished/  the last that were set aside before they had served
 #include "cluster/etcd_setup.h"
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
+#include "base/log.h"
 #include "catalog/file_identity.h"
 #include "catalog/host_port.h"
 
@@ -15,6 +24,7 @@ using Json = nlohmann::json;
 constexpr int64_t kProbeMs = 1000;
 constexpr int64_t kMembershipMs = 5000;
 constexpr const char* kMarkName = "joined";
+constexpr const char* kIdName = "id";
 constexpr const char* kDataName = "member";
 
 std::string mark_text(const File& file) { return fmt::format("1 {}\n", file_identity(file)); }
@@ -44,7 +54,11 @@ EtcdDisk inspect_etcd_disk(const Path& folder) {
   return read_file(mark) == mark_text(File::open(mark)) ? EtcdDisk::kOwn : EtcdDisk::kCopy;
 }
 
-void EtcdSetup::mark_disk_as_own() const {
+void EtcdSetup::mark_disk_as_own() {
+  if (!exists(config().dir / kIdName)) {
+    const Json status = etcd_.call_member(index_, "maintenance/status", Json::object(), kMembershipMs);
+    write_file(config().dir / kIdName, status.at("header").at("member_id").get<std::string>());
+  }
   if (disk() == EtcdDisk::kOwn) return;
   const Path draft = config().dir / "joined.draft";
   const File file = File::create(draft);
@@ -52,12 +66,19 @@ void EtcdSetup::mark_disk_as_own() const {
   publish_file(draft, config().dir / kMarkName);
 }
 
-void EtcdSetup::empty_disk() const {
-  make_folder(config().dir);
-  permissions(config().dir, std::filesystem::perms::owner_all);
-  remove(config().dir / kMarkName);
-  sync_folder(config().dir);
-  remove_all(config().dir / kDataName);
+void EtcdSetup::set_disk_aside() const {
+  const Path& folder = config().dir;
+  make_folder(folder);
+  permissions(folder, std::filesystem::perms::owner_all);
+  if (exists(folder / kDataName)) {
+    const Path aside = folder / (disk() == EtcdDisk::kEmpty ? "member.unfinished" : "member.old");
+    remove_all(aside);
+    rename(folder / kDataName, aside);
+    log("etcd_files_set_aside", "in {}, which may be deleted once the cluster is healthy", aside.string());
+  }
+  remove(folder / kMarkName);
+  remove(folder / kIdName);
+  sync_folder(folder);
 }
 
 void EtcdSetup::reserve_space() {
@@ -79,51 +100,61 @@ std::optional<size_t> EtcdSetup::find_serving_peer() {
   return std::nullopt;
 }
 
-EtcdSetup::Command EtcdSetup::command() const {
+bool EtcdSetup::was_removed(size_t peer) {
+  if (!exists(config().dir / kIdName)) return false;
+  const std::string id = read_file(config().dir / kIdName);
+  const Json list = call_membership(peer, "list", Json::object());
+  return std::ranges::none_of(list.at("members"), [&](const Json& entry) { return entry.at("ID") == id; });
+}
+
+EtcdHistoryCheck EtcdSetup::history_check() { return {cluster_, index_, access_}; }
+
+Json EtcdSetup::call_membership(size_t peer, const std::string& method, const Json& request) {
+  return etcd_.call_member(peer, "cluster/member/" + method, request, kMembershipMs);
+}
+
+EtcdSetup::Command EtcdSetup::command(int minor_version) const {
   std::vector<const EtcdConfig*> members;
   members.reserve(cluster_.etcd.size());
   for (const EtcdConfig& member : cluster_.etcd) members.push_back(&member);
-  return command_for(members, "new");
+  return command_for(members, "new", minor_version);
 }
 
-EtcdSetup::Command EtcdSetup::rejoin(size_t peer) {
-  const auto call = [&](const std::string& method, const Json& request) {
-    return etcd_.call_member(peer, "cluster/member/" + method, request, kMembershipMs);
-  };
-  const Json before = call("list", Json::object());
-  empty_disk();
+EtcdSetup::Command EtcdSetup::rejoin(size_t peer, int minor_version) {
+  const Json before = call_membership(peer, "list", Json::object());
+  set_disk_aside();
   for (const Json& entry : before.at("members"))
-    if (is_entry_of(entry, config())) call("remove", {{"ID", entry.at("ID")}});
-  const Json after = call("add", {{"peerURLs", Json::array({url(config().peer_address)})}});
+    if (is_entry_of(entry, config())) call_membership(peer, "remove", {{"ID", entry.at("ID")}});
+  const Json after = call_membership(peer, "add", {{"peerURLs", Json::array({url(config().peer_address)})}});
   std::vector<const EtcdConfig*> members;
   for (const Json& entry : after.at("members"))
     for (const EtcdConfig& member : cluster_.etcd)
       if (is_entry_of(entry, member)) members.push_back(&member);
-  return command_for(members, "existing");
+  return command_for(members, "existing", minor_version);
 }
 
 EtcdSetup::Command EtcdSetup::command_for(const std::vector<const EtcdConfig*>& members,
-                                          const std::string& state) const {
+                                          const std::string& state, int minor_version) const {
   std::vector<std::string> peers;
   peers.reserve(members.size());
   for (const EtcdConfig* member : members) peers.push_back(member->machine + "=" + url(member->peer_address));
   const int election_ms = cluster_.local ? 500 : 1000;
-  Command command = {"etcd", "--name=" + config().machine, "--data-dir=" + config().dir.string(),
-                     "--listen-client-urls=" + listen_url(config().address),
-                     "--advertise-client-urls=" + url(config().address),
-                     "--listen-peer-urls=" + listen_url(config().peer_address),
-                     "--initial-advertise-peer-urls=" + url(config().peer_address),
-                     fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                     "--initial-cluster-state=" + state, fmt::format("--election-timeout={}", election_ms),
-                     fmt::format("--heartbeat-interval={}", election_ms / 10), "--pre-vote",
-                     // The check would hold up a rejoin for five seconds after any member's start.
-                     "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
-                     "--auto-compaction-retention=5m", "--snapshot-count=5000", "--max-wals=2",
-                     "--quota-backend-bytes=8589934592", "--max-txn-ops=1000000",
-                     "--max-request-bytes=67108864",
-                     // A host's packets may leave from an address that the certificate doesn't name.
-                     "--experimental-peer-skip-client-san-verification", "--logger=zap",
-                     "--log-outputs=stderr", "--log-level=error"};
+  Command command = {
+      "etcd", "--name=" + config().machine, "--data-dir=" + config().dir.string(),
+      "--listen-client-urls=" + listen_url(config().address),
+      "--advertise-client-urls=" + url(config().address),
+      "--listen-peer-urls=" + listen_url(config().peer_address),
+      "--initial-advertise-peer-urls=" + url(config().peer_address),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
+      fmt::format("--election-timeout={}", election_ms),
+      fmt::format("--heartbeat-interval={}", election_ms / 10), "--pre-vote",
+      // The check would hold up a rejoin for five seconds after any member's start.
+      "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=5m",
+      "--snapshot-count=5000", "--max-wals=2", "--quota-backend-bytes=8589934592", "--max-txn-ops=1000000",
+      "--max-request-bytes=67108864",
+      // A host's packets may leave from an address that the certificate doesn't name.
+      fmt::format("--{}peer-skip-client-san-verification", minor_version < 6 ? "experimental-" : ""),
+      "--logger=zap", "--log-outputs=stderr", "--log-level=error"};
   for (const std::string side : {"--", "--peer-"})
     command.insert(command.end(),
                    {side + "client-cert-auth", side + "trusted-ca-file=" + cluster_.authority_file().string(),

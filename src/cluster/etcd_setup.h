@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "catalog/etcd_client.h"
 #include "cluster/beacon.h"
+#include "cluster/etcd_history.h"
 
 namespace prefixsort {
 
@@ -18,23 +18,29 @@ class EtcdSetup {
 
   EtcdDisk disk() const { return inspect_etcd_disk(config().dir); }
   // Call once the member has served from this disk.
-  void mark_disk_as_own() const;
-  void empty_disk() const;
+  void mark_disk_as_own();
+  // Makes room for a fresh start. etcd's files are renamed, never erased: see etcd_setup.cpp.
+  void set_disk_aside() const;
 
   // Claims disk space ahead of etcd's database, since etcd dies if it cannot grow that.
   void reserve_space();
   bool serves();
   // Another member through which a quorum answers.
   std::optional<size_t> find_serving_peer();
+  // Whether that peer's member list lacks the member that this disk belongs to.
+  bool was_removed(size_t peer);
+  EtcdHistoryCheck history_check();
 
   // Founds the cluster if the disk is empty. Otherwise etcd goes by what the disk says.
-  Command command() const;
-  // Removes this member through `peer`, empties its disk, and adds it under a new id.
-  Command rejoin(size_t peer);
+  Command command(int minor_version) const;
+  // Removes this member through `peer`, sets its disk aside, and adds it under a new id.
+  Command rejoin(size_t peer, int minor_version);
 
  private:
   const EtcdConfig& config() const { return cluster_.etcd[index_]; }
-  Command command_for(const std::vector<const EtcdConfig*>& members, const std::string& state) const;
+  Command command_for(const std::vector<const EtcdConfig*>& members, const std::string& state,
+                      int minor_version) const;
+  nlohmann::json call_membership(size_t peer, const std::string& method, const nlohmann::json& request);
 
   const ClusterFile& cluster_;
   size_t index_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/host_port.h"
+#include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
 #include "cluster/secrets.h"
@@ -53,11 +54,9 @@ std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster) {
   return firsts;
 }
 
-// Any two majorities of six keepers share two, so one of them may even have a rolled-back disk. Four
-// would do that too, but could not lose two machines where three sometimes can.
 void choose_keepers(ClusterFile& cluster) {
   cluster.keepers = first_node_of_each_machine(cluster);
-  cluster.keepers.resize(cluster.keepers.size() == 4 ? 3 : std::min(cluster.keepers.size(), kMostKeepers));
+  cluster.keepers.resize(std::min(cluster.keepers.size(), kMostKeepers));
 }
 
 // `next_address` gives an unused address on the node's host.
@@ -107,11 +106,6 @@ std::string unused_address(const ClusterFile& cluster, const std::string& host, 
 }
 
 void add_node_on_host(ClusterFile& cluster, const std::string& host, unsigned port, const Path& parent) {
-  try {
-    HostPort::parse(HostPort{host, 1}.text());
-  } catch (const Error&) {
-    fail(Fault::kUsage, "'{}' is not a host: give a name or an IP address, without a port", host);
-  }
   const auto neighbour = std::ranges::find_if(
       cluster.nodes, [&](const NodeConfig& node) { return HostPort::parse(node.address).host == host; });
   const std::string machine = neighbour != cluster.nodes.end()
@@ -177,9 +171,10 @@ ClusterFile lay_out_hosts(const HostsRequest& request) {
   cluster.threads = count_cores();
   apply(request.settings, cluster);
   const Path parent = absolute(request.data_folder).lexically_normal();
-  for (const std::string& host : request.hosts) add_node_on_host(cluster, host, request.first_port, parent);
+  for (const std::string& host : unify_hosts(request.hosts))
+    add_node_on_host(cluster, host, request.first_port, parent);
   const std::vector<NodeId> firsts = first_node_of_each_machine(cluster);
-  require_three_machines(firsts.size(), "name more --hosts");
+  require_three_machines(firsts.size(), "name more --hosts (two names of one host are one machine)");
   for (size_t member = 0; member < kEtcdMembers; ++member) {
     const NodeConfig& node = cluster.nodes[firsts[member]];
     unsigned port = request.first_port;
@@ -193,7 +188,14 @@ void add_host(ClusterFile& cluster, const std::string& host) {
   if (cluster.local)
     fail(Fault::kUsage, "this cluster is local: grow it with `prefixsort cluster up --nodes N`");
   const NodeConfig first = cluster.nodes[0];
-  add_node_on_host(cluster, host, HostPort::parse(first.address).port, first.dir.parent_path());
+  std::vector<std::string> hosts;
+  for (const NodeConfig& node : cluster.nodes) hosts.push_back(HostPort::parse(node.address).host);
+  hosts.push_back(host);
+  // A machine that is in the file keeps the spelling that it has there.
+  const std::vector<std::string> unified = unify_hosts(hosts);
+  hosts.back() = unified.back();
+  const std::string spelling = hosts[std::ranges::find(unified, unified.back()) - unified.begin()];
+  add_node_on_host(cluster, spelling, HostPort::parse(first.address).port, first.dir.parent_path());
   if (!cluster.tls && !HostPort::parse(cluster.nodes.back().address).is_loopback())
     fail(Fault::kUsage, "the other nodes are on loopback, where {} cannot reach them: make a new cluster",
          host);

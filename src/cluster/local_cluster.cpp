@@ -4,10 +4,10 @@
 
 #include "base/clock.h"
 #include "catalog/etcd_client.h"
-#include "catalog/keeper.pb.h"
 #include "client/status.h"
-#include "cluster/etcd_member.h"
+#include "cluster/etcd_program.h"
 #include "cluster/etcd_setup.h"
+#include "cluster/keeper_calls.h"
 #include "cluster/local_files.h"
 #include "cluster/process.h"
 
@@ -18,7 +18,7 @@ constexpr int64_t kReadyMs = 60'000;
 constexpr int64_t kReadyMsPerNode = 100;
 constexpr int64_t kProbeMs = 1000;
 constexpr std::chrono::milliseconds kPollGap{25};
-constexpr uint64_t kLogTailBytes = 600;
+constexpr uint64_t kLogTailBytes = 1000;
 
 struct Started {
   std::string label;
@@ -99,9 +99,9 @@ class Startup {
   void await_nodes() {
     ClusterClient client(cluster_);
     while (const Started* late = find_late_node(client)) keep_waiting_for(*late);
-    // Until an emptied keeper has caught up, the cluster may not survive the next loss.
+    // Until a restarted keeper has caught up, the cluster may not survive the next loss.
     for (const NodeId keeper : cluster_.keepers)
-      while (!keeper_is_sound(client, keeper)) keep_waiting_for(nodes_[keeper]);
+      while (!keeper_is_verified(client, keeper)) keep_waiting_for(nodes_[keeper]);
   }
 
  private:
@@ -110,16 +110,8 @@ class Startup {
            inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
   }
 
-  static bool keeper_is_sound(ClusterClient& client, NodeId keeper) {
-    pb::Request request;
-    request.set_catalog(keeper::Request().SerializeAsString());
-    try {
-      const Reply reply =
-          client.network().call(keeper, request.SerializeAsString(), {.timeout_ms = kProbeMs});
-      return parse<keeper::Answer>(reply.body).standing() == keeper::SOUND;
-    } catch (const Error&) {
-      return false;
-    }
+  static bool keeper_is_verified(ClusterClient& client, NodeId keeper) {
+    return ask_keepers(client, {keeper})[keeper].verified();
   }
 
   const Started* find_late_node(ClusterClient& client) const {
@@ -163,7 +155,7 @@ class Startup {
 }  // namespace
 
 size_t start_local_cluster(const ClusterFile& cluster) {
-  require_etcd_program();
+  etcd_minor_version();
   make_folder(pid_folder(cluster));
   make_folder(log_folder(cluster));
   Startup startup(cluster);

@@ -10,11 +10,11 @@ using Records = Catalog::Records;
 
 const Records kAcknowledged = {{"table", "acknowledged"}};
 
-void await_sound_keeper(TestCluster& cluster, NodeId node, uint64_t epoch) {
+void await_verified_keeper(TestCluster& cluster, NodeId node, uint64_t epoch) {
   await("a keeper to catch up", [&] {
     keeper::Answer answer;
     answer.ParseFromString(cluster.node(node).serve_peer(""));
-    return answer.standing() == keeper::SOUND && answer.stamp().epoch() == epoch;
+    return answer.verified() && answer.stamp().epoch() == epoch;
   });
 }
 
@@ -22,14 +22,20 @@ void await_sound_keeper(TestCluster& cluster, NodeId node, uint64_t epoch) {
 // down. Then 1 returns, and so does 0, with the disk that `spoil` leaves it.
 void lose_one_of_two_copies(TestCluster& cluster, const std::function<void(const Path&)>& spoil) {
   const std::vector<Path> disks = {cluster.file.etcd[0].dir, cluster.file.nodes[0].dir};
-  cluster.elect(2)->write({{"table", "old"}}, {});
-  for (const size_t machine : {0, 1}) {
-    cluster.stop_etcd(machine);
-    cluster.stop_node(machine);
-  }
+  auto term = cluster.elect(2);
+  term->write({{"table", "old"}}, {});
+  cluster.stop_etcd(0);
+  cluster.stop_node(0);
   for (const Path& disk : disks) cluster.save(disk);
   cluster.start_etcd(0);
   cluster.start_node(0);
+  cluster.await_etcd();
+  term.reset();
+  term = cluster.elect(2);
+  await_verified_keeper(cluster, 0, term->epoch());
+  term.reset();
+  cluster.stop_etcd(1);
+  cluster.stop_node(1);
   cluster.elect(2)->write(kAcknowledged, {});
   for (const size_t machine : {0, 2}) {
     cluster.stop_etcd(machine);
@@ -55,7 +61,7 @@ void expect_no_vote_until_the_last_copy_returns(TestCluster& cluster) {
   cluster.start_node(2);
   const auto term = cluster.elect(1);
   EXPECT_EQ(term->take_records(), kAcknowledged);
-  await_sound_keeper(cluster, 0, term->epoch());
+  await_verified_keeper(cluster, 0, term->epoch());
 }
 
 TEST(LostDisks, AnEmptyMachineAndALaggingOneFormNoQuorum) {
@@ -70,6 +76,18 @@ TEST(LostDisks, AMachineRestoredFromABackupAndALaggingOneFormNoQuorum) {
   TestCluster cluster;
   lose_one_of_two_copies(cluster, [&](const Path& disk) { cluster.restore_copy(disk); });
   expect_no_vote_until_the_last_copy_returns(cluster);
+}
+
+TEST(LostDisks, ThreeKeepersWaitForTheLastCopyIfADiskMayHaveBeenRolledBack) {
+  TestCluster cluster;
+  lose_one_of_two_copies(cluster, [&](const Path& disk) { cluster.roll_back(disk); });
+  cluster.await_etcd();
+  await("a refusal", [&] {
+    EXPECT_FALSE(cluster.node(1).campaign());
+    return cluster.node(1).obstacle().has_value();
+  });
+  cluster.start_node(2);
+  EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
 }
 
 TEST(LostDisks, SixKeepersOutvoteADiskThatWasRolledBackUnseen) {
@@ -117,7 +135,7 @@ TEST(LostDisks, KeepersAreRefilledOneAfterAnotherAndAllAtOnce) {
     cluster.start_node(node);
   };
   empty_keeper(1);
-  await_sound_keeper(cluster, 1, term->epoch());
+  await_verified_keeper(cluster, 1, term->epoch());
   term.reset();
   cluster.stop_node(0);
   EXPECT_TRUE(cluster.elect(1)->take_records() == records);

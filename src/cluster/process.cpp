@@ -96,7 +96,7 @@ Process Process::start_detached(const std::vector<std::string>& command, const P
 }
 
 Process Process::start_child(const std::vector<std::string>& command,
-                             const std::vector<std::string>& environment) {
+                             const std::vector<std::string>& environment, const File& output) {
   const std::vector<char*> words = pointers_to(command);
   const std::vector<char*> variables = pointers_to(environment);
   const pid_t parent = ::getpid();
@@ -107,6 +107,8 @@ Process Process::start_child(const std::vector<std::string>& command,
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  ::dup2(output.descriptor(), STDOUT_FILENO);
+  ::dup2(output.descriptor(), STDERR_FILENO);
   ::closefrom(kFirstPrivateDescriptor);
   if (::getppid() == parent) ::execvpe(words[0], words.data(), variables.data());
   ::_exit(kCannotRun);

@@ -15,10 +15,10 @@ class Process {
  public:
   // Starts a program that outlives this one, with its output appended to `log`.
   static Process start_detached(const std::vector<std::string>& command, const Path& log);
-  // Starts a program from PATH that is killed when the calling thread ends. It shares standard error,
+  // Starts a program from PATH that is killed when the calling thread ends. It writes to `output`,
   // and gets no other file and only the given environment.
   static Process start_child(const std::vector<std::string>& command,
-                             const std::vector<std::string>& environment);
+                             const std::vector<std::string>& environment, const File& output);
   // The process that the pid file names, running or not. Nothing if there is no such file.
   static std::optional<Process> load(const Path& pid_file);
   void save(const Path& pid_file) const;

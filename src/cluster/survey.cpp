@@ -4,6 +4,7 @@
 
 #include "catalog/etcd_client.h"
 #include "client/status.h"
+#include "cluster/keeper_calls.h"
 #include "cluster/local_files.h"
 #include "cluster/process.h"
 
@@ -44,7 +45,7 @@ std::vector<bool> call_each_node(ClusterClient& client) {
   return answers;
 }
 
-Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen) {
+Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen, bool caught_up) {
   const NodeConfig& config = cluster.nodes[node];
   std::optional<pid_t> pid = seen.up() && seen.pid() != 0 ? std::optional<pid_t>(seen.pid()) : std::nullopt;
   if (cluster.local) pid = running_pid(node_pid_file(cluster, node));
@@ -58,6 +59,7 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
           {"dir", config.dir.string()},
           {"drained", config.drained},
           {"keeper", std::ranges::count(cluster.keepers, node) > 0},
+          {"caught_up", caught_up},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
 }
@@ -91,15 +93,19 @@ Json survey_cluster(const ClusterFile& cluster) {
         std::async(std::launch::async, [&, member] { return describe_member(cluster, access, member); }));
 
   ClusterClient client(cluster);
+  auto asked_keepers = std::async(std::launch::async, [&] {
+    return ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
+  });
   const auto status = may_have_nodes_running(cluster) ? ask_leader(client) : std::nullopt;
   const std::vector<bool> answers = status ? std::vector<bool>(cluster.nodes.size()) : call_each_node(client);
+  KeeperAnswers keepers = asked_keepers.get();
   Json survey = {{"leader", status ? Json(client.node_name(status->leader())) : Json()},
                  {"epoch", status ? Json(status->epoch()) : Json()}};
   for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node) {
     pb::NodeStatus seen;
     seen.set_up(answers[node]);
     if (status && node < status->nodes_size()) seen = status->nodes(node);
-    survey["nodes"].push_back(describe_node(cluster, node, seen));
+    survey["nodes"].push_back(describe_node(cluster, node, seen, keepers[node].verified()));
   }
   for (std::future<Json>& member : members) survey["etcd"].push_back(member.get());
   return survey;

@@ -79,8 +79,9 @@ class TestCluster {
       done(reply);
     };
     const std::scoped_lock lock(mutex_);
-    catalogs_[node] =
-        std::make_shared<Catalog>(Catalog::Options{file, node, file.nodes[node].dir, &meter, call_peer});
+    catalogs_[node] = std::make_shared<Catalog>(
+        Catalog::Options{[this] { return std::make_shared<const ClusterFile>(file); }, node,
+                         file.nodes[node].dir, &meter, call_peer});
   }
   void stop_node(NodeId node) {
     const std::scoped_lock lock(mutex_);

@@ -1,6 +1,7 @@
 #include "net/socket.h"
 
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -20,7 +21,19 @@ void set_option(Socket& socket, int level, int name, int value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
+// IPv6's takes IPv4 too, but a kernel may be without it.
+boost::asio::ip::address any_address() {
+  if (::access("/proc/net/if_inet6", F_OK) == 0) return boost::asio::ip::address_v6::any();
+  return boost::asio::ip::address_v4::any();
+}
+
 }  // namespace
+
+bool names_loopback(const std::string& host) {
+  boost::system::error_code not_a_number;
+  const auto address = boost::asio::ip::make_address(host, not_a_number);
+  return not_a_number ? host == "localhost" : address.is_loopback();
+}
 
 HostAndPort split_address(const std::string& address) {
   const size_t colon = address.rfind(':');
@@ -55,8 +68,11 @@ void listen_on(Socket& listener, const std::string& address) {
   const auto results = Resolver(listener.get_executor())
                            .resolve(parts.host, std::to_string(parts.port), Resolver::numeric_service, error);
   if (error) fail(Fault::kUsage, "cannot listen on {}: {}; check the host name", address, error.message());
-  const Endpoint endpoint = choose_endpoint(results);
+  Endpoint endpoint = choose_endpoint(results);
+  // Installers map a host's own name to 127.0.1.1 or 127.0.0.1. The others know it by another address.
+  if (endpoint.address().is_loopback() && !names_loopback(parts.host)) endpoint.address(any_address());
   open_socket(listener, endpoint);
+  if (endpoint.address().is_v6()) set_option(listener, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (bind(listener.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0 ||
       listen(listener.native_handle(), kBacklog) != 0) {
     const int number = errno;

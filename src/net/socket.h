@@ -20,12 +20,15 @@ struct HostAndPort {
 };
 // Takes host:port or [IPv6]:port. Throws kUsage.
 HostAndPort split_address(const std::string& address);
+// Whether it means loopback on every machine, whatever their /etc/hosts say.
+bool names_loopback(const std::string& host);
 // Listeners and dialers both take a name's first IPv4 address, if it has one, so that they meet.
 Endpoint choose_endpoint(const Resolver::results_type& results);
 
 // Sockets are made here and not by Asio, which would leak them into child processes. None of them blocks.
 void open_socket(Socket& socket, const Endpoint& endpoint);
-// Opens a listening socket. Throws if the address is taken.
+// Opens a listening socket, on all addresses if this machine takes its own name for loopback. Throws if
+// the address is taken.
 void listen_on(Socket& listener, const std::string& address);
 // The next connection, if one waits. Throws if the process is out of files.
 std::optional<Socket> accept_from(Socket& listener);

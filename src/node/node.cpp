@@ -33,18 +33,20 @@ namespace {
 
 Node::Node(const ClusterFile& cluster, NodeId id)
     : context_(cluster, id),
-      catalog_({.cluster = cluster,
+      catalog_({.cluster = [this] { return context_.cluster.get(); },
                 .self = id,
                 .folder = cluster.nodes[id].dir / "catalog",
                 .meter = &context_.network.meter(),
-                .call_peer = [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
-                  constexpr int64_t kTimeoutMs = 10'000;
-                  pb::Request request;
-                  request.set_catalog(std::move(body));
-                  // Behind a range's keys, an answer can take longer than the leader waits for its keepers.
-                  context_.network.call(peer, request.SerializeAsString(),
-                                        {charge, kTimeoutMs, Lane::kControl}, std::move(done));
-                }}) {
+                .call_peer =
+                    [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
+                      constexpr int64_t kTimeoutMs = 10'000;
+                      pb::Request request;
+                      request.set_catalog(std::move(body));
+                      // Behind a range's keys, an answer can take longer than the leader waits for its
+                      // keepers.
+                      context_.network.call(peer, request.SerializeAsString(),
+                                            {charge, kTimeoutMs, Lane::kControl}, std::move(done));
+                    }}) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
 

@@ -1,0 +1,50 @@
+# A machine that goes back in time
+
+## The problem
+
+Four machines, three keepers. Back up m0 with `cp -a`, stop m2, commit a table, stop all, copy the backup over m0's files, and start all but
+m1. Release 0.3.0 served an empty catalogue, and then wrote it over m1's. It recognised a restore by inode numbers, which `cp -a` over existing
+files keeps, as does any disk snapshot. Three machines failed the same way. `tests/test_cluster_catalog.py` reproduces both.
+
+## Quorums
+
+With N keepers, W to confirm a write and R to elect, one old disk is harmless only if W + R - N is 2 or more.
+
+| N | W, R | May be down | Verdict |
+|---|---|---|---|
+| 4 | 3, 3 | 1 | Chosen. Four machines had three keepers, for the chance of surviving two losses |
+| 6 | 4, 4 | 2 | As before |
+| 3 | 2, 3 | 0 at an election | The leader's death would stop the cluster |
+| 3 | 3, 2 | 0 for writes | Reads always work, but no job commits while a machine is down |
+| 5 | 4, 4 | 1 | Gives up the second failure that five machines survived |
+| 3 or 5 | Majorities, and two more rules | 1 or 2 | Chosen |
+
+The two rules are in [the manual](../docs/catalogue.md#why-it-is-safe): a keeper that has not restarted since a leader checked it is believed, and a
+bare majority is written into the catalogue as required. The first alone was dropped in [catalog.md](catalog.md), because with one machine
+destroyed a plain restart would stop the cluster for good. The second mends that.
+
+**What three machines cannot have.** "Power fails everywhere and B is destroyed" and "C stops, A and B commit, A returns to a snapshot taken as C
+stopped, B is down" leave A and C with the same bytes. Serving the first means answering the second wrongly. So both wait, and the operator, who knows which it is, says so
+with `cluster recover`. This narrows the promise of a read after a blackout, for three machines only. Finer detection (change times, a counter
+written every second) only shortens the span in which the snapshot must fall, and a script that copies and then stops a machine hits it.
+
+**The price of the record.** If B is out, C then fails, and B returns without C, the cluster waits where 0.3.0 went on. It must: C could come back
+later beside a rolled-back A, both believing that nothing was written without them. So that a leader with a failing link does not make itself
+required, it writes the record only after the others have answered a call sent after the first failure.
+
+Changing the rule in one write is wrong in both directions, since the write may reach one keeper only. Hence two writes, as in Raft's joint
+consensus. The same steps replace a keeper. `quorum_test.cpp` runs the rules in a model: 3,000 seeds each for 3 to 6 keepers, with
+restarts, partial writes, replacements and one keeper that keeps returning to any earlier state.
+
+## etcd
+
+Release 0.3.0 took any exit of etcd for a stale disk. With an unknown flag it erased the member's folder at each try. Now a member rejoins only on
+evidence, and renames its files.
+
+The rollback harms etcd too: m0 and m2 overwrite entries that m1 has committed, and etcd does not notice. The first check compared m1's keys with the
+others' at one revision. It caught one of three test runs. In the others m1 never opened its client port, because a member first announces itself through the
+log that it cannot follow. So a member also rejoins if for 15 s it answers on its peer port, reaches a serving majority on both ports, and
+writes nothing. A paused etcd does not answer, so it is left alone.
+
+etcd 3.6 renamed `--experimental-peer-skip-client-san-verification`, and 3.7 drops the old name, so the flag follows `etcd --version`. Neither Debian 12 and 13 nor
+the conda-forge packages at hand had 3.6, so only the choice of flag is tested for those.

@@ -1,0 +1,130 @@
+#include "catalog/quorum.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace prefixsort {
+namespace {
+
+size_t majority_of(size_t keepers) { return keepers / 2 + 1; }
+
+template <typename Nodes>
+size_t count_among(const Nodes& nodes, const NodeSet& set) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return set.contains(node); });
+}
+
+bool is_met(const keeper::Rule& rule, const NodeSet& keepers) {
+  return count_among(rule.keepers(), keepers) >= majority_of(rule.keepers_size()) &&
+         std::cmp_equal(count_among(rule.required(), keepers), rule.required_size());
+}
+
+// The keepers, sorted by what their answers are worth.
+struct Witnesses {
+  explicit Witnesses(const KeeperAnswers& answers) {
+    NodeSet doubtful;
+    for (const auto& [node, answer] : answers) {
+      if (!answer.accepted()) continue;
+      present.insert(node);
+      if (answer.standing() == keeper::SOUND) sound.insert(node);
+      if (answer.standing() == keeper::DOUBTFUL) doubtful.insert(node);
+      if (answer.verified()) verified.insert(node);
+      for (const NodeId gone : answer.lost())
+        if (!answers.contains(gone)) lost.insert(gone);
+    }
+    // If every disk is a copy, the whole cluster was moved.
+    if (sound.empty()) sound = doubtful;
+  }
+
+  // Whether every `needed` of the `members` include a keeper that is here and has forgotten nothing.
+  template <typename Nodes>
+  bool cover(const Nodes& members, size_t needed) const {
+    const size_t size = members.size();
+    const auto overlap = [&](const NodeSet& set, size_t least) {
+      return count_among(members, set) + needed >= size + least;
+    };
+    // Of two, one has not gone back in time. And if all that are left are here, nobody knows more.
+    return overlap(sound, 2) || overlap(verified, 1) ||
+           count_among(members, present) + count_among(members, lost) == size;
+  }
+
+  NodeSet present;
+  NodeSet sound;
+  NodeSet verified;
+  NodeSet lost;
+};
+
+}  // namespace
+
+keeper::Config majority_config(std::span<const NodeId> keepers) {
+  const NodeSet sorted(keepers.begin(), keepers.end());
+  keeper::Config config;
+  config.add_rules()->mutable_keepers()->Assign(sorted.begin(), sorted.end());
+  return config;
+}
+
+NodeSet members_of(const keeper::Config& config) {
+  NodeSet members;
+  for (const keeper::Rule& rule : config.rules())
+    members.insert(rule.keepers().begin(), rule.keepers().end());
+  return members;
+}
+
+bool is_write_quorum(const keeper::Config& config, const NodeSet& keepers) {
+  return std::ranges::all_of(config.rules(), [&](const keeper::Rule& rule) { return is_met(rule, keepers); });
+}
+
+bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) {
+  const Witnesses witnesses(answers);
+  const auto is_covered = [&](const keeper::Rule& rule) {
+    return witnesses.cover(rule.keepers(), majority_of(rule.keepers_size())) ||
+           (rule.required_size() > 0 && witnesses.cover(rule.required(), rule.required_size()));
+  };
+  // Being a write quorum too, they cannot grant one epoch to two leaders.
+  return std::ranges::all_of(config.rules(), is_covered) &&
+         is_write_quorum(without_lost_keepers(config, answers), witnesses.present);
+}
+
+keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers) {
+  const Witnesses witnesses(answers);
+  for (keeper::Rule& rule : *config.mutable_rules())
+    if (count_among(rule.required(), witnesses.lost) > 0) rule.clear_required();
+  return config;
+}
+
+std::optional<keeper::Config> next_config(const keeper::Config& config, std::span<const NodeId> wanted,
+                                          uint64_t file_revision, const KeeperHealth& health) {
+  keeper::Config next = config;
+  if (config.rules_size() > 1) {
+    next.mutable_rules()->DeleteSubrange(0, 1);
+    return next;
+  }
+  const keeper::Rule& now = config.rules(0);
+  const NodeSet members = members_of(config);
+  keeper::Rule rule = majority_config(wanted).rules(0);
+  const auto is_ready = [&](NodeId node) { return members.contains(node) || health.level.contains(node); };
+  // A leader with an outdated file must not undo a change, and a new keeper counts only once it is filled.
+  if (file_revision >= config.file_revision() && std::ranges::all_of(wanted, is_ready) &&
+      is_met(rule, health.level)) {
+    next.set_file_revision(file_revision);
+  } else {
+    *rule.mutable_keepers() = now.keepers();
+  }
+  // A bare majority of an odd number could not restart by itself, unless it is on record that the rest are
+  // out.
+  const size_t size = rule.keepers_size();
+  const size_t out = count_among(rule.keepers(), health.failed);
+  if (size % 2 == 1 && size - out == majority_of(size)) {
+    for (const NodeId node : rule.keepers())
+      if (!health.failed.contains(node)) rule.add_required(node);
+  }
+  if (rule.SerializeAsString() == now.SerializeAsString()) return std::nullopt;
+  // That record stays until one of the rest has caught up.
+  if (now.required_size() > 0 && rule.required_size() == 0 &&
+      count_among(rule.keepers(), health.level) <= majority_of(size))
+    return std::nullopt;
+  *next.add_rules() = rule;
+  if (!is_write_quorum(next, health.level)) return std::nullopt;
+  return next;
+}
+
+}  // namespace prefixsort

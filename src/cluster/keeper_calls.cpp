@@ -1,0 +1,34 @@
+#include "cluster/keeper_calls.h"
+
+#include "client/status.h"
+
+namespace prefixsort {
+
+KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const keeper::Request& request) {
+  constexpr int64_t kAnswerMs = 1500;
+  pb::Request message;
+  message.set_catalog(request.SerializeAsString());
+  Calls calls(client.network(), [] {});
+  for (const NodeId node : nodes) calls.start(node, node, message, {.timeout_ms = kAnswerMs});
+  KeeperAnswers answers;
+  for (size_t open = nodes.size(); open > 0; --open)
+    if (const auto finished = calls.next_within(2 * kAnswerMs); finished && !finished->reply.error)
+      answers[static_cast<NodeId>(finished->tag)] = parse<keeper::Answer>(finished->reply.body);
+  return answers;
+}
+
+void recover_without(const ClusterFile& cluster, const NodeSet& lost) {
+  ClusterClient client(cluster);
+  if (const KeeperAnswers alive = ask_keepers(client, lost); !alive.empty())
+    fail(Fault::kFailed, "{} is running, so it is not lost: leave it out of --without",
+         client.node_name(alive.begin()->first));
+  for (const NodeId node : lost) {
+    keeper::Request request;
+    request.set_give_up(node);
+    if (ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()}, request).empty())
+      fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
+  }
+  fetch_status(client, {});
+}
+
+}  // namespace prefixsort
