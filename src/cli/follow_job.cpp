@@ -1,5 +1,7 @@
 #include "cli/follow_job.h"
 
+#include <fmt/ranges.h>
+
 #include "base/duration.h"
 #include "base/size.h"
 #include "cli/progress_bar.h"
@@ -35,6 +37,8 @@ Rows traffic_rows(const Json& report) {
       note = "so far; it goes on in the background";
     if (bytes > 0 || !note.empty()) rows.push_back({"    " + name, format_size(bytes), note});
   }
+  if (const uint64_t bytes = report["repeated_bytes"]; bytes > 0)
+    rows.push_back({"  repeated", format_size(bytes), "of those, sent again, raced or relayed"});
   return rows;
 }
 
@@ -51,11 +55,8 @@ void print_summary(const Json& report) {
     tell("  dropped {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
          format_count(report["dropped"]["headers"], "header line"));
   }
-  for (const Json& node : report["declared_lost"]) {
-    tell("  {} was slow or failing, and was declared lost: the bound had no room to do its work again",
-         node.get<std::string>());
-  }
-  if (!report["crash_free"].get<bool>()) tell("  a node was lost, so the bound does not apply");
+  if (const std::vector<std::string> crashed = report["crashed"]; !crashed.empty())
+    tell("  {} restarted or went missing, so the bound does not apply", fmt::join(crashed, ", "));
 }
 
 }  // namespace

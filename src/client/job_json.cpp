@@ -37,6 +37,7 @@ struct Usage {
     cpu_ms += life.cpu_ms();
     messages += life.messages();
     sample_bytes += life.sample_bytes();
+    repeated_bytes += life.repeated_bytes();
     lost = lost || life.lost();
   }
 
@@ -46,6 +47,7 @@ struct Usage {
   uint64_t cpu_ms = 0;
   uint64_t messages = 0;
   uint64_t sample_bytes = 0;
+  uint64_t repeated_bytes = 0;
   bool lost = false;
 };
 
@@ -88,7 +90,7 @@ Json keys_json(const pb::JobView& job) {
           {"nodes", job.record().nodes()},
           {"distinguishing_prefix_sum", report.prefix_sum()},
           {"sort_bound", sort_bound(report.prefix_sum(), job.record().nodes())},
-          {"crash_free", !report.crashed()}};
+          {"crash_free", report.crashed().empty() && !report.crashed_unnamed()}};
 }
 
 Json work_json(const pb::Report& report) {
@@ -132,6 +134,7 @@ Json traffic_json(const ClusterClient& client, const pb::JobView& job) {
   }
   return {{"bytes", bytes_by_counter_json(total.sent)},
           {"total_bytes", sum(total.sent)},
+          {"repeated_bytes", total.repeated_bytes},
           {"etcd_bytes", job.report().etcd_bytes()},
           {"unknown", std::move(unknown)},
           {"per_node", std::move(per_node)}};
@@ -175,9 +178,8 @@ Json report_json(const ClusterClient& client, const pb::JobView& job) {
   Json json = identity_json(job);
   json["options"] = options_json(job.record().spec());
   json.update(keys_json(job));
-  json["declared_lost"] = Json::array();
-  for (const NodeId node : job.report().declared_lost())
-    json["declared_lost"].push_back(client.node_name(node));
+  json["crashed"] = Json::array();
+  for (const NodeId node : job.report().crashed()) json["crashed"].push_back(client.node_name(node));
   json.update(work_json(job.report()));
   json.update(traffic_json(client, job));
   return json;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 
@@ -10,54 +11,53 @@ namespace prefixsort {
 
 constexpr uint64_t kNoLimitBytes = uint64_t{1} << 55;
 
-// For a job that has lost a node, and for repairs after commit.
-pb::Funds unlimited_funds();
-
-// What one attempt at a range may spend on bytes that no budget covers, and what it has spent in all.
-// Each such call is paid for before it goes, and names the longest reply that it has paid for.
+// The owner's side of job/job_budget.h: one attempt's allowance, and what it has spent in all. The allowance
+// pays for every sorting call of a prepaid attempt, and for those that a self-funded one makes again. Such a
+// call is paid for before it goes, and names the longest reply that it has paid for.
 class AttemptBudget {
  public:
   struct Need {
-    Counter counter = Counter::kSort;  // if it is the first of its kind
+    Counter counter = Counter::kSort;
     bool repeat = false;
     uint64_t request_bytes = 0;
     uint64_t most_reply_bytes = 0;  // 0 for a whole packet
     uint64_t fee_bytes = 0;         // from the allowance in any case, and never given back
   };
-  enum class Pocket : uint8_t { kNone, kOwed, kAllowance };
   struct Ticket {
-    Pocket pocket = Pocket::kNone;
     Counter counter = Counter::kSort;
     uint64_t most_reply_bytes = 0;
     uint64_t paid_bytes = 0;
   };
 
-  // What the planner has set aside for the tie rounds of the `slices` joins the allowance, so each round
-  // must then be paid as a fee.
+  // What the planner has set aside for the tie rounds of the `slices` joins a self-funded attempt's
+  // allowance, so each round must then be paid as a fee.
   AttemptBudget(const pb::Funds& funds, uint64_t slices);
+  // For work that sends nothing for sorting.
+  static pb::Funds unlimited();
 
   // Nothing if there is too little, at least until other tickets are settled.
   std::optional<Ticket> draw(const Need& need);
-  void settle(const Ticket& ticket, uint64_t spent_bytes);
-  // A race makes do with what it has.
-  bool may_ask_for_more() const { return !race_; }
+  // `seen_bytes` crossed this node's socket. Up to `unseen_bytes` more were lost on the way.
+  void settle(const Ticket& ticket, uint64_t seen_bytes, uint64_t unseen_bytes = 0);
+  // How much to ask the leader for, when it has run out.
+  uint64_t wanted_bytes() const;
   void add(uint64_t bytes);
-  // For a call that needs no ticket.
-  void count(Counter counter, uint64_t bytes);
-  // Takes back a worst case, once the truth is known.
-  void uncount(Counter counter, uint64_t bytes);
-  // Throws kCancelled if the recovery file is a repeat that cannot be paid.
-  Counter pay_for_recovery(uint64_t file_bytes);
+  // Sorting bytes that need no ticket, at their worst; and what proves too much of a worst case.
+  void count(uint64_t bytes) { spending_.set_sort_bytes(spending_.sort_bytes() + bytes); }
+  void uncount(uint64_t bytes) { count(-bytes); }
+  // Whether earlier attempts had got further with this kind of bytes.
+  bool repeats(Counter counter) const;
 
+  bool prepaid() const { return funds_.prepaid(); }
   const pb::Spending& spending() const { return spending_; }
+  pb::RunningAttempt so_far() const;  // from any thread
 
  private:
-  bool race_;
-  bool recovery_repeats_;
+  const pb::Funds funds_;
   uint64_t allowance_bytes_;
-  uint64_t owed_bytes_;
-  unsigned owed_tickets_ = 0;
   pb::Spending spending_;
+  std::atomic<uint64_t> certain_bytes_ = 0;
+  std::atomic<uint64_t> granted_bytes_;
 };
 
 }  // namespace prefixsort

@@ -31,37 +31,46 @@ uint64_t fetch(AttemptBudget& budget, const AttemptBudget::Need& need, uint64_t 
   }
 }
 
-TEST(AttemptBudget, ARaceIsAllSortingAndStopsAtItsAllowance) {
+pb::Funds prepaid(uint64_t allowance_bytes) {
+  pb::Funds funds;
+  funds.set_prepaid(true);
+  funds.set_allowance_bytes(allowance_bytes);
+  return funds;
+}
+
+TEST(AttemptBudget, APrepaidAttemptStopsAtItsAllowance) {
   for (const uint64_t allowance_bytes : {5'000, 50'000, 200'000, 5'000'000}) {
-    pb::Funds funds;
-    funds.set_race(true);
-    funds.set_allowance_bytes(allowance_bytes);
-    AttemptBudget budget(funds, 16);
-    EXPECT_GT(fetch(budget, {.counter = Counter::kReplication}, 10'000'000), 0U);
+    AttemptBudget budget(prepaid(allowance_bytes), 16);
+    EXPECT_GT(fetch(budget, {}, 10'000'000), 0U);
     EXPECT_LE(budget.spending().sort_bytes(), allowance_bytes);
     EXPECT_GT(budget.spending().sort_bytes(), allowance_bytes - 2000);
-    EXPECT_EQ(budget.spending().tail_bytes(), 0U);
-    EXPECT_THROW(budget.pay_for_recovery(2000), Error);
+    budget.add(20'000'000);
+    EXPECT_EQ(fetch(budget, {}, 10'000'000), 0U);
   }
 }
 
-TEST(AttemptBudget, TailsCountAsSortingAsFarAsEarlierAttemptsHadThem) {
-  constexpr uint64_t kTailBytes = 3'000'000;
-  for (const uint64_t owed_bytes : {0, 10'000, 1'000'000}) {
-    pb::Funds funds;
-    funds.set_owed_bytes(owed_bytes);
-    AttemptBudget budget(funds, 16);
-    EXPECT_EQ(fetch(budget, {.counter = Counter::kReplication}, kTailBytes), 0U);
-    EXPECT_LE(budget.spending().sort_bytes(), owed_bytes);
-    EXPECT_LT(owed_bytes + budget.spending().tail_bytes(), kTailBytes + (kTailBytes / 50));
-  }
+TEST(AttemptBudget, TailsAreNeverSortingHoweverOftenTheyAreSent) {
+  AttemptBudget budget(prepaid(0), 16);
+  EXPECT_EQ(fetch(budget, {.counter = Counter::kReplication, .repeat = true}, 3'000'000), 0U);
+  EXPECT_EQ(budget.spending().sort_bytes(), 0U);
+  EXPECT_GT(budget.spending().copy_bytes(), 3'000'000U);
+}
+
+TEST(AttemptBudget, BytesAreRepeatedAsFarAsEarlierAttemptsGot) {
+  pb::Funds funds;
+  funds.mutable_earlier()->set_copy_bytes(1'000'000);
+  AttemptBudget budget(funds, 16);
+  EXPECT_FALSE(budget.repeats(Counter::kSort));
+  fetch(budget, {.counter = Counter::kReplication}, 900'000);
+  EXPECT_TRUE(budget.repeats(Counter::kReplication));
+  fetch(budget, {.counter = Counter::kReplication}, 100'000);
+  EXPECT_FALSE(budget.repeats(Counter::kReplication));
 }
 
 TEST(AttemptBudget, RepeatsAndRoundsShareWhatTheSlicesHaveSetAside) {
   AttemptBudget budget({}, 4);
-  EXPECT_GT(fetch(budget, {.counter = Counter::kReplication, .repeat = true}, 100'000), 0U);
+  EXPECT_GT(fetch(budget, {.repeat = true}, 100'000), 0U);
   EXPECT_LE(budget.spending().sort_bytes(), 4 * kRoundsCostBytes);
-  EXPECT_EQ(budget.spending().tail_bytes(), 0U);
   unsigned round = 0;
   while (round < 30 && budget.draw({.fee_bytes = round_cost_bytes(round)})) ++round;
   EXPECT_LT(round, 30U);
@@ -71,24 +80,6 @@ TEST(AttemptBudget, AnAttemptWithoutRepeatsCanAlwaysPayItsRounds) {
   AttemptBudget budget({}, 1);
   for (unsigned round = 0; round < 1000; ++round)
     ASSERT_TRUE(budget.draw({.fee_bytes = round_cost_bytes(round)})) << round;
-}
-
-TEST(AttemptBudget, ARecoveryFileOfKeysThatAnEarlierOwnerHadIsSorting) {
-  for (const uint64_t own_bytes : {0, 100'000}) {
-    pb::Funds funds;
-    funds.set_owed_bytes(200'000 + own_bytes);
-    AttemptBudget budget(funds, 3);
-    EXPECT_EQ(fetch(budget, {.counter = Counter::kReplication}, 200'000), 0U);
-    EXPECT_EQ(budget.pay_for_recovery(100'000), own_bytes > 0 ? Counter::kSort : Counter::kReplication);
-    EXPECT_LE(budget.spending().sort_bytes(), funds.owed_bytes() + (3 * kRoundsCostBytes));
-  }
-}
-
-TEST(AttemptBudget, OnlyTheFirstRecoveryFileIsReplication) {
-  pb::Funds funds = unlimited_funds();
-  EXPECT_EQ(AttemptBudget(funds, 1).pay_for_recovery(1000), Counter::kReplication);
-  funds.set_recovery_repeats(true);
-  EXPECT_EQ(AttemptBudget(funds, 1).pay_for_recovery(1000), Counter::kSort);
 }
 
 }  // namespace

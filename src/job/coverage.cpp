@@ -48,6 +48,12 @@ pb::IdSet Coverage::sources_to_ask(uint32_t range) const {
   return found == few_.end() ? all_ : to_id_set(found->second);
 }
 
+std::vector<uint32_t> Coverage::slices_by_range() const {
+  std::vector<uint32_t> slices(bytes_.size() - 1, static_cast<uint32_t>(stretches_.size()));
+  for (const auto& [range, sources] : few_) slices[range] = static_cast<uint32_t>(sources.size());
+  return slices;
+}
+
 double Coverage::share(size_t position, uint32_t range) const {
   const RangeSpan& stretch = stretches_[position];
   if (range < stretch.first_range || range > stretch.last_range) return 0;

@@ -18,6 +18,7 @@ class Coverage {
   pb::IdSet sources_to_ask(uint32_t range) const;
   // How many are asked, over all ranges.
   uint64_t slices() const { return slices_; }
+  std::vector<uint32_t> slices_by_range() const;
   // An estimate of the share of a range's bytes that the source at `position` has.
   double share(size_t position, uint32_t range) const;
 

@@ -14,12 +14,20 @@ void HeadStart::advance(const SourceSet& present, const std::set<uint32_t>& pend
       if (load.running > level || load.ranges == kMostRangesPerNode) continue;
       next = std::find_if(next, pending.end(), [&](uint32_t turn) { return !claims_.contains(turn); });
       if (next == pending.end()) return;
+      // Its keys hardly pack worse than their front coding.
+      const uint64_t price_bytes = job_.budget.whole_bytes(queue[*next]);
+      if (!job_.budget.covers_all_keys() && !job_.budget.can_spare(price_bytes)) return;
+      const uint64_t attempt = job_.new_attempt();
+      const std::optional<pb::Funds> funds = job_.budget.reserve_prepaid(attempt, queue[*next], price_bytes);
+      if (!funds) return;
       NodeCommand command{.node = node};
       pb::GatherRange& gather = *command.request.mutable_gather_range();
       gather.set_range(queue[*next]);
       gather.set_plan_epoch(job_.plan_epoch);
+      gather.set_attempt(attempt);
+      *gather.mutable_funds() = *funds;
       *gather.mutable_sources() = present.set;
-      tasks_[job_.issue(std::move(command))] = {*next, node};
+      tasks_[job_.issue(std::move(command))] = {*next, node, attempt};
       claims_[*next] = {node};
       ++load.running;
       ++load.ranges;
@@ -31,7 +39,9 @@ void HeadStart::advance(const SourceSet& present, const std::set<uint32_t>& pend
 bool HeadStart::settle(const Outcome& outcome) {
   const auto task = tasks_.extract(outcome.task);
   if (!task) return false;
-  const auto [turn, node] = task.mapped();
+  const auto [turn, node, attempt] = task.mapped();
+  job_.budget.settle(attempt, outcome.spending);
+  job_.lost_track |= !outcome.spending;
   --loads_[node].running;
   if (outcome.error) job_.picker.note_failure(node);
   if (const auto claim = claims_.find(turn); claim != claims_.end()) claim->second.gathering = false;

@@ -8,8 +8,8 @@
 namespace prefixsort {
 
 // While the only copy of some input is away no order can be final, so no tail may move. The other origins
-// send their keys whole, counted as sorting, to the nodes that will own the ranges. Ranges are named by their
-// turn.
+// send their keys whole, counted as sorting, to the nodes that will own the ranges, as far as the budget
+// can pay. Ranges are named by their turn.
 class HeadStart {
  public:
   explicit HeadStart(JobSetting& job) : job_(job) {}
@@ -35,7 +35,7 @@ class HeadStart {
 
   JobSetting& job_;
   std::map<uint32_t, Claim> claims_;
-  std::map<uint64_t, std::pair<uint32_t, NodeId>> tasks_;  // their turns and nodes
+  std::map<uint64_t, std::tuple<uint32_t, NodeId, uint64_t>> tasks_;  // their turns, nodes and attempts
   std::map<NodeId, Load> loads_;
 };
 

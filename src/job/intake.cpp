@@ -16,6 +16,7 @@ void Intake::update(const SourceSet& source_set) {
   if (std::string stored = source_set.set.SerializeAsString(); !spread_ || stored != source_set_) {
     source_set_ = std::move(stored);
     spread_.emplace(source_set, splitters_);
+    job_.budget.set_sources(source_set, job_.shape(), spread_->slices_by_range());
     positions_.clear();
     for (size_t at = 0; at < source_set.sources.size(); ++at)
       positions_[job_.world.machine(origin_of(source_set.sources[at]))].push_back(at);
@@ -38,7 +39,7 @@ bool Intake::has_room(NodeId node, double weight) const {
 
 bool Intake::may_own(NodeId node, uint64_t weight) const {
   // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
-  return has_room(node, static_cast<double>(weight)) || job_.disturbed() ||
+  return has_room(node, static_cast<double>(weight)) || job_.disturbed ||
          job_.now_ms - last_in_limit_ms_ > silence_limit_ms(received_.size()) / 4;
 }
 

@@ -1,26 +1,240 @@
 #include "job/job_budget.h"
 
-namespace prefixsort {
+#include <algorithm>
 
-bool JobBudget::take(uint64_t bytes) {
-  if (bytes > bytes_) return false;
-  bytes_ -= bytes;
+#include "exchange/attempt_budget.h"
+#include "exchange/slice_budget.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kUsualSliceBytes = 700;  // its calls' framing
+
+constexpr int64_t as_signed(uint64_t number) { return static_cast<int64_t>(number); }
+// The last eighth of the prefixes is in the planner's budget.
+constexpr int64_t earnings_bytes(int64_t prefix_sum) { return prefix_sum / 8 * 15; }
+
+}  // namespace
+
+JobBudget::JobBudget(uint64_t nodes, bool inherited)
+    : nodes_(as_signed(nodes)), audited_(!inherited), base_bytes_(nodes_ * PlanBudget::kNodeStartBytes) {}
+
+void JobBudget::set_plan(const pb::Plan& plan) {
+  invariant(ranges_.empty(), "a job has one plan");
+  for (const uint32_t weight : plan.weights()) {
+    ranges_.push_back({.weight = weight});
+    raw_.weight += weight;
+  }
+  prefix_credit_ = as_signed(plan.prefix_credit());
+}
+
+void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
+                            const std::vector<uint32_t>& slices) {
+  if (ranges_.empty()) return;
+  invariant(slices.empty() || slices.size() == ranges_.size(), "each range has its count of slices");
+  const PlanBudget prices(source_set, cluster);
+  prefix_credit_ = std::max(prefix_credit_, as_signed(source_set.prefix_credit));
+  base_bytes_ = prices.fixed_bytes() + (prefix_credit_ / 8);
+  command_bytes_ = as_signed(prices.range_bytes());
+  raw_.bytes = as_signed(source_set.front_coded_bytes);
+  worth_bytes_ = 0;
+  uint64_t all_slices = 0;
+  for (size_t range = 0; range < ranges_.size(); ++range) {
+    all_slices += ranges_[range].slices = slices.empty() ? nodes_ : slices[range];
+    worth_bytes_ += worth_bytes(ranges_[range]);
+  }
+  held_bytes_ = as_signed(prices.debt_bytes() + prices.handshakes_bytes(all_slices));
+}
+
+// What the range adds to the surplus. Until it is proven, its keys may only just pay for their heads.
+int64_t JobBudget::worth_bytes(const Range& range) const {
+  if (range.prefix_sum && !range.self_funded) return earnings_bytes(*range.prefix_sum);
+  return range.wasted_bytes - command_bytes_ - (range.slices * as_signed(kSliceCostBytes));
+}
+
+template <typename Change>
+void JobBudget::change(uint32_t range, Change change) {
+  worth_bytes_ -= worth_bytes(ranges_.at(range));
+  wasted_bytes_ -= ranges_[range].wasted_bytes;
+  change(ranges_[range]);
+  if (ranges_[range].prefix_sum) ranges_[range].wasted_bytes = 0;
+  wasted_bytes_ += ranges_[range].wasted_bytes;
+  worth_bytes_ += worth_bytes(ranges_[range]);
+}
+
+void JobBudget::prove(const pb::SegmentMetadata& metadata) {
+  if (ranges_.at(metadata.range()).prefix_sum) return;
+  change(metadata.range(), [&](Range& range) {
+    prefix_sum_ += range.prefix_sum.emplace(as_signed(metadata.prefix_sum()));
+    finished_.bytes += as_signed(metadata.sort_bytes());
+    finished_.weight += range.weight;
+  });
+}
+
+int64_t JobBudget::surplus_bytes() const {
+  if (lifted_) return kNoLimitBytes;
+  return audited_ ? base_bytes_ - held_bytes_ + worth_bytes_ - spent_bytes_ : -1;
+}
+
+int64_t JobBudget::proven_bound_bytes() const {
+  return base_bytes_ + earnings_bytes(std::max(prefix_credit_, prefix_sum_));
+}
+
+// Self-funded attempts have first call on the prefixes. While there is none, all that is proven can be spent.
+int64_t JobBudget::spendable_bytes() const {
+  if (self_funded_ > 0 || !audited_) return surplus_bytes();
+  return std::max(surplus_bytes(), proven_bound_bytes() - spent_bytes_);
+}
+
+bool JobBudget::pay(uint64_t bytes) {
+  if (bytes > 0 && as_signed(bytes) > spendable_bytes()) return false;
+  overdrawn_ |= bytes > 0 && as_signed(bytes) > surplus_bytes();
+  charge(bytes);
   return true;
 }
 
-void JobBudget::note_trouble(NodeId node, NodeId peer) {
-  latest_ = peer == kNoNode ? node : peer;
-  troubles_[node].insert(latest_);
-  troubles_[latest_].insert(node);
+void JobBudget::open(uint64_t id, const Attempt& attempt) {
+  invariant(attempts_.emplace(id, attempt).second, "an attempt is opened once");
+  opened_since_audit_.insert(id);
+  if (attempt.prepaid) return;
+  ++self_funded_;
+  change(attempt.range, [](Range& range) {
+    invariant(!range.self_funded, "a range's keys pay for one attempt at a time");
+    range.self_funded = true;
+    range.wasted_bytes = 0;
+  });
 }
 
-NodeId JobBudget::at_fault() const {
-  if (straggler_ != kNoNode) return straggler_;
-  NodeId worst = latest_;
-  for (const auto& [node, peers] : troubles_) {
-    if (peers.size() > troubles_.at(worst).size()) worst = node;
+void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
+  const Attempt attempt = attempts_.extract(id).mapped();
+  if (attempt.prepaid) return;
+  --self_funded_;
+  change(attempt.range, [&](Range& range) {
+    range.self_funded = false;
+    range.wasted_bytes = std::max<int64_t>(0, wasted_bytes);
+  });
+}
+
+std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range) {
+  const Range& now = ranges_.at(range);
+  // What its keys have paid for or earned so far must be made good, and leave enough for calls that fail.
+  const int64_t price_bytes = worth_bytes(now) - worth_bytes({.slices = now.slices});
+  const int64_t floor_bytes = price_bytes > 0 ? nodes_ * as_signed(PlanBudget::kNodeFundBytes) / 2 : 0;
+  if (!now.self_funded && price_bytes + floor_bytes <= surplus_bytes()) {
+    open(attempt, {range});
+    pb::Funds funds;
+    if (lifted_) funds.set_allowance_bytes(kNoLimitBytes);
+    return funds;
   }
-  return worst;
+  // Attempts that ran out together would waste all that they had, so each leaves room for the others to grow.
+  const bool measured = finished_.weight > 0;
+  const int64_t wanted_bytes = as_signed(measured ? usual_bytes(range) : whole_bytes(range));
+  const int64_t room_bytes = spendable_bytes() - (as_signed(attempts_.size()) * wanted_bytes / 4);
+  if (!attempts_.empty() && wanted_bytes > room_bytes) return std::nullopt;
+  const int64_t allowance_bytes = std::max(std::min(wanted_bytes, room_bytes / 2), kUsualSliceBytes);
+  return reserve_prepaid(attempt, range, static_cast<uint64_t>(allowance_bytes));
+}
+
+std::optional<pb::Funds> JobBudget::reserve_prepaid(uint64_t attempt, uint32_t range,
+                                                    uint64_t allowance_bytes) {
+  // An owner closes its slices even if its allowance is spent.
+  const int64_t overhead_bytes = command_bytes_ + (ranges_.at(range).slices * as_signed(call_cost_bytes(0)));
+  if (!pay(allowance_bytes + static_cast<uint64_t>(overhead_bytes))) return std::nullopt;
+  open(attempt, {range, true, as_signed(allowance_bytes) + overhead_bytes});
+  pb::Funds funds;
+  funds.set_prepaid(true);
+  funds.set_allowance_bytes(allowance_bytes);
+  return funds;
+}
+
+bool JobBudget::extend(uint64_t attempt, uint64_t bytes) {
+  const auto found = attempts_.find(attempt);
+  if (found == attempts_.end() || !pay(bytes)) return false;
+  found->second.granted_bytes += as_signed(bytes);
+  return true;
+}
+
+void JobBudget::settle(uint64_t attempt, const std::optional<pb::Spending>& spending) {
+  const auto found = attempts_.find(attempt);
+  invariant(found != attempts_.end() && !found->second.unheard, "only an open attempt is settled");
+  found->second.unheard = !spending;
+  if (!spending) return;
+  const int64_t granted_bytes = found->second.granted_bytes;
+  spent_bytes_ += as_signed(spending->sort_bytes()) + command_bytes_ - granted_bytes;
+  close(attempt, as_signed(spending->certain_bytes()) - granted_bytes);
+}
+
+void JobBudget::begin_audit() {
+  attempts_at_audit_ = attempts_;
+  opened_since_audit_.clear();
+  spent_at_audit_bytes_ = spent_bytes_;
+}
+
+std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
+                                           const std::vector<pb::RunningAttempt>& running) {
+  spent_bytes_ += as_signed(sent_bytes) - spent_at_audit_bytes_;
+  std::erase_if(attempts_at_audit_, [&](const auto& entry) {
+    if (entry.second.unheard) close(entry.first, 0);
+    return entry.second.unheard;
+  });
+  for (const auto& [id, attempt] : attempts_at_audit_) spent_bytes_ += attempt.granted_bytes;
+
+  std::vector<uint64_t> resumed;
+  Rate begun;
+  for (const pb::RunningAttempt& one : running) {
+    if (one.range() >= ranges_.size()) continue;
+    const Range& range = ranges_[one.range()];
+    // What was given up for lost may have been spent since.
+    const bool may_resume = one.prepaid() ? !audited_ : !range.self_funded && (!audited_ || !overdrawn_);
+    if (!attempts_at_audit_.contains(one.attempt())) {
+      if (knows(one.attempt()) || !may_resume) continue;
+      open(one.attempt(), {one.range(), one.prepaid(), as_signed(one.granted_bytes())});
+      spent_bytes_ += as_signed(one.granted_bytes());
+      resumed.push_back(one.attempt());
+    }
+    // It is in the nodes' counts, and will be again in the attempt's settlement.
+    spent_bytes_ -= as_signed(one.certain_bytes());
+    // Ties and slow origins have yet to add their part.
+    begun.bytes += 3 * as_signed(one.certain_bytes()) / 2;
+    begun.weight += one.certain_bytes() > 0 ? range.weight : 0;
+  }
+  begun_ = begun;
+  audited_ = true;
+  return resumed;
+}
+
+uint64_t JobBudget::usual_bytes(uint32_t range) const {
+  return estimate_bytes(range, finished_.weight > 0 ? finished_ : begun_.value_or(raw_));
+}
+
+uint64_t JobBudget::estimate_bytes(uint32_t range, Rate rate) const {
+  // A small range's weight rests on a few samples, and may be far too low.
+  const int64_t weight = std::max(ranges_.at(range).weight, raw_.weight / std::ssize(ranges_));
+  const double share = static_cast<double>(weight) / static_cast<double>(std::max<int64_t>(1, rate.weight));
+  return static_cast<uint64_t>(share * static_cast<double>(rate.bytes)) +
+         static_cast<uint64_t>(ranges_[range].slices * kUsualSliceBytes);
+}
+
+bool JobBudget::covers_all_keys() const {
+  return lifted_ || (audited_ && raw_.bytes + (raw_.bytes / 4) <= proven_bound_bytes());
+}
+
+bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const {
+  if (lifted_ || !audited_ || command_bytes_ == 0) return lifted_;
+  uint64_t waste_bytes = 0;
+  for (const auto& [id, attempt] : attempts_) waste_bytes += attempt.prepaid ? 0 : usual_bytes(attempt.range);
+  for (const uint64_t range : lost) waste_bytes += usual_bytes(static_cast<uint32_t>(range));
+  uint64_t rest_bytes = 0;
+  uint64_t new_slices = lost.size() * new_sources;
+  for (uint32_t range = 0; range < ranges_.size(); ++range) {
+    if (ranges_[range].prefix_sum && !ranges_[range].self_funded) continue;
+    rest_bytes += usual_bytes(range) + static_cast<uint64_t>(command_bytes_);
+    new_slices += new_sources;
+  }
+  const uint64_t worst_bytes = (new_sources * PlanBudget::kSourceDebtBytes) + (new_slices * kSliceCostBytes);
+  if (as_signed(waste_bytes + (waste_bytes / 4) + worst_bytes) <= free_bytes()) return true;
+  rest_bytes += new_slices * kUsualSliceBytes;
+  return may_overdraw && as_signed(waste_bytes + rest_bytes) / 4 * 5 <= proven_bound_bytes() - spent_bytes_;
 }
 
 }  // namespace prefixsort

@@ -3,20 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
-#include "job/plan_budget.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 
-JobMachine::JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {
-  job_.budget.add(PlanBudget::kNodeFundBytes * job_.record.nodes());
-}
-
-void JobMachine::plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes) {
-  job_.paid_sources = sources;
-  job_.budget.add(unspent_bytes);
-  job_.plan_bytes = plan_bytes;
-}
+JobMachine::JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {}
 
 void JobMachine::task_returned(uint64_t task) {
   if (scheduler_) scheduler_->free_slot(task);
@@ -25,13 +16,23 @@ void JobMachine::task_returned(uint64_t task) {
 void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
   job_.now_ms = now_ms;
   job_.picker.update(now_ms);
-  if (!sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
+  if (!auditor_.settle(outcome) && !sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
+  for (const Auditor::Found& found : auditor_.take_found()) {
+    invariant(scheduler_.has_value(), "attempts follow the plan");
+    scheduler_->resume(found);
+    // It has missed the word.
+    for (auto& [node, absence] : absences_) absence.given_up = false;
+    for (const NodeId node : stragglers_) scheduler_->stop_waiting_for(node);
+  }
 }
 
 std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   job_.now_ms = now_ms;
   job_.picker.update(now_ms);
   job_.picker.distrust_absent_nodes();
+  const bool look =
+      std::exchange(seen_version_, job_.world.version) != job_.world.version || now_ms >= next_poll_ms_;
+  if (look) watch_nodes();
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
     count_votes();
@@ -40,19 +41,74 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
-  if (scheduler_ && job_.failure.empty())
-    scheduler_->advance(job_.plan_epoch != 0 && source_set() ? &*source_set() : nullptr);
-  if (const auto& present = sourcing_.present(); present && goes_ahead()) {
-    job_.crashed = true;
-    if (scheduler_ && job_.plan_epoch != 0 && job_.failure.empty()) scheduler_->gather(*present);
+  if (look && scheduler_) weigh_absences();
+  auditor_.advance(scheduler_.has_value());
+  const bool may_start = job_.plan_epoch != 0 && auditor_.current();
+  if (scheduler_ && job_.failure.empty()) {
+    scheduler_->advance(may_start && source_set() ? &*source_set() : nullptr);
+    if (const auto& present = sourcing_.present(); present && may_start && goes_ahead())
+      scheduler_->gather(*present);
   }
   return std::exchange(job_.commands, {});
 }
 
 // A node that was away when the job began gets as long as any other before it counts as lost.
 bool JobMachine::goes_ahead() const {
-  const int64_t wait_ms = silence_limit_ms(job_.world.nodes.size()) / (job_.crashed ? 8 : 1);
+  const int64_t wait_ms = silence_limit_ms(job_.world.nodes.size()) / (job_.lost_a_node ? 8 : 1);
   return sourcing_.present() && waiting() && job_.now_ms - waiting_since_ms_ >= wait_ms;
+}
+
+void JobMachine::watch_nodes() {
+  const bool had_looked = next_poll_ms_ != 0;
+  for (NodeId node = 0; node < job_.world.nodes.size(); ++node) {
+    const NodeView& view = job_.world.nodes[node];
+    if (node < job_.record.nodes() && view.started_ms > job_.submitted_ms) job_.crashed.insert(node);
+    if (view.up) {
+      absences_.erase(node);
+      job_.awaited.erase(node);
+      continue;
+    }
+    const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms, !scheduler_);
+    if (fresh && scheduler_) job_.awaited.insert(node);
+    job_.lost_a_node |= fresh && had_looked;
+    if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
+  }
+  if (!job_.crashed.empty()) job_.budget.lift();
+}
+
+// The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
+// throw away, and for the sources that take its place.
+bool JobMachine::can_restart(size_t new_splits, bool replaceable) {
+  const size_t new_sources = replaceable ? std::min(new_splits, job_.world.nodes.size() - 1) : 0;
+  const bool paid = job_.budget.can_restart(scheduler_->lost_ranges(), new_sources, replaceable);
+  job_.short_of_bytes |= !paid && new_sources > 0;
+  return paid;
+}
+
+void JobMachine::weigh_absences() {
+  std::set<NodeId> awaited;
+  for (const auto& [node, absence] : absences_) {
+    if (!absence.given_up) awaited.insert(node);
+  }
+  const size_t missing = sourcing_.splits() - sourcing_.splits_sorted();
+  if (!awaited.empty() && can_restart(missing, sourcing_.can_replace())) {
+    for (const NodeId node : std::exchange(awaited, {})) {
+      scheduler_->stop_waiting_for(node);
+      absences_[node].given_up = true;
+    }
+  }
+  if (missing == 0 || !sourcing_.can_replace()) awaited.clear();
+  if (std::exchange(job_.awaited, awaited) != awaited) sourcing_.look_again();
+}
+
+std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
+  std::set<NodeId> nodes = job_.crashed;
+  for (NodeId node = 0; at_verdict && node < job_.record.nodes(); ++node) {
+    const NodeView& view = job_.world.nodes.at(node);
+    if (view.started_ms > job_.submitted_ms || (!view.up && view.overdue && !view.drained))
+      nodes.insert(node);
+  }
+  return nodes;
 }
 
 // The suspect is the origin that half of the owners wait on.
@@ -89,17 +145,14 @@ void JobMachine::find_straggler() {
     its_splits += to_ids(metadata->second.splits()).size();
   }
   if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
-      !sourcing_.can_do_without(named)) {
+      !sourcing_.can_do_without(named) || !can_restart(its_splits, true)) {
     return;
   }
-  // The bound comes before speed: while the budget cannot pay, the job goes at the straggler's pace.
-  const bool paid = scheduler_->do_without(named, std::min(its_splits, nodes), *current);
-  if (!paid && !job_.out_of_patience(suspect_since_ms_)) return;
+  scheduler_->stop_waiting_for(named);
   job_.picker.note_slow(named);
+  job_.disturbed = true;
   sourcing_.look_again();
-  job_.budget.note_straggler(named);
   stragglers_.push_back(named);
-  if (!paid) job_.condemn();
 }
 
 void JobMachine::watch_patience() {
@@ -109,8 +162,17 @@ void JobMachine::watch_patience() {
   if (reason.empty() && machines_keeping(job_.world, everyone) < 2) {
     reason = "fewer than two machines are up, so there is nowhere to put a second copy";
   }
+  const bool stuck = reason.empty() && job_.awaited.empty() && scheduler_;
+  if (stuck) reason = scheduler_->obstacle();
+  if (reason.empty() && auditor_.overdue() && job_.budget.audited()) reason = kUnpaid;
   if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms;
   waiting_for_ = reason;
+  // Other owners may get through, and prepaid attempts can use bytes that self-funded ones tie up.
+  if (!stuck || reason.empty()) moved_ms_ = job_.now_ms;
+  if (job_.now_ms - moved_ms_ > link_patience_ms(job_.world.nodes.size())) {
+    if (job_.budget.can_restart({}, 0, true)) scheduler_->stop_attempts();
+    job_.short_of_bytes = true;
+  }
   if (!reason.empty() && job_.out_of_patience(waiting_since_ms_) && job_.failure.empty()) {
     job_.failure = fmt::format("gave up after {} s: {}", (job_.now_ms - waiting_since_ms_) / 1000, reason);
   }
@@ -136,6 +198,11 @@ void JobMachine::describe_progress(pb::JobView& view) const {
     view.set_phase(current ? "planning" : "sorting");
     view.set_total(sourcing_.splits());
     view.set_done(sourcing_.splits_sorted());
+  }
+  if (!job_.awaited.empty()) {
+    view.set_phase(
+        fmt::format("waiting: {} is silent, and the bound on sorting bytes cannot pay to redo its work",
+                    job_.world.nodes[*job_.awaited.begin()].name));
   }
   if (!waiting_for_.empty()) view.set_phase("waiting: " + waiting_for_);
 }

@@ -19,11 +19,12 @@ class JobMachine {
   }
   void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
   void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
-  void note_crash() { job_.crashed = true; }
-  // What the plan for these sources has left of its budget, and its size as the nodes fetch it.
-  void plan_is_priced(const Ids& sources, uint64_t unspent_bytes, uint64_t plan_bytes);
-  // For a command that the driver must send again, or an owner that asks for more.
-  bool pay(uint64_t bytes) { return job_.pay(bytes); }
+  // For a plan's samples and models, which the planner has priced.
+  void charge(uint64_t bytes) { job_.budget.charge(bytes); }
+  // For a command that the driver must send again.
+  bool pay(uint64_t bytes) { return job_.budget.pay(bytes); }
+  // For an owner that asks for more allowance.
+  bool extend(uint64_t attempt, uint64_t bytes) { return scheduler_ && scheduler_->extend(attempt, bytes); }
   void task_returned(uint64_t task);
   void task_settled(const Outcome& outcome, int64_t now_ms);
 
@@ -31,14 +32,13 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   const std::string& failure() const { return job_.failure; }
-  // A node to declare lost, because the job cannot pay to do its work again. Call `note_crash` after that.
-  NodeId condemned() const { return job_.crashed ? kNoNode : job_.condemned; }
   // What to plan by: the source set, or what is there of it if the rest stays away.
   const std::optional<SourceSet>& plan_basis() const {
     return goes_ahead() ? sourcing_.present() : source_set();
   }
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && plan_basis() && (!scheduler_ || scheduler_->needs_source_set());
+    return job_.plan_epoch == 0 && job_.budget.audited() && plan_basis() &&
+           (!scheduler_ || scheduler_->needs_source_set());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;
@@ -46,21 +46,34 @@ class JobMachine {
   const std::optional<SourceSet>& source_set() const { return sourcing_.source_set(); }
   const Ids& sources() const { return sourcing_.members(); }  // of the latest source set, with the empty ones
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
-  bool crashed() const { return job_.crashed; }
+  const JobBudget& budget() const { return job_.budget; }
+  // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
+  std::set<NodeId> crashed(bool at_verdict) const;
   bool waiting() const { return !waiting_for_.empty(); }
   void describe_progress(pb::JobView& view) const;
 
  private:
   bool goes_ahead() const;
   void count_votes();
+  void watch_nodes();
+  void weigh_absences();
+  bool can_restart(size_t new_splits, bool replaceable);
   void find_straggler();
   void watch_patience();
 
   JobSetting job_;
   Sourcing sourcing_;
+  Auditor auditor_{job_};
   std::optional<Scheduler> scheduler_;
+  struct Absence {
+    int64_t since_ms = 0;
+    bool given_up = false;  // no attempt waits for it
+  };
+  std::map<NodeId, Absence> absences_;
+  uint64_t seen_version_ = 0;
   std::string waiting_for_;
   int64_t waiting_since_ms_ = 0;
+  int64_t moved_ms_ = 0;  // when no link or lack of bytes last held up all ranges
   std::vector<NodeId> stragglers_;
   NodeId suspect_ = kNoNode;
   int64_t suspect_since_ms_ = 0;

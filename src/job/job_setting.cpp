@@ -2,18 +2,10 @@
 
 namespace prefixsort {
 
-void JobSetting::condemn() {
-  if (crashed || condemned != kNoNode) return;
-  condemned = budget.at_fault();
-  invariant(condemned != kNoNode, "only trouble has work done again");
-  // It is back with its next heartbeat, but then gets only the work that no other node can do.
-  picker.note_slow(condemned);
-}
-
 void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& failures) {
   if (!outcome.error || outcome.error->fault() == Fault::kCancelled) return;
   const Fault fault = outcome.error->fault();
-  budget.note_trouble(node, outcome.culprit);
+  disturbed = true;
   // A node that is down gets no work anyway, and its failures say nothing about the work.
   const bool culprit_down = outcome.culprit != kNoNode && !world.up(outcome.culprit);
   if (fault != Fault::kBadInput && (!world.up(node) || culprit_down)) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,8 @@
 #include "job/node_picker.h"
 
 namespace prefixsort {
+
+constexpr std::string_view kUnpaid = "the bound on sorting bytes cannot pay for work that must be done again";
 
 // What the parts of a job's coordinator share.
 struct JobSetting {
@@ -20,6 +23,10 @@ struct JobSetting {
   const JobFiles& chunk_files;
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
+  uint64_t keepers = 0;
+  int64_t submitted_ms = 0;  // on the clock of `now_ms`
+  bool inherited = false;    // an earlier leader may have started it
+  std::set<NodeId> crashed;  // restarted, or silent for all of its patience; any one lifts the bound
 
   pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
   NodePicker picker{world};
@@ -28,23 +35,28 @@ struct JobSetting {
   std::vector<NodeCommand> commands;  // to be sent
   uint64_t last_task = 0;
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
-  bool crashed = false;  // a node died or was declared lost, so the bound on sorting bytes no longer holds
-  std::string failure;   // once set, the job has failed
-  std::string blocked;   // why it cannot go on just now
+  std::string failure;                // once set, the job has failed
+  std::string blocked;                // why it cannot go on just now
 
-  JobBudget budget;
-  Ids paid_sources;            // those whose slices the plan or the budget has paid for
-  uint64_t plan_bytes = 0;     // as the nodes fetch it
-  NodeId condemned = kNoNode;  // the driver must declare it lost
+  JobBudget budget{record.nodes(), inherited};
+  std::set<NodeId> awaited;     // down, but the budget cannot pay to have their input sorted elsewhere
+  bool lost_track = false;      // of an attempt, so an audit is due
+  bool short_of_bytes = false;  // work that must be done waits for the budget
+  bool disturbed = inherited;   // a fault has had work done again, which no plan allows for
+  bool lost_a_node = inherited;
+  uint64_t last_attempt = 0;
 
-  // Whether a fault has had work done again, which no plan allows for.
-  bool disturbed() const { return crashed || budget.troubled(); }
-  bool pay(uint64_t bytes) { return crashed || budget.take(bytes); }
+  ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
+  // For work that must be done.
+  bool pay(uint64_t bytes) {
+    const bool paid = budget.pay(bytes);
+    short_of_bytes |= !paid;
+    return paid;
+  }
   bool out_of_patience(int64_t since_ms) const {
     return static_cast<uint64_t>(now_ms - since_ms) > record.spec().patience_ms();
   }
-  // For work that must be done again, when the budget cannot pay and nothing is left to wait for.
-  void condemn();
+  uint64_t new_attempt() { return attempt_id(epoch, ++last_attempt); }
 
   uint64_t issue(NodeCommand command) {
     command.task = ++last_task;
@@ -52,8 +64,9 @@ struct JobSetting {
     return last_task;
   }
   void call_off(NodeId node, uint64_t source_or_attempt) {
-    commands.push_back({.node = node});
-    commands.back().request.mutable_cancel()->add_tasks(source_or_attempt);
+    NodeCommand command{.node = node};
+    command.request.mutable_cancel()->add_tasks(source_or_attempt);
+    issue(std::move(command));
   }
   // Rests the nodes that are to blame, and fails the job if the same piece of work keeps failing.
   void note_failure(const Outcome& outcome, NodeId node, unsigned& failures);

@@ -30,19 +30,23 @@ PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
   // A list of splits is in a command, with its chunks, and in two metadata; and a sort may be raced twice.
   constexpr uint64_t kSplitListCopies = 15;
   const uint64_t keys = source_set.input.totals().keys();
-  const uint64_t debt_bytes =
-      std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * sources_, 4 * keys);
-  const uint64_t cost_bytes = debt_bytes + ((kNodeCostBytes + kNodeFundBytes) * nodes_) +
+  debt_bytes_ = std::min(kJobDebtBytes, 2 * keys) + std::min(kSourceDebtBytes * sources_, 4 * keys);
+  const uint64_t cost_bytes = (kNodeCostBytes * nodes_) +
                               ((kCatalogCopyCostBytes + (kReportLineBytes * nodes_)) * catalog_copies_) +
                               (kSplitListCopies * source_set.split_list_bytes);
+  fixed_bytes_ = static_cast<int64_t>(kAllowanceBytes * nodes_) - static_cast<int64_t>(cost_bytes);
+  const uint64_t taken_bytes = cost_bytes + debt_bytes_ + (kNodeFundBytes * nodes_) + cluster.spent_bytes;
   const uint64_t income_bytes = (kAllowanceBytes * nodes_) + (source_set.prefix_credit / 8);
-  bytes_ = income_bytes - std::min(income_bytes, cost_bytes);
+  bytes_ = income_bytes - std::min(income_bytes, taken_bytes);
+}
+
+// Connections stay open, so an owner dials an origin once.
+uint64_t PlanBudget::handshakes_bytes(uint64_t slices) const {
+  return std::min(slices, nodes_ * std::min(nodes_, sources_)) * kHandshakeBytes;
 }
 
 uint64_t PlanBudget::ranges_cost_bytes(uint64_t ranges, uint64_t slices) const {
-  // Connections stay open, so an owner dials an origin once.
-  const uint64_t handshakes = std::min(slices, nodes_ * std::min(nodes_, sources_));
-  return (ranges * range_cost_bytes_) + (slices * kSliceCostBytes) + (handshakes * kHandshakeBytes);
+  return (ranges * range_cost_bytes_) + (slices * kSliceCostBytes) + handshakes_bytes(slices);
 }
 
 }  // namespace prefixsort

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "job/sourcing.h"
+#include "job/source_set.h"
 
 namespace prefixsort {
 
@@ -10,6 +10,7 @@ struct ClusterShape {
   uint64_t nodes = 0;
   uint64_t keepers = 0;
   uint64_t memory_bytes = 0;
+  uint64_t spent_bytes = 0;  // for sorting, before the plan is made
 };
 
 // What a job's plan may cost in sorting bytes, and the most that each of its parts can cost. The keys' own
@@ -19,7 +20,8 @@ class PlanBudget {
   // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.
   static constexpr uint64_t kNodeCostBytes = 28 << 10;
   static constexpr uint64_t kCatalogCopyCostBytes = 16 << 10;
-  // What the budget for repeated work starts with.
+  // What may be spent on repeated work before there is a plan, and what the plan must leave for it.
+  static constexpr int64_t kNodeStartBytes = 32 << 10;
   static constexpr uint64_t kNodeFundBytes = 4 << 10;
   // A key that shares under two bytes with the one before it can cost half a byte more than it earns.
   static constexpr uint64_t kSourceDebtBytes = 33 << 10;
@@ -30,6 +32,12 @@ class PlanBudget {
 
   // The nodes' fixed allowances and an eighth of the prefix credit, less all of the above.
   uint64_t bytes() const { return bytes_; }
+  // The nodes' fixed allowances, less what every job costs.
+  int64_t fixed_bytes() const { return fixed_bytes_; }
+  uint64_t debt_bytes() const { return debt_bytes_; }
+  // The most that one attempt's command and metadata cost.
+  uint64_t range_bytes() const { return range_cost_bytes_; }
+  uint64_t handshakes_bytes(uint64_t slices) const;
   // A node may have to fetch the plan twice.
   uint64_t plan_copies() const { return 2 * nodes_; }
   uint64_t splitter_copies() const { return plan_copies() + catalog_copies_; }
@@ -41,6 +49,8 @@ class PlanBudget {
   uint64_t sources_;
   uint64_t catalog_copies_;
   uint64_t range_cost_bytes_;
+  int64_t fixed_bytes_;
+  uint64_t debt_bytes_;
   uint64_t bytes_;
 };
 

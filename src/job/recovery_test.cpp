@@ -22,7 +22,9 @@ class Recovery : public testing::Test {
 
   void elect() {
     const auto committed = [this] {
-      crashed_ = leader_->machine()->crashed();
+      crashed_ = leader_->machine()->crashed(true);
+      if (catalog_.crashed.empty())
+        EXPECT_LE(nodes_.sort_bytes(), sort_bound(ranges_ * nodes_.prefix_sum(), kNodes));
       kept_ranges_ = leader_->machine()->scheduler()->kept_ranges();
     };
     leader_ = std::make_shared<SimulatedLeader>(
@@ -75,7 +77,7 @@ class Recovery : public testing::Test {
   std::vector<NodeCommand> commands_;
   uint32_t ranges_ = kRanges;
   uint64_t patience_ms_ = 600'000;
-  bool crashed_ = false;
+  std::set<NodeId> crashed_;
   uint32_t kept_ranges_ = 0;
 };
 
@@ -109,7 +111,7 @@ TEST_F(Recovery, AFailedTaskIsNoCrash) {
   nodes_.alter(3).tasks_to_fail = 2;
   run_to_commit();
   EXPECT_EQ(nodes_[3].tasks_to_fail, 0U);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, AStragglerIsNoCrash) {
@@ -118,7 +120,7 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   nodes_.alter(3).slow = true;
   run_to_commit();
   EXPECT_GT(commands(pb::Request::kSortSplits), 0U);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
@@ -129,29 +131,95 @@ TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
   nodes_.alter(3).slow = true;
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
-TEST_F(Recovery, AStragglerIsDeclaredLostWhenTheJobsPatienceEnds) {
-  ranges_ = 6 * kNodes;
-  nodes_.leave_nothing_over();
-  patience_ms_ = 1000;
-  start(pb::INPUT_SHARED);
-  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  nodes_.alter(3).slow = true;
+// All of its ranges are under way at once, and they leave nothing over.
+class TightJob : public Recovery {
+ protected:
+  void begin(pb::InputKind kind) {
+    ranges_ = 3 * kNodes;
+    nodes_.leave_nothing_over();
+    start(kind);
+    run_until([&] { return commands(pb::Request::kRunRange) == ranges_; });
+  }
+  size_t attempts_but_races() const {
+    return std::ranges::count_if(commands_, [](const NodeCommand& one) {
+      return one.request.has_run_range() && !one.request.run_range().race();
+    });
+  }
+  void run_for(int64_t ms) {
+    run_until([&, end_ms = time_.now_ms() + ms] { return time_.now_ms() > end_ms; });
+  }
+};
+
+TEST_F(TightJob, WaitsForAPausedNodeAndRepeatsNothing) {
+  begin(pb::INPUT_SHARED);
+  nodes_.alter(3).paused = true;
+  run_for(60'000);
+  pb::JobView view;
+  leader_->machine()->describe_progress(view);
+  EXPECT_TRUE(view.phase().starts_with("waiting: n3 is silent")) << view.phase();
+  nodes_.alter(3).paused = false;
   run_to_commit();
-  EXPECT_EQ(catalog_.declared_lost, std::vector<NodeId>{3});
+  EXPECT_EQ(attempts_but_races(), ranges_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
-TEST_F(Recovery, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
-  start(pb::INPUT_LOCAL);
-  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  nodes_.alter(3).pulls_to_fail = 1;
-  run_until([&] { return repeats_a_range(); });
-  EXPECT_GT(leader_->machine()->scheduler()->share_done(), 0);
+TEST_F(TightJob, PassesTheBoundOnceANodeHasBeenSilentForAllOfItsPatience) {
+  patience_ms_ = 30'000;
+  begin(pb::INPUT_SHARED);
+  nodes_.alter(3).paused = true;
+  run_for(30'000);
+  EXPECT_TRUE(catalog_.crashed.empty());
+  run_until([&] { return !catalog_.crashed.empty(); });
+  // It stays a crash if the node returns, and under the next leader.
+  nodes_.alter(3).paused = false;
+  elect();
   run_to_commit();
-  EXPECT_EQ(commands(pb::Request::kRunRange), kRanges + 1);
-  EXPECT_FALSE(crashed_);
+  EXPECT_EQ(crashed_, std::set<NodeId>{3});
+}
+
+TEST_F(TightJob, PassesTheBoundOnceANodeHasRestarted) {
+  begin(pb::INPUT_SHARED);
+  nodes_.kill(3);
+  run_for(10'000);
+  EXPECT_TRUE(catalog_.crashed.empty());
+  nodes_.alter(3).alive = true;
+  run_to_commit();
+  EXPECT_EQ(crashed_, std::set<NodeId>{3});
+}
+
+TEST_F(TightJob, GoesOnWithItsAttemptsUnderEachNewLeader) {
+  begin(pb::INPUT_LOCAL);
+  nodes_.alter(3).paused = true;
+  for (int leaders = 0; leaders < 3; ++leaders) {
+    run_for(3000);
+    elect();
+  }
+  nodes_.alter(3).paused = false;
+  run_to_commit();
+  EXPECT_EQ(attempts_but_races(), ranges_);
+  EXPECT_TRUE(crashed_.empty());
+}
+
+TEST_F(TightJob, WaitsForACutLink) {
+  begin(pb::INPUT_LOCAL);
+  for (NodeId node = 0; node < kNodes; node += 2) nodes_.cut(node, node + 1);
+  run_for(60'000);
+  nodes_.mend_cuts();
+  run_to_commit();
+  EXPECT_EQ(attempts_but_races(), ranges_);
+}
+
+TEST_F(TightJob, FailsWithinTheBoundIfItsWorkKeepsFailing) {
+  patience_ms_ = 30'000;
+  begin(pb::INPUT_LOCAL);
+  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = kRanges;
+  while (catalog_.failure.empty() && time_.now_ms() < 60'000) time_.step();
+  EXPECT_NE(catalog_.failure.find("cannot pay"), std::string::npos) << catalog_.failure;
+  EXPECT_LE(nodes_.sort_bytes(), sort_bound(ranges_ * nodes_.prefix_sum(), kNodes));
+  EXPECT_TRUE(leader_->machine()->crashed(true).empty());
 }
 
 TEST_F(Recovery, AFailedSyncIsPaidForEvenByAJobOfOneRange) {
@@ -162,35 +230,7 @@ TEST_F(Recovery, AFailedSyncIsPaidForEvenByAJobOfOneRange) {
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSyncSource), kNodes + 1);
   EXPECT_EQ(commands(pb::Request::kRunRange), 1U);
-  EXPECT_FALSE(crashed_);
-}
-
-TEST_F(Recovery, ANodeIsDeclaredLostBeforeWorkThatCannotBePaidIsDoneAgain) {
-  ranges_ = 1;
-  start(pb::INPUT_LOCAL);
-  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  const NodeId owner = commands_.back().node;
-  nodes_.alter(owner).pulls_to_fail = 1;
-  run_until([&] { return !catalog_.declared_lost.empty(); });
-  EXPECT_EQ(catalog_.declared_lost, std::vector{owner});
-  EXPECT_FALSE(leader_->world().up(owner));
-  EXPECT_EQ(commands(pb::Request::kRunRange), 1U);
-  commands_.clear();
-  // It has the only copy of its input, so the job still needs it as an origin.
-  run_to_commit();
-  EXPECT_TRUE(crashed_);
-  for (const NodeCommand& command : commands_)
-    EXPECT_FALSE(command.request.has_run_range() && command.node == owner);
-}
-
-TEST_F(Recovery, LastingTroubleEndsInALossBeforeEveryRangeHasFailedInTurn) {
-  start(pb::INPUT_LOCAL);
-  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = kRanges;
-  run_until([&] { return !catalog_.declared_lost.empty(); });
-  EXPECT_LT(commands(pb::Request::kRunRange), kRanges / 3);
-  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = 0;
-  run_to_commit();
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, NodesThatReportInOneByOneCostTheBudgetNothing) {
@@ -199,7 +239,7 @@ TEST_F(Recovery, NodesThatReportInOneByOneCostTheBudgetNothing) {
   start(pb::INPUT_LOCAL);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, NorDoTheHoldersOfADatasetsChunks) {
@@ -215,27 +255,19 @@ TEST_F(Recovery, NorDoTheHoldersOfADatasetsChunks) {
   start(pb::INPUT_DATASET);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes - 1);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
-TEST_F(Recovery, TailsThatAnAttemptHasHadAreOwedByTheNext) {
+TEST_F(Recovery, TailsThatAnAttemptHasHadCountAsRepeatedInTheNext) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);
   nodes_.alter(3).tasks_to_fail_late = 1;
   run_to_commit();
-  const auto owing = std::ranges::count_if(
-      commands_, [](const NodeCommand& one) { return one.request.run_range().funds().owed_bytes() > 0; });
+  const auto owing = std::ranges::count_if(commands_, [](const NodeCommand& one) {
+    return one.request.run_range().funds().earlier().copy_bytes() > 0;
+  });
   EXPECT_EQ(owing, 1);
-  EXPECT_FALSE(crashed_);
-}
-
-TEST(JobBudget, BlamesTheEndOfABadLinkThatHasOtherTroubleToo) {
-  JobBudget budget;
-  for (const NodeId peer : {1, 2, 4}) budget.note_trouble(3, peer);
-  EXPECT_EQ(budget.at_fault(), 3U);
-  for (const NodeId owner : {0, 1, 2, 3, 4}) budget.note_trouble(owner, 5);
-  budget.note_trouble(5, 6);
-  EXPECT_EQ(budget.at_fault(), 5U);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, BothEndsOfACutLinkSitOut) {
@@ -248,7 +280,7 @@ TEST_F(Recovery, BothEndsOfACutLinkSitOut) {
   });
   EXPECT_LE(ranges_at_the_cut, 2 * 3);
   EXPECT_LT(time_.now_ms(), 20'000);
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, ALostOwnersRangesAreSortedAfreshWhileOthersAreOpen) {
@@ -257,7 +289,7 @@ TEST_F(Recovery, ALostOwnersRangesAreSortedAfreshWhileOthersAreOpen) {
   nodes_.kill(3);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kRebuild), 0U);
-  EXPECT_TRUE(crashed_);
+  EXPECT_EQ(crashed_, std::set<NodeId>{3});
 }
 
 TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
@@ -268,6 +300,7 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
 }
 
 TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
+  nodes_.credit_bytes_per_split = 1 << 20;
   nodes_.kill(3);
   start(pb::INPUT_LOCAL);
   run_until([&] { return time_.now_ms() > 30'000; });
@@ -282,13 +315,13 @@ TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
   nodes_.alter(3).alive = true;
   run_to_commit();
   for (const NodeCommand& command : commands_) {
-    if (!command.request.has_run_range()) continue;
+    if (!command.request.has_run_range() || command.request.run_range().race()) continue;
     EXPECT_EQ(command.node, gatherers.at(command.request.run_range().range()));
   }
-  EXPECT_TRUE(crashed_);
+  EXPECT_EQ(crashed_, std::set<NodeId>{3});
 }
 
-TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLostAndCountAsSorting) {
+TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLost) {
   start(pb::INPUT_SHARED);
   run_to_share(0.7);
   nodes_.alter(3).paused = true;
@@ -296,13 +329,13 @@ TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLostAndCountAsSorting)
   EXPECT_TRUE(leader_->world().up(3));
   for (const NodeCommand& command : commands_) {
     if (!command.request.has_protect()) continue;
-    EXPECT_EQ(command.counter, Counter::kSort);
-    EXPECT_GT(command.request.protect().cap_bytes(), 0U);
+    EXPECT_EQ(command.counter, Counter::kReplication);
+    EXPECT_TRUE(command.repeated);
     EXPECT_TRUE(command.request.protect().parcel().without_order());
   }
   nodes_.alter(3).paused = false;
   run_to_commit();
-  EXPECT_FALSE(crashed_);
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, RecoveryFilesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) {
@@ -339,7 +372,8 @@ TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
   ASSERT_GT(segments, 0U);
   elect();
   run_to_commit();
-  EXPECT_EQ(kept_ranges_, segments);
+  // With those that were under way, and did not need the missing node any more.
+  EXPECT_GE(kept_ranges_, segments);
 }
 
 }  // namespace

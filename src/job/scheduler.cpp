@@ -3,9 +3,21 @@
 #include <algorithm>
 #include <numeric>
 
+#include "exchange/attempt_budget.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+pb::Spending everything() {
+  pb::Spending moved;
+  moved.set_certain_bytes(kNoLimitBytes);
+  moved.set_copy_bytes(kNoLimitBytes);
+  moved.set_recovery_begun(true);
+  return moved;
+}
+
+}  // namespace
 
 Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     : job_(job),
@@ -13,11 +25,11 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
       splitters_(plan.splitters()),
       mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT),
       ranges_(splitters_.size() + 1),
-      accounts_(job, plan),
       queue_(ranges_.size()) {
   for (size_t number = 0; number < ranges_.size(); ++number) {
     total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));
   }
+  job.budget.set_plan(plan);
   intake_.emplace(job, splitters_, total_weight_);
   // Equals in random order, or sorted input would send all owners to the same origin.
   std::iota(queue_.begin(), queue_.end(), 0);
@@ -46,21 +58,33 @@ void Scheduler::advance(const SourceSet* source_set) {
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
+    new_world_ms_ = job_.now_ms;
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {
     for (const uint32_t number : numbers) review(number, false);
   }
+  if (source_set != nullptr) intake_->update(*source_set);
   recover(source_set != nullptr);
-  watch_unpaid();
-  if (source_set != nullptr && !accounts_.pay_for_source_set(*source_set, open_ranges()))
-    return job_.condemn();
+  unpaid_ = false;
   if (source_set == nullptr) {
     source_set_since_ms_ = job_.now_ms;
     return;
   }
-  intake_->update(*source_set);
   hand_out(*source_set);
   if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*source_set);
+}
+
+void Scheduler::resume(const Auditor::Found& found) {
+  load_.resize(job_.world.nodes.size());
+  NodeCommand command{.node = found.node};
+  command.request.set_await_range(found.attempt);
+  start(std::move(command), found.range, found.attempt);
+  to_review_.insert(found.range);
+}
+
+void Scheduler::gather(const SourceSet& present) {
+  intake_->update(present);
+  head_start_.advance(present, pending_, queue_, owners());
 }
 
 void Scheduler::review(uint32_t number, bool new_world) {
@@ -68,6 +92,10 @@ void Scheduler::review(uint32_t number, bool new_world) {
   uint64_t best = 0;
   Assessment state;
   for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
+    if (const auto made = job_.files.attempts.find(attempt); made != job_.files.attempts.end()) {
+      job_.budget.prove(made->second.metadata);
+      range.moved = everything();
+    }
     Assessment assessed = judge_.assess(attempt);
     if (assessed.safety >= state.safety) continue;
     state = std::move(assessed);
@@ -75,28 +103,19 @@ void Scheduler::review(uint32_t number, bool new_world) {
   }
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
   set_winner(range, safe ? best : 0);
-  if (safe) accounts_.release(number);
   pending_.erase(range.turn);
   rebuildable_.erase(number);
-  if (state.safety <= Safety::kExposed) range.holder = state.node;
-  for (const uint64_t task : safe ? range.tasks : Ids()) {
+  for (const uint64_t task : state.safety <= Safety::kExposed ? range.tasks : Ids()) {
     Work& work = work_.at(task);
     // A node that is back can make a recovery file needless.
-    if (work.attempt != best || (new_world && work.protects)) call_off(work);
+    if ((work.attempt != best && (safe || work.is_attempt)) || (safe && new_world && work.protects))
+      call_off(work);
   }
   if (safe || !range.tasks.empty()) return;
-  // A range that will not rebuild can still be done afresh. So is one that was stopped when only its recovery
-  // file was on the way, since that is what its reserve is for.
-  const bool afresh = range.failures >= 10 || accounts_.has_reserve(number);
-  if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && afresh)) {
-    if (range.holder != kNoNode) job_.budget.note_trouble(std::exchange(range.holder, kNoNode));
-    if (paid(accounts_.pay_for_attempt(number))) {
-      pending_.insert(range.turn);
-    } else {
-      to_review_.insert(number);
-    }
+  // A range that will not rebuild can still be done afresh.
+  if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
+    pending_.insert(range.turn);
   } else if (state.safety == Safety::kRebuildable) {
-    if (range.holder != kNoNode) job_.budget.note_trouble(std::exchange(range.holder, kNoNode));
     rebuildable_[number] = {best, std::move(state)};
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
@@ -105,13 +124,18 @@ void Scheduler::review(uint32_t number, bool new_world) {
 
 // A rebuild moves whole keys to the one node that has the recovery file, and then needs a new recovery file.
 // Sorting the range afresh costs a third less and can go anywhere. But it takes sorting bytes and the input,
-// so it is only for a job that is past its bound and has a source set or must get one.
+// so it is only for a job that has lost a node, can spare the bytes, and has a source set or must get one.
 void Scheduler::recover(bool has_source_set) {
   if (rebuildable_.empty()) return;
   const bool ranges_open = !pending_.empty() || std::ranges::any_of(load_, std::identity());
-  if (job_.crashed && !has_source_set && ranges_open && job_.blocked.empty()) return;
+  uint64_t price_bytes = 0;
+  for (const auto& [number, found] : rebuildable_) price_bytes += job_.budget.usual_bytes(number);
+  const bool afresh = job_.lost_a_node && job_.awaited.empty() && job_.budget.can_spare(price_bytes);
+  if (afresh && !has_source_set && ranges_open && job_.blocked.empty()) return;
+  // A node that is awaited has these segments, and is needed in any case.
+  if (!job_.awaited.empty() && ranges_open) return;
   for (const auto& [number, found] : std::exchange(rebuildable_, {})) {
-    if (job_.crashed && has_source_set) {
+    if (afresh && has_source_set) {
       pending_.insert(ranges_[number].turn);
     } else if (!job_.picker.rested(found.second.node) || !secure(number, found.first, found.second)) {
       to_review_.insert(number);
@@ -131,26 +155,12 @@ void Scheduler::set_winner(Range& range, uint64_t attempt) {
   }
 }
 
-bool Scheduler::paid(bool success) {
-  unpaid_ranges_ += success ? 0 : 1;
-  return success;
-}
-
-// Other ranges fill the budget as they finish. But after two full waves that wait for it, the trouble is a
-// lasting one, and every range that is left would only fail in turn.
-void Scheduler::watch_unpaid() {
-  const size_t unpaid = std::exchange(unpaid_ranges_, 0);
-  in_arrears_ = unpaid > 0;
-  if (unpaid > (work_.empty() && pending_.empty() ? 0 : 2 * load_.size() * job_.range_slots)) job_.condemn();
-}
-
 bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {
-  const pb::SegmentMetadata& metadata = job_.files.attempts.at(attempt).metadata;
   if (state.safety == Safety::kRebuildable) {
-    if (!paid(accounts_.pay_for_rebuild(metadata))) return false;
-    start(
-        rebuild_command(attempt, state.node, splitters_, number, job_.record.spec().layout(), Counter::kSort),
-        number, attempt);
+    NodeCommand command = rebuild_command(attempt, state.node, splitters_, number,
+                                          job_.record.spec().layout(), Counter::kReplication);
+    command.repeated = true;
+    start(std::move(command), number, attempt);
     return true;
   }
   if (mirror_first_ || !job_.world.keeps(state.node)) {
@@ -161,12 +171,9 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
           number, attempt);
     return true;
   }
-  if (accounts_.recovery_rests(number)) return false;
-  // A recovery file is missing though no call has failed: it was damaged, or its holder is being drained.
-  const NodeId holder = ranges_[number].recovery_holder;
-  if (!job_.disturbed()) job_.budget.note_trouble(holder == kNoNode ? state.node : holder);
+  if (job_.now_ms < ranges_[number].recovery_due_ms) return false;
   std::optional<NodeCommand> command = protect_command(attempt, state, job_.picker, Counter::kReplication);
-  if (!command || !paid(accounts_.pay_for_recovery(number, metadata, *command))) return false;
+  if (!command) return false;
   start(std::move(*command), number, attempt);
   return true;
 }
@@ -176,10 +183,11 @@ void Scheduler::call_off(Work& work) {
 }
 
 Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
-  Work work{number, attempt, command.node, job_.now_ms, command.request.has_run_range()};
+  Work work{number, attempt, command.node, job_.now_ms,
+            command.request.has_run_range() || command.request.has_await_range()};
   work.protects = command.request.has_protect();
   if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
-  if (command.target != kNoNode) ranges_[number].recovery_holder = command.target;
+  command.repeated |= work.protects;
   if (work.holds_slot) {
     ++load_[work.node];
     pace_.note_start(work.node, ranges_[number].weight);
@@ -189,13 +197,24 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   return work_[task] = work;
 }
 
-void Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set,
-                              const pb::Funds& funds, uint64_t bytes_ahead) {
+bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set,
+                              uint64_t bytes_ahead) {
   const uint64_t weight = ranges_[number].weight;
+  const bool race = !ranges_[number].tasks.empty();
+  const uint64_t attempt = job_.new_attempt();
+  std::optional<pb::Funds> funds =
+      race ? job_.budget.reserve_prepaid(attempt, number, job_.budget.usual_bytes(number))
+           : job_.budget.reserve(attempt, number);
+  if (!funds) {
+    job_.short_of_bytes |= unpaid_ = !race;
+    to_review_.insert(number);  // it may be rebuilt instead
+    return false;
+  }
+  if (race) ranges_[number].moved = everything();
+  *funds->mutable_earlier() = ranges_[number].moved;
   NodeCommand command{.node = owner,
                       .target = mirror_first_ ? kNoNode : intake_->recovery_target(owner, number, weight)};
   intake_->add(owner, command.target, number, weight);
-  const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
@@ -204,9 +223,11 @@ void Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_recovery_target(command.target);
-  *run.mutable_funds() = funds;
+  *run.mutable_funds() = *funds;
+  run.set_race(race);
   run.set_bytes_ahead(bytes_ahead);
-  start(std::move(command), number, attempt).funds = funds;
+  start(std::move(command), number, attempt);
+  return true;
 }
 
 // The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
@@ -240,8 +261,9 @@ void Scheduler::hand_out_gathered(const SourceSet& source_set, const std::vector
   for (const auto& [turn, claim] : head_start_.claims()) {
     const bool sound = job_.picker.trusted(claim.node) && job_.picker.reaches_all(claim.node);
     const bool full = load_[claim.node] >= job_.range_slots;
-    if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.erase(turn) > 0) {
-      start_attempt(queue_[turn], claim.node, source_set, accounts_.open(queue_[turn]));
+    if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.contains(turn) &&
+        start_attempt(queue_[turn], claim.node, source_set)) {
+      pending_.erase(turn);
     }
     const bool behind = quiet && (full || claim.gathering) &&
                         job_.now_ms > source_set_since_ms_ + silence_limit_ms(load_.size());
@@ -262,7 +284,7 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   const uint64_t range_bytes = 1 + (source_set.front_coded_bytes / ranges_.size());
   const uint64_t slots =
       std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
-  const bool first = last_attempt_ == 0;
+  const bool first = job_.last_attempt == 0;
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       next = std::find_if(next, pending_.end(), unclaimed);
@@ -270,11 +292,34 @@ void Scheduler::hand_out(const SourceSet& source_set) {
       const uint64_t weight = ranges_[queue_[*next]].weight;
       if (load_[node] > level || !intake_->may_own(node, weight) || !pace_.may_own(node, load_[node], weight))
         continue;
-      start_attempt(queue_[*next], node, source_set, accounts_.open(queue_[*next]),
-                    first ? load_[node] * range_bytes : 0);
-      next = pending_.erase(next);
+      const bool paid = start_attempt(queue_[*next], node, source_set, first ? load_[node] * range_bytes : 0);
+      next = paid ? pending_.erase(next) : std::next(next);
     }
   }
+}
+
+bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
+  const auto found =
+      std::ranges::find_if(work_, [&](const auto& one) { return one.second.attempt == attempt; });
+  // A race or a head start is not worth the last of the budget.
+  const bool needed = found != work_.end() && ranges_[found->second.range].tasks.front() == found->first;
+  const bool paid = (needed || job_.budget.can_spare(bytes) || job_.budget.covers_all_keys()) &&
+                    job_.budget.extend(attempt, bytes);
+  if (found != work_.end()) found->second.starved = !paid;
+  job_.short_of_bytes |= needed && !paid;
+  return paid;
+}
+
+std::string Scheduler::obstacle() const {
+  std::string reason(unpaid_ ? kUnpaid : "");
+  for (const auto& [task, work] : work_) {
+    const NodeView& node = job_.world.nodes[work.node];
+    if (!work.is_attempt || (!work.starved && node.cut_from == kNoNode)) return "";
+    reason = work.starved
+                 ? kUnpaid
+                 : fmt::format("{} cannot reach {}", node.name, job_.world.nodes.at(node.cut_from).name);
+  }
+  return reason;
 }
 
 void Scheduler::free_slot(uint64_t task) {
@@ -294,19 +339,22 @@ void Scheduler::settle(const Outcome& outcome) {
   Range& range = ranges_[work.range];
   std::erase(range.tasks, outcome.task);
   to_review_.insert(work.range);
-  for (const NodeId peer : outcome.troubled) job_.budget.note_trouble(work.node, peer);
-  if (work.funds) {
-    const auto made = job_.files.attempts.find(work.attempt);
-    const bool finished = !outcome.error && made != job_.files.attempts.end();
-    accounts_.close(work.range, range.weight, *work.funds, outcome.spending,
-                    finished ? &made->second.metadata : nullptr);
+  if (work.is_attempt) {
+    job_.budget.settle(work.attempt, outcome.spending);
+    job_.lost_track |= !outcome.spending;
+    const pb::Spending moved = outcome.spending.value_or(everything());
+    range.moved.set_certain_bytes(std::max(range.moved.certain_bytes(), moved.certain_bytes()));
+    range.moved.set_copy_bytes(std::max(range.moved.copy_bytes(), moved.copy_bytes()));
+    range.moved.set_recovery_begun(range.moved.recovery_begun() || moved.recovery_begun());
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
-    if (work.funds) pace_.note_finish(work.node, range.weight);
+    if (work.is_attempt) pace_.note_finish(work.node, range.weight);
     if (!work.protects) measure(work);
   } else if (!work.called_off) {
-    if (work.protects && !work.precaution) accounts_.note_failed_recovery(work.range, *outcome.error);
+    // A recovery file cannot resume, so each failure is followed by a longer rest.
+    if (work.protects && !work.precaution && job_.world.up(outcome.culprit))
+      range.recovery_due_ms = job_.now_ms + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
     job_.note_failure(outcome, work.node, range.failures);
   }
 }

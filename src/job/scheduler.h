@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
+#include "job/auditor.h"
 #include "job/head_start.h"
 #include "job/intake.h"
 #include "job/owner_pace.h"
-#include "job/range_accounts.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
 
@@ -19,13 +19,20 @@ class Scheduler {
 
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
+  void resume(const Auditor::Found& found);
   // Names the origin that holds up most owners, or kNoNode.
   void note_holdup(NodeId origin);
-  // Stops the attempts that wait for a slow origin, as far and as soon as the budget can pay to repeat them.
-  // Returns false, and does nothing, if it cannot pay for a source set without that origin.
-  bool do_without(NodeId origin, size_t new_sources, const SourceSet& source_set);
+  // Stops the attempts that still need the origin.
+  void stop_waiting_for(NodeId origin);
   // Has the pending ranges' slices of these sources fetched ahead.
-  void gather(const SourceSet& present) { head_start_.advance(present, pending_, queue_, owners()); }
+  void gather(const SourceSet& present);
+  // An owner has run out of allowance. Returns whether it gets this much more.
+  bool extend(uint64_t attempt, uint64_t bytes);
+  // Why no range can move just now, or nothing if some can.
+  std::string obstacle() const;
+  void stop_attempts();
+  // Those that were finished, but cannot be had back without the nodes that are down.
+  Ids lost_ranges();
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
@@ -47,8 +54,9 @@ class Scheduler {
     unsigned failures = 0;
     unsigned races = 0;
     bool measured = false;
-    NodeId holder = kNoNode;           // of its best segment so far
-    NodeId recovery_holder = kNoNode;  // the latest
+    unsigned failed_recoveries = 0;
+    int64_t recovery_due_ms = 0;
+    pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
   };
   struct Work {
     uint32_t range = 0;
@@ -59,33 +67,23 @@ class Scheduler {
     bool called_off = false;
     bool precaution = false;
     bool protects = false;
-    std::optional<pb::Funds> funds;  // of an attempt
+    bool is_attempt = holds_slot;
+    bool starved = false;  // it waits for more allowance
   };
 
-  // A node's attempts that began before a straggler was found.
-  struct HeldUp {
-    std::map<uint64_t, uint64_t> prices;  // of doing each again, by task
-    std::set<NodeId> stragglers;
-    int64_t since_ms = 0;
-  };
-
-  size_t open_ranges() const { return ranges_.size() - safe_ranges_; }
   void review(uint32_t number, bool new_world);
   void recover(bool has_source_set);
   void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
-  bool paid(bool success);
-  void watch_unpaid();
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
-  void start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set, const pb::Funds& funds,
-                     uint64_t bytes_ahead = 0);
+  // Returns false if the budget cannot pay.
+  bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set, uint64_t bytes_ahead = 0);
   void hand_out(const SourceSet& source_set);
   void hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const SourceSet& source_set);
-  bool release(NodeId node, HeldUp& held);
   void measure(const Work& work);
   void take_precautions(NodeId node);
 
@@ -97,9 +95,7 @@ class Scheduler {
   OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
-  RangeAccounts accounts_;
-  bool in_arrears_ = false;      // some range's work waits for the budget
-  size_t unpaid_ranges_ = 0;     // whose work had to wait for the budget in this turn
+  bool unpaid_ = false;          // a pending range has had to wait for the budget in this turn
   std::vector<uint32_t> queue_;  // ranges, largest first
   std::set<uint32_t> pending_;   // places in the queue
   std::set<uint32_t> to_review_;
@@ -108,7 +104,6 @@ class Scheduler {
   std::vector<unsigned> load_;                                       // by node
   std::pair<uint64_t, uint64_t> reviewed_versions_;
   int64_t source_set_since_ms_ = 0;
-  uint64_t last_attempt_ = 0;
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;
   uint64_t total_weight_ = 0;
@@ -118,10 +113,10 @@ class Scheduler {
   uint64_t measured_weight_ = 0;
   uint64_t measured_ms_ = 0;
   uint32_t races_ = 0;
-  std::map<NodeId, HeldUp> held_up_;
   NodeId doubted_ = kNoNode;
   int64_t started_ms_ = job_.now_ms;
   int64_t next_race_ms_ = 0;
+  int64_t new_world_ms_ = 0;
 };
 
 }  // namespace prefixsort

@@ -1,8 +1,7 @@
 // Work that may prove needless: races, doing without a straggler, and recovery files for a node that is not
-// lost yet. It all counts as sorting, and is paid from the job's budget.
+// down yet.
 #include <algorithm>
 
-#include "exchange/slice_budget.h"
 #include "job/scheduler.h"
 #include "protocol/timing.h"
 
@@ -41,58 +40,50 @@ void Scheduler::race(const SourceSet& source_set) {
     const bool lagging =
         job_.picker.slow(latest.node) || (paces_tell && latest.holds_slot && pace_.lags(latest.node));
     const uint64_t limit_ms = lagging ? 0 : patience_ms + (slack * usual_ms);
-    if (static_cast<uint64_t>(job_.now_ms - latest.started_ms) < limit_ms) continue;
+    // Time spent waiting for an absent node says nothing about an owner.
+    if (static_cast<uint64_t>(job_.now_ms - std::max(latest.started_ms, new_world_ms_)) < limit_ms) continue;
 
     const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
     if (racer == idle.end()) return;
-    const std::optional<pb::Funds> funds = accounts_.pay_for_race(number, range.weight, source_set);
-    if (!funds && job_.picker.slow(latest.node) && job_.out_of_patience(latest.started_ms)) job_.condemn();
-    if (!funds) continue;
+    if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
+      continue;
     ++range.races;
     ++races_;
-    start_attempt(number, *racer, source_set, *funds);
     idle.erase(racer);
   }
 }
 
-bool Scheduler::do_without(NodeId origin, size_t new_sources, const SourceSet& source_set) {
-  std::map<NodeId, HeldUp> held_up;
-  for (const auto& [task, work] : work_) {
-    if (!work.funds) continue;
-    held_up[work.node].prices[task] =
-        work.funds->race() ? 0 : accounts_.repeat_price_bytes(ranges_[work.range].weight, source_set);
+void Scheduler::stop_waiting_for(NodeId origin) {
+  std::set<NodeId> owners;
+  for (auto& [task, work] : work_) {
+    if (!work.is_attempt || !job_.world.up(work.node)) continue;
+    // A straggler's own ranges may no longer need its keys.
+    if (work.node == origin) call_off(work);
+    owners.insert(work.node);
   }
-  uint64_t least_bytes = held_up.empty() ? 0 : UINT64_MAX;
-  for (auto& [node, held] : held_up) {
-    uint64_t its_bytes = 0;
-    for (const auto& [task, bytes] : held.prices) its_bytes += bytes;
-    least_bytes = std::min(least_bytes, its_bytes);
-    if (held_up_.contains(node)) held.stragglers = held_up_[node].stragglers;
-    held.stragglers.insert(origin);
-    held.since_ms = job_.now_ms;
+  // As tasks, since an owner that missed this would wait for ever.
+  NodeCommand command;
+  command.request.mutable_cancel()->add_needing(origin);
+  for (const NodeId owner : owners) {
+    command.node = owner;
+    job_.issue(command);
   }
-  if (in_arrears_ || !accounts_.reserve_for_source_set(new_sources, open_ranges(), least_bytes)) return false;
-  held_up_ = std::move(held_up);
-  return true;
 }
 
-// Returns whether the node's attempts are dealt with.
-bool Scheduler::release(NodeId node, HeldUp& held) {
-  std::erase_if(held.prices, [&](const auto& price) { return !work_.contains(price.first); });
-  if (held.prices.empty()) return true;
-  std::map<uint32_t, uint64_t> bytes_by_range;
-  for (const auto& [task, bytes] : held.prices) bytes_by_range[work_.at(task).range] += bytes;
-  if (in_arrears_ || !accounts_.reserve_for_attempts(bytes_by_range)) {
-    if (job_.out_of_patience(held.since_ms)) job_.condemn();
-    return false;
+Ids Scheduler::lost_ranges() {
+  Ids lost;
+  for (const auto& [range, attempts] : job_.files.attempts_of_range) {
+    const auto is_lost = [&](uint64_t attempt) { return judge_.assess(attempt).safety == Safety::kLost; };
+    if (!attempts.empty() && std::ranges::all_of(attempts, is_lost)) lost.push_back(range);
   }
-  // A straggler's own ranges may no longer need its keys.
-  for (const auto& [task, bytes] : held.prices) {
-    if (held.stragglers.contains(node)) call_off(work_.at(task));
+  return lost;
+}
+
+void Scheduler::stop_attempts() {
+  for (auto& [task, work] : work_) {
+    job_.picker.note_cut(work.node, job_.world.nodes[work.node].cut_from);
+    call_off(work);
   }
-  pb::Cancel& cancel = *job_.commands.emplace_back(NodeCommand{.node = node}).request.mutable_cancel();
-  cancel.mutable_needing()->Assign(held.stragglers.begin(), held.stragglers.end());
-  return true;
 }
 
 void Scheduler::measure(const Work& work) {
@@ -105,8 +96,6 @@ void Scheduler::measure(const Work& work) {
 }
 
 void Scheduler::note_holdup(NodeId origin) {
-  for (auto held = held_up_.begin(); held != held_up_.end();)
-    held = release(held->first, held->second) ? held_up_.erase(held) : std::next(held);
   const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
   if (silent(doubted_)) return;
   if (job_.world.up(doubted_)) {
@@ -125,10 +114,6 @@ void Scheduler::note_holdup(NodeId origin) {
 // Every range waits for a silent origin, so the links are idle until it is declared lost. They can carry
 // the recovery files that would then be needed.
 void Scheduler::take_precautions(NodeId node) {
-  uint64_t its_bytes = 0;
-  for (const auto& [source, metadata] : job_.files.sources) {
-    if (origin_of(source) == node) its_bytes += metadata.front_coded_bytes();
-  }
   World without = job_.world;
   without.nodes[node].up = false;
   SafetyJudge judge(without, job_.files);
@@ -137,10 +122,9 @@ void Scheduler::take_precautions(NodeId node) {
     if (range.winner == 0 || !range.tasks.empty()) continue;
     const Assessment state = judge.assess(range.winner);
     if (mirror_first_ || state.safety != Safety::kExposed || state.recovery_holder == kNoNode) continue;
-    const uint64_t cap_bytes = (2 * ((its_bytes / total_weight_) + 1) * range.weight) + kSliceCostBytes;
-    std::optional<NodeCommand> command = protect_command(range.winner, state, job_.picker, Counter::kSort);
+    std::optional<NodeCommand> command =
+        protect_command(range.winner, state, job_.picker, Counter::kReplication);
     if (!command || command->target != state.recovery_holder) continue;
-    if (!accounts_.pay_for_precaution(cap_bytes, *command)) continue;
     start(std::move(*command), number, range.winner).precaution = true;
   }
 }

@@ -36,25 +36,32 @@ bool recoverable(const Disks& disks, uint64_t attempt) {
   });
 }
 
+// Without kills, keys leave little of the bound over, or nothing.
+enum class Kind : uint8_t { kKills, kLittleOver, kNothingOver };
+
 struct Coverage {
   std::map<int, size_t> commands;
   size_t commits_among_faults = 0;
   size_t deletions = 0;
+  size_t unpaid_jobs = 0;
 };
 
 class Schedule {
  public:
-  Schedule(uint64_t seed, Coverage& coverage) : coverage_(coverage), time_(seed) {
+  Schedule(uint64_t seed, Coverage& coverage, Kind kind) : coverage_(coverage), time_(seed), regime_(kind) {
     catalog_.record.set_id(kSimulatedJob);
     catalog_.record.set_nodes(count_);
     pb::JobSpec& spec = *catalog_.record.mutable_spec();
     spec.set_input_kind(kind_);
     spec.set_mirror(static_cast<pb::MirrorMode>(time_.below(3)));
-    spec.set_patience_ms(600'000);
+    spec.set_patience_ms(kind == Kind::kNothingOver ? 40'000 : 600'000);
     Ids everyone(count_);
     std::iota(everyone.begin(), everyone.end(), 0);
     *catalog_.record.mutable_local_nodes() = to_id_set(everyone);
     if (kind_ == pb::INPUT_DATASET) load_chunks();
+    if (kind == Kind::kLittleOver) nodes_.leave_little_over();
+    if (kind == Kind::kNothingOver) nodes_.leave_nothing_over();
+    nodes_.credit_bytes_per_split = time_.below(2) * ranges_ * nodes_.prefix_sum() / splits();
   }
 
   void run() {
@@ -66,6 +73,10 @@ class Schedule {
     const int64_t healed_ms = span_ms + kLongestFaultMs;
     while (time_.now_ms() < span_ms || open_faults_ > 0 || !tidy()) {
       time_.step();
+      if (regime_ == Kind::kNothingOver && catalog_.failure.ends_with(kUnpaid)) {
+        ++coverage_.unpaid_jobs;
+        return check_bound();
+      }
       ASSERT_EQ(catalog_.failure, "");
       ASSERT_LT(time_.now_ms(), healed_ms + 60'000) << "no progress: " << describe();
     }
@@ -96,7 +107,7 @@ class Schedule {
 
   void elect() {
     const SimulatedLeader::Hooks hooks{
-        .make_plan = [this](const SourceSet&) { return even_plan(1 + time_.below(5 * count_), 1 << 20); },
+        .make_plan = [this](const SourceSet&) { return even_plan(ranges_, 1 << 20); },
         .commanded = [this](const NodeCommand& command) { check_command(command.request); },
         .committed = [this] { check_commit(); },
         .deleting = [this](const auto& order) { check_deletion(order); }};
@@ -128,7 +139,7 @@ class Schedule {
 
   void strike() {
     const NodeId node = any_node();
-    const uint64_t kind = time_.below(10);
+    const uint64_t kind = regime_ == Kind::kKills ? time_.below(10) : 4 + time_.below(4);
     if (kind == 0) cut_power(node, std::nullopt);
     for (NodeId other = 0; other < count_; ++other) {
       const bool unlucky = nodes_.machine_of(other) == unlucky_machine_;
@@ -211,7 +222,14 @@ class Schedule {
     return machines.size();
   }
 
+  void check_bound() {
+    const uint64_t prefix_sum = catalog_.plan->weights().size() * nodes_.prefix_sum();
+    if (catalog_.crashed.empty()) EXPECT_LE(nodes_.sort_bytes(), sort_bound(prefix_sum, count_));
+    for (const NodeId node : catalog_.crashed) EXPECT_GT(nodes_[node].life, 1U) << "it never ended";
+  }
+
   void check_commit() {
+    check_bound();
     coverage_.commits_among_faults += open_faults_ > 0 ? 1 : 0;
     EXPECT_EQ(survivals().size(), (machines_ + 1) * catalog_.manifest->ranges().size()) << "at commit";
     if (catalog_.record.spec().mirror() != pb::MIRROR_BEFORE_COMMIT) return;
@@ -259,13 +277,20 @@ class Schedule {
       text += fmt::format(" n{}=", node);
       for (const auto& [file, info] : nodes_[node].disk) text += std::to_string(info.name().kind());
     }
+    if (const auto& machine = leader_->machine()) {
+      pb::JobView view;
+      machine->describe_progress(view);
+      text = fmt::format("{}; surplus {}; {}", view.phase(), machine->budget().surplus_bytes(), text);
+    }
     return text;
   }
 
   Coverage& coverage_;
   Timeline time_;
+  const Kind regime_;
   const uint32_t count_ = 3 + time_.below(time_.below(4) == 0 ? 14 : 4);
   const uint32_t machines_ = 3 + time_.below(count_ - 2);
+  const uint64_t ranges_ = 1 + time_.below(5 * count_);
   const uint32_t unlucky_machine_ = time_.below(machines_);
   const pb::InputKind kind_ = static_cast<pb::InputKind>(1 + time_.below(3));
   SimulatedNodes nodes_{time_,
@@ -280,7 +305,7 @@ class Schedule {
   std::set<uint64_t> attempts_;
 };
 
-TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {
+Coverage run_schedules(Kind kind) {
   uint64_t seed = 0;
   uint64_t end = 3000;
   if (const char* seeds = std::getenv("PREFIXSORT_SEEDS")) {
@@ -290,8 +315,22 @@ TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {
   Coverage coverage;
   for (; seed < end; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Schedule(seed, coverage).run();
+    Schedule(seed, coverage, kind).run();
   }
+  return coverage;
+}
+
+TEST(Simulation, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
+  EXPECT_GT(run_schedules(Kind::kLittleOver).commands[pb::Request::kAwaitRange], 100U);
+}
+
+// Whether to stop waiting rests on estimates. If one is wrong and nothing is left, the job fails.
+TEST(Simulation, KeysThatLeaveNothingOverSeldomCostTheJobAndNeverTheBound) {
+  EXPECT_LT(run_schedules(Kind::kNothingOver).unpaid_jobs, 30U);
+}
+
+TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {
+  Coverage coverage = run_schedules(Kind::kKills);
   for (const int kind :
        {pb::Request::kProtect, pb::Request::kRebuild, pb::Request::kCopyFile, pb::Request::kCancel}) {
     EXPECT_GT(coverage.commands[kind], 100U) << "the schedules no longer lead to request " << kind;

@@ -29,11 +29,8 @@ uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_
   return std::max({uint64_t{1}, with_good_slices, to_use_every_link});
 }
 
-// What is left for splitters and ranges.
-uint64_t bytes_left(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
-  const uint64_t spent_bytes =
-      (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
-  return budget.bytes() - std::min(budget.bytes(), spent_bytes);
+uint64_t samples_and_models_bytes(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
+  return (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
 }
 
 uint64_t plan_cost_bytes(const PlanBudget& budget, const SourceSet& source_set, const pb::Plan& plan) {
@@ -45,7 +42,8 @@ uint64_t plan_cost_bytes(const PlanBudget& budget, const SourceSet& source_set, 
 }  // namespace
 
 Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize_cpu) {
-  const auto [nodes, keepers, memory_bytes] = cluster;
+  const uint64_t nodes = cluster.nodes;
+  const uint64_t memory_bytes = cluster.memory_bytes;
   const uint64_t sources = std::max<size_t>(1, source_set.sources.size());
   const uint64_t bytes = source_set.front_coded_bytes;
   const PlanBudget budget(source_set, cluster);
@@ -87,22 +85,24 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   return sizing;
 }
 
-uint64_t unspent_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
-                       const pb::Plan& plan) {
+uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
+                        const pb::Plan& plan) {
   const PlanBudget budget(source_set, cluster);
-  const uint64_t most_bytes = bytes_left(budget, sizing, source_set.sources.size());
-  return most_bytes - std::min(most_bytes, plan_cost_bytes(budget, source_set, plan));
+  return samples_and_models_bytes(budget, sizing, source_set.sources.size()) +
+         (plan.splitters().size() * budget.splitter_copies());
 }
 
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample) {
   const PlanBudget budget(source_set, cluster);
-  const uint64_t most_bytes = bytes_left(budget, sizing, source_set.sources.size());
+  const uint64_t taken_bytes = samples_and_models_bytes(budget, sizing, source_set.sources.size());
+  const uint64_t most_bytes = budget.bytes() - std::min(budget.bytes(), taken_bytes);
   for (uint64_t wanted = sizing.ranges;;) {
     // With only a range or two a node, none can make up for another, so each node gets the same.
     const bool few = wanted < 3 * cluster.nodes;
     if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
     pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes, few);
+    plan.set_prefix_credit(source_set.prefix_credit);
     const uint64_t ranges = plan.weights_size();
     const uint64_t cost_bytes = plan_cost_bytes(budget, source_set, plan);
     if (cost_bytes <= most_bytes || ranges == 1) return plan;

@@ -20,8 +20,8 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
 // `sizing`.
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample);
-// What that plan leaves of the budget, at its worst.
-uint64_t unspent_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
-                       const pb::Plan& plan);
+// The most that its samples, models and splitters cost.
+uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
+                        const pb::Plan& plan);
 
 }  // namespace prefixsort

@@ -115,12 +115,13 @@ TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   run.set_recovery_target(kNumber);
   command.set_serial(kSize);
   run.mutable_funds()->set_allowance_bytes(kSize);
-  run.mutable_funds()->set_owed_bytes(kSize);
-  run.mutable_funds()->set_recovery_repeats(true);
+  run.mutable_funds()->mutable_earlier()->set_copy_bytes(kSize);
+  run.mutable_funds()->mutable_earlier()->set_certain_bytes(kSize);
+  run.mutable_funds()->set_prepaid(true);
   pb::RangeOutcome outcome;
   outcome.mutable_spending()->set_sort_bytes(kSize);
-  outcome.mutable_spending()->set_tail_bytes(kSize);
-  outcome.mutable_spending()->set_recovery_bytes(kSize);
+  outcome.mutable_spending()->set_copy_bytes(kSize);
+  outcome.mutable_spending()->set_certain_bytes(kSize);
 
   pb::Inventory listed;
   listed.set_version(kSize);

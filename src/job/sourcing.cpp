@@ -53,10 +53,11 @@ Sourcing::Cover Sourcing::cover(bool newest_first) const {
   return result;
 }
 
-SourceSet Sourcing::line_up(const Ids& sources) const {
+SourceSet Sourcing::line_up(Ids sources) const {
   SourceSet source_set;
   Totals totals;
   Totals headers = splits_.dropped_headers();
+  std::ranges::sort(sources);
   for (const uint64_t source : sources) {
     const pb::SourceMetadata& metadata = job_.files.sources.at(source);
     totals += to_totals(metadata.input().totals());
@@ -79,7 +80,6 @@ SourceSet Sourcing::line_up(const Ids& sources) const {
 void Sourcing::note_present(Cover found) {
   constexpr uint64_t kLeastBytesPerNode = 256 << 10;
   if (job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count()) return;
-  std::ranges::sort(found.sources);
   SourceSet present = line_up(found.sources);
   if (present.front_coded_bytes >= kLeastBytesPerNode * job_.record.nodes()) present_ = std::move(present);
 }
@@ -136,7 +136,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
     if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) continue;
     price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kMetadataBytes);
   }
-  if (!job_.pay(price_bytes)) return job_.condemn();
+  if (!job_.pay(price_bytes)) return;
   ++generation_;
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
@@ -150,7 +150,7 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
 // When few sorts are left and they take far longer than the rest did, others race them.
 void Sourcing::mark_overdue() {
   if (splits_.local() || ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return;
-  if (!job_.crashed && generation_ >= kFreeGenerations) return;
+  if (job_.crashed.empty() && generation_ >= kFreeGenerations) return;
   const auto middle = ms_per_weight_.begin() + (std::ssize(ms_per_weight_) / 2);
   std::ranges::nth_element(ms_per_weight_, middle);
   // One race at a time: if the racers are as slow, the input is to blame.
@@ -187,10 +187,14 @@ void Sourcing::advance(bool wanted) {
   job_.blocked.clear();
   present_.reset();
   sync_sources();
-  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
-  for (const uint64_t source : source_set_ ? members_ : Ids()) {
-    if (!readable(source)) job_.budget.note_trouble(origin_of(source));
+  // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
+  if (source_set_ && generation_ > 1 && job_.budget.surplus_bytes() < 0) {
+    Cover first = cover(false);
+    if (first.splits == splits_.count() && first.sources.size() < members_.size())
+      adopt(std::move(first.sources));
   }
+  if (source_set_ && std::ranges::all_of(members_, [&](uint64_t source) { return readable(source); })) return;
+  job_.disturbed |= source_set_.has_value();
   source_set_.reset();
 
   Cover newest = cover(true);
@@ -198,7 +202,18 @@ void Sourcing::advance(bool wanted) {
   splits_sorted_ = std::max(newest.splits, best.splits);
   if (best.splits == splits_.count()) {
     adopt(std::move(best.sources));
-  } else if (wanted) {
+    return;
+  }
+  can_replace_ = true;
+  for (uint64_t split = 0; split < splits_.count() && !splits_.shared(); ++split)
+    can_replace_ &= newest.covered[split] || other_holder(split, kNoNode).has_value();
+  if (members_.empty() && newest.splits > 0) {
+    // A leader that has taken over must price the job by the sources that it has seen.
+    SourceSet seen = line_up(newest.sources);
+    seen.front_coded_bytes = seen.front_coded_bytes / newest.splits * splits_.count();
+    job_.budget.set_sources(seen, job_.shape(), {});
+  }
+  if (wanted && job_.awaited.empty()) {
     mark_overdue();
     assign(newest.covered);
     note_present(std::move(newest));
@@ -210,7 +225,7 @@ bool Sourcing::settle(const Outcome& outcome) {
     sync_asked_.erase(sync.mapped());
     const NodeId origin = origin_of(sync.mapped());
     job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
-    if (outcome.error && !job_.pay(kMetadataBytes)) job_.condemn();
+    if (outcome.error) job_.budget.charge(kMetadataBytes);  // the failures are few before the job fails
     return true;
   }
   const auto entry = sorts_.extract(outcome.task);

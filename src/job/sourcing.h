@@ -4,25 +4,10 @@
 #include <optional>
 #include <set>
 
+#include "job/source_set.h"
 #include "job/splits.h"
 
 namespace prefixsort {
-
-// Sources that hold every split of the input exactly once.
-struct SourceSet {
-  struct Extent {
-    std::string first;  // no key is below this
-    std::string last;   // no key, cut to this length, is above this
-    uint64_t bytes = 0;
-  };
-  Ids sources;                  // without the empty ones
-  std::vector<Extent> extents;  // of each
-  pb::IdSet set;
-  pb::InputSummary input;
-  uint64_t front_coded_bytes = 0;
-  uint64_t prefix_credit = 0;
-  uint64_t split_list_bytes = 0;  // in the sources' metadata
-};
 
 // Has the input sorted, and sorted again wherever a source is lost or slow, so that there is a source set.
 class Sourcing {
@@ -42,6 +27,8 @@ class Sourcing {
   const Ids& members() const { return members_; }
   // Whether the node's part of the source set could be sorted elsewhere.
   bool can_do_without(NodeId node) const;
+  // Whether the splits that are missing now could be.
+  bool can_replace() const { return can_replace_; }
   size_t splits() const { return splits_.count(); }
   size_t splits_sorted() const { return splits_sorted_; }
 
@@ -62,7 +49,7 @@ class Sourcing {
   bool readable(uint64_t source) const;
   std::optional<NodeId> other_holder(uint64_t split, NodeId node) const;
   Cover cover(bool newest_first) const;
-  SourceSet line_up(const Ids& sources) const;
+  SourceSet line_up(Ids sources) const;
   void adopt(Ids sources);
   void note_present(Cover found);
   void assign(std::vector<bool> covered);
@@ -76,6 +63,7 @@ class Sourcing {
   std::optional<SourceSet> source_set_;
   std::optional<SourceSet> present_;
   size_t splits_sorted_ = 0;
+  bool can_replace_ = true;
   std::map<uint64_t, Sort> sorts_;      // by task
   std::map<uint64_t, uint64_t> syncs_;  // task to source
   std::set<uint64_t> sync_asked_;

@@ -20,7 +20,7 @@ struct SimulatedCatalog {
   std::optional<pb::Plan> plan;
   std::optional<pb::Manifest> manifest;
   std::set<NodeId> drained;
-  std::vector<NodeId> declared_lost;
+  std::set<NodeId> crashed;
   uint64_t epoch = 0;
   std::string failure;
 };
@@ -53,12 +53,15 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
       start_repairer();
     } else {
       machine_.emplace(JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_,
-                                  chunks_, 0, catalog_.leader});
+                                  chunks_, 0, catalog_.leader, 0, 0, catalog_.epoch > 1, catalog_.crashed});
       pb::JobInput input;
       for (NodeId node = 0; node < nodes_.size(); ++node) input.add_listings()->set_node(node);
       machine_->set_input(input);
       if (catalog_.plan) machine_->set_plan(*catalog_.plan);
-      if (catalog_.epoch > 1) machine_->note_crash();
+      nodes_.ask_funds = [self = weak_from_this()](uint64_t attempt, uint64_t bytes) {
+        const auto leader = self.lock();
+        return leader && leader->machine_ && leader->machine_->extend(attempt, bytes);
+      };
     }
     tick(0);
   }
@@ -120,6 +123,8 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     if (std::exchange(member.life, nodes_[node].life) != nodes_[node].life) lose(node);
     member.heard_ms = time_.now_ms();
     world_.nodes[node].waiting_on = nodes_.take_waiting_on(node);
+    world_.nodes[node].cut_from = nodes_.take_cut_from(node);
+    world_.nodes[node].started_ms = nodes_[node].started_ms;
     if (!world_.up(node)) list_everything(node);
     for (const FileKey& file : std::exchange(member.doomed, {})) nodes_.erase(node, file);
     if (member.calls.empty()) list_changes(node);
@@ -138,7 +143,8 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     for (const FileKey& file : nodes_.take_changes(node)) list(node, file, nodes_[node].disk.contains(file));
   }
   void list_everything(NodeId node) {
-    nodes_.cancel_all(node);
+    nodes_.detach(node);
+    if (catalog_.manifest) nodes_.cancel_all(node);
     nodes_.take_changes(node);
     members_[node].doomed.clear();
     for (const FileKey& file : std::set(members_[node].listed)) list(node, file, false);
@@ -150,15 +156,15 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
   void lose(NodeId node) {
     if (!std::exchange(world_.nodes[node].up, false)) return;
     ++world_.version;
-    if (machine_) machine_->note_crash();
     for (const auto& [number, call] : members_[node].calls) {
       const Outcome outcome{call.task, Error(Fault::kUnreachable, "declared lost"), call.target};
       time_.after(0, in_term([=, this, number = number] { answered(node, number, outcome); }));
     }
     NodeCommand cancel;
-    cancel.request.mutable_cancel()->add_needing(node);
+    cancel.request.mutable_cancel()->add_down(node);
     for (cancel.node = 0; cancel.node < nodes_.size(); ++cancel.node) {
-      if (world_.up(cancel.node) && !members_[cancel.node].calls.empty()) send(cancel);
+      if (world_.up(cancel.node) && nodes_[cancel.node].answers() && !members_[cancel.node].calls.empty())
+        send(cancel);
     }
   }
 
@@ -218,15 +224,10 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
       return;
     }
     catalog_.failure = machine_->failure();
-    if (const NodeId node = machine_->condemned(); node != kNoNode) {
-      catalog_.declared_lost.push_back(node);
-      lose(node);
-      machine_->note_crash();
-    }
+    catalog_.crashed = machine_->crashed(false);
     if (machine_->wants_plan() && !std::exchange(planning_, true)) {
       if (!catalog_.plan)
         machine_->set_plan(catalog_.plan.emplace(hooks_.make_plan(*machine_->plan_basis())));
-      machine_->plan_is_priced(machine_->plan_basis()->sources, 0, 0);
       time_.after(30, in_term([this] {
                     if (machine_) machine_->plan_is_shared(catalog_.epoch);
                   }));

@@ -33,6 +33,11 @@ class SimulatedNodes {
     uint64_t id = 0;
     const Ids* pulling = nullptr;  // the sources that it has yet to hear from
     bool ended = false;
+    // Of an attempt at a range:
+    bool suspended = false;
+    bool has_heads = false;
+    uint64_t granted_bytes = 0;
+    uint64_t sort_bytes = 0;
   };
   struct Node {
     bool alive = true;
@@ -45,6 +50,8 @@ class SimulatedNodes {
     Disk disk;
     std::set<FileKey> changed;  // since the leader last asked
     NodeId waiting_on = kNoNode;
+    NodeId cut_from = kNoNode;
+    int64_t started_ms = INT64_MIN;
     std::list<std::shared_ptr<Task>> tasks;
 
     bool answers() const { return alive && !paused; }
@@ -63,6 +70,13 @@ class SimulatedNodes {
   }
   std::set<FileKey> take_changes(NodeId node) { return std::exchange(nodes_[node].changed, {}); }
   NodeId take_waiting_on(NodeId node) { return std::exchange(nodes_[node].waiting_on, kNoNode); }
+  NodeId take_cut_from(NodeId node) { return std::exchange(nodes_[node].cut_from, kNoNode); }
+  // The truth, for all lives of all nodes: what attempts have sent for sorting, and a range's part of D.
+  uint64_t sort_bytes() const { return sort_bytes_; }
+  uint64_t prefix_sum() const { return costs_.split_bytes * prefix_sixtieths_ / 60; }
+  uint64_t credit_bytes_per_split = 0;
+  // Asks the leader to add to an attempt's allowance.
+  std::function<bool(uint64_t attempt, uint64_t bytes)> ask_funds;
 
   void store(NodeId node, const pb::FileName& name, pb::FileInfo info) {
     *info.mutable_name() = name;
@@ -77,28 +91,37 @@ class SimulatedNodes {
   void kill(NodeId node) {
     alter(node).alive = false;
     ++nodes_[node].life;
+    nodes_[node].started_ms = time_.now_ms() + 1;
     std::erase_if(nodes_[node].disk, [](const auto& file) {
       return file.second.has_source() && !file.second.source().durable();
     });
     end_tasks(node, Fault::kUnreachable, [](const Task&) { return true; });
   }
-  // For good. Pulls across the link fail once the network has given it up.
   void cut(NodeId one, NodeId other) {
     cut_from_[one] = other;
     cut_from_[other] = one;
   }
+  void mend_cuts() { cut_from_.clear(); }
   // From now on, a range's keys earn only what it spends.
-  void leave_nothing_over() { thrifty_ = true; }
+  void leave_nothing_over() { prefix_sixtieths_ = 8; }
+  // Or half as much again. Random keys, the worst that have been measured, leave more.
+  void leave_little_over() { prefix_sixtieths_ = 12; }
   void cancel_all(NodeId node) {
     end_tasks(node, Fault::kCancelled, [](const Task&) { return true; });
   }
+  // As when a leader asks for the whole inventory.
+  void detach(NodeId node) {
+    for (const Shared& task : nodes_[node].tasks) task->suspended = task->command.request.has_run_range();
+    end_tasks(node, Fault::kCancelled, [](const Task& task) { return !task.suspended; });
+  }
 
   void run(const NodeCommand& command, Done done) {
-    if (command.request.has_cancel()) {
-      cancel(command.node, command.request.cancel());
-      return;
-    }
+    const pb::Request& request = command.request;
+    if (request.has_audit()) fenced_ = to_ids(request.audit().down());
+    if (request.has_cancel() || request.has_audit() || request.has_await_range())
+      return answer(command, done);
     const auto task = std::make_shared<Task>(command, std::move(done));
+    task->granted_bytes = funds_of(*task).allowance_bytes();
     nodes_[command.node].tasks.push_back(task);
     later(task, nodes_[command.node].alive ? begin(*task) : 0);
   }
@@ -113,11 +136,77 @@ class SimulatedNodes {
     return found == nodes_[node].disk.end() ? nullptr : &found->second;
   }
 
+  static const pb::Funds& funds_of(const Task& task) {
+    const pb::Request& request = task.command.request;
+    return request.has_run_range() ? request.run_range().funds() : request.gather_range().funds();
+  }
+
+  // For the commands that take no time.
+  void answer(const NodeCommand& command, const Done& done) {
+    const Node& node = nodes_[command.node];
+    if (node.alive && node.paused) return time_.after(50, [=, this] { answer(command, done); });
+    const pb::Request& request = command.request;
+    Outcome outcome{command.task};
+    if (!node.alive) {
+      outcome.error = Error(Fault::kUnreachable, "refused");
+    } else if (request.has_cancel()) {
+      cancel(command.node, request.cancel());
+    } else if (request.has_audit()) {
+      outcome.audit = audit(command.node, request.audit());
+    } else {
+      const auto found = std::ranges::find(node.tasks, request.await_range(), &Task::id);
+      if (found != node.tasks.end()) {
+        (*found)->suspended = false;
+        (*found)->done = done;
+        (*found)->command.task = command.task;
+        return;
+      }
+      outcome.error = Error(Fault::kMissing, "it has ended");
+    }
+    time_.after(1, [=] { done(outcome); });
+  }
+
+  pb::AuditReply audit(NodeId node, const pb::Audit& request) {
+    const Ids down = to_ids(request.down());
+    pb::AuditReply reply;
+    NodeId first = 0;
+    while (std::ranges::binary_search(down, first)) ++first;
+    if (request.counts()) {
+      reply.set_sort_bytes(node == first ? sort_bytes_ : 0);
+      return reply;
+    }
+    for (const Shared& task : nodes_[node].tasks) {
+      if (!task->command.request.has_run_range()) continue;
+      pb::RunningAttempt& running = *reply.add_running();
+      running.set_attempt(task->id);
+      running.set_range(task->command.request.run_range().range());
+      running.set_prepaid(funds_of(*task).prepaid());
+      running.set_granted_bytes(funds_of(*task).prepaid() ? task->granted_bytes : 0);
+      running.set_certain_bytes(task->sort_bytes);
+    }
+    return reply;
+  }
+
+  // An attempt's heads all cross at its first step, so one that is stopped later has wasted the most.
+  bool fetch_heads(Task& task) {
+    if (task.has_heads || !task.command.request.has_run_range()) return true;
+    task.suspended |= std::ranges::binary_search(fenced_, task.command.node);
+    if (task.suspended) return false;
+    const uint64_t bytes = costs_.split_bytes / 4;
+    if (funds_of(task).prepaid() && task.granted_bytes < bytes) {
+      if (!ask_funds(task.id, bytes - task.granted_bytes)) return false;
+      task.granted_bytes = bytes;
+    }
+    sort_bytes_ += task.sort_bytes = bytes;
+    return task.has_heads = true;
+  }
+
   // Returns how long the task's first stage takes.
   int64_t begin(Task& task) {
     const pb::Request& request = task.command.request;
     task.id = request.sort_splits().source() | request.run_range().attempt() | request.protect().attempt() |
-              request.copy_file().name().id() | request.rebuild().attempt();
+              request.copy_file().name().id() | request.rebuild().attempt() |
+              request.gather_range().attempt();
     if (request.has_sort_splits())
       return costs_.split_ms * std::ssize(to_ids(request.sort_splits().splits()));
     if (request.has_run_range()) {
@@ -161,7 +250,10 @@ class SimulatedNodes {
     const NodeId target = task->command.target;
     if (!node.alive) {
       end(task, Fault::kUnreachable);
-    } else if (node.paused || (task->pulling == nullptr && target != kNoNode && nodes_[target].paused)) {
+    } else if (node.paused || (task->pulling == nullptr && target != kNoNode && nodes_[target].paused &&
+                               !task->command.request.has_run_range())) {
+      later(task, 50);
+    } else if (!fetch_heads(*task)) {
       later(task, 50);
     } else if (node.tasks_to_fail > 0) {
       --node.tasks_to_fail;
@@ -193,7 +285,11 @@ class SimulatedNodes {
   }
 
   void pull(const Shared& task) {
+    const pb::Request& request = task->command.request;
+    const bool patient = request.has_run_range() && !request.run_range().race();
     if (const auto cut = cut_from_.find(task->command.node); cut != cut_from_.end()) {
+      nodes_[task->command.node].cut_from = cut->second;
+      if (patient) return later(task, 50);
       time_.after(silence_limit_ms(size()), [=, this, peer = cut->second] {
         if (!task->ended) end(task, Fault::kUnreachable, peer);
       });
@@ -201,7 +297,11 @@ class SimulatedNodes {
     }
     const uint64_t source = obstacle(*task->pulling);
     const NodeId origin = origin_of(source);
-    if (source != 0 && (!nodes_[origin].alive || find(origin, name(pb::KIND_SOURCE, source)) == nullptr)) {
+    if (source != 0 && patient && !nodes_[origin].alive) {
+      nodes_[task->command.node].cut_from = origin;
+      later(task, 50);
+    } else if (source != 0 &&
+               (!nodes_[origin].alive || find(origin, name(pb::KIND_SOURCE, source)) == nullptr)) {
       end(task, nodes_[origin].alive ? Fault::kMissing : Fault::kUnreachable, origin);
     } else if (source != 0 && (nodes_[origin].paused || time_.below(30) != 0)) {
       nodes_[task->command.node].waiting_on = origin;
@@ -249,10 +349,9 @@ class SimulatedNodes {
       totals += {1, costs_.split_bytes, checksum({}, split)};
     }
     *metadata.mutable_input()->mutable_totals() = to_message(totals);
-    // The shares of web URLs.
-    metadata.set_front_coded_bytes(totals.bytes / 3 * 2);
-    metadata.set_prefix_credit(totals.bytes / 3);
+    metadata.set_front_coded_bytes(prefix_sixtieths_ < 60 ? 2 * totals.bytes : totals.bytes / 3 * 2);
     metadata.set_files(1);
+    metadata.set_prefix_credit(credit_bytes_per_split * totals.keys);
     store(node, name(pb::KIND_SOURCE, command.source()), std::move(info));
     return std::nullopt;
   }
@@ -266,9 +365,9 @@ class SimulatedNodes {
     *metadata.mutable_input() = run.input();
     if (run.range() == 0) *metadata.mutable_read() = run.input().totals();
     metadata.set_parts(1);
-    metadata.set_prefix_sum(costs_.split_bytes * (thrifty_ ? 2 : 15) / 15);
+    metadata.set_prefix_sum(prefix_sum());
     metadata.set_sort_bytes(costs_.split_bytes / 4);
-    if (run.has_recovery_target())
+    if (run.has_recovery_target() && !nodes_[run.recovery_target()].paused)
       send_recovery(run.recovery_target(), info, to_id_set(neighbours(command.node, run)));
     store(command.node, info.name(), info);
     return std::nullopt;
@@ -293,13 +392,17 @@ class SimulatedNodes {
   }
 
   void cancel(NodeId node, const pb::Cancel& order) {
-    if (!nodes_[node].answers()) return;
     end_tasks(node, Fault::kCancelled, [&](const Task& task) {
       const auto needs = [&](NodeId peer) {
-        if (task.pulling == nullptr) return task.command.target == peer;
+        // An attempt keeps its segment even if it cannot send its recovery file.
+        if (task.pulling == nullptr)
+          return task.command.target == peer && !task.command.request.has_run_range();
         return std::ranges::any_of(*task.pulling, [&](uint64_t source) { return origin_of(source) == peer; });
       };
-      return std::ranges::count(order.tasks(), task.id) > 0 || std::ranges::any_of(order.needing(), needs);
+      const pb::RunRange& run = task.command.request.run_range();
+      const bool patient = task.pulling != nullptr && run.attempt() != 0 && !run.race();
+      return std::ranges::count(order.tasks(), task.id) > 0 || std::ranges::any_of(order.needing(), needs) ||
+             (!patient && std::ranges::any_of(order.down(), needs));
     });
   }
 
@@ -314,11 +417,12 @@ class SimulatedNodes {
     task->ended = true;
     nodes_[command.node].tasks.remove(task);
     Outcome outcome{command.task};
-    if (command.request.has_run_range()) {
-      const bool had_tails = task->pulling == nullptr && !command.request.run_range().funds().race();
-      outcome.spending.set_sort_bytes(costs_.split_bytes / 4);
-      outcome.spending.set_tail_bytes(had_tails ? costs_.split_bytes / 2 : 0);
-      outcome.spending.set_recovery_bytes(fault ? 0 : costs_.split_bytes / 16);
+    const bool of_range = command.request.has_run_range() || command.request.has_gather_range();
+    if (of_range && nodes_[command.node].alive) {
+      pb::Spending& spending = outcome.spending.emplace();
+      spending.set_sort_bytes(task->sort_bytes);
+      spending.set_certain_bytes(task->sort_bytes);
+      spending.set_copy_bytes(task->pulling == nullptr ? costs_.split_bytes / 2 : 0);
     }
     if (fault) {
       outcome.error = Error(*fault, fmt::format("fault {} on n{}", static_cast<int>(*fault), command.node));
@@ -332,7 +436,9 @@ class SimulatedNodes {
   Costs costs_;
   std::vector<Node> nodes_;
   std::map<NodeId, NodeId> cut_from_;
-  bool thrifty_ = false;
+  Ids fenced_;
+  uint64_t sort_bytes_ = 0;
+  uint64_t prefix_sixtieths_ = 60;  // of a split's bytes
   uint64_t last_serial_ = 0;
   // Ten thousand sources are too many to go through for every task.
   std::map<Ids, Ids> source_sets_;

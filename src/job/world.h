@@ -18,8 +18,10 @@ struct NodeView {
   uint32_t machine = 0;  // numbered from 0
   bool up = false;
   bool drained = false;
+  int64_t started_ms = INT64_MIN;  // its latest process began no earlier than this
   // These change without a new version.
   NodeId waiting_on = kNoNode;
+  NodeId cut_from = kNoNode;
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
   bool overdue = false;         // it has missed some heartbeats
 
@@ -42,16 +44,16 @@ struct NodeCommand {
   pb::Request request;
   Counter counter = Counter::kSort;
   NodeId target = kNoNode;  // another node that gets a file from it
+  bool repeated = false;    // it sends what has been sent before
 };
 
 // Given only once the files of the nodes involved have been listed anew.
 struct Outcome {
   uint64_t task = 0;
   std::optional<Error> error;
-  NodeId culprit = kNoNode;  // if not the node that ran the task
-  // Of an attempt at a range:
-  std::vector<NodeId> troubled;  // the nodes that its calls failed to
-  pb::Spending spending;
+  NodeId culprit = kNoNode;              // if not the node that ran the task
+  std::optional<pb::Spending> spending;  // of an attempt, if its owner has told
+  pb::AuditReply audit;
 };
 
 }  // namespace prefixsort

@@ -28,6 +28,7 @@ void merge_life(pb::NodeCounts& into, const pb::NodeCounts& from) {
   into.set_cpu_ms(larger(into.cpu_ms(), from.cpu_ms()));
   into.set_messages(larger(into.messages(), from.messages()));
   into.set_sample_bytes(larger(into.sample_bytes(), from.sample_bytes()));
+  into.set_repeated_bytes(larger(into.repeated_bytes(), from.repeated_bytes()));
 }
 
 void add_senders(std::map<Peer, pb::NodeCounts>& sums, const pb::Counts& counts) {
@@ -46,7 +47,9 @@ class Round {
   void add(const pb::Counts& counts) {
     add_senders(senders_, counts);
     *counts_.emplace_back().mutable_own() = counts.own();
+    *counts_.back().mutable_earlier() = counts.earlier();
     counts_.back().set_inventory_version(counts.inventory_version());
+    counts_.back().set_busy(counts.busy());
   }
 
   std::vector<pb::Counts> take() {
@@ -103,9 +106,40 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
   for (const pb::Counts& counts : round) {
     merge_life(lives[peer_of(counts.own())], counts.own());
     lives[peer_of(counts.own())].set_lost(false);
+    for (const pb::NodeCounts& earlier : counts.earlier()) {
+      const bool known = lives.contains(peer_of(earlier));
+      merge_life(lives[peer_of(earlier)], earlier);
+      if (!known) lives[peer_of(earlier)].set_lost(true);
+    }
   }
   report.clear_nodes();
   for (auto& [peer, counts] : lives) *report.add_nodes() = std::move(counts);
+}
+
+void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, const World& world,
+                  const pb::JobRecord& job) {
+  const int64_t since_ms = steady_ms() - (unix_ms() - job.submitted_unix_ms());
+  std::set<NodeId> sure;
+  for (const pb::Counts& counts : round) sure.insert(counts.own().node());
+  for (NodeId node = 0; node < job.nodes(); ++node) {
+    const NodeView& view = world.nodes[node];
+    if ((sure.contains(node) && view.started_ms <= since_ms) || (view.drained && !view.up)) continue;
+    pb::NodeCounts& unseen = *report.add_nodes();
+    unseen.set_node(node);
+    unseen.set_lost(true);
+  }
+}
+
+uint64_t exchanged_bytes(const pb::Report& report) {
+  uint64_t bytes = 0;
+  for (const pb::NodeCounts& life : report.nodes()) {
+    for (const Counter counter : {Counter::kSort, Counter::kReplication}) {
+      const int at = static_cast<int>(counter);
+      bytes +=
+          (at < life.sent_size() ? life.sent(at) : 0) + (at < life.received_size() ? life.received(at) : 0);
+    }
+  }
+  return bytes;
 }
 
 void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {

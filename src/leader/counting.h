@@ -11,7 +11,15 @@ namespace prefixsort {
 // A node that could not answer is credited with what the others received from it.
 void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
 
-// The same after the verdict, when the nodes' upkeep, memory and time are no longer the job's.
+// Marks the nodes that did not answer the last round or have restarted, since they may have sent more than is
+// known.
+void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, const World& world,
+                  const pb::JobRecord& job);
+// What all nodes have sent and received for sorting and replication.
+uint64_t exchanged_bytes(const pb::Report& report);
+
+// The same as `merge_counts` after the verdict, when the nodes' upkeep, memory and time are no longer the
+// job's.
 void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round);
 
 // Asks every node that is up what the job has cost it, once its files have been deleted as ordered.

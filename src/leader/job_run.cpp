@@ -16,10 +16,11 @@ pb::MirrorState mirror_state_at_commit(const pb::JobSpec& spec) {
   return spec.mirror() == pb::MIRROR_NEVER ? pb::MIRROR_STATE_OFF : pb::MIRROR_STATE_RUNNING;
 }
 
-JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record) {
+JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record, bool inherited) {
   const auto cluster = context.host.cluster.get();
   FileIndex& file_index = context.registry.file_index();
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
+  const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
   return {.record = record,
           .dataset = context.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
           .epoch = context.records.term().epoch(),
@@ -29,7 +30,11 @@ JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record) {
           .files = file_index.of_job(record.id()),
           .chunk_files = file_index.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
           .memory_bytes = cluster->memory_bytes,
-          .leader = context.host.self};
+          .leader = context.host.self,
+          .keepers = cluster->keepers.size(),
+          .submitted_ms = steady_ms() - (unix_ms() - record.submitted_unix_ms()),
+          .inherited = inherited,
+          .crashed = {earlier.crashed().begin(), earlier.crashed().end()}};
 }
 
 }  // namespace
@@ -38,16 +43,14 @@ JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord
     : context_(context),
       tables_(tables),
       record_(record),
-      machine_(setting_for(context, record)),
+      machine_(setting_for(context, record, inherited)),
       plan_(context.records.get<pb::Plan>("plan", record.id())),
-      losses_at_start_(context.registry.losses()),
       cpu_at_start_ms_(thread_cpu_ms()) {
   machine_.set_input(survey_.input());
   if (plan_) machine_.set_plan(*plan_);
   // The nodes still have the last leader's text models, so none need be trained and sent anew.
   if (const uint64_t epoch = context.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
     machine_.plan_is_shared(epoch);
-  if (inherited) machine_.note_crash();
   context.registry.set_payer(record.id(), [this](uint64_t bytes) { return machine_.pay(bytes); });
 }
 
@@ -55,7 +58,7 @@ int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms();
 
 ClusterShape JobRun::shape() const {
   const auto cluster = context_.host.cluster.get();
-  return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes};
+  return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes, machine_.budget().spent_bytes()};
 }
 
 // Returns false if the job has failed.
@@ -74,12 +77,17 @@ bool JobRun::advance_input(int64_t now_ms) {
 }
 
 void JobRun::advance(int64_t now_ms) {
-  if (phase_ >= Phase::kReporting || !advance_input(now_ms)) return;
-  if (context_.registry.losses() != losses_at_start_) machine_.note_crash();
-  if (const NodeId node = machine_.condemned(); node != kNoNode) declare_lost(node);
-  answer_askers(now_ms);
-  answer_cut_owners();
-  for (NodeCommand& command : machine_.advance(now_ms)) {
+  if (phase_ >= Phase::kReporting) return count_finally(now_ms);
+  if (!advance_input(now_ms)) return;
+  askers_.remove_if([&](const Asker& asker) {
+    if (asker.call->from.node != context_.host.self && asker.call->connection.expired()) return true;
+    const bool paid = machine_.extend(asker.request.attempt(), asker.request.bytes());
+    if (paid) asker.call->answer({});
+    return paid;
+  });
+  std::vector<NodeCommand> commands = machine_.advance(now_ms);
+  record_crashes();
+  for (NodeCommand& command : commands) {
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
     };
@@ -97,8 +105,10 @@ void JobRun::advance(int64_t now_ms) {
   } else if (const auto& source_set = machine_.plan_basis();
              source_set && machine_.wants_plan() && !planning_) {
     start_planning(*source_set);
-  } else if (!plan_ && !planning_) {
+  } else if (!plan_ && !planning_ && machine_.budget().audited()) {
     training_.guess(shape(), resume_planning());
+  } else if (!context_.registry.knows_who_is_absent(now_ms)) {
+    return;
   } else if (phase_ == Phase::kConfirmed) {
     phase_ = Phase::kRunning;
     if (scheduler && machine_.can_commit()) commit(*scheduler);
@@ -107,41 +117,19 @@ void JobRun::advance(int64_t now_ms) {
   }
 }
 
-void JobRun::ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call) {
+void JobRun::ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> call) {
   if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
-  askers_.push_back({bytes, std::move(call), steady_ms() + funds_patience_ms(record_.nodes())});
+  askers_.remove_if([&](const Asker& asker) { return asker.request.attempt() == request.attempt(); });
+  askers_.push_back({request, std::move(call)});
 }
 
-void JobRun::answer_askers(int64_t now_ms) {
-  for (; !askers_.empty(); askers_.pop_front()) {
-    const Asker& asker = askers_.front();
-    if (machine_.pay(asker.bytes)) {
-      asker.call->answer({});
-    } else if (now_ms > asker.deadline_ms) {
-      asker.call->refuse({Fault::kCancelled, "the job has none"});
-    } else {
-      return;
-    }
-  }
-}
-
-void JobRun::note_cut(NodeId origin, std::shared_ptr<Incoming> call) {
-  if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
-  // Its heartbeats arrive even if nobody can call it.
-  context_.registry.refresh({origin}, charge(), [] {});
-  cut_owners_.push_back(std::move(call));
-}
-
-void JobRun::answer_cut_owners() {
-  if (const auto& scheduler = machine_.scheduler(); scheduler && scheduler->needs_source_set()) return;
-  for (const auto& call : std::exchange(cut_owners_, {})) call->answer({});
-}
-
-void JobRun::declare_lost(NodeId node) {
-  context_.registry.lose(node, fmt::format("job {} has too few sorting bytes left to do its work again",
-                                           job_name(record_.id())));
-  report_.add_declared_lost(node);
-  machine_.note_crash();
+// Before the bound is passed, since a later leader could not tell that a node had been silent for so long.
+void JobRun::record_crashes() {
+  if (!report_.crashed().empty()) return;
+  const std::set<NodeId> crashed = machine_.crashed(false);
+  if (crashed.empty()) return;
+  report_.mutable_crashed()->Assign(crashed.begin(), crashed.end());
+  context_.records.write(Records::Change().put_report(record_.id(), report_), charge());
 }
 
 ModelTraining::Answered JobRun::resume_planning() {
@@ -156,8 +144,7 @@ void JobRun::start_planning(const SourceSet& source_set) {
   Planning& planning = planning_.emplace(source_set, size_job(source_set, shape(), optimize_cpu));
   const auto wanted = [&] { return model_request(source_set, planning.sizing, optimize_cpu); };
   if (const uint64_t wasted_bytes = training_.check_guess(source_set, wanted()); wasted_bytes > 0) {
-    // The plan may spend an eighth of the credit.
-    planning.source_set.prefix_credit -= std::min(source_set.prefix_credit, 8 * wasted_bytes);
+    machine_.charge(wasted_bytes);
     planning.sizing = size_job(planning.source_set, shape(), optimize_cpu);
   }
   planning.trained_early = training_.has_guess();
@@ -206,8 +193,7 @@ void JobRun::finish_planning() {
   *shared.mutable_models() = std::move(*models);
   shared.set_splitters(plan_->splitters());
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
-  const uint64_t unspent = unspent_bytes(planning_->source_set, shape(), planning_->sizing, *plan_);
-  machine_.plan_is_priced(planning_->source_set.sources, unspent, shared.ByteSizeLong());
+  machine_.charge(planning_bytes(planning_->source_set, shape(), planning_->sizing, *plan_));
   planning_.reset();
   context_.host.share_plan(record_.id(), context_.records.term().epoch(), shared.SerializeAsString());
   machine_.plan_is_shared(context_.records.term().epoch());
@@ -284,19 +270,36 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_ended_unix_ms(unix_ms());
   note_inputs();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
-  report_.set_crashed(machine_.crashed() || context_.registry.losses() != losses_at_start_);
+  const std::set<NodeId> crashed = machine_.crashed(true);
+  report_.mutable_crashed()->Assign(crashed.begin(), crashed.end());
   context_.registry.set_payer(record_.id(), nullptr);
   askers_.clear();
-  cut_owners_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + context_.records.write(change, charge()));
   log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
+  next_count_ms_ = steady_ms();
+  last_count_ms_ = next_count_ms_ + (2 * silence_limit_ms(record_.nodes()));
+  count_finally(next_count_ms_);
+}
 
-  // The verdict's own bytes can only be counted after it.
+// The verdict's own bytes can only be counted after it. Work that it has cut short goes on sending for a
+// moment, so the nodes are asked until their counts stand still.
+void JobRun::count_finally(int64_t now_ms) {
+  if (now_ms < next_count_ms_) return;
+  next_count_ms_ = INT64_MAX;
   const Charge closing{record_.id(), Counter::kSort, true};
   collect_counts(context_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
+    const uint64_t before_bytes = exchanged_bytes(self->report_);
     merge_counts(self->report_, round);
+    const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
+    const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
+                                      std::ranges::any_of(round, &pb::Counts::busy));
+    if (moving && steady_ms() < self->last_count_ms_) {
+      self->next_count_ms_ = steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
+      return;
+    }
+    name_unknown(self->report_, round, self->context_.registry.world(), self->record_);
     store_report(self->context_, self->report_, closing);
     self->phase_ = Phase::kOver;
   });

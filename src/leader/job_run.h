@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "job/job_machine.h"
@@ -20,11 +20,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   void advance(int64_t now_ms);
   void cancel();
-  // Answers once the job's budget can pay, or refuses if that takes too long.
-  void ask_funds(uint64_t bytes, std::shared_ptr<Incoming> call);
-  // An owner cannot reach the origin. Answers once no range waits for an owner: until then, the link may
-  // return at no cost to the job.
-  void note_cut(NodeId origin, std::shared_ptr<Incoming> call);
+  // Answers once the job's budget can pay.
+  void ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> call);
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const;
@@ -42,15 +39,13 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   };
 
   struct Asker {
-    uint64_t bytes = 0;
+    pb::AskFunds request;
     std::shared_ptr<Incoming> call;
-    int64_t deadline_ms = 0;
   };
 
   bool advance_input(int64_t now_ms);
-  void answer_askers(int64_t now_ms);
-  void answer_cut_owners();
-  void declare_lost(NodeId node);
+  void record_crashes();
+  void count_finally(int64_t now_ms);
   ModelTraining::Answered resume_planning();
   void start_planning(const SourceSet& source_set);
   void take_sample(const Reply& reply);
@@ -73,11 +68,11 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   std::optional<Planning> planning_;
   InputSurvey survey_{context_, record_};
   ModelTraining training_{context_, record_};
-  std::deque<Asker> askers_;
-  std::vector<std::shared_ptr<Incoming>> cut_owners_;
+  std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;
   pb::Report report_;
-  uint64_t losses_at_start_;
+  int64_t next_count_ms_ = INT64_MAX;  // after the verdict
+  int64_t last_count_ms_ = 0;
   uint64_t cpu_at_start_ms_;
 };
 

@@ -119,8 +119,6 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return hand_over([&] { jobs_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:
       return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
-    case pb::Request::kCutFrom:
-      return hand_over([&] { jobs_.run_of(call).note_cut(request.cut_from(), call); });
     case pb::Request::kCancelJob:
       return answer([&] { return jobs_.cancel(request.cancel_job()); });
     case pb::Request::kListJobs:

@@ -37,11 +37,16 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
 void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
   if (peer.node >= members_.size()) return;
   Member& member = members_[peer.node];
-  if (std::exchange(member.incarnation, peer.incarnation) != peer.incarnation)
+  if (const uint64_t before = std::exchange(member.incarnation, peer.incarnation);
+      before != peer.incarnation) {
+    if (before != 0) world_.nodes[peer.node].started_ms = member.heard_ms;
     lose(peer.node, "it has restarted");
+  }
   member.heard_ms = at_ms;
   member.heartbeat = heartbeat;
   world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
+  world_.nodes[peer.node].cut_from =
+      heartbeat.cut_from() < members_.size() && heartbeat.has_cut_from() ? heartbeat.cut_from() : kNoNode;
   world_.nodes[peer.node].serving_wait_ms = heartbeat.serving_wait_ms();
   // A running task's changes are fetched when it ends, and charged to its job.
   const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;
@@ -73,6 +78,11 @@ void NodeRegistry::expire(int64_t now_ms) {
   assembled_ = assembled_ || complete_ || as_expected || now_ms - elected_ms_ > wait_ms;
 }
 
+bool NodeRegistry::knows_who_is_absent(int64_t now_ms) const {
+  return complete_ || now_ms - last_loss_ms_ > silence_limit_ms(members_.size()) ||
+         std::ranges::all_of(world_.nodes, [](const NodeView& node) { return node.up || node.overdue; });
+}
+
 bool NodeRegistry::hears_no_other_machine(int64_t now_ms) const {
   const int64_t since_ms = now_ms - (2 * silence_limit_ms(members_.size()));
   if (elected_ms_ > since_ms) return false;
@@ -102,7 +112,6 @@ void NodeRegistry::lose(NodeId node, std::string_view why) {
   if (!std::exchange(world_.nodes[node].up, false)) return;
   log("node_lost", "{} is declared lost: {}", world_.nodes[node].name, why);
   ++world_.version;
-  ++losses_;
   complete_ = false;
   last_loss_ms_ = steady_ms();
   unannounced_.push_back(node);
@@ -115,7 +124,7 @@ void NodeRegistry::announce_losses() {
   if (unannounced_.empty()) return;
   next_announcement_ms_ = expired_ms_ + static_cast<int64_t>(members_.size());
   pb::Request request;
-  for (const NodeId node : std::exchange(unannounced_, {})) request.mutable_cancel()->add_needing(node);
+  for (const NodeId node : std::exchange(unannounced_, {})) request.mutable_cancel()->add_down(node);
   for (const NodeId other : nodes_up()) {
     for (const auto& [payer, count] : members_[other].tasks)
       call_with_retry(other, request, {payer.first, payer.second}, [](const Reply&) {});
@@ -186,6 +195,7 @@ void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge char
          if (hopeful && tries < kMostTries &&
              pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
            if (request.serial() != 0) request.set_repeated_for(life);
+           charge.repeated = true;
            return call_with_retry(node, std::move(request), charge, std::move(done), tries + 1);
          }
          // Nobody could tell what the task goes on to do, or to spend.
@@ -197,6 +207,7 @@ void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge char
 void NodeRegistry::ask_inventory(NodeId node) {
   Member& member = members_[node];
   member.asking = true;
+  member.asked_ms = steady_ms();
   member.asked = std::exchange(member.waiting, {});
   pb::Request request;
   request.mutable_get_inventory()->set_since(member.version);
@@ -226,6 +237,8 @@ void NodeRegistry::take_inventory(NodeId node, pb::Inventory inventory) {
     file_index_.clear(node);
     member.fence = inventory.fence();
     member.started_ms = steady_ms() - static_cast<int64_t>(inventory.uptime_ms());
+    world_.nodes[node].started_ms = std::max(world_.nodes[node].started_ms,
+                                             member.asked_ms - static_cast<int64_t>(inventory.uptime_ms()));
     world_.nodes[node].up = true;
     ++world_.version;
   }
@@ -277,9 +290,13 @@ void NodeRegistry::refresh(const std::vector<NodeId>& nodes, Charge charge, Done
 
 void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
                        std::function<void(const Outcome&)> settled) {
-  const Charge charge{job, command.counter};
+  const Charge charge{job, command.counter, false, command.repeated};
   const NodeId node = command.node;
-  const bool is_range = command.request.has_run_range();
+  const pb::Request& order = command.request;
+  const bool is_range = order.has_run_range() || order.has_await_range() || order.has_gather_range();
+  const bool is_audit = order.has_audit();
+  // Only the first round of an audit needs the inventory, for attempts that ended unheard.
+  const bool changes_nothing = order.has_cancel() || order.audit().counts();
   const std::pair payer(job, command.counter);
   ++members_[node].tasks[payer];
   ++members_[node].changes_due;
@@ -295,13 +312,14 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
                     returned();
                     Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
                     auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
-                    if (!is_range && !reply.error && !reply.body.empty())
+                    if (is_audit) outcome.audit = parse<pb::AuditReply>(reply.body);
+                    if (changes_nothing && !reply.error) return settled(outcome);
+                    if (!is_range && !is_audit && !reply.error && !reply.body.empty())
                       *range.add_receipts() = parse<pb::Receipt>(reply.body);
                     if (!range.error().empty())
                       outcome.error.emplace(static_cast<Fault>(range.fault()), range.error());
                     if (range.has_culprit()) outcome.culprit = range.culprit();
-                    outcome.troubled.assign(range.troubled().begin(), range.troubled().end());
-                    outcome.spending = range.spending();
+                    if (range.has_spending()) outcome.spending = range.spending();
                     std::vector<NodeId> involved = {node};
                     if (target != kNoNode) involved.push_back(target);
                     if (outcome.culprit != kNoNode && outcome.culprit != target)
@@ -312,7 +330,7 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
                       std::erase_if(involved, [&](NodeId one) { return !is_range || one == receipt.node(); });
                     }
                     if (involved.empty()) return settled(outcome);
-                    refresh(involved, charge, [settled, outcome] { settled(outcome); });
+                    refresh(involved, {job, charge.counter}, [settled, outcome] { settled(outcome); });
                   });
 }
 

@@ -35,8 +35,9 @@ class NodeRegistry {
 
   const World& world() const { return world_; }
   FileIndex& file_index() { return file_index_; }
-  // How often a node that was up has been lost, and when last.
-  uint64_t losses() const { return losses_; }
+  // A node whose connection has just broken may be back with its next heartbeat.
+  bool knows_who_is_absent(int64_t now_ms) const;
+  // When a node that was up was last lost.
   int64_t last_loss_ms() const { return last_loss_ms_; }
   // The nodes that are down, or have started in the last `age_ms`.
   Ids lost_within(int64_t age_ms) const;
@@ -50,7 +51,8 @@ class NodeRegistry {
                        unsigned tries = 0);
   // Takes sorting bytes from a running job, if it has that many. Null once it has ended.
   void set_payer(uint64_t job, std::function<bool(uint64_t)> pay);
-  // Stops all of the node's work, and all work that needs it. It is up again once it has listed its files.
+  // Gives up the calls to the node, and stops the copies that need it. It is up again once it has listed its
+  // files.
   void lose(NodeId node, std::string_view why);
   // Learns what has changed on these nodes. One that does not answer is declared lost.
   void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done);
@@ -74,7 +76,8 @@ class NodeRegistry {
     uint64_t generation = 0;  // rises at each loss, to void the answers of before
     int64_t heard_ms = 0;
     int64_t overdue_ms = 0;  // when it last was
-    int64_t started_ms = 0;
+    int64_t started_ms = 0;  // at the latest
+    int64_t asked_ms = 0;
     pb::Heartbeat heartbeat;
     uint64_t version = 0;
     uint64_t fence = 0;
@@ -114,7 +117,6 @@ class NodeRegistry {
   uint64_t last_serial_ = 0;
   uint64_t loading_job_ = 0;
   Ids open_jobs_;
-  uint64_t losses_ = 0;
   int64_t last_loss_ms_;
   std::vector<NodeId> unannounced_;  // lost
   int64_t next_announcement_ms_ = 0;

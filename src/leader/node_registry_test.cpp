@@ -33,7 +33,7 @@ class NodeRegistryTest : public testing::Test {
     const std::lock_guard lock(mutex_);
     charges_[request.body_case()] = call->charge;
     if (request.has_cancel())
-      cancels_.emplace_back(request.cancel().needing().begin(), request.cancel().needing().end());
+      cancels_.emplace_back(request.cancel().down().begin(), request.cancel().down().end());
     if (request.has_get_inventory()) ++inventories_;
     if (request.has_copy_file() || request.has_run_range()) return unanswered_.push_back(call);
     pb::Inventory inventory;

@@ -27,11 +27,15 @@ pb::Report abridged(pb::Report report) {
   for (const pb::NodeCounts& life : report.nodes()) {
     for (int at = 0; at < std::min<int>(life.sent_size(), kCounters); ++at)
       all.set_sent(at, all.sent(at) + life.sent(at));
+    all.set_repeated_bytes(all.repeated_bytes() + life.repeated_bytes());
   }
   // Only those are left that say whose bytes are unknown.
   auto& lives = *report.mutable_nodes();
   lives.erase(std::remove_if(lives.begin(), lives.end(), std::not_fn(&pb::NodeCounts::lost)), lives.end());
-  for (pb::NodeCounts& life : lives) life.clear_sent();
+  for (pb::NodeCounts& life : lives) {
+    life.clear_sent();
+    life.clear_repeated_bytes();
+  }
   *report.add_nodes() = all;
   report.clear_node_inputs();
   report.set_abridged(true);

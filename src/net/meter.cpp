@@ -7,8 +7,8 @@
 namespace prefixsort {
 
 Charge Charge::of_tag(uint64_t job, uint64_t tag) {
-  if (tag >= 2 * kCounters) fail(Fault::kCorrupt, "a message names the unknown counter {}", tag);
-  return {job, static_cast<Counter>(tag % kCounters), tag >= kCounters};
+  if (tag >= 4 * kCounters) fail(Fault::kCorrupt, "a message names the unknown counter {}", tag);
+  return {job, static_cast<Counter>(tag % kCounters), tag / kCounters % 2 == 1, tag >= 2 * kCounters};
 }
 
 Traffic& Meter::bookkeeping_with(uint64_t job, NodeId peer) {
@@ -25,6 +25,7 @@ void Meter::count_sent(Charge charge, uint64_t bytes, NodeId to) {
   const auto counter = static_cast<size_t>(charge.counter);
   total_.sent[counter] += bytes;
   (charge.bookkeeping ? bookkeeping_with(charge.job, to) : jobs_[charge.job].traffic).sent[counter] += bytes;
+  if (charge.repeated && !charge.bookkeeping) jobs_[charge.job].traffic.repeated += bytes;
 }
 
 void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {

@@ -22,9 +22,12 @@ struct Charge {
   uint64_t job = 0;
   Counter counter = Counter::kUpkeep;
   bool bookkeeping = false;  // it follows the job's verdict, and is listed apart from the job's other bytes
+  bool repeated = false;     // it is sent again, raced or relayed
 
-  // On the wire, the counter and the flag are one number.
-  uint64_t tag() const { return static_cast<uint64_t>(counter) + (bookkeeping ? kCounters : 0); }
+  // On the wire, the counter and the flags are one number.
+  uint64_t tag() const {
+    return static_cast<uint64_t>(counter) + (bookkeeping ? kCounters : 0) + (repeated ? 2 * kCounters : 0);
+  }
   static Charge of_tag(uint64_t job, uint64_t tag);  // throws kCorrupt
 };
 
@@ -38,6 +41,7 @@ struct Peer {
 struct Traffic {
   ByteCounts sent{};
   ByteCounts received{};
+  uint64_t repeated = 0;  // of those sent
 };
 
 // Bytes written to and read from other nodes' sockets, TLS and handshakes included. Thread-safe.

@@ -38,6 +38,15 @@ void Accounts::count_samples(uint64_t job, uint64_t bytes) {
   accounts_[job].sample_bytes += bytes;
 }
 
+uint64_t Accounts::sort_bytes(uint64_t job, const Ids& senders) {
+  constexpr auto kSort = static_cast<size_t>(Counter::kSort);
+  uint64_t bytes = network_.meter().of_job(job).sent[kSort];
+  network_.meter().for_each_sender(job, [&](Peer peer, const ByteCounts& received) {
+    if (std::ranges::binary_search(senders, peer.node)) bytes += received[kSort];
+  });
+  return bytes;
+}
+
 pb::Counts Accounts::counts(const pb::GetCounts& request) {
   open(request.job());
   const std::lock_guard lock(mutex_);
@@ -53,6 +62,7 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
   own.set_peak_memory_bytes(peak_resident_bytes());
   own.set_cpu_ms(end.cpu_ms - account.start.cpu_ms);
   own.set_messages(end.messages - account.start.messages);
+  own.set_repeated_bytes(traffic.repeated);
   own.set_sample_bytes(account.sample_bytes);
   const Ids lost = to_ids(request.lost_nodes());
   network_.meter().for_each_sender(request.job(), [&](Peer peer, const ByteCounts& bytes) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "protocol/ids.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {
@@ -17,6 +18,8 @@ class Accounts {
   void open(uint64_t job);
   void count_samples(uint64_t job, uint64_t bytes);
   pb::Counts counts(const pb::GetCounts& request);
+  // Sent by this node, or to it by those nodes.
+  uint64_t sort_bytes(uint64_t job, const Ids& senders);
 
  private:
   // What the node counts for no job in particular. A job's share is the rise while it ran.

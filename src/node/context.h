@@ -9,6 +9,7 @@
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
+#include "node/attempts.h"
 #include "node/copy_models.h"
 #include "node/effort.h"
 #include "node/gathered.h"
@@ -49,6 +50,7 @@ struct NodeContext {
   Network network;
   CallWindow window{network, limits.open_calls};
   Tasks tasks;
+  Attempts attempts;
   WriteBack write_back;
   Plans plans{network};
   GatheredRanges gathered;
@@ -59,6 +61,7 @@ struct NodeContext {
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;
+  std::atomic<NodeId> cut_from = kNoNode;
   std::atomic<int64_t> serving_wait_ms = 0;
 };
 

@@ -4,12 +4,14 @@
 #include <numeric>
 #include <random>
 
+#include "node/owning.h"
 #include "node/remote_slices.h"
 
 namespace prefixsort {
+namespace {
 
-void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& command, const Task& task) {
-  task.check();
+void gather(NodeContext& node, uint64_t job, const pb::GatherRange& command, const Task& task,
+            AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const GatheredRanges::Name name{job, command.plan_epoch(), command.range()};
   std::unique_ptr<GatheredRange> gathered = node.gathered.take(name);
   if (!gathered) gathered = std::make_unique<GatheredRange>(node.buffers);
@@ -20,10 +22,8 @@ void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& comman
   pb::SliceRequest opening;
   opening.set_range(command.range());
   opening.set_plan_epoch(command.plan_epoch());
-  opening.set_past_bound(true);
-  AttemptBudget budget(unlimited_funds(), sources.size());
-  pb::RangeOutcome unheeded;
-  RemoteSlices channel(node, task, job, sources, opening, {budget, unheeded, node.limits.fast_packet_bytes});
+  opening.set_whole_keys(true);
+  RemoteSlices channel(node, task, job, sources, opening, {budget, outcome, node.limits.fast_packet_bytes});
 
   SliceStep step{.positions = std::vector<size_t>(sources.size())};
   std::iota(step.positions.begin(), step.positions.end(), 0);
@@ -40,6 +40,15 @@ void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& comman
   run_step(channel, scratch, step);
   task.check();
   node.gathered.put(name, std::move(gathered));
+}
+
+}  // namespace
+
+pb::RangeOutcome gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& command,
+                              const Task& task) {
+  AttemptBudget budget(command.funds(), 0);
+  return run_attempt(node, job, command.plan_epoch(), task, budget,
+                     [&](pb::RangeOutcome& outcome) { gather(node, job, command, task, budget, outcome); });
 }
 
 }  // namespace prefixsort

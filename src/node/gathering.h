@@ -5,6 +5,7 @@
 namespace prefixsort {
 
 // Fetches some of a range's slices whole, for when this node comes to own it.
-void gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& command, const Task& task);
+pb::RangeOutcome gather_range(NodeContext& node, uint64_t job, const pb::GatherRange& command,
+                              const Task& task);
 
 }  // namespace prefixsort

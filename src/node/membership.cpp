@@ -41,6 +41,7 @@ void Membership::send_heartbeat() {
   beat.set_inventory_version(node_.store.version());
   beat.set_pid(static_cast<uint32_t>(::getpid()));
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
+  beat.set_cut_from(node_.cut_from.exchange(kNoNode));
   beat.set_serving_wait_ms(static_cast<uint32_t>(node_.serving_wait_ms.exchange(0)));
   beat.set_tasks(static_cast<uint32_t>(node_.tasks.count()));
   beat.set_connections(static_cast<uint32_t>(node_.network.statistics().connections));

@@ -73,10 +73,25 @@ void Node::run() {
 
 void Node::end_job(uint64_t job) {
   context_.tasks.cancel_job(job);
+  context_.attempts.forget(job);
   context_.plans.forget(job);
   context_.gathered.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
+}
+
+pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
+  const Ids down = to_ids(request.down());
+  pb::AuditReply reply;
+  if (request.counts()) {
+    reply.set_sort_bytes(context_.accounts.sort_bytes(job, down));
+    return reply;
+  }
+  slices_.fence(job, down);
+  context_.attempts.list(job, reply);
+  if (const uint64_t epoch = context_.plans.latest_epoch(job); epoch != 0)
+    reply.set_plan_bytes(context_.plan(job, epoch)->stored.size());
+  return reply;
 }
 
 // This locks the heap for a while, so it waits until the job's client has its report.
@@ -126,7 +141,9 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kSlice:
       answer_on(serving_, call, [=, this, arrived_ms = steady_ms()] {
         context_.effort.note_wait(context_.serving_wait_ms = steady_ms() - arrived_ms);
-        pb::SliceReply reply = slices_.answer(request->slice(), job, call->from);
+        pb::SliceReply reply = slices_.serves(call->charge, call->from.node)
+                                   ? slices_.answer(request->slice(), job, call->from)
+                                   : SliceServer::refusal();
         reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
         return reply;
       });
@@ -165,9 +182,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer(call, [&] {
         pb::Inventory inventory = context_.store.inventory(request->get_inventory().since());
         if (request->get_inventory().since() == 0) {
-          context_.tasks.cancel_all();
           const auto& listed = request->get_inventory().open_jobs();
           const Ids open_jobs(listed.begin(), listed.end());
+          context_.attempts.detach_all();
+          context_.tasks.cancel_all(open_jobs);
           context_.plans.forget_all_but(open_jobs);
           context_.gathered.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
@@ -186,14 +204,23 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kSyncSource:
       answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });
       return true;
-    case pb::Request::kRunRange:
-      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->run_range().attempt())] {
-        return run_range(context_, job, request->run_range().plan_epoch(), request->run_range(), *task);
+    case pb::Request::kRunRange: {
+      const auto task = context_.tasks.add(job, request->run_range().attempt());
+      ranges_.post([=, this, attempt = context_.attempts.add(request->run_range(), task, call)] {
+        const pb::RunRange& command = request->run_range();
+        context_.attempts.finish(*attempt, run_range(context_, job, command, *task, *attempt->budget));
       });
       return true;
+    }
+    case pb::Request::kAwaitRange:
+      context_.attempts.await(request->await_range(), call);
+      return true;
+    case pb::Request::kAudit:
+      answer(call, [&] { return audit(job, request->audit()); });
+      return true;
     case pb::Request::kGatherRange:
-      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job)] {
-        gather_range(context_, job, request->gather_range(), *task);
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->gather_range().attempt())] {
+        return gather_range(context_, job, request->gather_range(), *task);
       });
       return true;
     case pb::Request::kProtect:
@@ -220,6 +247,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         if (get.job_over()) end_job(get.job());
         pb::Counts counts = context_.accounts.counts(get);
         counts.set_inventory_version(context_.store.version());
+        counts.set_busy(context_.tasks.runs(get.job()));
         return counts;
       });
       return true;

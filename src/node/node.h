@@ -18,6 +18,7 @@ class Node {
  private:
   using Call = std::shared_ptr<Incoming>;
   void end_job(uint64_t job);
+  pb::AuditReply audit(uint64_t job, const pb::Audit& request);
   void give_back_memory();
   void receive(Call call);
   void check_epoch(uint64_t epoch, NodeId sender);

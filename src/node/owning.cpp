@@ -52,7 +52,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
   std::optional<pb::Parcel> parcel;
   {
     RemoteSlices channel(node, task, job, source_set, opening,
-                         {budget, outcome, node.limits.packet_bytes_for(packing), !command.funds().race()});
+                         {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
     GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), source_set, channel);
     RangePull pull(slices, node.buffers, packing, source_set.size(), command.attempt());
     const int64_t started_ms = steady_ms();
@@ -94,14 +94,17 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 
   try {
     if (command.has_recovery_target()) {
+      outcome.mutable_spending()->set_recovery_begun(true);
+      const Charge charge{
+          job, Counter::kReplication, false,
+          command.funds().earlier().recovery_begun() || budget.repeats(Counter::kReplication)};
       *outcome.add_receipts() = send_recovery(node, recovery, command.attempt(), command.recovery_target(),
-                                              job, budget, task, parcel ? &*parcel : nullptr);
+                                              charge, task, parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a recovery file, and name another
     // holder.
     log("recovery_file_not_sent", "{}", error.what());
-    if (error.fault() != Fault::kCancelled) outcome.add_troubled(command.recovery_target());
   }
   task.check();
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
@@ -111,24 +114,31 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 
 }  // namespace
 
-pb::RangeOutcome run_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command,
-                           const Task& task) {
+pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                           AttemptBudget& budget) {
+  return run_attempt(node, job, command.plan_epoch(), task, budget, [&](pb::RangeOutcome& outcome) {
+    own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
+  });
+}
+
+pb::RangeOutcome run_attempt(NodeContext& node, uint64_t job, uint64_t plan_epoch, const Task& task,
+                             const AttemptBudget& budget,
+                             const std::function<void(pb::RangeOutcome&)>& work) {
   pb::RangeOutcome outcome;
-  AttemptBudget budget(command.funds(), to_ids(command.source_set()).size());
   bool lacks_plan = false;
   try {
     task.check();
     lacks_plan = true;
-    node.plan(job, epoch);
+    node.plan(job, plan_epoch);
     lacks_plan = false;
-    own_range(node, job, epoch, command, task, budget, outcome);
+    work(outcome);
   } catch (const std::exception& error) {
     const auto* ours = dynamic_cast<const Error*>(&error);
     outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
     outcome.set_fault(static_cast<uint32_t>(ours != nullptr ? ours->fault() : Fault::kFailed));
   }
-  *outcome.mutable_spending() = budget.spending();
-  outcome.mutable_spending()->set_lacked_plan(lacks_plan);
+  // Only an audit can tell what a failed fetch of the plan has cost.
+  if (!lacks_plan) outcome.mutable_spending()->MergeFrom(budget.spending());
   return outcome;
 }
 

@@ -9,7 +9,6 @@ namespace {
 
 // What a link that damages bytes is likely to let through.
 constexpr uint64_t kPieceBytes = 2 << 10;
-constexpr uint64_t kAskedBytes = 16 << 10;
 
 }  // namespace
 
@@ -31,7 +30,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
 RemoteSlices::~RemoteSlices() {
   for (const auto& [position, turn] : turns_) {
     if (!turn.ticket) continue;
-    budget_.settle(*turn.ticket, call_cost_bytes(turn.need.request_bytes + worst_reply_bytes(turn)));
+    budget_.settle(*turn.ticket, 0, call_cost_bytes(turn.need.request_bytes + worst_reply_bytes(turn)));
   }
   for (size_t position = 0; position < origins_.size(); ++position) close(position);
 }
@@ -44,7 +43,7 @@ void RemoteSlices::close(size_t position) {
   request.mutable_slice()->set_session(first_session_ + position);
   node_.network.call(peer(position), request.SerializeAsString(), {{job_, origin.counter}, 10'000},
                      [](const Reply&) {});
-  if (!local(position)) budget_.count(origin.counter, call_cost_bytes(0));
+  if (!local(position) && origin.counter == Counter::kSort) budget_.count(call_cost_bytes(0));
 }
 
 uint64_t RemoteSlices::worst_reply_bytes(const Request& turn) const {
@@ -73,17 +72,20 @@ bool RemoteSlices::call(size_t position, Request& turn) {
   Origin& origin = origins_[position];
   turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong();
   turn.need.most_reply_bytes = origin.fragile ? kPieceBytes : 0;
+  turn.resumptions = task_.resumptions();
   if (!local(position)) {
+    if (task_.suspended() && !turn.copies) return false;
     turn.ticket = budget_.draw(turn.need);
     if (!turn.ticket) return false;
     turn.need.fee_bytes = 0;
     turn.request.set_most_bytes(static_cast<uint32_t>(turn.ticket->most_reply_bytes));
   }
   origin.open = true;
-  origin.counter = turn.ticket ? turn.ticket->counter : turn.need.counter;
+  origin.counter = turn.need.counter;
   pb::Request wrapped;
   *wrapped.mutable_slice() = turn.request;
-  const CallOptions options{{job_, origin.counter}};
+  const CallOptions options{
+      {job_, origin.counter, false, turn.need.repeat || budget_.repeats(origin.counter)}};
   if (local(position)) {
     calls_.start(position, peer(position), wrapped, options);
   } else {
@@ -102,38 +104,37 @@ void RemoteSlices::call_held() {
     resting = resting || turn.due_ms > now_ms;
     return turn.due_ms <= now_ms && call(position, turn);
   });
-  if (!resting && calls_.in_flight() == (cut_reported_ ? 1 : 0)) ask_for_funds();
+  if (held_.empty() || resting || task_.suspended()) {
+    starved_since_ms_ = 0;
+  } else if (calls_.in_flight() == (asked_bytes_ > 0 ? 1 : 0)) {
+    ask_for_funds();
+  }
 }
 
-// Giving up would cost the job all that the other origins have sent, so the leader is asked first.
+// Giving up would cost the job all that the other origins have sent, so only an attempt that the job can do
+// without gives up by itself.
 void RemoteSlices::ask_for_funds() {
-  if (!budget_.may_ask_for_more()) give_up_unpaid();
-  asked_ms_ = steady_ms();
+  const int64_t now_ms = steady_ms();
+  if (starved_since_ms_ == 0) starved_since_ms_ = now_ms;
+  if (!patient_ && now_ms - starved_since_ms_ > funds_patience_ms(node_.cluster.get()->nodes.size()))
+    fail(Fault::kCancelled, "the range has no sorting bytes left to go on with");
+  if (asked_bytes_ > 0 || now_ms < next_ask_ms_) return;
   pb::Request request;
-  request.set_ask_funds(kAskedBytes);
+  request.mutable_ask_funds()->set_attempt(task_.id());
+  request.mutable_ask_funds()->set_bytes(asked_bytes_ = budget_.wanted_bytes());
   calls_.start(funds_tag(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
 }
 
 void RemoteSlices::take_funds(const Reply& reply) {
   const uint64_t call_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
+  const uint64_t asked_bytes = std::exchange(asked_bytes_, 0);
+  budget_.count(call_bytes);
   if (reply.error) {
-    budget_.count(Counter::kSort, call_bytes);
-    give_up_unpaid();
+    next_ask_ms_ = steady_ms() + (int64_t{200} << std::min(failed_asks_++, 7U));
+    return;
   }
-  budget_.add(kAskedBytes - std::min(kAskedBytes, call_bytes));
-  // The wait was not the origins' doing.
-  for (auto& [position, turn] : turns_) turn.failing_since_ms += steady_ms() - asked_ms_;
-}
-
-void RemoteSlices::give_up_unpaid() {
-  const char* reason = "the range has no sorting bytes left to go on with";
-  for (const size_t position : held_) {
-    if (const auto& error = turns_.at(position).error)
-      give_up(position, {error->fault(), fmt::format("{}; {}", error->what(), reason)});
-  }
-  if (outcome_.troubled().empty()) throw Error(Fault::kCancelled, reason);
-  outcome_.set_culprit(*outcome_.troubled().rbegin());
-  throw Error(Fault::kUnreachable, reason);
+  starved_since_ms_ = 0;
+  budget_.add(asked_bytes - call_bytes);
 }
 
 SliceChannel::Answer RemoteSlices::next() {
@@ -144,8 +145,6 @@ SliceChannel::Answer RemoteSlices::next() {
     if (!finished) continue;
     if (finished->tag == funds_tag()) {
       take_funds(finished->reply);
-    } else if (finished->tag == cut_tag()) {
-      stop_waiting();
     } else if (finished->reply.error) {
       take_failure(finished->tag, finished->reply);
     } else if (std::optional<Answer> answer = take_reply(finished->tag, finished->reply)) {
@@ -159,55 +158,34 @@ void RemoteSlices::give_up(size_t position, const Error& error) {
   throw Error(error);
 }
 
-bool RemoteSlices::outlasts_patience(const Request& turn) const {
-  return turn.failures > 0 &&
-         turn.failed_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
-}
-
-// Giving up throws away what all other origins have sent, and gains nothing while no owner is idle.
-bool RemoteSlices::may_wait_on(size_t position, const Request& turn) {
-  if (!patient_ || turn.failed_ms - turn.failing_since_ms > kLongestCutMs) return false;
-  if (cut_reported_) return true;
-  // For this call, and the leader's to the origin.
-  constexpr uint64_t kFeeBytes = 2 * (kHandshakeBytes + call_cost_bytes(100));
-  if (!budget_.draw({.fee_bytes = kFeeBytes})) return false;
-  budget_.count(Counter::kSort, kFeeBytes);
-  pb::Request request;
-  request.set_cut_from(peer(position));
-  calls_.start(cut_tag(), node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
-  return cut_reported_ = true;
-}
-
-void RemoteSlices::stop_waiting() {
-  cut_reported_ = false;
-  for (const auto& [position, turn] : turns_) {
-    if (turn.error && outlasts_patience(turn)) give_up(position, *turn.error);
-  }
-}
-
 void RemoteSlices::take_failure(size_t position, const Reply& reply) {
   Request& turn = turns_.at(position);
   // A request that never left has cost nothing, and goes again as if for the first time.
-  const bool lost = reply.outage != Outage::kNone && reply.request_wire_bytes > 0;
+  const bool lost = reply.from.node == kNoNode && reply.request_wire_bytes > 0;
   if (const std::optional<AttemptBudget::Ticket> ticket = std::exchange(turn.ticket, std::nullopt)) {
-    const uint64_t reply_bytes = lost ? call_cost_bytes(worst_reply_bytes(turn)) : reply.reply_wire_bytes;
-    budget_.settle(*ticket, reply.request_wire_bytes + reply_bytes);
-    if (lost && !turn.need.repeat) turn.guess = {ticket->counter, worst_reply_bytes(turn)};
+    budget_.settle(*ticket, reply.request_wire_bytes + reply.reply_wire_bytes,
+                   lost ? call_cost_bytes(worst_reply_bytes(turn)) : 0);
+    if (lost && !turn.need.repeat && !turn.copies) turn.guessed_bytes = worst_reply_bytes(turn);
   }
   const Error error = reply.error.value_or(Error(Fault::kFailed, ""));
-  if (reply.outage == Outage::kNone) give_up(position, error);
-
-  if (std::ranges::count(outcome_.troubled(), peer(position)) == 0) outcome_.add_troubled(peer(position));
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
-  turn.failed_ms = now_ms;
-  if (outlasts_patience(turn) && !may_wait_on(position, turn)) give_up(position, error);
-  turn.error = error;
+  // An origin that could not fetch the plan has opened nothing. Any other error of its own is final.
+  constexpr unsigned kMostRefusals = 8;
+  const bool answered = reply.from.node != kNoNode;
+  const bool passing = turn.request.turn() == 0 && turn.failures < kMostRefusals &&
+                       (error.fault() == Fault::kUnreachable || error.fault() == Fault::kStale);
+  // A firewall refuses connections too, so that proves no more than silence does.
+  const bool hopeless = reply.outage == Outage::kNone ||
+                        now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
+  if ((answered && !passing) || (!patient_ && hopeless)) give_up(position, error);
+
+  if (std::ranges::count(outcome_.troubled(), peer(position)) == 0) outcome_.add_troubled(peer(position));
   turn.due_ms = now_ms + (turn.failures == 1 ? 0 : 25 << std::min(turn.failures, 6U));
   if (lost) {
     turn.need.repeat = true;
     turn.need.fee_bytes = kHandshakeBytes;  // whichever call opens the next connection
-    budget_.count(Counter::kSort, kHandshakeBytes);
+    budget_.count(kHandshakeBytes);
     origins_[position].fragile |= reply.outage == Outage::kBreak;
   }
   held_.push_back(position);
@@ -221,16 +199,23 @@ std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, co
   if (std::exchange(last_position_, position) != position) last_change_ms_ = steady_ms();
   Answer answer{position, parse<pb::SliceReply>(reply.body)};
   pb::SliceReply& piece = answer.reply;
+  if (piece.fenced()) {
+    if (!patient_) fail(Fault::kCancelled, "the leader counts this node as down");
+    // Unless a leader has taken the attempt on again since the call went.
+    if (turn.resumptions == task_.resumptions()) task_.suspend();
+    held_.push_back(position);
+    return std::nullopt;
+  }
   if (!local(position)) node_.window.note_held(piece.held_ms());
   if (piece.held_ms() >= longest_hold_.ms) longest_hold_ = {peer(position), piece.held_ms()};
   origin.open = piece.kept();
   turn.failures = 0;
 
-  if (const auto guess = std::exchange(turn.guess, std::nullopt)) {
+  if (const uint64_t guessed_bytes = std::exchange(turn.guessed_bytes, 0)) {
     // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
     const bool anew = !piece.again() && turn.request.turn() == 0;
-    const uint64_t lost_bytes = anew ? guess->second : piece.packet().size() + piece.bytes_left();
-    budget_.uncount(guess->first, guess->second - std::min(guess->second, lost_bytes));
+    const uint64_t lost_bytes = anew ? guessed_bytes : piece.packet().size() + piece.bytes_left();
+    budget_.uncount(guessed_bytes - std::min(guessed_bytes, lost_bytes));
     origin.reopened |= anew && !piece.whole();
   }
   if (piece.bytes_left() > 0 || !turn.packet.empty()) {
@@ -257,10 +242,14 @@ std::optional<SliceChannel::Answer> RemoteSlices::take_reply(size_t position, co
 void RemoteSlices::check() {
   task_.check();
   node_.window.pump();
-  for (const NodeId abandoned : task_.abandoned_peers()) {
+  for (const NodeId abandoned : task_.abandoned_peers(patient_)) {
     for (size_t at = 0; at < source_set_.size(); ++at) {
       if (peer(at) == abandoned && !origins_[at].finished) task_.check(abandoned);
     }
+  }
+  for (const auto& [position, turn] : turns_) {
+    if (turn.failures > 1 || (turn.failures > 0 && !origins_[position].fragile))
+      node_.cut_from = peer(position);
   }
   // If most owners name the same origin for a while, the leader has its input sorted elsewhere.
   constexpr int64_t kHeldUpMs = 700;

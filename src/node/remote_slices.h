@@ -18,11 +18,11 @@ class RemoteSlices : public SliceChannel {
     AttemptBudget& budget;
     pb::RangeOutcome& outcome;  // gets the origins whose connections failed, and the one that ended the pull
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
-    bool patient = false;       // it sits out a long cut, if the leader can spare it
+    bool patient = false;       // it waits for an origin until the leader says otherwise
   };
 
   // `opening` has the fields of the first request that are the same for all origins.
-  // `copy_counter` pays for the steps that only copy keys: in a rebuild they are not replication.
+  // `copy_counter` pays for the steps that only copy keys: in a repair they are not replication.
   RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Ids source_set, pb::SliceRequest opening,
                Accounting books, Counter copy_counter = Counter::kReplication);
   ~RemoteSlices() override;  // closes the sessions that are still open, and settles their calls
@@ -55,27 +55,21 @@ class RemoteSlices : public SliceChannel {
     std::optional<AttemptBudget::Ticket> ticket;  // while a call is open
     std::string packet;
     // The reply to the first call is counted at its worst if it was lost, until its size is known.
-    std::optional<std::pair<Counter, uint64_t>> guess;
-    unsigned failures = 0;  // since anything last came
+    uint64_t guessed_bytes = 0;
+    unsigned resumptions = 0;  // of the task, when the call went
+    unsigned failures = 0;     // since anything last came
     int64_t failing_since_ms = 0;
-    int64_t failed_ms = 0;
     int64_t due_ms = 0;
-    std::optional<Error> error;
   };
 
   NodeId peer(size_t position) const { return origin_of(source_set_[position]); }
   size_t funds_tag() const { return source_set_.size(); }
-  size_t cut_tag() const { return source_set_.size() + 1; }
   bool local(size_t position) const { return peer(position) == node_.self.node; }
   uint64_t worst_reply_bytes(const Request& turn) const;
   bool call(size_t position, Request& turn);
   void call_held();
   void ask_for_funds();
   void take_funds(const Reply& reply);
-  [[noreturn]] void give_up_unpaid();
-  bool outlasts_patience(const Request& turn) const;
-  bool may_wait_on(size_t position, const Request& turn);
-  void stop_waiting();
   void take_failure(size_t position, const Reply& reply);
   std::optional<Answer> take_reply(size_t position, const Reply& reply);
   [[noreturn]] void give_up(size_t position, const Error& error);
@@ -92,13 +86,15 @@ class RemoteSlices : public SliceChannel {
   uint64_t longest_reply_bytes_;
   Counter copy_counter_;
   bool patient_;
-  bool cut_reported_ = false;  // and the leader has yet to answer
   std::vector<Origin> origins_;
   std::map<size_t, Request> turns_;  // by position
   std::vector<size_t> held_;         // those that wait for their time, or for money
-  Calls calls_;                      // tagged by position; then come the two calls to the leader
+  Calls calls_;                      // tagged by position; then comes the call to the leader
   uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());  // older pulls go first
-  int64_t asked_ms_ = 0;                                                   // for funds
+  uint64_t asked_bytes_ = 0;  // while the leader has yet to answer
+  int64_t starved_since_ms_ = 0;
+  int64_t next_ask_ms_ = 0;
+  unsigned failed_asks_ = 0;
   Hold longest_hold_;
   size_t last_position_ = 0;
   int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one

@@ -31,11 +31,11 @@ pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
 }  // namespace
 
 pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
-                          uint64_t job, AttemptBudget& budget, const Task& task, const pb::Parcel* parcel) {
+                          Charge charge, const Task& task, const pb::Parcel* parcel) {
+  const uint64_t job = charge.job;
   const Draft packed(node.store.draft_path());
   if (parcel != nullptr) pack_draft(node, job, recovery, *parcel, packed);
   const File file = File::open((parcel != nullptr ? packed : recovery).path());
-  const Charge charge{job, budget.pay_for_recovery(file.size())};
   const auto check = [&] { task.check(target); };
   return with_metadata(recovery, send_file(node.network, file, target, new_recovery_name(job, attempt),
                                            charge, check, parcel));
@@ -53,9 +53,6 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
   const Draft packed(node.store.draft_path());
   pack_draft(node, charge.job, recovery, command.parcel(), packed);
   const File parcel = File::open(packed.path());
-  if (command.cap_bytes() != 0 && parcel.size() > command.cap_bytes()) {
-    fail(Fault::kCancelled, "the recovery file would cost more sorting bytes than the job can spare");
-  }
   const auto check = [&] { task.check(command.target()); };
   return with_metadata(recovery, send_file(node.network, parcel, command.target(),
                                            new_recovery_name(charge.job, command.attempt()), charge, check,
@@ -92,7 +89,9 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
   pb::SliceRequest opening;
   *opening.mutable_bounds() = command.bounds();
   const Ids source_set = to_ids(original.source_set());
-  AttemptBudget budget(charge.counter == Counter::kSort ? pb::Funds() : unlimited_funds(), source_set.size());
+  pb::Funds funds = AttemptBudget::unlimited();
+  if (charge.repeated) funds.mutable_earlier()->set_copy_bytes(kNoLimitBytes);
+  AttemptBudget budget(funds, source_set.size());
   pb::RangeOutcome unheeded;
   RemoteSlices channel(node, task, job, source_set, opening, {budget, unheeded, node.limits.packet_bytes},
                        charge.counter);

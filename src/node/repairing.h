@@ -1,13 +1,12 @@
 #pragma once
 
-#include "exchange/attempt_budget.h"
 #include "node/context.h"
 
 namespace prefixsort {
 
 // Packs it as `parcel` first, if that is given.
 pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
-                          uint64_t job, AttemptBudget& budget, const Task& task, const pb::Parcel* parcel);
+                          Charge charge, const Task& task, const pb::Parcel* parcel);
 
 // Sends another recovery file of a segment, for sources that no longer count as a second copy.
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);

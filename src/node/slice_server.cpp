@@ -29,7 +29,7 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
   OriginSlice& slice = session.slice.emplace(node_.buffers, std::move(packing), packet_bytes);
 
   if (local) slice.stay_local();
-  if (request.past_bound()) slice.waive_budget();
+  if (request.whole_keys()) slice.waive_budget();
   choose_codec(session);
   const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.guard(source, [&] {
@@ -123,8 +123,27 @@ pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job
   return reply;
 }
 
+void SliceServer::fence(uint64_t job, Ids owners) {
+  const std::lock_guard lock(mutex_);
+  fenced_[job] = std::move(owners);
+}
+
+bool SliceServer::serves(Charge charge, NodeId owner) {
+  const std::lock_guard lock(mutex_);
+  const auto found = fenced_.find(charge.job);
+  return charge.counter != Counter::kSort || found == fenced_.end() ||
+         !std::ranges::binary_search(found->second, owner);
+}
+
+pb::SliceReply SliceServer::refusal() {
+  pb::SliceReply reply;
+  reply.set_fenced(true);
+  return reply;
+}
+
 void SliceServer::close_job(uint64_t job) {
   const std::lock_guard lock(mutex_);
+  fenced_.erase(job);
   std::erase_if(sessions_, [&](const auto& entry) { return entry.second->job == job; });
 }
 

@@ -16,6 +16,10 @@ class SliceServer {
   explicit SliceServer(NodeContext& node) : node_(node) {}
 
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
+  // The leader has written these owners off, so nothing pays for more of their sorting.
+  void fence(uint64_t job, Ids owners);
+  bool serves(Charge charge, NodeId owner);
+  static pb::SliceReply refusal();
   void close_job(uint64_t job);
   // Closes sessions that their owners must have given up, and files that may have been deleted.
   void close_idle();
@@ -47,6 +51,7 @@ class SliceServer {
   NodeContext& node_;
   std::mutex mutex_;
   std::map<Name, std::shared_ptr<Session>> sessions_;
+  std::map<uint64_t, Ids> fenced_;  // by job
   std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
 };
 

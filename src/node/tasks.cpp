@@ -12,14 +12,15 @@ void Task::check() const {
 
 void Task::check(NodeId peer) const {
   check();
-  const std::lock_guard lock(mutex_);
-  if (std::ranges::count(abandoned_, peer) > 0)
+  if (std::ranges::count(abandoned_peers(false), peer) > 0)
     fail(Fault::kCancelled, "the leader gave up on a node of the task");
 }
 
-std::vector<NodeId> Task::abandoned_peers() const {
+std::vector<NodeId> Task::abandoned_peers(bool patient) const {
   const std::lock_guard lock(mutex_);
-  return abandoned_;
+  std::vector<NodeId> peers = abandoned_;
+  if (!patient) peers.insert(peers.end(), down_.begin(), down_.end());
+  return peers;
 }
 
 std::shared_ptr<Task> Tasks::add(uint64_t job, uint64_t id) {
@@ -46,6 +47,7 @@ void Tasks::cancel(uint64_t job, const pb::Cancel& order) {
     if (std::ranges::count(order.tasks(), task->id_) > 0) task->cancelled_ = true;
     const std::lock_guard lock(task->mutex_);
     task->abandoned_.insert(task->abandoned_.end(), order.needing().begin(), order.needing().end());
+    task->down_.insert(task->down_.end(), order.down().begin(), order.down().end());
   }
 }
 
@@ -55,8 +57,14 @@ void Tasks::cancel_job(uint64_t job) {
   }
 }
 
-void Tasks::cancel_all() {
-  for (const auto& task : living()) task->cancelled_ = true;
+void Tasks::cancel_all(std::span<const uint64_t> open_jobs) {
+  for (const auto& task : living()) {
+    if (!task->suspended() || std::ranges::count(open_jobs, task->job_) == 0) task->cancelled_ = true;
+  }
+}
+
+bool Tasks::runs(uint64_t job) {
+  return std::ranges::any_of(living(), [&](const auto& task) { return task->job_ == job; });
 }
 
 size_t Tasks::count() { return living().size(); }

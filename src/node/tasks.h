@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/node_id.h"
@@ -20,7 +21,18 @@ class Task {
   void check() const;
   // Also throws if the leader has given up on `peer`.
   void check(NodeId peer) const;
-  std::vector<NodeId> abandoned_peers() const;
+  // Those that the leader has given up on. Unless `patient`, also those that it has only seen go down.
+  std::vector<NodeId> abandoned_peers(bool patient) const;
+
+  // A suspended attempt sends nothing for sorting, since no leader has that in its budget.
+  bool suspended() const { return suspended_; }
+  void suspend() const { suspended_ = true; }
+  void resume() {
+    ++resumptions_;
+    suspended_ = false;
+  }
+  unsigned resumptions() const { return resumptions_; }
+  uint64_t id() const { return id_; }
 
  private:
   friend class Tasks;
@@ -29,6 +41,9 @@ class Task {
   std::atomic<bool> cancelled_ = false;
   mutable std::mutex mutex_;
   std::vector<NodeId> abandoned_;
+  std::vector<NodeId> down_;
+  mutable std::atomic<bool> suspended_ = false;
+  std::atomic<unsigned> resumptions_ = 0;
 };
 
 // The node's tasks, from their arrival until the last reference goes. Thread-safe.
@@ -37,7 +52,9 @@ class Tasks {
   std::shared_ptr<Task> add(uint64_t job, uint64_t id = 0);
   void cancel(uint64_t job, const pb::Cancel& order);
   void cancel_job(uint64_t job);
-  void cancel_all();
+  // But for the suspended ones of these jobs.
+  void cancel_all(std::span<const uint64_t> open_jobs);
+  bool runs(uint64_t job);
   size_t count();
 
  private:

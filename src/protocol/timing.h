@@ -24,14 +24,11 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
   return overdue_limit_ms(nodes) + 2400 + heartbeat_ms(nodes);
 }
 
-// How long an owner goes on calling an origin after the first failure, if nothing comes. On a dead link each
-// call takes nearly the silence limit to fail.
+// How long a link may be dead before the work that needs it is moved, if that can be paid for. On a dead link
+// each call takes nearly the silence limit to fail.
 constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes) * 3 / 2; }
 
-// And how long at most, if the job has other ranges to get on with.
-constexpr int64_t kLongestCutMs = 120'000;
-
-// How long an owner's request for funds may wait for other ranges to finish.
+// How long a prepaid attempt waits for more allowance, which other ranges earn as they finish.
 constexpr int64_t funds_patience_ms(size_t nodes) { return 4 * silence_limit_ms(nodes); }
 
 // How often the coordinator goes through all of a job's sources or ranges when nothing has changed.

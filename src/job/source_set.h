@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/ids.h"
+#include "protocol/messages.pb.h"
+
+namespace prefixsort {
+
+// Sources that hold every split of the input exactly once.
+struct SourceSet {
+  struct Extent {
+    std::string first;  // no key is below this
+    std::string last;   // no key, cut to this length, is above this
+    uint64_t bytes = 0;
+  };
+  Ids sources;                  // without the empty ones
+  std::vector<Extent> extents;  // of each
+  pb::IdSet set;
+  pb::InputSummary input;
+  uint64_t front_coded_bytes = 0;
+  uint64_t prefix_credit = 0;
+  uint64_t split_list_bytes = 0;  // in the sources' metadata
+};
+
+}  // namespace prefixsort
