@@ -365,7 +365,8 @@ components:
         distinguishing_prefix_sum: {type: integer}
         sort_bound: {type: integer}
         crash_free: {type: boolean}
-        declared_lost: {type: array, items: {type: string}}
+        crashed: {type: array, items: {type: string}}
+        repeated_bytes: {type: integer}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}
         unknown: {type: array, items: {type: string}}
