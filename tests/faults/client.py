@@ -6,17 +6,22 @@ import os
 import re
 import select
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from .inputs import Recipe, as_text, deal
+from .inputs import Recipe, as_text
+from .nights import lines_by_file, write_file
 from .record import PROGRESS_LIMIT_S, Event, await_true
-from .testbed import Testbed
+from .testbed import Node, Testbed
 
 INPUT_KINDS = ("upload", "dataset", "shared", "local")
 MIRROR_MODES = ("after-commit", "before-commit", "never")
 HEAD_BYTES = 700
+
+
+def name_of(table: str, version: int | None) -> str:
+    return table if version is None else f"{table}@{version}"
 
 
 class Client:
@@ -76,40 +81,86 @@ class Client:
     def folder_of(self, recipe: Recipe) -> Path:
         return self.bed.inputs / str(recipe[1])
 
-    def write_input(self, recipe: Recipe, kind: str) -> list[object]:
-        """Deals the keys to a file for each node, and returns the words that name them."""
-        folder, nodes = self.folder_of(recipe), self.bed.nodes
-        folder.mkdir(exist_ok=True)
-        for node, keys in zip(nodes, deal(recipe, len(nodes)), strict=True):
-            (folder / node.name).write_bytes(as_text(keys))
-        if kind == "shared":
-            return ["--shared", folder / "*"]
-        if kind == "local":
-            return ["--local", folder / "{node}"]
-        return [*sorted(folder.iterdir())]
+    def write_input(
+        self, recipe: Recipe, kind: str, holders: Sequence[Node], changes: tuple[str, ...]
+    ) -> list[object]:
+        """Makes the folder hold just that night's files, and returns the words that name them."""
+        folder, files = self.folder_of(recipe), lines_by_file(recipe, len(holders), changes)
+        paths = {(at, number): folder / f"{holders[at].name}.{number}" for at, number in files}
+        with self.bed.inputs_lock:
+            folder.mkdir(exist_ok=True)
+            for path in set(folder.iterdir()) - set(paths.values()):
+                path.unlink()
+            for name, path in paths.items():
+                write_file(path, files[name], changes)
+            if kind == "local":
+                self.bed.local_folders.add(folder)
+                return ["--local", folder / "{node}.*"]
+        return ["--shared", folder / "*"] if kind == "shared" else [*sorted(paths.values())]
 
-    def load(self, recipe: Recipe, local: bool = False, **fields: Any) -> Event:
-        source = self.write_input(recipe, "local" if local else "upload")
-        return self.run("load", "load", f"d{recipe[1]}", *source, **fields)
+    def load(
+        self,
+        recipe: Recipe,
+        local: bool = False,
+        *options: object,
+        holders: Sequence[Node] = (),
+        changes: tuple[str, ...] = (),
+        **fields: Any,
+    ) -> Event:
+        source = self.write_input(recipe, "local" if local else "upload", holders or self.bed.nodes, changes)
+        return self.run("load", "load", f"d{recipe[1]}", *source, *options, **fields)
 
-    def submit(self, table: str, recipe: Recipe, kind: str, *options: object, **fields: Any) -> Event:
-        """A dataset must have been loaded from the same recipe."""
-        source: list[object]
-        source = ["--dataset", f"d{recipe[1]}"] if kind == "dataset" else self.write_input(recipe, kind)
+    def submit(
+        self,
+        table: str,
+        recipe: Recipe,
+        kind: str,
+        *options: object,
+        verb: str = "submit",
+        holders: Sequence[Node] = (),
+        changes: tuple[str, ...] = (),
+        removed: Sequence[bytes] = (),
+        **fields: Any,
+    ) -> Event:
+        """A dataset must have been loaded from the same files. Only the `holders` get any."""
+        holders = holders or self.bed.nodes
+        source: list[object] = ["--dataset", f"d{recipe[1]}"]
+        source = source if kind == "dataset" else self.write_input(recipe, kind, holders, changes)
+        stamp = self.bed.record.now()
         if "--detach" not in options:
-            options += ("--report", self.bed.root / f"report-{self.bed.record.now()}.json")
-        fields |= {"table": table, "recipe": recipe, "input": kind}
-        return self.run("submit", "submit", table, *source, *options, **fields)
+            options += ("--report", self.bed.root / f"report-{stamp}.json")
+        if removed:
+            options += ("--remove", path := self.bed.root / f"removed-{stamp}")
+            path.write_bytes(as_text(list(removed)))
+        fields |= {"table": table, "recipe": recipe, "input": kind, "holders": len(holders)}
+        fields["unmatched"] = (
+            kind == "local" and len(holders) < len(self.bed.nodes) and "--nodes" not in options
+        )
+        fields |= {"changes": changes, "removed": [key.hex() for key in removed]}
+        return self.run("submit", verb, table, *source, *options, **fields)
+
+    def merge(self, table: str, recipe: Recipe, kind: str, *options: object, **fields: Any) -> Event:
+        return self.submit(table, recipe, kind, *options, verb="merge", **fields)
 
     def job(self, action: str, job: str, *options: str, **fields: Any) -> Event:
         words = ["job", action, job, *options, *(["--json"] if action == "status" else [])]
         return self.run(action, *words, job=job, **fields)
 
-    def cat(self, table: str, *options: object, **fields: Any) -> Event:
-        return self.run("cat", "cat", table, *options, table=table, **fields)
+    def cat(self, table: str, *options: object, version: int | None = None, **fields: Any) -> Event:
+        return self.run(
+            "cat", "cat", name_of(table, version), *options, table=table, version=version, **fields
+        )
 
-    def ls(self, table: str) -> Event:
-        return self.run("ls", "ls", table, "--json", table=table)
+    def ls(self, table: str, version: int | None = None) -> Event:
+        return self.run("ls", "ls", name_of(table, version), "--json", table=table, version=version)
+
+    def versions(self, table: str) -> list[int]:
+        listing = self.run("versions", "versions", table, "--json", table=table).get("json", {})
+        return sorted(one["version"] for one in listing.get("versions", ()))
+
+    def rollback(self, table: str, version: int | None = None) -> Event:
+        words = ["rollback", table, *([version] if version else [])]
+        return self.run("rollback", *words, table=table, version=version)
 
     def rm(self, table: str) -> Event:
         return self.run("rm", "rm", table, table=table)
@@ -117,6 +168,9 @@ class Client:
     def poll(self, *words: object) -> Event:
         """A command's JSON, which is empty if it failed."""
         return self.run("poll", *words, "--json", must_succeed=False).get("json", {})
+
+    def state_of(self, node: Node) -> str:
+        return str(self.poll("cluster", "status")["nodes"][self.bed.nodes.index(node)]["state"])
 
     def await_everyone(self, but: str = "") -> None:
         def all_up() -> bool:
@@ -126,6 +180,8 @@ class Client:
             return bool(status["leader"]) and all(process["state"] == "up" for process in wanted)
 
         await_true(all_up, "every node and etcd member to be up")
+        if not but:
+            self.bed.record.add("all_up")
 
     def await_two_copies(self) -> Event:
         """Returns the list of tables and datasets."""

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from random import Random
 
 from .client import Client
-from .faults import fill_disk, garble_wire, strike
+from .faults import fill_disk, garble_wire, recorded, strike
 from .paths import LOSS
 from .record import await_true
 from .scenarios import Scenario, await_phase, expect, expect_table, follower
@@ -52,18 +52,18 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int, kind
         job = client.submit("t", (shape, 7, mib << 20), kind, "--mirror", "never", "--detach")["job"]
         await_phase(client, job, "exchanging")
         time.sleep(3)
-        bed.record.add("fault", name=hold_up.__name__, machines=[node.machine])
-        hold_up(bed, node)
+        with recorded(bed, hold_up.__name__, [node.machine]):
+            hold_up(bed, node)
         client.job("wait", job)
         report = client.job("report", job)["json"]
         for machine in bed.machines:
             bed.network.cap(machine, 40)
         expect_table(client, "t", job)
         sent = f"{report['bytes']['sort']} sorting bytes of {report['sort_bound']}"
-        expect(report["crash_free"] or lost_any(bed), f"no node was lost, yet it is not crash-free: {sent}")
+        expect(report["crash_free"], f"no process ended, yet it is not crash-free: {sent}")
         # These keys do not pack. Those from another node of the owner's machine go into its spare as well.
-        copies = report["bytes"]["replication"] / report["input_bytes"]
-        expect(copies < 1.05 or not report["crash_free"], f"replication is {copies:.2f} copies of the keys")
+        copies = (report["bytes"]["replication"] - report["repeated_bytes"]) / report["input_bytes"]
+        expect(copies < 1.05, f"besides what was repeated, replication is {copies:.2f} copies of the keys")
 
     return play
 
@@ -80,7 +80,7 @@ def cancelled_after_a_full_disk(bed: Testbed, client: Client) -> None:
         await_true(lambda: "task_failed" in bed.log(bed.leader()), "a task to fail")
     client.job("cancel", job)
     client.job("wait", job)
-    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+    expect(client.job("report", job)["json"]["crash_free"], "it is not called crash-free")
 
 
 CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_after_a_full_disk} | {

@@ -4,15 +4,24 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 
 from .network import LINK_MBIT, address, tool
+from .record import PROGRESS_LIMIT_S, await_true
 from .testbed import Node, Testbed
 
 Healing = Iterator[None]
 SILENCE_LIMIT_S = 4
+
+
+@contextlib.contextmanager
+def recorded(bed: Testbed, name: str, machines: list[int]) -> Healing:
+    bed.record.add("fault", name=name, machines=machines)
+    yield
+    bed.record.add("healed", name=name, machines=machines)
 
 
 def isolation(machines: list[int]) -> list[str]:
@@ -96,9 +105,19 @@ def cannot_be_dialled(bed: Testbed, node: Node, dice: Random) -> Healing:
 
 def cut_pair(bed: Testbed, node: Node, dice: Random) -> Healing:
     other = dice.choice([machine for machine in bed.machines if machine != node.machine])
-    bed.record.add("far_end", machines=[other])
     pair = f"{{ {address(node.machine)}, {address(other)} }}"
-    with bed.network.filtering(f"ip saddr {pair} ip daddr {pair} drop"):
+    with (
+        recorded(bed, "cut_far_end", [other]),
+        bed.network.filtering(f"ip saddr {pair} ip daddr {pair} drop"),
+    ):
+        yield
+
+
+def reset_connections(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """As a firewall does that has lost its state."""
+    sides = (f"ip {side} {address(node.machine)}" for side in ("saddr", "daddr"))
+    rules = [f"{side} meta l4proto tcp numgen random mod 20 == 0 reject with tcp reset" for side in sides]
+    with bed.network.filtering(*rules, clients_too=False):
         yield
 
 
@@ -137,6 +156,29 @@ def empty_disk(bed: Testbed, node: Node, dice: Random) -> Healing:
     yield
 
 
+def lose_input(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """It restarts without the disk that holds its `--local` input."""
+    bed.kill([node])
+    bed.lose_input([node])
+    yield
+
+
+def wipe_machine(bed: Testbed, node: Node, dice: Random) -> Healing:
+    bed.kill(bed.on(node.machine))
+    bed.lose_input(bed.on(node.machine))
+    return empty_disk(bed, node, dice)
+
+
+def drain_node(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """The drain is called off, done or not. A cluster that cannot spare the node refuses it."""
+    words = [str(bed.setup.binary), "cluster", "drain", node.name, "--cluster", str(bed.file)]
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as drain:
+        await_true(lambda: drain.poll() is not None or bed.is_drained(node), "the drain to begin", 0.02)
+        yield
+        drain.kill()
+    subprocess.run([*words, "--undo"], capture_output=True, check=True, timeout=PROGRESS_LIMIT_S)
+
+
 def folders_on(bed: Testbed, machine: int) -> list[Path]:
     return [folder for node in bed.on(machine) for folder in (node.disk.folder, node.etcd_folder) if folder]
 
@@ -149,21 +191,55 @@ def back_up(bed: Testbed, machine: int) -> None:
         # A thread that has not stopped yet may take a file away, as it may from any backup.
         with contextlib.suppress(shutil.Error):
             shutil.copytree(folder, bed.root / "backup" / folder.name, ignore=shutil.ignore_patterns("0.tmp"))
+            shutil.copytree(folder, bed.root / "inodes" / folder.name, copy_function=os.link)
     bed.signal(bed.on(machine), signal.SIGCONT)
     # On overloaded cores the copy can outlast the silence that a node is allowed. That is a fault too.
     if bed.record.now() - paused > SILENCE_LIMIT_S:
         bed.record.add("fault", end=paused, name="slow_backup", machines=[machine])
+        bed.record.add("healed", name="slow_backup", machines=[machine])
 
 
-def old_disk(bed: Testbed, node: Node, dice: Random) -> Healing:
-    """Restores what `back_up` saved."""
+def restore(bed: Testbed, node: Node, put_back: Callable[[Path, Path], None]) -> Healing:
+    """From what `back_up` saved."""
     bed.kill(bed.on(node.machine))
     for folder in folders_on(bed, node.machine):
-        shutil.rmtree(folder, ignore_errors=True)
-        tool("cp", "-a", "--sparse=always", bed.root / "backup" / folder.name, folder)
+        put_back(bed.root / "backup" / folder.name, folder)
     for neighbour in bed.on(node.machine):
         neighbour.disk.take_as_durable()
     yield
+
+
+def copy_over(backup: Path, folder: Path) -> None:
+    """`cp -a` would give a new inode to each file that the harness has a hard link to."""
+    tool("cp", "-R", "--preserve=mode,timestamps", "--sparse=always", f"{backup}/.", folder)
+
+
+def old_disk(bed: Testbed, node: Node, dice: Random) -> Healing:
+    def replace(backup: Path, folder: Path) -> None:
+        shutil.rmtree(folder, ignore_errors=True)
+        copy_over(backup, folder)
+
+    return restore(bed, node, replace)
+
+
+def restored_in_place(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """Files keep their inodes, and newer ones stay."""
+    return restore(bed, node, copy_over)
+
+
+def rolled_back(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """Like a snapshot of the disk: just the old files, with the inodes and birth times that they had."""
+
+    def roll_back(backup: Path, folder: Path) -> None:
+        for path in sorted(folder.rglob("*"), reverse=True):
+            if not path.is_dir():
+                path.unlink()
+            elif not (backup / path.relative_to(folder)).exists():
+                path.rmdir()
+        tool("cp", "-al", f"{bed.root / 'inodes' / folder.name}/.", folder)
+        copy_over(backup, folder)
+
+    return restore(bed, node, roll_back)
 
 
 def rot_data(bed: Testbed, node: Node, dice: Random) -> Healing:
@@ -196,14 +272,24 @@ def power_loss_everywhere(bed: Testbed, node: Node, dice: Random) -> Healing:
 Fault = Callable[[Testbed, Node, Random], Healing]
 
 PASSING: list[Fault] = [kill_node, kill_machine, kill_etcd, pause_node, pause_machine, power_loss, cut_off]
-PASSING += [cut_one_way, garble_wire, slow_down, fill_disk, fail_fsync]
-DESTRUCTIVE: list[Fault] = [empty_disk, old_disk, rot_data, rot_data, rot_catalogue]
+PASSING += [cut_one_way, garble_wire, slow_down, fill_disk, fail_fsync, reset_connections]
+RESTORING: list[Fault] = [old_disk, restored_in_place, rolled_back]
+DESTRUCTIVE: list[Fault] = [empty_disk, wipe_machine, *RESTORING, rot_data, rot_data, rot_catalogue]
 WIDE: list[Fault] = [cut_pair, restart_all, power_loss_everywhere]
+# These end no process, so the byte bound holds through all of them.
+HOLD_UPS: list[Fault] = [
+    pause_node,
+    pause_machine,
+    cut_off,
+    cut_one_way,
+    garble_wire,
+    slow_down,
+    reset_connections,
+]
 
 
 @contextlib.contextmanager
 def strike(bed: Testbed, fault: Fault, node: Node, dice: Random) -> Healing:
     """Whoever calls this starts the dead nodes again afterwards."""
-    bed.record.add("fault", name=fault.__name__, node=node.name, machines=[node.machine])
-    yield from fault(bed, node, dice)
-    bed.record.add("healed", name=fault.__name__, node=node.name)
+    with recorded(bed, fault.__name__, [node.machine]):
+        yield from fault(bed, node, dice)

@@ -1,9 +1,10 @@
-"""Whether what happened to one table's name could have happened one step at a time (Wing and Gong)."""
+"""Whether what happened to one table could have happened one step at a time (Wing and Gong)."""
 
 import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-ABSENT = "no table"
+from .table import Table
 
 
 @dataclass(frozen=True)
@@ -12,29 +13,45 @@ class Step:
 
     start: float
     end: float
-    finds: frozenset[str] | None  # the versions that it may have found, or None for any
-    leaves: str | None  # None if it changes nothing
+    outcomes: Callable[[Table], Iterable[Table]]  # none if it cannot have met the table in that state
     label: str
+    queued: float | None = None  # for a commit: from then on, later submissions must commit after it
 
 
-def find_impossible(steps: list[Step]) -> Step | None:
-    """Returns the step that the furthest order of them could not place, or None if some order works."""
+@dataclass(frozen=True)
+class Explanation:
+    states: list[Table]  # of the order that got furthest
+    stuck: Step | None  # what that order could not place
+
+
+def goes_before(first: Step, second: Step) -> bool:
+    return first.queued is not None and second.queued is not None and first.queued < second.start
+
+
+def explain(steps: list[Step]) -> Explanation:
     steps = sorted(steps, key=lambda step: step.end)
-    seen = {(0, ABSENT)}
-    stack = [(0, ABSENT)]
-    furthest = 0
+    needs = [sum(1 << at for at, other in enumerate(steps) if goes_before(other, step)) for step in steps]
+    first = (0, Table())
+    parents: dict[tuple[int, Table], tuple[int, Table] | None] = {first: None}
+    stack, best, furthest = [first], first, (0, 0)
+    stuck = None
     while stack:
-        placed, version = stack.pop()
+        placed, table = state = stack.pop()
         waiting = [at for at in range(len(steps)) if not placed >> at & 1]
         if not waiting or steps[waiting[0]].end == math.inf:
-            return None
-        furthest = max(furthest, waiting[0])
-        for at in waiting:
-            step = steps[at]
-            if step.start > steps[waiting[0]].end or (step.finds is not None and version not in step.finds):
+            best, stuck = state, None
+            break
+        if (waiting[0], -len(waiting)) > furthest or not stuck:
+            best, furthest, stuck = state, (waiting[0], -len(waiting)), steps[waiting[0]]
+        # The step that ended first is tried first.
+        for at in reversed(waiting):
+            if steps[at].start > steps[waiting[0]].end or needs[at] & ~placed:
                 continue
-            state = (placed | 1 << at, step.leaves or version)
-            if state not in seen:
-                seen.add(state)
-                stack.append(state)
-    return steps[furthest]
+            for outcome in steps[at].outcomes(table):
+                if (following := (placed | 1 << at, outcome)) not in parents:
+                    parents[following] = state
+                    stack.append(following)
+    path = [best]
+    while parent := parents[path[-1]]:
+        path.append(parent)
+    return Explanation([table for _, table in reversed(path)], stuck)

@@ -1,14 +1,22 @@
-"""Submitters and readers that share a few tables' names."""
+"""Submitters and readers that share a few tables' names, and a user who rebuilds one every night."""
 
+import math
 import threading
 import time
 from random import Random
+from typing import Any
 
+from .answers import VERDICTS, verdict_of
 from .client import INPUT_KINDS, MIRROR_MODES, Client
-from .inputs import Recipe
-from .record import Event
+from .inputs import Recipe, make_keys
+from .nights import CHANGES
+from .record import Event, await_true
 
 TABLES = ("t0", "t1", "t2")
+NIGHTLY = "nightly"
+NIGHTLY_SHAPES = ("url", "url", "page", "cdx", "hot", "repeat", "tail")
+USUAL_CHANGES = (*CHANGES, *("appended", "rewritten", "moved") * 3)
+PREFIXES = ("com,host1)/1", "com,host2", "com,host3)", "A")
 
 
 def draw_recipe(dice: Random, shapes: list[str], job_bytes: int) -> Recipe:
@@ -22,6 +30,14 @@ def draw_options(dice: Random, job_bytes: int) -> list[object]:
     return [*options, *dice.choice(("", "", "", "-u", "--optimize cpu")).split()]
 
 
+def draw_removals(dice: Random, recipe: Recipe) -> tuple[list[object], list[bytes]]:
+    """The options, and the keys to name in a file. One of those is in no table."""
+    keys = make_keys(recipe)
+    options: list[object] = ["--remove-prefix", dice.choice(PREFIXES)] if dice.random() < 0.2 else []
+    removed = [*dice.sample(keys, min(30, len(keys) // 2)), b"absent"] if dice.random() < 0.2 else []
+    return options, [key for key in removed if len(key) < 1000]
+
+
 class Load:
     def __init__(self, client: Client, seed: int, shapes: list[str], job_bytes: int) -> None:
         self.client = client
@@ -33,42 +49,129 @@ class Load:
     def submitter(self, number: int) -> None:
         dice = Random(f"submitter {self.seed} {number}")
         while not self.over.is_set():
-            table = dice.choice(TABLES)
-            if dice.random() < 0.08:
+            # Now and then the nightly job loses its base.
+            table, draw = NIGHTLY if dice.random() < 0.05 else dice.choice(TABLES), dice.random()
+            if draw < 0.08:
                 self.client.rm(table)
+            elif draw < 0.16:
+                self.client.rollback(table, dice.choice((None, None, dice.randrange(1, 6))))
             else:
-                self.run_job(table, Random(dice.random()))
+                self.run_any_job(table, Random(dice.random()))
             self.over.wait(dice.uniform(0, 0.6))
 
-    def run_job(self, table: str, dice: Random) -> None:
+    def run_any_job(self, table: str, dice: Random) -> None:
         recipe, kind = draw_recipe(dice, self.shapes, self.job_bytes), dice.choice(INPUT_KINDS)
-        options = draw_options(dice, self.job_bytes)
-        manner = dice.choice(("wait", "wait", "wait", "detach", "cancel", "die"))
+        options, nodes = draw_options(dice, self.job_bytes), self.client.bed.nodes
+        fields: Event = {"verb": "merge" if dice.random() < 0.2 else "submit"}
+        options += ["--keep", dice.randrange(1, 4)] if dice.random() < 0.1 else []
+        # The checker works out which of these may commit.
+        doubt = dice.choice(("empty", "shrink", "version", "unmounted", *[""] * 16))
+        if doubt == "empty":
+            recipe = (*recipe[:2], 0)
+            options += ["--allow-empty"] * dice.randrange(2)
+        if doubt == "shrink":
+            options += ["--max-shrink", 30]
+        if doubt == "version":
+            options += ["--if-version", max(self.client.versions(table), default=1)]
+        if kind == "local" and (doubt == "unmounted" or dice.random() < 0.3):
+            fields["holders"] = dice.sample(nodes, dice.randrange(1, len(nodes)))
+            options += (
+                [] if doubt == "unmounted" else ["--nodes", ",".join(n.name for n in fields["holders"])]
+            )
+        job = self.run_job(table, recipe, kind, options, dice, bool(doubt), **fields)
+        if job and kind == "dataset" and dice.random() < 0.7:
+            self.client.run("rm dataset", "rm", "--dataset", f"d{recipe[1]}")
+
+    def run_job(
+        self,
+        table: str,
+        recipe: Recipe,
+        kind: str,
+        options: list[object],
+        dice: Random,
+        doubt: bool,
+        **fields: Any,
+    ) -> str | None:
+        client, manner = self.client, dice.choice(("wait", "wait", "wait", "detach", "cancel", "die"))
+        # A dead client's request may still arrive, when the next night's files are in place.
+        repeats = manner == "die" and kind != "upload" and (dice.random() < 0.5 or "changes" in fields)
+        changes = fields.get("changes", ())
+        if (
+            kind == "dataset"
+            and client.load(recipe, dice.random() < 0.5, changes=changes, must_succeed=False)["code"]
+        ):
+            return None
         # A load, and input that only one node has, may fail with a single machine.
-        fields: Event = {"must_succeed": self.client.must_succeed and kind in ("shared", "dataset")}
-        if kind == "dataset" and self.client.load(recipe, dice.random() < 0.5, must_succeed=False)["code"]:
-            return
-        if manner == "die":
+        fields["must_succeed"] = client.must_succeed and kind in ("shared", "dataset") and not doubt
+        options = options + (["--detach"] if manner in ("detach", "cancel") else [])
+        if repeats:
+            # The job may be that of the first request, whose client never learnt of it.
+            options += ["--request-id", f"r{dice.getrandbits(48)}"]
+            lost = client.submit(
+                table, recipe, kind, *options, kill_after_s=dice.uniform(0.01, 0.3), **fields
+            )
+            fields["start"] = lost["start"]
+        elif manner == "die":
             fields["kill_after_s"] = dice.uniform(0.05, 0.6)
-        options += ["--detach"] if manner in ("detach", "cancel") else []
-        job = self.client.submit(table, recipe, kind, *options, **fields)["job"]
+        job: str | None = client.submit(table, recipe, kind, *options, **fields)["job"]
         if job and manner == "cancel":
             time.sleep(dice.uniform(0, 0.6))
-            self.client.job("cancel", job)
+            client.job("cancel", job)
         if job and manner == "detach":
-            self.client.job("status", job)
-            self.client.job("wait", job)
-        if kind == "dataset" and dice.random() < 0.7:
-            self.client.run("rm dataset", "rm", "--dataset", f"d{recipe[1]}")
+            client.job("status", job)
+            client.job("wait", job)
+        return job
+
+    def nightly(self) -> None:
+        dice = Random(f"nightly {self.seed}")
+        recipe = (dice.choice(NIGHTLY_SHAPES), dice.getrandbits(48), 2 * self.job_bytes)
+        kind, options = dice.choice(INPUT_KINDS), draw_options(dice, self.job_bytes)
+        changes: tuple[str, ...] = ()
+        while not self.over.is_set():
+            night, draw = Random(dice.random()), dice.random()
+            options = draw_options(night, self.job_bytes) if night.random() < 0.2 else options
+            extra, removed = draw_removals(night, recipe)
+            extra += night.choices(("", "--skip-cdx-header", "--from-scratch"), (14, 5, 1))[0].split()
+            if draw < 0.1:
+                self.client.rollback(NIGHTLY)
+            elif draw < 0.3:
+                extra = [word for word in extra if word != "--from-scratch"]
+                more = (recipe[0], night.getrandbits(48), recipe[2] // 50)
+                self.run_job(
+                    NIGHTLY, more, kind, options + extra, night, False, verb="merge", removed=removed
+                )
+            else:
+                fields: Event = {"changes": changes, "removed": removed}
+                self.await_verdict(
+                    self.run_job(NIGHTLY, recipe, kind, options + extra, night, False, **fields)
+                )
+                changes += (dice.choice(USUAL_CHANGES),)
+
+    def await_verdict(self, job: str | None) -> None:
+        """A night's files must stay as they are until then."""
+
+        def ended() -> bool:
+            assert job
+            status = self.client.job("status", job)
+            if status.get("json", {}).get("state") == "loading":
+                self.client.job("cancel", job)
+            return (
+                verdict_of(status) in VERDICTS or "there is no job" in status["errors"] or self.over.is_set()
+            )
+
+        if job:
+            await_true(ended, f"job {job} to end", limit_s=math.inf)
 
     def reader(self, number: int) -> None:
         dice = Random(f"reader {self.seed} {number}")
         while not self.over.wait(dice.uniform(0, 0.5)):
-            table, low = dice.choice(TABLES), dice.choice(("A", "b", "com,host1", "com,host3)/2"))
+            table, low = dice.choice((*TABLES, NIGHTLY)), dice.choice(("A", "b", "com,host1", "com,host3)/2"))
             bounds = ["--from", low, "--to", dice.choice(("com,host4", "z"))]
             part = ["--part", str(dice.randrange(4))]
             selections: list[list[str]] = [[], [], ["--prefix", low], bounds, part]
-            selection = dice.choice(selections)
+            selection, version = dice.choice(selections), None
+            if dice.random() < 0.3:
+                version = Random(dice.random()).choice([1, *self.client.versions(table)])
             if selection is part:
-                self.client.ls(table)
-            self.client.cat(table, *selection)
+                self.client.ls(table, version)
+            self.client.cat(table, *selection, version=version)

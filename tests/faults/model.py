@@ -6,13 +6,14 @@ import hashlib
 import itertools
 import os
 
-from .inputs import as_text, make_keys
+from .answers import option, options
+from .inputs import as_text
+from .nights import lines_by_file
 from .record import Event
 
 
-def option(event: Event, name: str) -> str | None:
-    words = event["words"]
-    return words[words.index(name) + 1] if name in words else None
+def is_header(line: bytes) -> bool:
+    return line.startswith((b" CDX ", b"!"))
 
 
 def common_prefix(a: bytes, b: bytes) -> int:
@@ -37,18 +38,29 @@ def select(read: Event, keys: list[bytes]) -> list[bytes]:
 
 
 class Version:
-    """The table that one `submit` asked for."""
+    """The table that one `submit` asked for, or one `merge` into `base`. It is a plain multiset."""
 
-    def __init__(self, submit: Event) -> None:
+    def __init__(self, submit: Event, base: list[bytes], part_keys: list[int] | None) -> None:
+        shape, seed, size = submit["recipe"]
+        files = lines_by_file((shape, seed, size), submit["holders"], tuple(submit["changes"])).values()
         self.submit = submit
-        self.input = sorted(make_keys(tuple(submit["recipe"])))
+        self.part_keys = part_keys  # if some `ls` has shown them
+        self.input_keys = len(base) + sum(map(len, files))
+        self.input_bytes = self.input_keys + sum(sum(map(len, lines)) for lines in (base, *files))
+        if "--skip-cdx-header" in submit["words"]:
+            lines = itertools.chain(base, *(itertools.dropwhile(is_header, one) for one in files))
+        else:
+            lines = itertools.chain(base, *files)
+        gone = set(map(bytes.fromhex, submit["removed"]))
+        prefixes = tuple(map(os.fsencode, options(submit, "--remove-prefix")))
+        self.input = sorted(key for key in lines if key not in gone and not key.startswith(prefixes))
         self.keys = list(dict.fromkeys(self.input)) if "-u" in submit["words"] else self.input
-        self.part_keys: list[int] | None = None  # once some `ls` has shown them
 
     @functools.cached_property
     def text(self) -> bytes:
         return as_text(self.keys)
 
+    @functools.cached_property
     def prefix_sum(self) -> int:
         shared = [0, *itertools.starmap(common_prefix, itertools.pairwise(self.input)), 0]
         return sum(min(len(key), 1 + max(shared[at : at + 2])) for at, key in enumerate(self.input))

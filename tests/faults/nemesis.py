@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 from random import Random
 
-from .faults import DESTRUCTIVE, PASSING, WIDE, back_up, old_disk, strike
+from .faults import DESTRUCTIVE, HOLD_UPS, PASSING, WIDE, back_up, cut_pair, drain_node, lose_input, strike
 from .testbed import Node, Testbed
 
 # What some node writes or syncs at each moment of a job. The commit is the one write with a manifest.
@@ -29,12 +29,18 @@ def caught_at(bed: Testbed, bait: str, patience_s: float) -> Iterator[bool]:
 
 
 class Nemesis:
-    """Only the victim ever loses data. If `lone`, no other machine is touched at all."""
+    """Only the victim ever loses data. If `lone`, no other machine is touched at all.
 
-    def __init__(self, bed: Testbed, seed: int, lone: bool) -> None:
+    If `gentle`, no process is ever killed.
+    """
+
+    def __init__(self, bed: Testbed, seed: int, lone: bool, gentle: bool) -> None:
         self.bed = bed
         self.dice = Random(f"faults {seed}")
         self.lone = lone
+        self.faults = [*HOLD_UPS] if gentle else [*PASSING, *DESTRUCTIVE, lose_input, lose_input, drain_node]
+        if not lone:
+            self.faults += [cut_pair] if gentle else WIDE
         self.victim = self.dice.choice((bed.leader().machine, self.dice.choice(bed.machines)))
         # Failures take longer to notice in a large cluster.
         self.stretch = max(1, len(bed.nodes) / 400)
@@ -52,7 +58,7 @@ class Nemesis:
         struck: set[int] = set()
         with contextlib.ExitStack() as active:
             for _ in range(1 if self.lone else self.dice.choice((1, 1, 2))):
-                fault = self.dice.choice(PASSING + DESTRUCTIVE + [old_disk] + ([] if self.lone else WIDE))
+                fault = self.dice.choice(self.faults)
                 bait = self.dice.choice(MOMENTS)
                 # Whatever depends on timing draws from dice of its own, so a seed fixes the list of faults.
                 dice = Random(self.dice.random())

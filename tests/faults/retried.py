@@ -63,7 +63,7 @@ def brief_cut_among_many_origins(bed: Testbed, client: Client) -> None:
         for user in users:
             user.result()
     learn_verdicts(client)
-    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+    expect(client.job("report", job)["json"]["crash_free"], "it is not called crash-free")
     expect_table(client, "t", job)
     await_repair(bed, client)
     lose_power_and_machine(bed, client, pair[0], Random(0))
@@ -76,7 +76,7 @@ def brief_cut_among_many_origins(bed: Testbed, client: Client) -> None:
 def long_cut_while_ranges_wait(bed: Testbed, client: Client) -> None:
     """On keys that earn too little to do a range again."""
     job, pair = cut_in_mid_job(bed, client, ("stub", 9, 192 << 20), 30)
-    expect(client.job("report", job)["json"]["crash_free"] or lost_any(bed), "it is not called crash-free")
+    expect(client.job("report", job)["json"]["crash_free"], "it is not called crash-free")
     expect("task_failed" not in bed.log(bed.leader()) or lost_any(bed), "an owner gave its range up")
     expect(asked_across(bed, job, pair), "no range was finished after asking again")
     expect_table(client, "t", job)

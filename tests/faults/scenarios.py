@@ -358,7 +358,7 @@ def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
         bed.destroy(machine)
         if machine != 3:
             client.await_everyone(but="n3")
-        await_true(lambda: client.poll("cluster", "status")["nodes"][3]["state"] == "down", "the loss")
+        await_true(lambda: client.state_of(bed.nodes[3]) == "down", "the loss")
         await_repair(bed, client)
     bed.destroy(2)
     await_true(lambda: client.poll("ls"), "a leader")

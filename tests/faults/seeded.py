@@ -5,28 +5,34 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-from .client import INPUT_KINDS, Client
+from .answers import found_no_version
+from .client import INPUT_KINDS, Client, name_of
 from .faults import cut_power
-from .load import TABLES, Load, draw_options, draw_recipe
+from .load import NIGHTLY, TABLES, Load, draw_options, draw_recipe
 from .nemesis import Nemesis
 from .record import await_true
 from .testbed import Testbed
 
 SUBMITTERS = 3
 READERS = 2
+HOSTILE_SHAPES = ["tail"] * 6 + ["stub"] * 2
 
 
 def run_seed(bed: Testbed, client: Client, seed: int, rounds: int, shapes: list[str], job_bytes: int) -> None:
     # With faults on one machine alone, reads and jobs must succeed throughout.
     lone = client.must_succeed = seed % 3 == 0
-    run_under_load(Load(client, seed, shapes, job_bytes), lambda: Nemesis(bed, seed, lone).run(rounds))
+    # With no process killed, every job is held to the byte bound. Long tails try it hardest.
+    gentle = seed % 4 == 0
+    load = Load(client, seed, shapes + HOSTILE_SHAPES if gentle else shapes, job_bytes * (2 if gentle else 1))
+    run_under_load(load, lambda: Nemesis(bed, seed, lone, gentle).run(rounds))
 
 
 def run_under_load(load: Load, make_trouble: Callable[[], None], more_tables: Iterable[str] = ()) -> None:
     client, bed, dice = load.client, load.client.bed, Random(f"ending {load.seed}")
-    with ThreadPoolExecutor(SUBMITTERS + READERS) as pool:
+    with ThreadPoolExecutor(SUBMITTERS + READERS + 1) as pool:
         users = [pool.submit(load.submitter, number) for number in range(SUBMITTERS)]
         users += [pool.submit(load.reader, number) for number in range(READERS)]
+        users += [pool.submit(load.nightly)]
         try:
             make_trouble()
         finally:
@@ -38,9 +44,11 @@ def run_under_load(load: Load, make_trouble: Callable[[], None], more_tables: It
     learn_verdicts(client)
     await_repair(bed, client)
     lost = commit_and_lose_all(bed, client, dice, load.shapes, load.job_bytes)
-    for table in (*TABLES, "last", *more_tables):
+    for table in (*TABLES, NIGHTLY, "last", *more_tables):
         client.ls(table)
         client.cat(table)
+        for version in client.versions(table):
+            client.cat(table, version=version)
     for job in jobs_of(client):
         client.job("report", job)
     # Readers' pins take half a minute to lapse, so only some runs wait for this.
@@ -63,7 +71,8 @@ def learn_verdicts(client: Client) -> None:
 def await_repair(bed: Testbed, client: Client) -> None:
     """Until it is within the promises to lose another machine."""
     for table in client.await_two_copies()["tables"]:
-        await_intact(client, table["name"])
+        for version in client.versions(table["name"]):
+            await_intact(client, name_of(table["name"], version))
     await_keepers(bed, client)
     client.await_two_copies()
 
@@ -71,7 +80,8 @@ def await_repair(bed: Testbed, client: Client) -> None:
 def await_intact(client: Client, table: str) -> None:
     def intact() -> bool:
         done = client.run("verify", "verify", table, must_succeed=False)
-        return done["code"] == 0 and "not all of its copies" not in done["errors"]
+        # A version that was kept only until its successor was mirrored may go meanwhile.
+        return found_no_version(done) or done["code"] == 0 and "not all of its copies" not in done["errors"]
 
     await_true(intact, f"table {table} to pass verification")
 
@@ -95,17 +105,23 @@ def commit_and_lose_all(bed: Testbed, client: Client, dice: Random, shapes: list
     if kind == "dataset":
         client.load(recipe)
     client.submit("last", recipe, kind, *draw_options(dice, job_bytes))
+    if dice.random() < 0.5:
+        changes = (dice.choice(("appended", "rewritten", "moved")),)
+        if kind == "dataset":
+            client.load(recipe, changes=changes)
+        client.submit("last", recipe, kind, *draw_options(dice, job_bytes), changes=changes)
     lost = dice.choice(bed.machines)
     lose_power_and_machine(bed, client, lost, dice)
     return lost
 
 
-def lose_power_and_machine(bed: Testbed, client: Client, lost: int, dice: Random) -> None:
+def lose_power_and_machine(bed: Testbed, client: Client, lost: int, dice: Random, *gone: int) -> None:
+    """Machines that are `gone` stay down as well."""
     cut_power(bed, bed.nodes, dice)
     shutil.rmtree(bed.inputs)
     bed.inputs.mkdir()
     bed.destroy(lost)
-    bed.start(node for node in bed.nodes if node.machine != lost)
+    bed.start(node for node in bed.nodes if node.machine != lost and node.machine not in gone)
     await_true(lambda: client.poll("ls"), "the other machines to serve")
 
 

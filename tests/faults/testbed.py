@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -48,6 +49,8 @@ class Testbed:
         self.file = self.root / "cluster" / "cluster.json"
         self.record = Record(setup.out / "record.jsonl")
         self.nodes: list[Node] = []
+        self.local_folders: set[Path] = set()  # of `--local` input, where a file's name tells its node
+        self.inputs_lock = threading.Lock()
         self.logs.mkdir()
         self.root.mkdir()
         tool("mount", "-t", "tmpfs", "faults", self.root)
@@ -89,6 +92,7 @@ class Testbed:
             if node.process:
                 continue
             words = [self.setup.binary, "node", "--cluster", self.file, "--name", node.name]
+            self.record.add("started", node=node.name, machine=node.machine)
             with (self.logs / f"{node.name}.log").open("a") as log:
                 node.process = subprocess.Popen(
                     [*self.network.enter(node.machine), *map(str, words)],
@@ -107,6 +111,9 @@ class Testbed:
                     os.killpg(node.process.pid, number)
 
     def kill(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            if node.process:
+                self.record.add("killed", node=node.name)
         self.signal(nodes, signal.SIGKILL)
         for node in nodes:
             process, node.process = node.process, None
@@ -128,10 +135,20 @@ class Testbed:
             if node.etcd_folder:
                 shutil.rmtree(node.etcd_folder, ignore_errors=True)
 
+    def lose_input(self, nodes: list[Node]) -> None:
+        """The nodes must not be running, or they might list half of their files and rightly sort those."""
+        with self.inputs_lock:
+            for folder in self.local_folders:
+                for path in [path for node in nodes for path in folder.glob(f"{node.name}.*")]:
+                    path.unlink()
+
     def destroy(self, machine: int) -> None:
         self.record.add("fault", name="destroy", machines=[machine])
         self.kill(self.on(machine))
         self.empty_disks(self.on(machine))
+
+    def is_drained(self, node: Node) -> bool:
+        return bool(json.loads(self.file.read_text())["nodes"][self.nodes.index(node)].get("drained"))
 
     def log(self, node: Node) -> str:
         return (self.logs / f"{node.name}.log").read_text(errors="replace")

@@ -8,11 +8,12 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+from .answers import is_merge
 from .cases import CLUSTERS, SCENARIOS
 from .checker import Checker
 from .client import Client
 from .outages import run_outages
-from .paths import DECLARED, LOGGED, count_paths
+from .paths import DAMAGE, count_paths
 from .record import Event, Stalled
 from .scenarios import Unmet
 from .seeded import run_seed
@@ -20,16 +21,6 @@ from .testbed import Setup, Testbed
 
 # Nodes and machines, by seed.
 SMALL_CLUSTERS = ((4, 4), (3, 3), (6, 3), (5, 5), (7, 7), (8, 4), (4, 4))
-
-
-def record_declared_losses(bed: Testbed, log: str) -> None:
-    for loss in re.finditer(DECLARED, log):
-        at_ms, name, job = loss.groups()
-        machine = next(node.machine for node in bed.nodes if node.name == name)
-        early = f'"job_ended","message":"{job}' not in log[: loss.start()]
-        bed.record.add(
-            "declared", end=int(at_ms) / 1000, node=name, machine=machine, job=job, before_verdict=early
-        )
 
 
 def play(bed: Testbed, name: str, options: Event) -> None:
@@ -51,18 +42,24 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     files = [f"{path.relative_to(bed.root)}\n" for node in bed.nodes for path in node.disk.files()]
     (bed.setup.out / "files.txt").write_text("".join(files))
     bed.kill(bed.nodes)
-    # On an overloaded machine a node can be declared lost with no fault injected.
     for node in bed.nodes:
-        for kind, sign in LOGGED.items():
-            for at_ms in re.findall(sign, bed.log(node)):
-                bed.record.add(kind, end=int(at_ms) / 1000, seen_by=node.name)
-        record_declared_losses(bed, bed.log(node))
+        for at_ms in re.findall(DAMAGE, bed.log(node)):
+            bed.record.add("damage", end=int(at_ms) / 1000, seen_by=node.name)
 
 
 def count(checker: Checker) -> Counter[str]:
     counts = Counter(event["name"] for event in checker.of_kind("fault"))
     counts["jobs"] = len(checker.of_kind("submit"))
     counts["jobs committed"] = len(checker.committed)
+    reports = [report for job in checker.committed for report in checker.reports(job)[:1]]
+    later = [report for report in reports if report["base_version"]]
+    counts["jobs crash-free"] = sum(report["crash_free"] for report in reports)
+    counts["jobs on a base"] = len(later)
+    counts["jobs that sent only a change"] = sum(
+        r["input_bytes"] > 10 * (r["bytes"]["sort"] + r["bytes"]["replication"]) for r in later
+    )
+    counts["merges committed"] = sum(map(is_merge, checker.committed.values()))
+    counts["rollbacks"] = sum(event["code"] == 0 for event in checker.of_kind("rollback"))
     counts["reads"] = len(checker.of_kind("cat"))
     counts["reads with keys"] = sum(read["bytes"] > 0 for read in checker.of_kind("cat"))
     counts["faults at commit"] = sum(

@@ -1,0 +1,146 @@
+"""A job's report against the kernel's count, under each kind of fault, on short prefixes with long tails."""
+
+import time
+from random import Random
+
+from .client import Client
+from .faults import (
+    HOLD_UPS,
+    Fault,
+    cut_pair,
+    fill_disk,
+    kill_node,
+    power_loss,
+    power_loss_everywhere,
+    restart_all,
+    strike,
+)
+from .network import LINK_MBIT
+from .record import Event, await_true
+from .scenarios import Scenario, expect, expect_table, follower
+from .testbed import Testbed
+from .wire import Wire
+
+KEYS = ("tail", 13, 36 << 20)
+THIN_MBIT = 8
+# Heartbeats, a node and second. They go on before and after the job, when no report counts them.
+UPKEEP_BYTES_PER_S = 1024
+# For each connection: its handshake, which is upkeep if heartbeats needed it.
+HANDSHAKE_BYTES = 1024
+# For each connection that broke: what was written to it and never left.
+UNSENT_BYTES = 64 << 10
+
+
+def job_bytes(report: Event) -> int:
+    """Those between nodes, without upkeep."""
+    return int(sum(report["bytes"].values()) - report["bytes"]["upkeep"] - report["etcd_bytes"])
+
+
+class Audit:
+    def __init__(self, bed: Testbed, client: Client) -> None:
+        self.bed = bed
+        self.client = client
+        for machine in bed.machines:
+            bed.network.cap(machine, THIN_MBIT)
+        self.wire = Wire({node.port for node in bed.nodes})
+        self.begun = time.monotonic()
+
+    def start_job(self, kind: str, share: float) -> str:
+        """Returns once that share of the keys has crossed."""
+        job: str = self.client.submit("t", KEYS, kind, "--mirror", "never", "--detach")["job"]
+        await_true(lambda: self.wire.totals()[0] > share * KEYS[2], "the exchange to be under way", 0.02)
+        return job
+
+    def close(self, job: str, may_lack: int = 0) -> Event:
+        """Only a report that names some node as unknown may lack bytes."""
+        self.client.job("wait", job)
+        self.client.await_everyone()
+        report: Event = self.client.job("report", job)["json"]
+        # What a cancelled job had written may still be queued at a link.
+        await_true(self.is_quiet, "the links to empty", 0)
+        arrived, left, connections = self.wire.totals()
+        upkeep = UPKEEP_BYTES_PER_S * len(self.bed.nodes) * (time.monotonic() - self.begun)
+        least = arrived - upkeep - HANDSHAKE_BYTES * connections - (may_lack if report["unknown"] else 0)
+        broken = max(0, connections - self.usual_connections())
+        told = f"{job_bytes(report)} bytes, unknown {report['unknown']}; {arrived} arrived and {left} left"
+        self.bed.record.add("audit", told=told, least=least, connections=connections)
+        expect(least <= job_bytes(report) <= left + UNSENT_BYTES * broken, f"the report has {told}")
+        for machine in self.bed.machines:
+            self.bed.network.cap(machine, LINK_MBIT)
+        return report
+
+    def is_quiet(self) -> bool:
+        before = self.wire.totals()[0]
+        time.sleep(0.5)
+        return self.wire.totals()[0] - before < 2 * UPKEEP_BYTES_PER_S * len(self.bed.nodes)
+
+    def usual_connections(self) -> int:
+        return len(self.bed.nodes) * (len(self.bed.nodes) - 1)
+
+
+def undisturbed(bed: Testbed, client: Client) -> None:
+    audit = Audit(bed, client)
+    report = audit.close(audit.start_job("local", 0))
+    expect(report["unknown"] == [], "some bytes are unknown")
+    expect(report["repeated_bytes"] == 0 or report["races"], "bytes were repeated for no reason")
+
+
+def cancelled(bed: Testbed, client: Client) -> None:
+    audit = Audit(bed, client)
+    job = audit.start_job("local", 0.3)
+    client.job("cancel", job)
+    report = audit.close(job)
+    expect(report["crash_free"] and not report["unknown"], "a cancelled job blames a node")
+
+
+def held_up(fault: Fault, seconds: float, kind: str, at_leader: bool = False) -> Scenario:
+    """No process ends, so the checker holds the job to the bound. Here it must also know all its bytes."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        audit = Audit(bed, client)
+        job = audit.start_job(kind, 0.25)
+        with strike(bed, fault, bed.leader() if at_leader else follower(bed), Random(1)):
+            time.sleep(seconds)
+        report = audit.close(job)
+        expect(report["crash_free"], f"no process ended, yet it is not crash-free: {report['crashed']}")
+        expect(not report["unknown"], f"no process ended, yet {report['unknown']} are unknown")
+        expect_table(client, "t", job)
+
+    return play
+
+
+def crashing(fault: Fault, at_leader: bool = False) -> Scenario:
+    """The counts of finished ranges survive, and so do those of all that came after."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        audit, node = Audit(bed, client), bed.leader() if at_leader else follower(bed)
+        job = audit.start_job("local", 0.6)
+        finished = sum(
+            p.stat().st_size for n in bed.nodes for p in n.disk.files() if p.name.startswith("segment")
+        )
+        with strike(bed, fault, node, Random(1)):
+            dead = {one.name for one in bed.nodes if not one.process}
+            arrived = audit.wire.totals()[0]
+        bed.start(bed.nodes)
+        # A finished range's keys have each crossed once, but a sync may not have been through.
+        report = audit.close(job, may_lack=int(arrived - 0.8 * finished))
+        expect(set(report["crashed"]) == dead, f"{report['crashed']} are said to have crashed, not {dead}")
+        expect(set(report["unknown"]) <= dead, f"{report['unknown']} are unknown, but only {dead} ended")
+        expect_table(client, "t", job)
+
+    return play
+
+
+CASES: dict[str, Scenario] = {"audit_undisturbed": undisturbed, "audit_cancelled": cancelled}
+CASES |= {
+    f"audit_{fault.__name__}_{'leader' if at_leader else 'follower'}": held_up(fault, 5, kind, at_leader)
+    for fault in HOLD_UPS
+    for at_leader, kind in ((False, "shared"), (True, "local"))
+}
+CASES["audit_cut_pair"] = held_up(cut_pair, 25, "local")
+CASES["audit_fill_disk"] = held_up(fill_disk, 2, "shared")
+CASES |= {
+    f"audit_{f.__name__}": crashing(f) for f in (kill_node, power_loss, restart_all, power_loss_everywhere)
+}
+CASES["audit_kill_leader"] = crashing(kill_node, at_leader=True)
+CLUSTERS = dict.fromkeys(CASES, (6, 6))

@@ -1,0 +1,116 @@
+"""Turns the commands on one table into the steps of its history."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from .answers import found_no_table, found_no_version, is_merge, number_option, show, verdict_of
+from .history import Step
+from .model import Version
+from .record import Event
+from .table import Lineage, Table
+
+
+def observing(event: Event, fits: Callable[[Table], object]) -> Step:
+    return Step(event["start"], event["end"], lambda table: [table] if fits(table) else [], show(event))
+
+
+def changing(event: Event, outcomes: Callable[[Table], list[Table]]) -> Step:
+    """A command that failed may have had its effect, and may have it yet."""
+    return Step(event["start"], event["end"] if event["code"] == 0 else math.inf, outcomes, show(event))
+
+
+def lists_versions(listed: list[Event], table: Table) -> bool:
+    numbers = [one["version"] for one in listed]
+    return (
+        len(set(numbers)) == len(numbers)
+        and set(numbers) >= set(table.kept)
+        and all(table.lineage(one["version"])[-1:] == (one["job"],) for one in listed)
+        and [one["version"] for one in listed if one["current"]] == [table.current]
+    )
+
+
+class Steps:
+    def __init__(self, committed: dict[str, Event], about: dict[str, list[Event]], listings: list[Event]):
+        self.committed = committed
+        self.about = about
+        self.part_keys = {one["job"]: [part["keys"] for part in one["parts"]] for one in listings}
+        self.versions: dict[Lineage, Version] = {}
+
+    def version(self, lineage: Lineage) -> Version:
+        if lineage not in self.versions:
+            job = lineage[-1]
+            self.versions[lineage] = Version(
+                self.committed[job], self.keys(lineage[:-1]), self.part_keys.get(job)
+            )
+        return self.versions[lineage]
+
+    def keys(self, lineage: Lineage) -> list[bytes]:
+        return self.version(lineage).keys if lineage else []
+
+    def of(self, event: Event) -> Step | None:
+        kind, number = event["kind"], event.get("version")
+        if kind == "submit":
+            return self.commit(event) if self.committed.get(event["job"]) is event else None
+        if found_no_table(event):
+            return observing(event, lambda table: not table.current)
+        if found_no_version(event) and number is None:
+            return observing(event, lambda table: table.current and table.current == min(table.kept))
+        if found_no_version(event):
+            return observing(event, lambda table: number not in table.kept)
+        if kind == "rm":
+            return changing(event, lambda table: [table.removed()] if table.current else [])
+        if kind == "rollback":
+            return self.rollback(event)
+        if kind == "cat" and (event["code"] == 0 or event["bytes"] > 0):
+            return self.read(event)
+        if kind == "ls" and event["code"] == 0:
+            return observing(event, lambda table: table.lineage(number)[-1:] == (event["json"]["job"],))
+        if kind == "versions" and event["code"] == 0:
+            return observing(event, lambda table: lists_versions(event["json"]["versions"], table))
+        return None
+
+    def read(self, event: Event) -> Step:
+        explained: dict[Lineage, bool] = {(): False}
+
+        def fits(table: Table) -> bool:
+            if (lineage := table.lineage(event.get("version"))) not in explained:
+                explained[lineage] = self.version(lineage).explains(event)
+            return explained[lineage]
+
+        return observing(event, fits)
+
+    @staticmethod
+    def rollback(event: Event) -> Step:
+        def outcomes(table: Table) -> list[Table]:
+            targets = table.earlier() if event["version"] is None else [event["version"]]
+            return [table.made_current(target) for target in targets if table.lineage(target)]
+
+        return changing(event, outcomes)
+
+    def commit(self, submit: Event) -> Step:
+        events = self.about[submit["job"]]
+        decided = [event for event in events if verdict_of(event) == "committed"]
+        report = next((e["json"] for e in decided if e["kind"] in ("submit", "report") and "json" in e), None)
+
+        def outcomes(table: Table) -> Iterator[Table]:
+            lineage = (*(table.lineage() if is_merge(submit) else ()), submit["job"])
+            numbers = table.next_numbers() & {report["version"]} if report else table.next_numbers()
+            # Where several bases are possible, the report tells which.
+            if not numbers or (report and is_merge(submit) and report["keys"] != len(self.keys(lineage))):
+                return
+            if self.guards_allow(submit, table, lineage):
+                yield from (table.committed(one, lineage, number_option(submit, "--keep")) for one in numbers)
+
+        learnt = min(event["end"] for event in decided)
+        queued = submit["end"] if submit["code"] == 0 else learnt
+        label = show(submit) + (f", version {report['version']} of {report['keys']} keys" if report else "")
+        return Step(submit["start"], learnt, outcomes, label, queued)
+
+    def guards_allow(self, submit: Event, table: Table, lineage: Lineage) -> bool:
+        before, after = len(self.keys(table.lineage())), len(self.keys(lineage))
+        shrink = number_option(submit, "--max-shrink")
+        return (
+            number_option(submit, "--if-version") in (None, table.current)
+            and (shrink is None or 100 * (before - after) <= shrink * before)
+            and (after > 0 or before == 0 or "--allow-empty" in submit["words"])
+        )

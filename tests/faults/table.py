@@ -1,0 +1,52 @@
+"""The model of a table's versions."""
+
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+# The jobs whose input a version holds: a `submit`, then each `merge` since.
+Lineage = tuple[str, ...]
+
+
+class Commit(NamedTuple):
+    number: int
+    lineage: Lineage
+    replaced: int
+
+
+@dataclass(frozen=True)
+class Table:
+    """Its default value is no table. Versions beyond `kept` may be there or not."""
+
+    commits: tuple[Commit, ...] = ()
+    kept: tuple[int, ...] = ()  # in the order in which they were last current
+    keep: int = 2
+    highest: int = 0  # of all numbers so far, those of a removed table too
+
+    @property
+    def current(self) -> int:
+        return self.kept[-1] if self.kept else 0
+
+    def lineage(self, number: int | None = None) -> Lineage:
+        """Empty if there never was such a version."""
+        return next((one.lineage for one in self.commits if one.number == (number or self.current)), ())
+
+    def next_numbers(self) -> set[int]:
+        return {self.highest + 1} if self.current else {1, self.highest + 1}
+
+    def committed(self, number: int, lineage: Lineage, keep: int | None) -> "Table":
+        commits = (*self.commits, Commit(number, lineage, self.current))
+        return Table(commits, self.kept, keep or self.keep, number).made_current(number)
+
+    def made_current(self, number: int) -> "Table":
+        return replace(self, kept=(*(one for one in self.kept if one != number), number)[-self.keep :])
+
+    def earlier(self) -> list[int]:
+        """What "the version before" may be: the one that the current one replaced, if that is kept."""
+        replaced = [one.replaced for one in self.commits if one.number == self.current]
+        return [one for one in replaced if one in self.kept] or [*range(1, self.current)]
+
+    def removed(self) -> "Table":
+        return Table(highest=self.highest)
+
+    def __str__(self) -> str:
+        return f"version {self.current} of {' + '.join(self.lineage())}" if self.current else "absent"
