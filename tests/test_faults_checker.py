@@ -13,14 +13,23 @@ from faults.disk import Disk
 from faults.inputs import as_text, make_keys
 
 RECIPES = {"old": ("twin", 1, 20_000), "new": ("hot", 2, 20_000), "failed": ("url", 3, 20_000)}
-RECIPES["random"] = ("tail", 4, 50_000)
+RECIPES |= {"random": ("tail", 4, 50_000), "more": ("url", 5, 2000), "empty": ("url", 6, 0)}
 KEYS = {job: sorted(make_keys(recipe)) for job, recipe in RECIPES.items()}
 
 
-def command(kind, start, code=0, errors="", **fields):
-    usual = {"words": [kind, "t"], "table": "t", "must_succeed": False, "end": start + 1}
-    usual["input"] = "shared"
-    return usual | {"kind": kind, "start": start, "code": code, "errors": errors} | fields
+def command(kind, start, *words, code=0, errors="", **fields):
+    usual = {"words": [kind, "t", *words], "table": "t", "must_succeed": False, "end": start + 1}
+    return usual | {"version": None, "kind": kind, "start": start, "code": code, "errors": errors} | fields
+
+
+def submit(start, job, *words, verb="submit", **fields):
+    given = {"job": job, "recipe": RECIPES[job], "holders": 4, "changes": [], "removed": []}
+    return command("submit", start, **given | fields) | {"words": [verb, "t", *words]}
+
+
+def versions(start, current, **jobs):
+    listed = [{"version": number, "job": job, "current": number == current} for job, number in jobs.items()]
+    return command("versions", start, json={"versions": listed})
 
 
 def cat(start, keys, **fields):
@@ -40,83 +49,140 @@ PREFIX_SUM = naive_prefix_sum(KEYS["old"])
 BOUND = 2 * PREFIX_SUM + 4 * (256 << 10)
 
 
-def report(job="old", **changes):
+def report(job="old", keys_due=None, **changes):
+    """Its verdict came 1 s after `submitted_unix_ms`."""
+    keys = keys_due or KEYS[job]
     json = dict.fromkeys(FIXED_FIELDS, 1) | {"state": "committed", "submitted_unix_ms": 0}
-    json |= {"keys": len(KEYS[job]), "input_bytes": len(as_text(KEYS[job])), "nodes": 4, "per_node": []}
-    json |= {"crash_free": True, "declared_lost": [], "bytes": {"sort": BOUND}}
-    json |= {"distinguishing_prefix_sum": naive_prefix_sum(KEYS[job])}
+    json |= {"keys": len(keys), "input_keys": len(keys), "input_bytes": len(as_text(keys)), "dropped": {}}
+    json |= {"crash_free": True, "crashed": [], "bytes": {"sort": BOUND if job == "old" else 0}}
+    json |= {"nodes": 4, "per_node": [], "repeated_bytes": 0, "base_version": None}
+    json |= {"distinguishing_prefix_sum": naive_prefix_sum(keys)}
     return command("report", 40, job=job, json=json | changes)
 
 
-def replicated(copies):
+def replicated(copies, again=0.0):
     """A job on keys that cannot shrink."""
-    sent = {"sort": 0, "mirror": 0, "replication": copies * len(as_text(KEYS["random"]))}
-    return [command("submit", 35, job="random", recipe=RECIPES["random"]), report("random", bytes=sent)]
+    size = len(as_text(KEYS["random"]))
+    sent = {"sort": 0, "mirror": 0, "replication": copies * size}
+    return [submit(35, "random"), report("random", version=3, bytes=sent, repeated_bytes=again * size)]
 
 
-def crashed(loss_at):
+def at(time, kind, **fields):
+    return {"kind": kind, "end": time} | fields
+
+
+def restarted(killed, started):
+    return [at(killed, "killed", node="n1"), at(started, "started", node="n1", machine=1)]
+
+
+def struck(name, start, end):
+    return [at(time, kind, name=name, machines=[1]) for time, kind in ((start, "fault"), (end, "healed"))]
+
+
+def blaming(node="n1", **changes):
     """The job ran from 0 to 1."""
-    fault = {"kind": "fault", "end": -1, "machines": [1]}
-    return [fault, {"kind": "loss", "end": loss_at}, report(crash_free=False)]
+    return report(crash_free=False, crashed=[node], **changes)
 
 
-def declared(machine=1, before_verdict=True):
-    """A fault on machine 1, and a report that blames n1."""
-    loss = {"node": "n1", "machine": machine, "job": "old", "before_verdict": before_verdict}
-    return [
-        {"kind": "fault", "end": 0.1, "machines": [1]},
-        report(crash_free=False, declared_lost=["n1"]),
-        {"kind": "declared", "end": 0.2} | loss,
-    ]
+def merged(**changes):
+    due = {"version": 3, "base_version": 2, "changed": {"added": len(KEYS["more"]), "removed": 0}}
+    return [submit(32, "more", verb="merge"), report("more", MERGED, **due | changes)]
 
 
+MERGED = sorted(KEYS["new"] + KEYS["more"])
+OVER = {"sort": BOUND + 1}
 HISTORY = [
-    command("submit", 0, job="old", recipe=RECIPES["old"]),
-    command("submit", 10, job="new", recipe=RECIPES["new"], end=20),
-    command("submit", 30, 1, "failed and committed nothing", job="failed", recipe=RECIPES["failed"]),
+    at(-99, "started", node="n1", machine=1),
+    submit(0, "old"),
+    submit(10, "new", end=20),
+    submit(30, "failed", code=1, errors="failed and committed nothing"),
 ]
+DETACHED = [submit(32, "random", "--detach"), submit(34, "more", "--detach")]
+DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
 
 
-def test_an_honest_record_passes():
-    reads = [cat(2, KEYS["old"]), cat(11, KEYS["old"]), cat(13, KEYS["new"]), cat(12, KEYS["old"], end=50)]
-    broken_off = cat(35, KEYS["new"][:9], code=1, errors="cannot read")
-    assert Checker([*HISTORY, *reads, broken_off, report()]).check() == []
-    for events in (declared(), crashed(0.5), replicated(1)):
-        assert Checker(HISTORY + events).check() == []
+@pytest.mark.parametrize(
+    "events",
+    [
+        [cat(2, KEYS["old"]), cat(11, KEYS["old"]), cat(13, KEYS["new"]), cat(12, KEYS["old"], end=50)],
+        [cat(35, KEYS["new"][:9], code=1, errors="cannot read"), report()],
+        [cat(22, KEYS["old"], version=1), versions(22, 2, old=1, new=2)],
+        [command("rollback", 22), cat(24, KEYS["old"]), versions(24, 1, old=1, new=2)],
+        [command("rollback", 22, code=1, errors="no leader"), cat(24, KEYS["new"]), cat(26, KEYS["old"])],
+        [*merged(), cat(34, MERGED), cat(34, [], version=1, code=1, errors="has no version 1")],
+        [submit(32, "more", "-u", verb="merge", removed=[MERGED[0].hex()]), cat(34, sorted(set(MERGED))[1:])],
+        [*DETACHED, cat(38, KEYS["more"])],
+        [submit(32, "empty", "--allow-empty", "--if-version", "2"), cat(34, [])],
+        [*restarted(0.2, 0.5), blaming(bytes=OVER)],
+        [*restarted(0.2, 50), blaming()],
+        [*struck("pause_node", 0.2, 5), blaming()],
+        replicated(1),
+        replicated(1.2, again=0.2),
+    ],
+)
+def test_an_honest_record_passes(events):
+    assert Checker(HISTORY + events).check() == []
 
 
 @pytest.mark.parametrize(
     ("promise", "events"),
     [
-        ("read", [cat(2, KEYS["old"][:-1])]),
-        ("read", [cat(2, KEYS["old"] + KEYS["old"][-1:])]),
-        ("read", [cat(2, KEYS["old"][::-1])]),
-        ("read", [cat(2, KEYS["old"][1:9], code=1, errors="cannot read")]),
-        ("read", [cat(22, KEYS["old"])]),
-        ("read", [cat(2, KEYS["new"])]),
-        ("read", [cat(11, KEYS["new"]), cat(13, KEYS["old"])]),
-        ("read", [cat(32, KEYS["failed"])]),
-        ("read", [command("rm", 22), cat(24, KEYS["new"])]),
-        ("read", [cat(22, [], code=1, errors="there is no table named t")]),
+        ("history", [cat(2, KEYS["old"][:-1])]),
+        ("history", [cat(2, KEYS["old"] + KEYS["old"][-1:])]),
+        ("history", [cat(2, KEYS["old"][::-1])]),
+        ("history", [cat(2, KEYS["old"][1:9], code=1, errors="cannot read")]),
+        ("history", [cat(22, KEYS["old"])]),
+        ("history", [cat(2, KEYS["new"])]),
+        ("history", [cat(11, KEYS["new"]), cat(13, KEYS["old"])]),
+        ("history", [cat(32, KEYS["failed"])]),
+        ("history", [command("rm", 22), cat(24, KEYS["new"])]),
+        ("history", [command("rm", 22), cat(24, KEYS["old"], version=1)]),
+        ("history", [cat(22, [], code=1, errors="there is no table named t")]),
+        ("history", [cat(22, KEYS["new"], version=1)]),
+        ("history", [cat(22, [], version=1, code=1, errors="has no version 1")]),
+        ("history", [versions(22, 2, new=2)]),
+        ("history", [versions(22, 1, old=1, new=2)]),
+        ("history", [report(version=2)]),
+        ("history", [command("rollback", 22), cat(24, KEYS["new"])]),
+        ("history", [submit(32, "more"), command("rollback", 34), cat(36, KEYS["old"])]),
+        ("history", [*DETACHED, cat(38, KEYS["random"])]),
+        ("history", [submit(32, "empty")]),
+        ("history", [submit(32, "more", "--max-shrink", "50")]),
+        ("history", [submit(32, "more", "--if-version", "1")]),
+        ("history", [*merged(), cat(34, KEYS["more"])]),
+        ("history", [command("rollback", 22), *merged()]),
+        ("history", [submit(32, "more", removed=[KEYS["more"][0].hex()]), cat(34, KEYS["more"])]),
+        ("history", [submit(32, "more", "--remove-prefix", "com,host1)"), cat(34, KEYS["more"])]),
+        ("history", [submit(32, "old", changes=["edited"]) | {"job": "again"}, cat(34, KEYS["old"])]),
         ("verdict", [command("wait", 40, job="failed")]),
         ("verdict", [command("status", 40, job="old", json={"state": "running"})]),
-        ("verdict", [command("status", 40, 1, "there is no job", job="old")]),
+        ("verdict", [command("status", 40, code=1, errors="there is no job", job="old")]),
+        ("verdict", [submit(32, "more", unmatched=True)]),
+        ("verdict", [submit(32, job, "--request-id", "same") for job in ("more", "random")]),
         ("report", [report(distinguishing_prefix_sum=PREFIX_SUM + 1)]),
-        ("report", [report(bytes={"sort": BOUND + 1})]),
-        ("report", [report(crash_free=False)]),
-        ("report", declared()[:2]),
-        ("report", declared(before_verdict=False)),
-        ("loss", declared(machine=2)),
-        ("loss", declared(machine=2)[::2]),
-        ("report", crashed(-0.5)),
-        ("report", crashed(2)),
+        ("report", merged(distinguishing_prefix_sum=naive_prefix_sum(KEYS["more"]))),
+        ("report", merged(changed={"added": 1, "removed": 0})),
+        ("report", [report(dropped={"duplicates": 1})]),
+        ("report", [report(bytes=OVER)]),
+        ("report", [*struck("pause_node", 0.2, 5), blaming(bytes=OVER)]),
+        ("report", [*restarted(0.2, 50), blaming(bytes=OVER)]),
+        ("report", [*restarted(0.2, 0.5), report(bytes=OVER)]),
         ("report", replicated(0.9)),
         ("report", replicated(1.2)),
         ("report", [report(), report(parts=2)]),
         ("report", [report(per_node=[{"name": "n0", "peak_memory_bytes": (64 << 20) + 1}])]),
+        ("crash", [report(crash_free=False)]),
+        ("crash", [blaming()]),
+        ("crash", [*restarted(0.2, 0.5), blaming("n2")]),
+        ("crash", [*restarted(-50, -40), blaming()]),
+        ("crash", [*restarted(-5, -4), at(-3, "all_up"), blaming()]),
+        ("crash", [*restarted(2, 3), blaming()]),
+        ("crash", [*struck("slow_down", 0.2, 5), blaming()]),
+        ("crash", [*struck("pause_node", 0.2, 5), blaming(seconds=30)]),
+        ("crash", [blaming() | {"job": "failed", "json": blaming(state="failed")["json"]}]),
         ("parts", [command("ls", 2, json={"job": "old", "parts": [{"keys": 1, "bytes": 1}]})]),
         ("progress", [cat(2, [], code=1, errors="cannot read", must_succeed=True)]),
-        ("progress", [{"kind": "exit", "node": "n0", "code": -6, "log": ""}]),
+        ("progress", [{"kind": "exit", "end": 50, "node": "n0", "code": -6, "log": ""}]),
     ],
 )
 def test_a_forged_record_is_caught(promise, events):
