@@ -91,29 +91,27 @@ class Load:
         dice: Random,
         doubt: bool,
         **fields: Any,
-    ) -> str | None:
+    ) -> str:
         client, manner = self.client, dice.choice(("wait", "wait", "wait", "detach", "cancel", "die"))
-        # A dead client's request may still arrive, when the next night's files are in place.
-        repeats = manner == "die" and kind != "upload" and (dice.random() < 0.5 or "changes" in fields)
         changes = fields.get("changes", ())
         if (
             kind == "dataset"
             and client.load(recipe, dice.random() < 0.5, changes=changes, must_succeed=False)["code"]
         ):
-            return None
+            return ""
         # A load, and input that only one node has, may fail with a single machine.
         fields["must_succeed"] = client.must_succeed and kind in ("shared", "dataset") and not doubt
         options = options + (["--detach"] if manner in ("detach", "cancel") else [])
-        if repeats:
-            # The job may be that of the first request, whose client never learnt of it.
+        if manner == "die":
             options += ["--request-id", f"r{dice.getrandbits(48)}"]
-            lost = client.submit(
-                table, recipe, kind, *options, kill_after_s=dice.uniform(0.01, 0.3), **fields
+            dead = client.submit(
+                table, recipe, kind, *options, kill_after_s=dice.uniform(0.01, 0.6), **fields
             )
-            fields["start"] = lost["start"]
-        elif manner == "die":
-            fields["kill_after_s"] = dice.uniform(0.05, 0.6)
-        job: str | None = client.submit(table, recipe, kind, *options, **fields)["job"]
+            # Only asking again tells of a job whose client never heard its id. An upload has its id first.
+            if kind == "upload" or (dead["job"] and dice.random() < 0.5):
+                return str(dead["job"] or "")
+            fields["start"] = dead["start"]
+        job: str = client.submit(table, recipe, kind, *options, **fields)["job"] or ""
         if job and manner == "cancel":
             time.sleep(dice.uniform(0, 0.6))
             client.job("cancel", job)
@@ -147,11 +145,10 @@ class Load:
                 )
                 changes += (dice.choice(USUAL_CHANGES),)
 
-    def await_verdict(self, job: str | None) -> None:
+    def await_verdict(self, job: str) -> None:
         """A night's files must stay as they are until then."""
 
         def ended() -> bool:
-            assert job
             status = self.client.job("status", job)
             if status.get("json", {}).get("state") == "loading":
                 self.client.job("cancel", job)

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import itertools
 import os
+from collections.abc import Iterator
 
 from .answers import option, options
 from .inputs import as_text
@@ -12,8 +13,14 @@ from .nights import lines_by_file
 from .record import Event
 
 
-def is_header(line: bytes) -> bool:
-    return line.startswith((b" CDX ", b"!"))
+def without_headers(lines: list[bytes]) -> Iterator[bytes]:
+    """By docs/input.md, as far as these inputs go: none has a byte order mark or a CDXJ keyword."""
+    at_start = True
+    for line in lines:
+        marked = line.startswith(b" CDX ") or (at_start and line.startswith(b"!"))
+        if not marked or b"\r" in line.rstrip(b"\r"):
+            at_start = at_start and not line.strip(b" \t\r")
+            yield line
 
 
 def common_prefix(a: bytes, b: bytes) -> int:
@@ -47,10 +54,8 @@ class Version:
         self.part_keys = part_keys  # if some `ls` has shown them
         self.input_keys = len(base) + sum(map(len, files))
         self.input_bytes = self.input_keys + sum(sum(map(len, lines)) for lines in (base, *files))
-        if "--skip-cdx-header" in submit["words"]:
-            lines = itertools.chain(base, *(itertools.dropwhile(is_header, one) for one in files))
-        else:
-            lines = itertools.chain(base, *files)
+        skips = "--skip-cdx-header" in submit["words"]
+        lines = itertools.chain(base, *(map(without_headers, files) if skips else files))
         gone = set(map(bytes.fromhex, submit["removed"]))
         prefixes = tuple(map(os.fsencode, options(submit, "--remove-prefix")))
         self.input = sorted(key for key in lines if key not in gone and not key.startswith(prefixes))

@@ -1,5 +1,6 @@
 """One seeded run: load under faults, then healing, then the worst moment that the promises cover."""
 
+import re
 import shutil
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from .client import INPUT_KINDS, Client, name_of
 from .faults import cut_power
 from .load import NIGHTLY, TABLES, Load, draw_options, draw_recipe
 from .nemesis import Nemesis
-from .record import await_true
+from .record import Stalled, await_true
 from .testbed import Testbed
 
 SUBMITTERS = 3
@@ -122,7 +123,19 @@ def lose_power_and_machine(bed: Testbed, client: Client, lost: int, dice: Random
     bed.inputs.mkdir()
     bed.destroy(lost)
     bed.start(node for node in bed.nodes if node.machine != lost and node.machine not in gone)
+    if len(bed.machines) == 3:
+        give_up_on(bed, client, lost)
     await_true(lambda: client.poll("ls"), "the other machines to serve")
+
+
+def give_up_on(bed: Testbed, client: Client, lost: int) -> None:
+    """Two machines of three cannot tell whether the third knew more, so they may wait for their operator."""
+    waited = client.run("poll", "ls", "--json", must_succeed=False)
+    if waited["code"] == 0:
+        return
+    if not (advice := re.search(r"`prefixsort (cluster recover --without \S+)`", waited["errors"])):
+        raise Stalled(f"machine {lost} is gone, and the error names no way out: {waited['errors']}")
+    client.run("recover", *advice[1].split())
 
 
 def await_nothing_left(bed: Testbed, client: Client) -> None:
