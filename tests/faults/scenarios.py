@@ -299,7 +299,7 @@ def a_cancelled_local_load_stops(bed: Testbed, client: Client) -> None:
     def expect_free_nodes() -> None:
         words = ["load", "next", "--local", bed.inputs / "absent"]
         following = client.run("next_load", *words, must_succeed=False, kill_after_s=15)
-        expect("matches no file" in following["errors"], "the next load had to wait")
+        expect("no file matches" in following["errors"], "the next load had to wait")
 
     with held(bed.nodes, ".upload"), ThreadPoolExecutor(1) as pool:
         pending = pool.submit(client.load, FIRST, local=True, must_succeed=False)
