@@ -11,6 +11,13 @@ from faults.scenarios import SCENARIOS
 
 # These wait for the scrub's next round, or for a client's patience.
 SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
+# The starts of names.
+CASES_BY_SUBJECT = {
+    "input": "input_",
+    "versions": "versions_",
+    "catalogue": "catalogue_restored_in_place_all catalogue_rolled_back_all",
+    "bytes": "audit_cancelled audit_restart_all audit_pause audit_reset audit_cut_off_follower",
+}
 
 
 @pytest.fixture(autouse=True)
@@ -32,6 +39,12 @@ def test_seeded_faults_break_no_promise(tmp_path):
 
 def test_directed_faults_break_no_promise(tmp_path):
     done = run_harness(tmp_path, *(name for name in SCENARIOS if not name.startswith(SLOW)))
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("cases", CASES_BY_SUBJECT.values(), ids=CASES_BY_SUBJECT)
+def test_the_short_cases_of_each_subject_pass(tmp_path, cases):
+    done = run_harness(tmp_path, *cases.split())
     assert done.returncode == 0, done.stdout + done.stderr
 
 

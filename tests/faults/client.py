@@ -20,6 +20,10 @@ MIRROR_MODES = ("after-commit", "before-commit", "never")
 HEAD_BYTES = 700
 
 
+def describe_keys(text: bytes) -> Event:
+    return {"bytes": len(text), "sha1": hashlib.sha1(text).hexdigest(), "head": text[:HEAD_BYTES].hex()}
+
+
 def name_of(table: str, version: int | None) -> str:
     return table if version is None else f"{table}@{version}"
 
@@ -60,8 +64,7 @@ class Client:
             fields["killed" if kill_after_s else "hung"] = True
         fields |= {"code": process.returncode, "errors": errors.decode(errors="replace")}
         if kind == "cat":
-            digest = hashlib.sha1(output).hexdigest()
-            fields |= {"bytes": len(output), "sha1": digest, "head": output[:HEAD_BYTES].hex()}
+            fields |= describe_keys(output)
         elif process.returncode == 0 and output.startswith(b"{"):
             fields["json"] = json.loads(output)
         if kind == "submit":

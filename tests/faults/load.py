@@ -10,6 +10,7 @@ from .answers import VERDICTS, verdict_of
 from .client import INPUT_KINDS, MIRROR_MODES, Client
 from .inputs import Recipe, make_keys
 from .nights import CHANGES
+from .other_reads import export, fetch
 from .record import Event, await_true
 
 TABLES = ("t0", "t1", "t2")
@@ -169,6 +170,12 @@ class Load:
             selection, version = dice.choice(selections), None
             if dice.random() < 0.3:
                 version = Random(dice.random()).choice([1, *self.client.versions(table)])
+            way, node = dice.random(), dice.choice(self.client.bed.nodes)
             if selection is part:
                 self.client.ls(table, version)
-            self.client.cat(table, *selection, version=version)
+            if way < 0.1:
+                export(self.client, table, version)
+            elif way < 0.3 and selection is not part:
+                fetch(self.client, node, table, version, selection)
+            else:
+                self.client.cat(table, *selection, version=version)

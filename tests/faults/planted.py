@@ -30,7 +30,11 @@ BUGS = {
     ),
     "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
-    "removal-is-forgotten": ("leader/leader.cpp", {".point(request.dataset(), request.name(), 0)": ""}),
+    "removal-is-forgotten": ("leader/leader.cpp", {".put_table(name, {})": ""}),
+    "input-is-not-fixed": ("node/input_files.cpp", {"now.fingerprint() == fixed.fingerprint()": "true"}),
+    "jobs-overtake": ("leader/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
+    "rollback-acts-twice": ("leader/leader.cpp", {"  seen.add_requests(request);": ""}),
+    "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"out.append(1, kEscapeMark) +=": "out +="}),
 }  # fmt: skip
@@ -39,6 +43,10 @@ CASES = {
     "commit-without-asking": "owner_vanishes_just_before_commit",
     "degraded-read-counts-twice": "degraded_flapping_repeats",
     "fold-mark-not-escaped": "degraded_cdx",
+    "input-is-not-fixed": "input_one_gone",
+    "jobs-overtake": "versions_in_order",
+    "rollback-acts-twice": "versions_rollback",
+    "mirrored-version-goes": "versions_two_machines_lost_keep_1",
 }
 
 
