@@ -346,3 +346,51 @@ Reading the three fixes found nothing that loses keys or passes the bound. It fo
 All 92 directed cases and the fresh seeds 31001 to 31100 then ran once on the product of a96a19e, 64 at a time: **192 of 192 passed**
 in 3.5 minutes. They held 2,892 jobs, of which 2,693 committed, 6,213 reads and 168 faults at commit. Crash-free jobs took up to
 0.65 of their bound, and no report had a node over 49 MiB. The checker as it was before these changes accepts all 192 records too.
+
+## Versions, lost input, later nights, and a bound with no escape
+
+The checker wrote none of the product. The cases for later nights were written from the interface, before the code.
+
+### Why a thousand seeds missed what an operator found
+
+The seeds broke the cluster, but their users never made a mistake, and the checker believed the product about crashes.
+
+| They never | Now |
+|---|---|
+| Lost input. `empty_disk` wiped a node's store and left its files | `lose_input`, `wipe_machine`, and `input_*` for files that go, shrink, change or arrive |
+| Gave a pattern that some node does not match, or empty input | One job in ten does |
+| Drained a node | `drain_node`, beside other faults |
+| Restored a disk in place. `old_disk` made new inodes, which is what the product looked for | `restored_in_place` and `rolled_back` |
+| Minded the order of two commits, since any order explained the reads | A job that was accepted before another began must commit first |
+| Reset a connection, read by `export` or HTTP, repeated a request, or used gzip, headers or a table's earlier keys | They do |
+| Asked for the status of a job that they had just cancelled | The nightly user does, and that found a bug of 0.3.0 |
+| Doubted `crash_free`. Any `node_lost` in the product's own log excused it | The harness records each process that it ends or starts, and reads no log for this |
+
+docs/promises.md lists what they still never do.
+
+### Choices
+
+- **A table's state is its versions, each a list of jobs.** A merge's keys depend on what it came after, so the search for an
+  order of steps works them out as it goes. Taking the base from the report would have believed the product.
+- **The kernel's count is TCP's sequence numbers at the router.** `ss` forgets a connection when it closes, which is just when
+  faults matter, and packet counters include what TCP sends again. With no fault, 0.3.0 reported 38,003,347 bytes and the wire had
+  38,024,487, heartbeats included. It lacked 55% after all nodes restarted and 1.6% after a cancel, with `unknown: []`.
+- **A node may be called absent for 10 s after it was started or reconnected,** or until the harness has seen it up. That excuses
+  `crashed`. The bound is lifted only by a restart, or by a silence as long as `--patience`.
+
+A wrong guess: the first `restored_in_place` passed on 0.3.0. `cp -a` replaces a file that has other hard links, and the disk shim
+links every file. With `cp -R` it loses the table on 0.3.0, as reported.
+
+### Changed tests
+
+| Test | Was | Is |
+|---|---|---|
+| The checker on `crash_free` | False needed some fault before, and a loss in the logs | Each node in `crashed` needs a kill, pause or cut of that very node. Failed and cancelled jobs too |
+| The checker on the bound | Held while `crash_free` | Held also when it is false, unless a named node restarted or was silent for all of `--patience` |
+| The checker on `declared_lost` | Each needed a fault on its machine | The field is gone, and the two rows above cover it |
+| The checker on replication | One copy | One copy besides `repeated_bytes`, since tails that are sent again now count here. Two if the job had a base |
+| `no_crash_*`, `brief_cut_*`, `long_cut_*` | `crash_free`, or a loss in the logs | `crash_free` |
+| `a_cancelled_local_load_stops` | Looked for "matches no file" | The same check, for the new wording |
+| The last blackout of seeds on three machines | An ordinary read | **Less strict, by the lead's ruling.** The read may fail if its error names `cluster recover`, and must be whole after that command. See [the known limits](../docs/promises.md#known-limits) |
+| The repair before that blackout | `verify` of each table | Of each kept version, and all are read afterwards |
+| All seeds | | They draw from more faults and commands, so a seed is not the run that it was |
