@@ -88,10 +88,16 @@ def await_intact(client: Client, table: str) -> None:
 
 
 def await_keepers(bed: Testbed, client: Client) -> None:
-    """No command shows whether a keeper has caught up, so this looks for a new table's name in its file."""
+    """Until each is called caught up, and really has a new table's name in its file."""
+
+    def all_checked() -> bool:
+        nodes = client.poll("cluster", "status").get("nodes", ())
+        return bool(nodes) and all(n["caught_up"] for n in nodes if n["keeper"] and n["state"] == "up")
+
+    await_true(all_checked, "the leader to check the keepers")
     name = f"probe-{len(bed.record.events)}"
     client.submit(name, ("url", len(bed.record.events), 1000), "shared")
-    for keeper in bed.keepers:
+    for keeper in (node for node in bed.keepers if node.process):
         path = keeper.disk.folder / "catalog" / "records"
 
         def caught_up() -> bool:
