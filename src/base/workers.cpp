@@ -3,7 +3,14 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace prefixsort {
+namespace {
+
+thread_local Workers* own_pool = nullptr;
+
+}  // namespace
 
 Workers::~Workers() {
   {
@@ -19,25 +26,41 @@ void Workers::post(std::function<void()> work) {
     const std::lock_guard lock(mutex_);
     if (stopping_) return;
     queue_.push_back(std::move(work));
-    if (queue_.size() > idle_ && threads_.size() < max_threads_) threads_.emplace_back([this] { run(); });
+    start_thread_if_needed();
   }
   wake_.notify_one();
 }
 
+void Workers::start_thread_if_needed() {
+  if (!stopping_ && queue_.size() > idle_ && threads_.size() < max_threads_ + waiting_)
+    threads_.emplace_back([this] { run(); });
+}
+
+void Workers::Waiting::shift(int running) {
+  if (own_pool == nullptr) return;
+  const std::lock_guard lock(own_pool->mutex_);
+  own_pool->running_ += running;
+  own_pool->waiting_ -= running;
+  own_pool->start_thread_if_needed();
+  own_pool->wake_.notify_one();
+}
+
 void Workers::run() {
+  own_pool = this;
   // On Linux each thread has its own, and the process's id names its first thread.
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
                 ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
-  for (;;) {
-    std::unique_lock lock(mutex_);
+  for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
-    wake_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+    wake_.wait(lock, [&] { return stopping_ || (!queue_.empty() && running_ < max_threads_); });
     --idle_;
     if (stopping_) return;
-    const std::function<void()> work = std::move(queue_.front());
+    ++running_;
+    std::function<void()> work = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
-    work();
+    std::exchange(work, nullptr)();
+    lock.lock();
   }
 }
 

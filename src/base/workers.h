@@ -19,7 +19,21 @@ class Workers {
 
   void post(std::function<void()> work);
 
+  // While one exists, the work on its thread does not count toward its pool's limit. It is for a long wait,
+  // which other work should not share.
+  class Waiting {
+   public:
+    Waiting() { shift(-1); }
+    Waiting(const Waiting&) = delete;
+    Waiting& operator=(const Waiting&) = delete;
+    ~Waiting() { shift(1); }
+
+   private:
+    static void shift(int running);
+  };
+
  private:
+  void start_thread_if_needed();
   void run();
 
   unsigned max_threads_;
@@ -28,6 +42,8 @@ class Workers {
   std::condition_variable wake_;
   std::deque<std::function<void()>> queue_;
   size_t idle_ = 0;
+  unsigned running_ = 0;
+  unsigned waiting_ = 0;
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

@@ -17,6 +17,8 @@ void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
   job_.now_ms = now_ms;
   job_.picker.update(now_ms);
   if (!auditor_.settle(outcome) && !sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
+  for (const uint64_t range : scheduler_ ? to_ids(outcome.audit.ranges_begun()) : Ids())
+    scheduler_->note_begun(range);
   for (const Auditor::Found& found : auditor_.take_found()) {
     invariant(scheduler_.has_value(), "attempts follow the plan");
     scheduler_->resume(found);

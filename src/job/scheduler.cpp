@@ -82,6 +82,8 @@ void Scheduler::resume(const Auditor::Found& found) {
   to_review_.insert(found.range);
 }
 
+void Scheduler::note_begun(uint64_t range) { ranges_.at(range).moved = everything(); }
+
 void Scheduler::gather(const SourceSet& present) {
   intake_->update(present);
   head_start_.advance(present, pending_, queue_, owners());

@@ -20,6 +20,8 @@ class Scheduler {
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
   void resume(const Auditor::Found& found);
+  // By an owner that cannot tell how far it got.
+  void note_begun(uint64_t range);
   // Names the origin that holds up most owners, or kNoNode.
   void note_holdup(NodeId origin);
   // Stops the attempts that still need the origin.

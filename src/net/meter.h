@@ -42,6 +42,7 @@ struct Traffic {
   ByteCounts sent{};
   ByteCounts received{};
   uint64_t repeated = 0;  // of those sent
+  bool operator==(const Traffic&) const = default;
 };
 
 // Bytes written to and read from other nodes' sockets, TLS and handshakes included. Thread-safe.

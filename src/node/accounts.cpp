@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/usage.h"
 #include "protocol/ids.h"
 
@@ -47,12 +48,10 @@ uint64_t Accounts::sort_bytes(uint64_t job, const Ids& senders) {
   return bytes;
 }
 
-pb::Counts Accounts::counts(const pb::GetCounts& request) {
-  open(request.job());
-  const std::lock_guard lock(mutex_);
-  Account& account = accounts_[request.job()];
+pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
+                                 const std::function<bool(NodeId)>& lists_sender) {
   const Gauges end = account.end.value_or(read_gauges());
-  Traffic traffic = network_.meter().of_job(request.job());
+  Traffic traffic = network_.meter().of_job(job);
   traffic.sent[kUpkeep] = end.upkeep_sent - account.start.upkeep_sent;
   traffic.received[kUpkeep] = end.upkeep_received - account.start.upkeep_received;
 
@@ -64,13 +63,51 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
   own.set_messages(end.messages - account.start.messages);
   own.set_repeated_bytes(traffic.repeated);
   own.set_sample_bytes(account.sample_bytes);
-  const Ids lost = to_ids(request.lost_nodes());
-  network_.meter().for_each_sender(request.job(), [&](Peer peer, const ByteCounts& bytes) {
-    if (std::ranges::binary_search(lost, peer.node)) *counts.add_senders() = counts_of(peer, bytes);
+  network_.meter().for_each_sender(job, [&](Peer peer, const ByteCounts& bytes) {
+    if (lists_sender(peer.node)) *counts.add_senders() = counts_of(peer, bytes);
   });
+  return counts;
+}
+
+void Accounts::save(uint64_t job) {
+  const std::lock_guard saving(saving_);
+  std::unique_lock lock(mutex_);
+  const auto found = accounts_.find(job);
+  const Traffic traffic = network_.meter().of_job(job);
+  if (found == accounts_.end() || std::exchange(found->second.saved, traffic) == traffic) return;
+  const pb::Counts counts = read_counts(job, found->second, [](NodeId) { return true; });
+  lock.unlock();
+  try {
+    saved_.save(job, counts);
+  } catch (const Error& error) {
+    log("counts_not_saved", "{}", error.what());
+  }
+}
+
+void Accounts::save_all() {
+  std::unique_lock lock(mutex_);
+  Ids jobs;
+  for (const auto& [job, account] : accounts_) jobs.push_back(job);
+  lock.unlock();
+  for (const uint64_t job : jobs) save(job);
+}
+
+pb::Counts Accounts::counts(const pb::GetCounts& request) {
+  open(request.job());
+  const std::lock_guard lock(mutex_);
+  Account& account = accounts_[request.job()];
+  const Ids lost = to_ids(request.lost_nodes());
+  const auto is_lost = [&](NodeId node) { return std::ranges::binary_search(lost, node); };
+  pb::Counts counts = read_counts(request.job(), account, is_lost);
+  for (const pb::Counts& life : saved_.earlier(request.job())) {
+    *counts.add_earlier() = life.own();
+    for (const pb::NodeCounts& sender : life.senders()) {
+      if (is_lost(sender.node())) *counts.add_senders() = sender;
+    }
+  }
 
   if (request.job_over() && !account.end) {
-    account.end = end;
+    account.end = read_gauges();
     ended_.push_back(request.job());
   }
   for (; ended_.size() > kEndedJobsKept; ended_.pop_front()) {

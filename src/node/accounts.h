@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "node/saved_counts.h"
 #include "protocol/ids.h"
 #include "protocol/rpc.h"
 
@@ -12,12 +13,16 @@ namespace prefixsort {
 // What each recent job has cost this node. Thread-safe.
 class Accounts {
  public:
-  Accounts(Network& network, Peer self) : network_(network), self_(self) {}
+  Accounts(Network& network, Peer self, Path folder)
+      : network_(network), self_(self), saved_(std::move(folder)) {}
 
   // Starts the job's clock, unless it runs already.
   void open(uint64_t job);
   void count_samples(uint64_t job, uint64_t bytes);
   pb::Counts counts(const pb::GetCounts& request);
+  // Puts the counts that have changed on disk. A failure is only logged, since they are still in memory.
+  void save(uint64_t job);
+  void save_all();
   // Sent by this node, or to it by those nodes.
   uint64_t sort_bytes(uint64_t job, const Ids& senders);
 
@@ -33,11 +38,16 @@ class Accounts {
     Gauges start;
     std::optional<Gauges> end;
     uint64_t sample_bytes = 0;
+    Traffic saved;
   };
   Gauges read_gauges();
+  pb::Counts read_counts(uint64_t job, const Account& account,
+                         const std::function<bool(NodeId)>& lists_sender);
 
   Network& network_;
   Peer self_;
+  SavedCounts saved_;
+  std::mutex saving_;  // so that no older counts are written over newer ones
   std::mutex mutex_;
   std::map<uint64_t, Account> accounts_;
   std::deque<uint64_t> ended_;

@@ -54,7 +54,7 @@ struct NodeContext {
   WriteBack write_back;
   Plans plans{network};
   GatheredRanges gathered;
-  Accounts accounts{network, self};
+  Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
   std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner

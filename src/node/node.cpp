@@ -66,6 +66,7 @@ void Node::run() {
     slices_.close_idle();
     context_.restorer.close_idle();
     uploads_.sweep();
+    context_.accounts.save_all();
     give_back_memory();
     scrubber.step();
   });
@@ -88,6 +89,7 @@ pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
     return reply;
   }
   slices_.fence(job, down);
+  *reply.mutable_ranges_begun() = to_id_set(slices_.ranges_served(job, down));
   context_.attempts.list(job, reply);
   if (const uint64_t epoch = context_.plans.latest_epoch(job); epoch != 0)
     reply.set_plan_bytes(context_.plan(job, epoch)->stored.size());

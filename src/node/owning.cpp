@@ -107,6 +107,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     log("recovery_file_not_sent", "{}", error.what());
   }
   task.check();
+  node.accounts.save(job);  // so the counts of finished work outlive any crash
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   node.store.publish(segment.path(), name);
   *outcome.add_receipts() = node.receipt(name);

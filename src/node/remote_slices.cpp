@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/workers.h"
 #include "exchange/slice_budget.h"
 
 namespace prefixsort {
@@ -139,7 +140,11 @@ void RemoteSlices::take_funds(const Reply& reply) {
 
 SliceChannel::Answer RemoteSlices::next() {
   constexpr int64_t kTickMs = 50;
-  for (;;) {
+  const int64_t patience_ms = link_patience_ms(node_.cluster.get()->nodes.size());
+  std::optional<Workers::Waiting> waiting;
+  for (const int64_t since_ms = steady_ms();;) {
+    // The wait may last for all of the job's patience, and other jobs and repairs need the threads.
+    if (!waiting && steady_ms() - since_ms > patience_ms) waiting.emplace();
     call_held();
     const std::optional<Calls::Finished> finished = calls_.next_within(kTickMs);
     if (!finished) continue;

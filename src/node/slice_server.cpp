@@ -50,6 +50,11 @@ std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const 
   if (found != sessions_.end() && found->second->job == job) return found->second;
   if (request.step() != pb::SliceRequest::HEADS && request.step() != pb::SliceRequest::WHOLE)
     fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
+  if (request.step() != pb::SliceRequest::WHOLE) {
+    std::vector<NodeId>& owners = owners_[job];
+    owners.resize(std::max<size_t>(owners.size(), request.range() + 1), kNoNode);
+    owners[request.range()] = name.first.node;
+  }
   return sessions_[name] = std::make_shared<Session>(job, node_.buffers);
 }
 
@@ -135,6 +140,15 @@ bool SliceServer::serves(Charge charge, NodeId owner) {
          !std::ranges::binary_search(found->second, owner);
 }
 
+Ids SliceServer::ranges_served(uint64_t job, const Ids& owners) {
+  const std::lock_guard lock(mutex_);
+  Ids ranges;
+  for (uint64_t range = 0; range < owners_[job].size(); ++range) {
+    if (std::ranges::binary_search(owners, owners_[job][range])) ranges.push_back(range);
+  }
+  return ranges;
+}
+
 pb::SliceReply SliceServer::refusal() {
   pb::SliceReply reply;
   reply.set_fenced(true);
@@ -144,6 +158,7 @@ pb::SliceReply SliceServer::refusal() {
 void SliceServer::close_job(uint64_t job) {
   const std::lock_guard lock(mutex_);
   fenced_.erase(job);
+  owners_.erase(job);
   std::erase_if(sessions_, [&](const auto& entry) { return entry.second->job == job; });
 }
 

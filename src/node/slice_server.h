@@ -20,6 +20,8 @@ class SliceServer {
   void fence(uint64_t job, Ids owners);
   bool serves(Charge charge, NodeId owner);
   static pb::SliceReply refusal();
+  // The ranges whose slices one of these owners was the last to ask for.
+  Ids ranges_served(uint64_t job, const Ids& owners);
   void close_job(uint64_t job);
   // Closes sessions that their owners must have given up, and files that may have been deleted.
   void close_idle();
@@ -51,7 +53,8 @@ class SliceServer {
   NodeContext& node_;
   std::mutex mutex_;
   std::map<Name, std::shared_ptr<Session>> sessions_;
-  std::map<uint64_t, Ids> fenced_;  // by job
+  std::map<uint64_t, std::vector<NodeId>> owners_;  // by job and range
+  std::map<uint64_t, Ids> fenced_;                  // by job
   std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
 };
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/file.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// The counts of recent jobs on a node's disk, so that they survive its process. Each life of the node has two
+// files a job, JOB-INCARNATION-0 and -1, and writes them in turn, so a power cut leaves one whole. A file is
+// a checksum and a size, as varints, and a Counts message. Thread-safe.
+class SavedCounts {
+ public:
+  explicit SavedCounts(Path folder);
+
+  // Of the node's earlier lives.
+  std::vector<pb::Counts> earlier(uint64_t job) const;
+  // Durable on return. Throws kDisk.
+  void save(uint64_t job, const pb::Counts& counts);
+
+ private:
+  void remove_oldest() const;
+
+  Path folder_;
+  std::map<uint64_t, std::map<uint64_t, pb::Counts>> earlier_;  // by job and incarnation
+  std::mutex mutex_;
+  std::map<uint64_t, unsigned> saves_;  // by job
+};
+
+}  // namespace prefixsort
