@@ -90,7 +90,10 @@ target_compile_definitions(core PUBLIC FMT_HEADER_ONLY PREFIXSORT_VERSION="${PRO
 target_link_libraries(core PUBLIC ${libraries} Threads::Threads ${CMAKE_DL_LIBS})
 # OpenSSL is static too, except in a program with the property SYSTEM_OPENSSL, and under sanitizers, which
 # can tell its code from ours only in a shared library.
-set(system_openssl $<OR:$<BOOL:$<TARGET_PROPERTY:SYSTEM_OPENSSL>>,$<BOOL:${SANITIZE}>>)
+set(system_openssl $<BOOL:$<TARGET_PROPERTY:SYSTEM_OPENSSL>>)
+if(SANITIZE)
+  set(system_openssl 1)
+endif()
 target_link_libraries(core INTERFACE
   $<IF:${system_openssl},ssl,${ssl_archive}> $<IF:${system_openssl},crypto,${crypto_archive}>)
 
