@@ -13,6 +13,13 @@ namespace prefixsort {
 
 using SortedKeys = std::vector<Entry>;
 
+inline std::vector<std::string_view> lines_of(std::string_view text) {
+  std::vector<std::string_view> keys;
+  for (size_t at = 0; at < text.size(); at += keys.back().size() + 1)
+    keys.push_back(text.substr(at, text.find('\n', at) - at));
+  return keys;
+}
+
 inline SortedKeys to_entries(std::vector<std::string_view> keys) {
   std::ranges::sort(keys);
   SortedKeys entries;
@@ -31,12 +38,9 @@ inline SortedKeys to_entries(std::vector<std::string_view> keys) {
 struct DealtKeys {
   DealtKeys(const Path& path, size_t origin_count) : text(read_file(path)) {
     std::mt19937_64 random(1);
-    std::vector<std::string_view> keys;
+    std::vector<std::string_view> keys = lines_of(text);
     std::vector<std::vector<std::string_view>> shares(origin_count);
-    for (size_t at = 0; at < text.size(); at += keys.back().size() + 1) {
-      keys.push_back(std::string_view(text).substr(at, text.find('\n', at) - at));
-      shares[random() % origin_count].push_back(keys.back());
-    }
+    for (const std::string_view key : keys) shares[random() % origin_count].push_back(key);
     all = to_entries(std::move(keys));
     for (auto& share : shares) origins.push_back(to_entries(std::move(share)));
   }

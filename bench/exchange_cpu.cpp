@@ -6,9 +6,9 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
 #include <numeric>
 
+#include "cpu_seconds.h"
 #include "dealt_keys.h"
 #include "exchange/range_pull.h"
 #include "exchange/test_channel.h"
@@ -19,12 +19,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kRuns = 6;
-
-double cpu_seconds() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
-}
 
 class TimedChannel : public TestChannel {
  public:

@@ -1,0 +1,63 @@
+# Recognising last night's keys
+
+## The problem
+
+When tonight's files are written anew, 97% of their keys are already in the table. Each range's owner must learn which keys
+came and went, for as few bytes as possible. There are two ways.
+
+- **Kept runs.** Each origin keeps last night's sorted runs, compares tonight's with them, and sends the added keys. A
+  removed line goes as its number in last night's slice, which the segment's order turns into a key.
+- **Fingerprints.** Each origin sends a Golomb-coded hash of each key, with a few *spare bits* more than it takes to number the
+  range's keys. The owner matches them to the table, and asks for those that match no key, or two. A keyed 128-bit digest of the slice
+  proves the matches. If it fails, 32-bit sums of groups of 32 keys find the false match, and that group is sent whole.
+
+## How they were measured
+
+`bench/recognising_keys.cpp` runs both in one process, with the product's key files, packets and text model. It decodes all
+that it sends, and checks each range against tonight's sorted input.
+
+    build/recognising_keys NIGHT1 NIGHT2 128 /dev/shm 6 8 10 12
+
+There were 16 origins, with 2% of lines added and 1% of keys dropped. *Moved* also puts every line on a random origin. `urls` and `cdx`
+are 1 GB of generated keys in 128 ranges. The real URLs are 39 MB from end-of-term/eot2024, shuffled, in 16 ranges. Bytes include
+the calls' framing. They leave out the change's second copy, which is the same in both ways, and the text model, which is taken
+to be at hand. Each figure is one run.
+
+| Bytes over N: keys stay / moved | `urls` | `cdx` | Real URLs |
+|---|---|---|---|
+| All keys, once | 0.234 | 0.146 | 0.095 |
+| Kept runs | 0.0063 / 0.219 | 0.0038 / 0.137 | 0.0047 / 0.086 |
+| Fingerprints, 6 spare bits | 0.0285 / 0.0285 | 0.0119 / 0.0119 | 0.0254 / 0.0253 |
+| **8 spare bits** | 0.0253 / 0.0254 | 0.0095 / 0.0095 | 0.0250 / 0.0250 |
+| 10 spare bits | 0.0262 / 0.0262 | 0.0093 / 0.0093 | 0.0271 / 0.0272 |
+| 12 spare bits | 0.0282 / 0.0282 | 0.0098 / 0.0098 | 0.0300 / 0.0300 |
+
+| With 8 spare bits, keys staying | `urls` | `cdx` | Real URLs |
+|---|---|---|---|
+| The fingerprints themselves | 0.0168 | 0.0046 | 0.0206 |
+| Keys that were asked for | 0.0077 | 0.0047 | 0.0037 |
+| Slices with a false match; with 10 bits | 33%; 10% | 11%; 3% | 8%; 1% |
+
+| CPU s a GB, origins + owners: keys stay / moved | `urls` | `cdx` | Real URLs |
+|---|---|---|---|
+| Kept runs | 1.8 + 0.6 / 6.5 + 10.8 | 1.5 + 0.2 / 4.6 + 4.0 | 1.6 + 0.6 / 6.4 + 8.3 |
+| Fingerprints, 8 bits | 2.9 + 3.1 / 2.8 + 2.9 | 2.0 + 1.8 / 2.1 + 1.9 | 3.1 + 2.7 / 2.9 + 2.4 |
+
+| Disk over N | `urls` | `cdx` | Real URLs |
+|---|---|---|---|
+| One copy of the table | 0.43 | 0.29 | 0.08 |
+| Kept runs, as a sort writes them | 0.69 | 0.45 | 0.34 |
+| The same, packed as the table is | 0.47 | 0.30 | 0.19 |
+| Fingerprints | none | none | none |
+
+The machine was heavily loaded, so the CPU times are good to about a fifth. Sorting and writing the new table are not in them. Two
+things in them are the benchmark's own. Its owners put the keys that they are sent into a tree, which is much of their time when all keys
+are sent. And with kept runs they do not read the table, which a real owner must do to find D (0.2 to 0.9 s a GB).
+
+## The choice
+
+**Fingerprints.** While keys stay on their nodes, kept runs send 0.006 to 0.020 N less and take under half the CPU for this step. But they keep a third
+copy of the keys, larger than either of the table's. They save next to nothing once keys move, an origin is replaced, or the
+table is rolled back, so fingerprints would be needed beside them anyway. At 100 Mbit/s, 0.02 N of 500 MB a node is 0.8 s.
+
+Eight to ten spare bits send about the same. Ten need a third as many second rounds.
