@@ -7,7 +7,8 @@ namespace prefixsort::text {
 namespace {
 
 // Lists the fields whose word or separator the lexicon lacks, and returns how many. Finding a word takes
-// three cache misses in a row. Short loops without branches let many overlap.
+// three cache misses in a row. Short loops without branches, each fetching ahead for the next, let many
+// overlap.
 [[gnu::always_inline]] inline size_t look_up(const Boundaries::View cut, const Lexicon& lexicon,
                                              Field* fields, uint16_t* unknown) {
   constexpr size_t kBatchFields = 128;
@@ -17,6 +18,7 @@ namespace {
   const Separators& separators = lexicon.separators;
   std::array<Word, kBatchFields> seen_words;
   std::array<Separator, kBatchFields> seen_separators;
+  std::array<uint32_t, kBatchFields> slots;
   size_t count = 0;
   for (size_t first = 0; first < cut.count; first += kBatchFields) {
     const size_t batch = std::min(kBatchFields, cut.count - first);
@@ -29,8 +31,13 @@ namespace {
     }
     for (size_t i = 0; i < batch; ++i) {
       const uint32_t hash = seen_words[i].hash();
-      fields[first + i] = {hash << kSeparatorBits | separators.hint(seen_separators[i]),
-                           bodies[index.slot(hash)]};
+      fields[first + i].identity = hash << kSeparatorBits | separators.hint(seen_separators[i]);
+      slots[i] = index.slot(hash);
+      __builtin_prefetch(bodies + slots[i]);
+    }
+    for (size_t i = 0; i < batch; ++i) {
+      fields[first + i].body = bodies[slots[i]];
+      __builtin_prefetch(words + fields[first + i].body.number());
     }
     for (size_t i = 0; i < batch; ++i) {
       const Field& field = fields[first + i];
