@@ -6,13 +6,14 @@
 
 #include "format/text_model.h"
 
+#include "base/checksum.h"
 #include "format/codec.h"
 #include "format/text_model_tables.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kVersion = 3;
+constexpr uint64_t kVersion = 4;
 constexpr size_t kLeastSampleBytes = 4 << 10;
 constexpr size_t kMostSampleBytes = 8 << 20;
 constexpr size_t kLeastModelBytes = 512;
@@ -89,7 +90,7 @@ std::string TextModel::train(std::string_view sample, size_t max_bytes, bool wit
   return {};
 }
 
-TextModel::TextModel(std::string_view stored) {
+TextModel::TextModel(std::string_view stored) : stored_(stored) {
   ByteReader header(stored);
   if (const uint64_t version = header.varint(); version != kVersion)
     fail(Fault::kCorrupt, "a text model has version {}, not {}: run one release on all nodes", version,
@@ -102,6 +103,8 @@ TextModel::TextModel(std::string_view stored) {
 }
 
 TextModel::~TextModel() = default;
+
+uint64_t TextModel::id() const { return checksum(stored_); }
 
 Fallback TextModel::fallback() const {
   if (tables_->chain) return Fallback::kChain;

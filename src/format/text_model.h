@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -26,12 +27,15 @@ class TextModel {
   explicit TextModel(std::string_view stored);
   ~TextModel();
 
+  const std::string& stored() const { return stored_; }
+  uint64_t id() const;  // the stored form's checksum
   Fallback fallback() const;
 
   struct Tables;
   const Tables& tables() const { return *tables_; }
 
  private:
+  std::string stored_;
   std::unique_ptr<Tables> tables_;
 };
 

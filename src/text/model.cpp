@@ -1,4 +1,4 @@
-// A stored model is a lexicon, its marks, and a context tree for each stream.
+// A stored model is its phrases, a lexicon, its marks, and a context tree for each stream.
 
 #include "text/model.h"
 
@@ -142,7 +142,7 @@ class Trainer {
 
 }  // namespace
 
-Model::Model(ByteReader& stored) : lexicon(stored), marks(stored, lexicon) {
+Model::Model(ByteReader& stored) : phrases(stored), lexicon(stored), marks(stored, lexicon) {
   for (size_t stream = 0; stream < kStreams; ++stream)
     trees[stream] = ContextTree(stored, [&](uint32_t symbol) {
       return stream == kFieldStream ? FieldHistory::mark_of(symbol, marks)
@@ -157,7 +157,23 @@ size_t Model::memory_bytes() const {
 }
 
 std::string train_model(std::string_view sample, size_t most_bytes) {
-  return std::make_unique<Trainer>(sample, most_bytes)->train();
+  const Phrases phrases = train_phrases(sample);
+  std::string stored;
+  phrases.store(stored);
+  std::string shortened;
+  if (!phrases.empty()) {
+    // Piece by piece, so that a stray control byte costs only its own.
+    constexpr size_t kPieceBytes = 32 << 10;
+    std::string room(kPieceBytes + Phrases::kSlackBytes, '\0');
+    for (size_t at = 0; at < sample.size(); at += kPieceBytes) {
+      const std::string_view piece = sample.substr(at, kPieceBytes);
+      const std::string_view shorter = phrases.shorten(piece, room.data());
+      shortened += shorter.empty() ? piece : shorter;
+    }
+    sample = shortened;
+  }
+  return stored +
+         std::make_unique<Trainer>(sample, std::max(most_bytes, 2 * stored.size()) - stored.size())->train();
 }
 
 }  // namespace prefixsort::text

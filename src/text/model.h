@@ -1,5 +1,6 @@
 // A codec for LF-ended pieces of keys, driven by a fixed model of such text. See symbols.h for what is
-// coded, and journal/wire-codec.md for why.
+// coded, and journal/wire-codec.md for why. Models and packed text are stored in tight files, so what
+// reads them must never change; training and cutting may.
 
 #pragma once
 
@@ -7,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "text/phrases.h"
 #include "text/symbols.h"
 
 namespace prefixsort::text {
@@ -16,6 +18,7 @@ struct Model {
   explicit Model(ByteReader& stored);
   size_t memory_bytes() const;
 
+  Phrases phrases;
   Lexicon lexicon;
   Marks marks;
   std::array<ContextTree, kStreams> trees;

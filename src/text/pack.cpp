@@ -1,4 +1,5 @@
-// Packed text is a series of segments. Numbers are varints, and `sized` is a length and that many bytes.
+// Packed text is a series of segments. If the model has phrases, the size of the shortened text comes first,
+// or 0 if it was left as it is. Numbers are varints, and `sized` is a length and that many bytes.
 //
 //   segment   field symbols * 2 + (1 if another segment follows), bytes of spelling, sized index bits,
 //             sized digit bits, sized lanes (the last segment's have no length)
@@ -15,6 +16,7 @@ namespace {
 constexpr uint32_t kEscaped = 1U << 31;
 
 struct Workspace {
+  Room<char> shortened;
   Segment segment;
   CopyFinder finder;
   Symbols symbols;
@@ -135,6 +137,12 @@ size_t pack_text(const Model& model, std::string_view raw, std::span<char> room)
   thread_local Workspace space;
   const Symbols& symbols = space.symbols;
   Output out(room);
+  if (!model.phrases.empty()) {
+    const std::string_view shortened =
+        model.phrases.shorten(raw, space.shortened.make(raw.size() + Phrases::kSlackBytes));
+    if (!out.add(shortened.size())) return 0;
+    if (!shortened.empty()) raw = shortened;
+  }
   while (!raw.empty()) {
     raw.remove_prefix(space.segment.cut(raw, model.lexicon));
     space.symbols.assign(space.segment, space.finder.find(space.segment, model.lexicon), model.lexicon,

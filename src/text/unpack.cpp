@@ -99,20 +99,36 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
                     space.places.make(kMostSegmentFields + 1), space.line_starts.make(fields + 2));
 }
 
-}  // namespace
-
-bool unpack_text(const Model& model, std::string_view packed, std::string& raw) {
+// `room` is for the text and twice the phrases' slack.
+bool read_text(const Model& model, ByteReader packed, std::span<char> room) {
+  static_assert(kTextSlackBytes <= Phrases::kSlackBytes);
   thread_local Workspace space;
-  const size_t size = raw.size();
-  raw.resize(size + kTextSlackBytes);
-  std::span text(raw.data(), size);
-  for (ByteReader reader(packed); !reader.done();) {
-    const size_t bytes = read_segment(model, reader, text, space);
+  const size_t size = room.size() - 2 * Phrases::kSlackBytes;
+  const uint64_t short_bytes = model.phrases.empty() ? 0 : packed.varint();
+  if (short_bytes > size) return false;
+  // Shortened text goes to the end, and grows from there towards the start.
+  std::span text =
+      short_bytes == 0 ? room.first(size) : room.first(size + Phrases::kSlackBytes).last(short_bytes);
+  while (!packed.done()) {
+    const size_t bytes = read_segment(model, packed, text, space);
     if (bytes == 0) return false;
     text = text.subspan(bytes);
   }
+  return text.empty() && (short_bytes == 0 || model.phrases.expand(room, short_bytes) == size);
+}
+
+}  // namespace
+
+bool unpack_text(const Model& model, std::string_view packed, std::string& raw) {
+  const size_t size = raw.size();
+  raw.resize(size + 2 * Phrases::kSlackBytes);
+  bool is_whole = false;
+  try {
+    is_whole = read_text(model, ByteReader(packed), raw);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is cut short
+  }
   raw.resize(size);
-  return text.empty();
+  return is_whole;
 }
 
 }  // namespace prefixsort::text

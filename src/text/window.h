@@ -14,6 +14,9 @@ class Window {
   }
 
   [[gnu::always_inline]] Mask equal(Element value) const { return mask_of(elements_ == value); }
+  [[gnu::always_inline]] Mask equal(const Window& other) const {
+    return mask_of(elements_ == other.elements_);
+  }
   [[gnu::always_inline]] Mask within(Element first, Element last) const {
     return mask_of(elements_ - first <= static_cast<Element>(last - first));
   }

@@ -1,0 +1,55 @@
+// JSON in keys, as in CDXJ lines, is mostly the same names and values again and again. A model's time goes
+// with the number of fields, so each such *phrase* is replaced by one control byte before the model sees it.
+//
+//   ..., "offset": "81920", "filename": "crawl-data/...   becomes   ...<1>81920<2>...
+
+#pragma once
+
+#include <array>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/varint.h"
+
+namespace prefixsort::text {
+
+class Phrases {
+ public:
+  static constexpr size_t kMostPhrases = 26;
+  static constexpr size_t kLeastBytes = 8;
+  static constexpr size_t kMostBytes = 64;
+  // Both directions write this far beyond what they keep.
+  static constexpr size_t kSlackBytes = 2 * kMostBytes;
+
+  // Each starts with a double quote, and has no control bytes.
+  explicit Phrases(std::vector<std::string> phrases = {});
+  // Reads what `store` wrote. Throws kCorrupt.
+  explicit Phrases(ByteReader& stored);
+  void store(std::string& out) const;
+  bool empty() const { return count_ == 0; }
+  // Empty if the byte stands for none.
+  std::string_view of(uint8_t code) const;
+
+  // `room` is for the text and the slack. Returns nothing if the text has bytes of its own that are codes.
+  std::string_view shorten(std::string_view text, char* room) const;
+  // Expands the last `short_bytes` before the slack at the end of `room`, to its start. Returns the size, or
+  // 0 if it would come within the slack of what is still to be read.
+  size_t expand(std::span<char> room, size_t short_bytes) const;
+
+  struct Tables {
+    std::array<uint64_t, 32> starts{};  // by code, the first 8 bytes; a lower code is never shorter
+    std::array<std::array<char, kMostBytes>, 32> texts{};
+    std::array<uint8_t, 32> sizes{};
+  };
+
+ private:
+  Tables tables_;
+  size_t count_ = 0;
+};
+
+// Finds none unless they take an eighth off the sample.
+Phrases train_phrases(std::string_view sample);
+
+}  // namespace prefixsort::text
