@@ -14,6 +14,14 @@ constexpr int64_t kSilenceLimitMs = 60'000;
 constexpr int64_t kRebuildLimitMs = 1'800'000;
 constexpr int64_t kLeastOverdueMs = 400;
 
+// Holders are listed with the copy first that is cheapest to read, so a later one must be much quicker. One
+// that is untried gets its turn when the first has lost a hedge or is slow in itself.
+bool is_worth_leaving(double delay, double later_delay) {
+  constexpr double kQuickMsPerByte = 1e-4;
+  constexpr double kMuchQuicker = 4;
+  return delay > kQuickMsPerByte && delay / kMuchQuicker > later_delay;
+}
+
 }  // namespace
 
 CopyCall::CopyCall(OpenTable& table, size_t range, pb::Request request, NodeId only_holder)
@@ -79,7 +87,7 @@ bool CopyCall::ask_another() {
   NodeId best = kNoNode;
   for (const NodeId holder : view.holders()) {
     if (asked_ms_.contains(holder) || failed_.contains(holder)) continue;
-    if (best == kNoNode || table_.delay_of(holder) < table_.delay_of(best)) best = holder;
+    if (best == kNoNode || is_worth_leaving(table_.delay_of(best), table_.delay_of(holder))) best = holder;
   }
   if (best != kNoNode) ask(best);
   return best != kNoNode;

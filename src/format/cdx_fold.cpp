@@ -61,6 +61,8 @@ size_t find_host(std::string_view key, const Line& line, std::string_view host) 
 
 }  // namespace
 
+bool is_cdx_line(std::string_view key) { return parse(key).has_value(); }
+
 void append_folded(std::string_view key, size_t known, std::string& out) {
   const std::optional<Line> line = parse(key);
   if (!line) {

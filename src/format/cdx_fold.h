@@ -11,6 +11,8 @@
 
 namespace prefixsort {
 
+bool is_cdx_line(std::string_view key);
+
 // Appends `key` from byte `known` on to `out`, folded if it is such a line. Adds no LF, and makes the text
 // longer by 1 byte at most.
 void append_folded(std::string_view key, size_t known, std::string& out);

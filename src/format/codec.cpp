@@ -22,6 +22,7 @@ namespace {
 
 enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kChain };
 constexpr unsigned kMethodBits = 3;
+static_assert(static_cast<char>(Method::kChain) < kForeignMethod);
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
@@ -179,6 +180,13 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
   if (packer.packed_bytes() > 0) return;
   out.push_back(static_cast<char>(Method::kPlain));
   out.append(raw);
+}
+
+void pack_sized(std::string_view raw, Codec codec, std::string& out) {
+  std::string packed;
+  pack(raw, codec, packed);
+  append_varint(out, packed.size());
+  out += packed;
 }
 
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model) {

@@ -27,6 +27,12 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
 // `max_bytes`, throws kCorrupt or gives wrong bytes, but never overruns: checksums are the caller's.
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model = nullptr);
 
+// The same as `pack` without a model, after the packed size as a varint.
+void pack_sized(std::string_view raw, Codec codec, std::string& out);
+
+// No packed block starts with this byte, so it can mark another format in a packed block's place.
+constexpr char kForeignMethod = 7;
+
 // The codec that gave a block of a stored segment, as far as the block tells.
 Codec stored_codec_of(std::string_view packed);
 

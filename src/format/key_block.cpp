@@ -46,25 +46,19 @@ void BlockEncoder::add_first(const Entry& entry) {
   add_numbers(entry, entry.key.size(), 0);
 }
 
-void BlockEncoder::finish_block(Codec codec, std::string& out) {
+std::string_view BlockEncoder::finish_block(Codec codec, std::string& out) {
   const auto number_bytes = static_cast<uint32_t>(number_bytes_);
   const size_t body_bytes = suffix_bytes_ + number_bytes + sizeof number_bytes;
   if (suffixes_.size() < body_bytes) suffixes_.resize(body_bytes);
   std::memcpy(suffixes_.data() + suffix_bytes_, numbers_.data(), number_bytes);
   std::memcpy(suffixes_.data() + suffix_bytes_ + number_bytes, &number_bytes, sizeof number_bytes);
 
-  const size_t start = out.size();
-  out.append(sizeof(Header), '\0').append(first_key_);
-  const size_t packed_start = out.size();
-  pack({suffixes_.data(), body_bytes}, codec, out);
-  Header header{0, first_ordinal_, static_cast<uint32_t>(first_key_.size()),
-                static_cast<uint32_t>(out.size() - packed_start)};
-  std::memcpy(&out[start], &header, sizeof header);
-  header.checksum = checksum_of(std::string_view(out).substr(start));
-  std::memcpy(&out[start], &header, sizeof header);
+  const std::string_view body(suffixes_.data(), body_bytes);
+  append_block(first_ordinal_, first_key_, out, [&] { pack(body, codec, out); });
 
   first_key_.clear();
   suffix_bytes_ = number_bytes_ = whole_bytes_ = 0;
+  return body;
 }
 
 size_t check_block(std::string_view stored_blocks) {
@@ -82,19 +76,30 @@ uint64_t first_ordinal_of(std::string_view stored_blocks) {
   return take_record<Header>(reader).first_ordinal;
 }
 
-BlockFacts facts_of(std::string_view stored_block) {
+BlockParts parts_of(std::string_view stored_block) {
   ByteReader reader(stored_block);
   const auto header = take_record<Header>(reader);
-  reader.bytes(header.first_key_bytes);
-  return {header.checksum, header.first_ordinal, stored_codec_of(reader.rest())};
+  return {header.checksum, header.first_ordinal, reader.bytes(header.first_key_bytes),
+          reader.bytes(header.packed_bytes)};
+}
+
+void append_block(uint64_t first_ordinal, std::string_view first_key, std::string& out,
+                  const std::function<void()>& append_body) {
+  const size_t start = out.size();
+  out.append(sizeof(Header), '\0').append(first_key);
+  const size_t packed_start = out.size();
+  append_body();
+  Header header{0, first_ordinal, static_cast<uint32_t>(first_key.size()),
+                static_cast<uint32_t>(out.size() - packed_start)};
+  std::memcpy(&out[start], &header, sizeof header);
+  header.checksum = checksum_of(std::string_view(out).substr(start));
+  std::memcpy(&out[start], &header, sizeof header);
 }
 
 void BlockDecoder::load(std::string_view stored_block) {
   skip_rest();
-  ByteReader reader(stored_block);
-  const auto header = take_record<Header>(reader);
-  const std::string_view first_key = reader.bytes(header.first_key_bytes);
-  unpack(reader.bytes(header.packed_bytes), kMaxStoredBlockBytes, body_);
+  const auto [sum, first_ordinal, first_key, packed_body] = parts_of(stored_block);
+  unpack(packed_body, kMaxStoredBlockBytes, body_);
 
   uint32_t number_bytes = 0;
   if (body_.size() < sizeof number_bytes) fail_to_parse();
@@ -116,7 +121,7 @@ void BlockDecoder::load(std::string_view stored_block) {
   numbers_ = ByteReader({&body_[end - number_bytes], number_bytes});
   next();
   entry_.lcp = static_cast<uint32_t>(lcp);
-  ordinal_ = header.first_ordinal;
+  ordinal_ = first_ordinal;
 }
 
 void BlockDecoder::make_room(uint64_t lcp, size_t suffix_bytes) {

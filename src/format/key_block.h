@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,8 +44,9 @@ class BlockEncoder {
   uint64_t first_ordinal() const { return first_ordinal_; }
   uint64_t keys() const { return keys_; }  // in all blocks so far
 
-  // Appends the block in its stored form, and starts the next.
-  void finish_block(Codec codec, std::string& out);
+  // Appends the block in its stored form, and starts the next. Returns its body before packing, which
+  // is valid until the next `add`.
+  std::string_view finish_block(Codec codec, std::string& out);
 
  private:
   // A varint, with no branch between one byte and two: lengths of keys would mispredict it half the time.
@@ -82,12 +84,16 @@ class BlockEncoder {
 size_t check_block(std::string_view stored_blocks);
 uint64_t first_ordinal_of(std::string_view stored_blocks);
 
-struct BlockFacts {
+struct BlockParts {
   uint64_t checksum = 0;
   uint64_t first_ordinal = 0;
-  Codec codec = Codec::kNone;
+  std::string_view first_key;
+  std::string_view packed_body;
 };
-BlockFacts facts_of(std::string_view stored_block);
+BlockParts parts_of(std::string_view stored_block);
+// Appends a stored block, whose packed body `append_body` appends to `out`.
+void append_block(uint64_t first_ordinal, std::string_view first_key, std::string& out,
+                  const std::function<void()>& append_body);
 
 // Reads the keys of one block after another, with exact LCPs across them.
 class BlockDecoder {
@@ -123,6 +129,8 @@ class BlockDecoder {
 
   const Entry& entry() const { return entry_; }
   uint64_t ordinal() const { return ordinal_; }
+  // Of the loaded block, unpacked.
+  std::string_view body() const { return {body_.data(), body_.size() - kStepBytes}; }
   void make_first() { entry_.lcp = 0; }
   void skip_rest() { numbers_ = {}; }
 

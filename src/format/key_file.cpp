@@ -6,6 +6,8 @@
 #include "base/error.h"
 #include "format/key_file_landmarks.h"
 #include "format/key_file_layout.h"
+#include "format/model_cache.h"
+#include "format/tight_block.h"
 
 namespace prefixsort {
 
@@ -43,9 +45,9 @@ Contents read_contents(const Medium& file) {
   Contents contents{.footer = read_record<Footer>(file, size - sizeof(Footer))};
   const Footer& footer = contents.footer;
   if (footer.magic != kMagic) fail_damaged(file, "it does not end like a key file");
-  if (footer.version != kVersion) {
-    fail(Fault::kCorrupt, "{} has format version {}, and this program reads version {}; upgrade prefixsort",
-         file.path().string(), footer.version, kVersion);
+  if (footer.version != kPlainVersion && footer.version != kTightVersion) {
+    fail(Fault::kCorrupt, "{} has format version {}, and this program reads up to {}; upgrade prefixsort",
+         file.path().string(), footer.version, kTightVersion);
   }
   uint64_t directory_bytes = 0;
   for (size_t list = 0; list < kLists; ++list) {
@@ -110,6 +112,52 @@ struct KeyFile::State {
   std::string first_key(const Slot& slot) const {
     return content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
   }
+
+  bool is_tight() const { return contents.footer.version == kTightVersion; }
+
+  Slot model_slot() const {
+    constexpr size_t kList = list_of(Section::kMetadata);
+    return slot(kList, contents.footer.slots[kList] - 1);
+  }
+
+  std::shared_ptr<const TextModel> model() const {
+    const Slot place = model_slot();
+    return cached_model(place.content_checksum, [&] { return content(place, place.offset, place.bytes); });
+  }
+
+  // Puts it into `buffer` from `at` on.
+  std::string_view stored_block(uint64_t block, std::string& buffer, size_t at) const {
+    const Slot place = slot(kBlockList, block);
+    if (buffer.size() < at + place.bytes) buffer.resize(at + place.bytes);
+    file.read_at(place.offset, buffer.data() + at, place.bytes);
+    const std::string_view stored = std::string_view(buffer).substr(at, place.bytes);
+    try {
+      // The first key ties the block to its slot, in case a write went to the wrong place.
+      if (check_block(stored) != place.bytes ||
+          checksum(stored.substr(kBlockHeaderBytes, place.first_key_bytes)) != place.content_checksum) {
+        fail(Fault::kCorrupt, "it is not the one in the index");
+      }
+    } catch (const Error& error) {
+      buffer.resize(at);
+      fail_damaged(file, fmt::format("block {}: {}", block, error.what()));
+    }
+    return stored;
+  }
+
+  std::string_view ordinary_block(uint64_t block, Codec codec, std::string& buffer, size_t at) const {
+    const std::string_view stored = stored_block(block, buffer, at);
+    if (!is_tight() || !is_tight_block(stored)) return stored;
+    const std::string tight(stored);
+    buffer.resize(at);
+    const std::shared_ptr<const TextModel> text_model = model();
+    try {
+      append_loosened(tight, *text_model, codec, buffer);
+    } catch (const Error& error) {
+      buffer.resize(at);
+      fail_damaged(file, fmt::format("block {}: {}", block, error.what()));
+    }
+    return std::string_view(buffer).substr(at);
+  }
 };
 
 KeyFile::KeyFile(std::unique_ptr<Medium> medium) : state_(new State{std::move(medium)}) {
@@ -172,27 +220,28 @@ uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
       0, blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
 }
 
-std::string_view KeyFile::view_block(uint64_t block, std::string& buffer, size_t at) const {
-  const Slot slot = state_->slot(kBlockList, block);
-  if (buffer.size() < at + slot.bytes) buffer.resize(at + slot.bytes);
-  state_->file.read_at(slot.offset, buffer.data() + at, slot.bytes);
-  const std::string_view stored = std::string_view(buffer).substr(at, slot.bytes);
-  try {
-    // The first key ties the block to its slot, in case a write went to the wrong place.
-    if (check_block(stored) != slot.bytes ||
-        checksum(stored.substr(kBlockHeaderBytes, slot.first_key_bytes)) != slot.content_checksum) {
-      fail(Fault::kCorrupt, "it is not the one in the index");
-    }
-  } catch (const Error& error) {
-    buffer.resize(at);
-    fail_damaged(state_->file, fmt::format("block {}: {}", block, error.what()));
-  }
-  return stored;
+std::string_view KeyFile::view_block(uint64_t block, std::string& buffer) const {
+  return state_->ordinary_block(block, Codec::kNone, buffer, 0);
 }
 
-void KeyFile::read_block(uint64_t block, std::string& out) const { view_block(block, out, out.size()); }
+void KeyFile::read_block(uint64_t block, std::string& out) const {
+  state_->ordinary_block(block, Codec::kLight, out, out.size());
+}
 
-uint64_t KeyFile::records(Section section) const { return state_->contents.footer.slots[list_of(section)]; }
+uint64_t KeyFile::records(Section section) const {
+  return state_->contents.footer.slots[list_of(section)] -
+         (is_tight() && section == Section::kMetadata ? 1 : 0);
+}
+
+bool KeyFile::is_tight() const { return state_->is_tight(); }
+
+std::shared_ptr<const TextModel> KeyFile::model() const { return state_->model(); }
+
+Extent KeyFile::model_extent() const {
+  if (!is_tight()) return {};
+  const Slot slot = state_->model_slot();
+  return {slot.offset, slot.offset + slot.bytes};
+}
 
 std::string KeyFile::record(Section section, uint64_t number) const {
   const Slot slot = state_->slot(list_of(section), number);
@@ -206,9 +255,9 @@ void KeyFile::check() const {
   uint64_t checked_bytes = 0;
   std::string stored;
   for (uint64_t block = 0; block < blocks(); ++block)
-    checked_bytes += sizeof(Slot) + view_block(block, stored).size();
-  for (const Section section : {Section::kMetadata, Section::kOrder, Section::kParts}) {
-    for (uint64_t number = 0; number < records(section); ++number)
+    checked_bytes += sizeof(Slot) + state_->stored_block(block, stored, 0).size();
+  for (const Section section : kSections) {
+    for (uint64_t number = 0; number < contents.footer.slots[list_of(section)]; ++number)
       checked_bytes += sizeof(Slot) + record(section, number).size();
   }
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");

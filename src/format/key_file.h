@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -22,6 +23,7 @@ namespace prefixsort {
 // An *ordinal* counts keys, repeats included, from the start of the file.
 
 enum class Section : uint8_t { kMetadata, kOrder, kParts };
+constexpr std::array kSections = {Section::kMetadata, Section::kOrder, Section::kParts};
 
 struct KeyFileOptions {
   Codec codec = Codec::kQuick;    // kFast leaves blocks plain where it would save under a third
@@ -49,6 +51,10 @@ class KeyFileWriter {
   // Writes the index and footer. Does not sync.
   void finish();
   uint64_t front_coded_bytes() const;  // of the blocks written so far, before packing
+
+  // A tight file is written with these in place of `add` and `finish`.
+  void add_stored_block(std::string_view block);
+  void finish_tight(uint64_t keys, const TextModel& model);
 
  private:
   void end_block();
@@ -94,14 +100,19 @@ class KeyFile {
   uint64_t block_of_key(std::string_view key, BlockSpan among = {}) const;
   // The block that holds the ordinal, or `blocks()` if it is past the end.
   uint64_t block_of_ordinal(uint64_t ordinal) const;
-  // Reads the block as stored into `buffer`, which only grows, and checks it.
-  std::string_view view_block(uint64_t block, std::string& buffer, size_t at = 0) const;
-  // Appends the block as stored, for a BlockCursor here or on another machine. Checks its checksum.
+  // Reads the block into `buffer`, which only grows, and checks it. A tight block comes as an ordinary one.
+  std::string_view view_block(uint64_t block, std::string& buffer) const;
+  // Likewise, but appends it, and packed, for a BlockCursor on another machine.
   void read_block(uint64_t block, std::string& out) const;
   uint64_t records(Section section) const;
   std::string record(Section section, uint64_t number) const;
   // Checks every byte of the file against a checksum, without unpacking.
   void check() const;
+
+  // Whether it has a text model, for blocks that are tight (tight_block.h).
+  bool is_tight() const;
+  std::shared_ptr<const TextModel> model() const;
+  Extent model_extent() const;
 
  private:
   struct State;

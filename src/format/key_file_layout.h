@@ -1,6 +1,6 @@
 #pragma once
 
-// A key file, version 1. Numbers are little-endian.
+// A key file. Numbers are little-endian.
 //
 //   blocks, records and index pages, in the order of writing | directory | footer
 //
@@ -13,6 +13,9 @@
 //
 // A slot's content checksum covers its record, or its block's first key. Its own checksum is seeded with
 // its list and number. The footer's checksum covers the directory and the counts.
+//
+// In version 2, blocks may be tight (tight_block.cpp). Their text model is one more record of metadata, the
+// last.
 
 #include <array>
 #include <cstddef>
@@ -24,7 +27,8 @@
 
 namespace prefixsort::key_file_layout {
 
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kPlainVersion = 1;
+constexpr uint32_t kTightVersion = 2;
 constexpr std::array<char, 4> kMagic = {'P', 'S', 'K', 'F'};
 constexpr size_t kLists = 4;
 constexpr size_t kBlockList = 0;
@@ -55,7 +59,9 @@ inline uint64_t checksum_of(const Slot& slot, size_t list, uint64_t number) {
 }
 
 inline uint64_t checksum_of(const Footer& footer, std::string_view directory) {
-  return checksum(bytes_of(footer).substr(0, offsetof(Footer, checksum)), checksum(directory));
+  // One version must not pass for the other.
+  const uint64_t seed = checksum(directory, footer.version - kPlainVersion);
+  return checksum(bytes_of(footer).substr(0, offsetof(Footer, checksum)), seed);
 }
 
 }  // namespace prefixsort::key_file_layout

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "format/key_file.h"
 #include "format/key_file_layout.h"
+#include "format/text_model.h"
 
 namespace prefixsort {
 
@@ -60,11 +61,15 @@ struct KeyFileWriter::State {
     if (pending.size() >= kWriteBytes) write_pending(pending.size() / kWriteBytes * kWriteBytes);
   }
 
+  Slot block_slot(uint64_t first_ordinal, std::string_view first_key) const {
+    return {.offset = offset(),
+            .first_ordinal = first_ordinal,
+            .first_key_bytes = static_cast<uint32_t>(first_key.size()),
+            .content_checksum = checksum(first_key)};
+  }
+
   void add_block(BlockEncoder& block) {
-    Slot slot{.offset = offset(),
-              .first_ordinal = block.first_ordinal(),
-              .first_key_bytes = static_cast<uint32_t>(block.first_key().size()),
-              .content_checksum = checksum(block.first_key())};
+    Slot slot = block_slot(block.first_ordinal(), block.first_key());
     const size_t raw_bytes = block.front_coded_bytes();
     front_coded_bytes += raw_bytes;
     // Or it would be copied again and again as it grows.
@@ -81,6 +86,20 @@ struct KeyFileWriter::State {
       plain_blocks_left = std::clamp(lists[kBlockList].slots / 16, kLeastPlainBlocks, kMostPlainBlocks);
     }
     add_slot(kBlockList, slot);
+  }
+
+  void finish(uint64_t keys, uint32_t version) {
+    Footer footer{.keys = keys, .version = version, .magic = kMagic};
+    std::string directory;
+    for (size_t number = 0; number < kLists; ++number) {
+      List& list = lists[number];
+      if (!list.page.empty()) end_page(list);
+      directory += list.page_offsets;
+      footer.slots[number] = list.slots;
+    }
+    footer.checksum = checksum_of(footer, directory);
+    pending.append(directory).append(bytes_of(footer));
+    write_pending(pending.size());
   }
 };
 
@@ -101,19 +120,21 @@ void KeyFileWriter::add_record(Section section, std::string_view record) {
 }
 
 void KeyFileWriter::finish() {
-  State& state = *state_;
   if (!block_.is_empty()) end_block();
-  Footer footer{.keys = block_.keys(), .version = kVersion, .magic = kMagic};
-  std::string directory;
-  for (size_t number = 0; number < kLists; ++number) {
-    List& list = state.lists[number];
-    if (!list.page.empty()) state.end_page(list);
-    directory += list.page_offsets;
-    footer.slots[number] = list.slots;
-  }
-  footer.checksum = checksum_of(footer, directory);
-  state.pending.append(directory).append(bytes_of(footer));
-  state.write_pending(state.pending.size());
+  state_->finish(block_.keys(), kPlainVersion);
+}
+
+void KeyFileWriter::add_stored_block(std::string_view block) {
+  const BlockParts parts = parts_of(block);
+  Slot slot = state_->block_slot(parts.first_ordinal, parts.first_key);
+  slot.bytes = static_cast<uint32_t>(block.size());
+  state_->pending += block;
+  state_->add_slot(kBlockList, slot);
+}
+
+void KeyFileWriter::finish_tight(uint64_t keys, const TextModel& model) {
+  add_record(Section::kMetadata, model.stored());
+  state_->finish(keys, kTightVersion);
 }
 
 uint64_t KeyFileWriter::front_coded_bytes() const { return state_->front_coded_bytes; }

@@ -29,7 +29,8 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
     add_once(attempts_of_range[attempt.metadata.range()], name.id());
     changed_ranges.push_back(attempt.metadata.range());
     if (name.kind() == pb::KIND_SEGMENT) {
-      add_once(attempt.copies, node);
+      if (std::ranges::count(attempt.copies, node) == 0)
+        attempt.copies.insert(info.tight() ? attempt.copies.end() : attempt.copies.begin(), node);
     } else if (std::ranges::count(attempt.recovery_files, name.serial(), &RecoveryFile::serial) == 0) {
       attempt.recovery_files.push_back({node, name.serial(), to_ids(info.covers())});
     }

@@ -17,7 +17,7 @@ struct JobFiles {
   };
   struct Attempt {
     pb::SegmentMetadata metadata;
-    std::vector<NodeId> copies;
+    std::vector<NodeId> copies;  // those that are quickest to read come first
     std::vector<RecoveryFile> recovery_files;
   };
 

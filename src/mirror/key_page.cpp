@@ -21,13 +21,6 @@ namespace {
 constexpr size_t kMostStreamBytes = 512 << 10;
 constexpr uint64_t kMostBlockKeys = kMaxBlockBytes / kMaxNumberBytesPerKey;
 
-void append_packed(std::string_view raw, std::string& out) {
-  std::string packed;
-  pack(raw, Codec::kSmall, packed);
-  append_varint(out, packed.size());
-  out += packed;
-}
-
 std::string unpacked(std::string_view packed, const TextModel* model = nullptr) {
   std::string raw;
   unpack(packed, kMostStreamBytes, raw, model);
@@ -93,7 +86,7 @@ void restore_block(ByteReader& blocks, ByteReader& counts, PageKeys& keys, std::
   }
   const size_t start = out.size();
   block.finish_block(codec, out);
-  if (facts_of(std::string_view(out).substr(start)).checksum != checksum) fail_to_restore();
+  if (parts_of(std::string_view(out).substr(start)).checksum != checksum) fail_to_restore();
 }
 
 }  // namespace
@@ -114,11 +107,11 @@ void KeyPageWriter::add(const Entry& entry, bool is_known) {
 }
 
 void KeyPageWriter::end_block(std::string_view stored_block) {
-  const BlockFacts facts = facts_of(stored_block);
-  blocks_ += bytes_of(facts.checksum);
-  append_varint(blocks_, facts.first_ordinal);
+  const BlockParts parts = parts_of(stored_block);
+  blocks_ += bytes_of(parts.checksum);
+  append_varint(blocks_, parts.first_ordinal);
   append_varint(blocks_, std::exchange(block_keys_, 0));
-  append_varint(blocks_, static_cast<uint8_t>(facts.codec));
+  append_varint(blocks_, static_cast<uint8_t>(stored_codec_of(parts.packed_body)));
 }
 
 std::string KeyPageWriter::finish(const TextModel* model) const {
@@ -126,8 +119,8 @@ std::string KeyPageWriter::finish(const TextModel* model) const {
   std::string page;
   append_varint(page, blocks_.size());
   page += blocks_;
-  append_packed(counts_, page);
-  append_packed(lcps_, page);
+  pack_sized(counts_, Codec::kSmall, page);
+  pack_sized(lcps_, Codec::kSmall, page);
   pack(text_, Codec::kSmall, page, model);
   return page;
 }

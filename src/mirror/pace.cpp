@@ -24,6 +24,11 @@ bool Pace::take_turn() {
   return true;
 }
 
+bool Pace::is_link_the_limit() {
+  const std::lock_guard lock(mutex_);
+  return share_ >= 1;
+}
+
 void Pace::note_sent(uint64_t bytes, int64_t took_us, int64_t waited_us, int64_t now_us) {
   const std::lock_guard lock(mutex_);
   // What the cores did during a pause says nothing about now.

@@ -22,6 +22,8 @@ class Pace {
   explicit Pace(std::function<Usage()> read_usage = usage_now) : read_usage_(std::move(read_usage)) {}
 
   bool take_turn();
+  // As the last copies found. At first it is not.
+  bool is_link_the_limit();
   // One sender got these bytes away in `took_us`, of which it waited `waited_us` for its window.
   void note_sent(uint64_t bytes, int64_t took_us, int64_t waited_us, int64_t now_us);
 

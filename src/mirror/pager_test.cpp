@@ -1,9 +1,11 @@
 #include "exchange/test_exchange.h"
 #include "format/text_model.h"
-#include "gen/generate.h"
+#include "gen/test_keys.h"
 #include "load/chunk_file.h"
 #include "mirror/chunk_pager.h"
 #include "mirror/segment_pager.h"
+#include "mirror/test_origins.h"
+#include "mirror/tight_copy.h"
 
 namespace prefixsort {
 namespace {
@@ -24,19 +26,6 @@ uint64_t copy(const File& file, Pager& pager, const Restore& restore, uint64_t s
     offset = end;
   }
   return sent_bytes;
-}
-
-std::string generate(std::string_view kind, uint64_t bytes) {
-  std::string text;
-  generate_shard({&find_key_kind(kind), 1, bytes}, 0, 1, [&](std::string_view lines) { text += lines; });
-  return text;
-}
-
-Origins deal(std::string_view lines, size_t count) {
-  Origins origins(count);
-  for (size_t at = 0, turn = 0; at < lines.size(); at = lines.find('\n', at) + 1)
-    ++origins[turn++ % count][std::string(lines.substr(at, lines.find('\n', at) - at))];
-  return origins;
 }
 
 // A segment, and a target that has the runs of its first source.
@@ -77,7 +66,7 @@ TEST(SegmentPager, RestoresAwkwardKeysByteForByte) {
 
 TEST(SegmentPager, SavesBytesByTheModelAndByKeysThatTheTargetHas) {
   for (const std::string_view kind : {"urls", "cdx"}) {
-    Mirror mirror(deal(generate(kind, 6 << 20), 4), 2);
+    Mirror mirror(deal(generated_lines(kind, 6 << 20), 4), 2);
     std::string sample;
     sample_segment(*mirror.pulled.segment, 1 << 20, sample);
     const TextModel model(TextModel::train(sample, 32 << 10));
@@ -93,7 +82,7 @@ TEST(SegmentPager, SavesBytesByTheModelAndByKeysThatTheTargetHas) {
 
 TEST(SegmentPager, LeavesOnlyBlocksWithHugeKeysAsStored) {
   std::mt19937_64 random(1);
-  Origins origins = deal(generate("urls", 1 << 20), 2);
+  Origins origins = deal(generated_lines("urls", 1 << 20), 2);
   origins[1]["https://m" + std::string(kMaxKeyBytes - 9, 'm')] = 1;
   origins[0]["https://w" + random_text(random, 600'000)] = 1;
   Mirror mirror(origins, 2);
@@ -103,7 +92,7 @@ TEST(SegmentPager, LeavesOnlyBlocksWithHugeKeysAsStored) {
 }
 
 TEST(SegmentPager, NeverRestoresWrongBytes) {
-  Mirror mirror(deal(generate("urls", 8 << 10), 3), 2);
+  Mirror mirror(deal(generated_lines("urls", 8 << 10), 3), 2);
   const CopyPage stretch = SegmentPager(mirror.file(), mirror.known, nullptr).page_at(0);
   const std::string stored = mirror.file().read_at(0, stretch.end);
   EXPECT_THROW(restore_blocks(stretch.repacked, nullptr, {}), Error);
@@ -122,7 +111,7 @@ TEST(SegmentPager, NeverRestoresWrongBytes) {
 
 TEST(ChunkPager, RestoresFramesByteForByteFromFewerBytes) {
   const TestFolder folder;
-  const std::string text = generate("cdx", 3 << 20);
+  const std::string text = generated_lines("cdx", 3 << 20);
   ChunkFile chunk(folder.path());
   for (size_t at = 0; at < text.size();) {
     const size_t end = text.find('\n', std::min(at + 300'000, text.size() - 1)) + 1;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "format/cdx_fold.h"
-
 namespace prefixsort {
 namespace {
 
@@ -48,20 +46,6 @@ void SegmentPager::take_block(KeyPageWriter* page) {
     if (page != nullptr) page->add(keys_.entry(), is_known);
   } while (keys_.next());
   if (page != nullptr) page->end_block(stored);
-}
-
-void sample_segment(const KeyFile& segment, uint64_t bytes, std::string& sample) {
-  constexpr uint64_t kPlaceBytes = 16 << 10;
-  const uint64_t places = std::min(segment.blocks(), (bytes + kPlaceBytes - 1) / kPlaceBytes);
-  std::string buffer;
-  for (uint64_t place = 0; place < places; ++place) {
-    BlockCursor keys(segment.view_block(((2 * place) + 1) * segment.blocks() / (2 * places), buffer));
-    for (const size_t end = sample.size() + (bytes / places); sample.size() < end && keys.next();) {
-      const Entry& entry = keys.entry();
-      append_folded(entry.key.substr(0, entry.lcp + kPlaceBytes), entry.lcp, sample);
-      sample += '\n';
-    }
-  }
 }
 
 }  // namespace prefixsort

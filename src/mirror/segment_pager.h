@@ -30,7 +30,4 @@ class SegmentPager : public Pager {
   std::string buffer_;
 };
 
-// Appends about `bytes` of text, such as pages have, from evenly spaced places.
-void sample_segment(const KeyFile& segment, uint64_t bytes, std::string& sample);
-
 }  // namespace prefixsort

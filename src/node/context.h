@@ -41,6 +41,7 @@ struct NodeContext {
   Store store;
   AbandonedUploads abandoned_uploads;
   std::mutex sort_memory;  // held by whoever uses it
+  std::mutex tightening;   // see copy_sender.cpp
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};

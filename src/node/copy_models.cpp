@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "mirror/chunk_pager.h"
-#include "mirror/segment_pager.h"
+#include "mirror/tight_copy.h"
 
 namespace prefixsort {
 namespace {
@@ -27,6 +27,7 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::find(const pb::FileName& 
 }
 
 std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& name) {
+  const std::lock_guard turn(training_);
   const std::unique_lock memory(sort_memory_, std::try_to_lock);
   auto known = find(name);
   if (!memory.owns_lock()) return known;
@@ -44,13 +45,10 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& n
 
   auto trained = std::make_shared<Trained>(name.job(), name.kind(), allowed_bytes);
   if (allowed_bytes >= kLeastModelBytes) {
-    trained->stored =
+    const std::string stored =
         TextModel::train(take_sample(sampled, allowed_bytes * kSampleBytesPerModelByte), allowed_bytes);
+    if (!stored.empty()) trained->model = std::make_unique<TextModel>(stored);
     ::malloc_trim(0);
-  }
-  if (!trained->stored.empty()) {
-    trained->id = checksum(trained->stored);
-    trained->model = std::make_unique<TextModel>(trained->stored);
   }
   const std::lock_guard lock(mutex_);
   latest_.remove(known);

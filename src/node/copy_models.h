@@ -17,16 +17,14 @@ class CopyModels {
     uint64_t job = 0;
     pb::Kind kind = pb::KIND_UNKNOWN;
     uint64_t allowed_bytes = 0;
-    std::string stored;  // empty if no model would help
-    uint64_t id = 0;     // its checksum, or 0
-    std::unique_ptr<const TextModel> model;
+    std::unique_ptr<const TextModel> model;  // null if none would help
   };
 
   // Training borrows a sort's memory, and holds `sort_memory` meanwhile.
   CopyModels(Store& store, std::mutex& sort_memory, uint64_t most_sample_bytes)
       : store_(store), sort_memory_(sort_memory), most_sample_bytes_(most_sample_bytes) {}
 
-  // For files like this one. Null if there is none yet, and the memory to train one is in use.
+  // For files like this one. Null if there is none yet, and the memory to train one is in use by a sort.
   std::shared_ptr<const Trained> get(const pb::FileName& name);
 
  private:
@@ -36,6 +34,7 @@ class CopyModels {
   Store& store_;
   std::mutex& sort_memory_;
   uint64_t most_sample_bytes_;
+  std::mutex training_;
   std::mutex mutex_;
   std::list<std::shared_ptr<const Trained>> latest_;  // newest first
 };

@@ -8,6 +8,33 @@
 
 namespace prefixsort {
 
+void PacedRepacker::note_sent(uint64_t bytes, int64_t waited_us) {
+  const int64_t now_us = steady_us();
+  order_.node.copy_pace.note_sent(bytes, now_us - std::exchange(noted_us_, now_us), waited_us, now_us);
+}
+
+pb::CopyTerms PacedRepacker::offer(uint64_t upload, const pb::OpenCopy& details, const TextModel* model) {
+  pb::Request request;
+  pb::OpenCopy& open = *request.mutable_open_copy() = details;
+  open.set_upload(upload);
+  *open.mutable_name() = order_.command.name();
+  if (model != nullptr) open.set_model_id(model->id());
+  const auto ask = [&] {
+    Calls calls(order_.node.network, order_.check);
+    calls.start(0, order_.command.target(), request, {order_.charge});
+    return parse<pb::CopyTerms>(calls.next_success().reply.body);
+  };
+  pb::CopyTerms terms = ask();
+  if (terms.needs_model() && model != nullptr) {
+    open.set_model(model->stored());
+    terms = ask();
+  }
+  noted_us_ = steady_us();  // none of this tells how fast the link is
+  if (terms.accepted())
+    log("copy_repacked", "for node {}{}", order_.command.target(), open.tight() ? ", tight" : "");
+  return terms;
+}
+
 std::optional<CopyPage> CopyRepacker::page_at(uint64_t upload, uint64_t offset) {
   // A turn is kept while stored bytes lead up to the next block.
   has_turn_ = tries_left_ > 0 && (has_turn_ || node_.copy_pace.take_turn());
@@ -23,44 +50,22 @@ std::optional<CopyPage> CopyRepacker::page_at(uint64_t upload, uint64_t offset) 
   return stretch;
 }
 
-void CopyRepacker::note_sent(uint64_t bytes, int64_t waited_us) {
-  const int64_t now_us = steady_us();
-  node_.copy_pace.note_sent(bytes, now_us - std::exchange(noted_us_, now_us), waited_us, now_us);
-}
-
 void CopyRepacker::open(uint64_t upload) {
-  const pb::FileName& name = command_.name();
+  const pb::FileName& name = order().command.name();
   trained_ = node_.copy_models.get(name);
   if (!trained_) return;
-  pb::Request request;
-  pb::OpenCopy& open = *request.mutable_open_copy();
-  open.set_upload(upload);
-  *open.mutable_name() = name;
-  *open.mutable_source_set() = node_.store.info(name).segment().source_set();
-  open.set_model_id(trained_->id);
-  pb::CopyTerms terms = offer(request);
-  if (terms.needs_model()) {
-    open.set_model(trained_->stored);
-    terms = offer(request);
-  }
-  noted_us_ = steady_us();  // none of this tells how fast the link is
-
+  pb::OpenCopy request;
+  *request.mutable_source_set() = node_.store.info(name).segment().source_set();
   const TextModel* const model = trained_->model.get();
-  if (terms.accepted()) log("copy_repacked", "for node {}", command_.target());
+  const pb::CopyTerms terms = offer(upload, request, model);
   if (!terms.accepted()) {
     tries_left_ = 0;
   } else if (name.kind() == pb::KIND_CHUNK) {
     pager_ = std::make_unique<ChunkPager>(node_.store.open(name), model);
   } else {
     pager_ = std::make_unique<SegmentPager>(
-        node_.store.open(name), positions_of(to_ids(open.source_set()), to_ids(terms.known())), model);
+        node_.store.open(name), positions_of(to_ids(request.source_set()), to_ids(terms.known())), model);
   }
-}
-
-pb::CopyTerms CopyRepacker::offer(const pb::Request& request) {
-  Calls calls(node_.network, check_);
-  calls.start(0, command_.target(), request, {charge_});
-  return parse<pb::CopyTerms>(calls.next_success().reply.body);
 }
 
 }  // namespace prefixsort

@@ -5,29 +5,48 @@
 
 namespace prefixsort {
 
-// Repacks one segment or chunk on its way to another node, as far as the node's pace allows.
-class CopyRepacker : public Repacker {
+struct CopyOrder {
+  NodeContext& node;
+  const pb::CopyFile& command;
+  Charge charge;
+  std::function<void()> check;  // called often; may throw to stop
+};
+
+// Tells the node's pace how fast pages get away.
+class PacedRepacker : public Repacker {
  public:
-  CopyRepacker(NodeContext& node, const pb::CopyFile& command, Charge charge, std::function<void()> check)
-      : node_(node), command_(command), charge_(charge), check_(std::move(check)) {}
+  explicit PacedRepacker(const CopyOrder& order) : order_(order) {}
+
+  void note_sent(uint64_t bytes, int64_t waited_us) override;
+  void note_refusal() override {}
+
+ protected:
+  // Asks the target to take repacked pages, and sends it the model if there is one and it lacks it.
+  pb::CopyTerms offer(uint64_t upload, const pb::OpenCopy& details, const TextModel* model);
+  const CopyOrder& order() const { return order_; }
+
+ private:
+  const CopyOrder& order_;
+  int64_t noted_us_ = steady_us();
+};
+
+// Repacks one segment or chunk on its way to another node, as far as the node's pace allows. The target turns
+// it back into the same bytes.
+class CopyRepacker : public PacedRepacker {
+ public:
+  using PacedRepacker::PacedRepacker;
 
   std::optional<CopyPage> page_at(uint64_t upload, uint64_t offset) override;
-  void note_sent(uint64_t bytes, int64_t waited_us) override;
   void note_refusal() override { tries_left_ = 0; }
 
  private:
   void open(uint64_t upload);
-  pb::CopyTerms offer(const pb::Request& request);
 
-  NodeContext& node_;
-  const pb::CopyFile& command_;
-  Charge charge_;
-  std::function<void()> check_;
+  NodeContext& node_ = order().node;
   std::shared_ptr<const CopyModels::Trained> trained_;
   std::unique_ptr<Pager> pager_;
   bool has_turn_ = false;
   int tries_left_ = 8;  // pages that may still come out no shorter
-  int64_t noted_us_ = steady_us();
 };
 
 }  // namespace prefixsort

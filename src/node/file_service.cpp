@@ -1,7 +1,7 @@
 #include "node/file_service.h"
 
 #include "load/liveness.h"
-#include "node/copy_repacker.h"
+#include "node/copy_sender.h"
 #include "node/repairing.h"
 
 namespace prefixsort {
@@ -63,7 +63,6 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
-  const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
   const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
   std::optional<Liveness> target;
@@ -72,11 +71,9 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
     task.check(command.target());
     if (target) target->check();
   };
-  CopyRepacker repacker(node, command, charge, check);
   try {
-    pb::Receipt receipt =
-        send_file(node.network, file, command.target(), command.name(), charge, check, nullptr, &repacker);
-    *receipt.mutable_info() = info;
+    pb::Receipt receipt = send_copy({node, command, charge, check});
+    if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
     return receipt;
   } catch (const Error& error) {
     // The target checks what it gets, so the damage may be here.

@@ -66,12 +66,12 @@ Ids Restorer::open_known(const pb::FileName& segment, const Ids& source_set, Sou
 
 pb::CopyTerms Restorer::open(const pb::OpenCopy& request) {
   pb::CopyTerms terms;
-  const auto copy = std::make_shared<Copy>(request.name().kind());
+  const auto copy = std::make_shared<Copy>(request.name().kind(), request.tight());
   if (request.model_id() != 0) {
     copy->model = model_for(request, terms);
     if (!copy->model) return terms;
   }
-  if (copy->kind == pb::KIND_SEGMENT)
+  if (copy->kind == pb::KIND_SEGMENT && !copy->tight)
     *terms.mutable_known() = to_id_set(open_known(request.name(), to_ids(request.source_set()), copy->known));
   const std::lock_guard lock(mutex_);
   terms.set_accepted(copies_.size() < kCopiesPerModel * most_models_);
@@ -86,6 +86,7 @@ std::optional<std::string> Restorer::restore(uint64_t upload, std::string_view p
   found->second.used_ms = steady_ms();
   const std::shared_ptr<const Copy> copy = found->second.value;
   lock.unlock();
+  if (copy->tight && copy->model) return copy->model->stored();
   try {
     return copy->kind == pb::KIND_CHUNK ? restore_frame(page, copy->model.get())
                                         : restore_blocks(page, copy->model.get(), copy->known);

@@ -24,6 +24,7 @@ class Restorer {
  private:
   struct Copy {
     pb::Kind kind = pb::KIND_UNKNOWN;
+    bool tight = false;
     std::shared_ptr<const TextModel> model;
     SourceRuns known;
   };

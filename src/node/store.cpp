@@ -91,7 +91,12 @@ pb::FileInfo Store::read_info(const Path& path, const pb::FileName& name) const 
   File file = File::open(path);
   const uint64_t bytes = file.size();
   const bool has_metadata = name.kind() != pb::KIND_CHUNK && name.kind() != pb::KIND_DAMAGED;
-  pb::FileInfo info = !has_metadata ? pb::FileInfo() : read_metadata(KeyFile(std::move(file)));
+  pb::FileInfo info;
+  if (has_metadata) {
+    const KeyFile keys(std::move(file));
+    info = read_metadata(keys);
+    info.set_tight(keys.is_tight());
+  }
   *info.mutable_name() = name;
   info.set_bytes(info.bytes() + bytes);  // a source's metadata has the size of its runs
   return info;

@@ -428,6 +428,41 @@ def mirror_takes_no_keys_from_rotten_runs(bed: Testbed, client: Client) -> None:
     expect(any(event in bed.log(partner) for event in noticed), "the damage went unnoticed")
 
 
+def commit_for_tight_copies(bed: Testbed, client: Client) -> str:
+    """A text model pays on these keys, so each node's first copies at least are tight."""
+    for machine in bed.machines:
+        bed.network.cap(machine, 8)
+    job: str = client.submit("thin", ("page", 3, 48 << 20), "local")["job"]
+    return job
+
+
+def await_tight_copy(bed: Testbed, senders: list[Node]) -> None:
+    await_true(lambda: any(", tight" in bed.log(node) for node in senders), "a tight copy", 0.05)
+
+
+@scenario
+def mirror_of_tight_copies_outlives_their_sender(bed: Testbed, client: Client) -> None:
+    job = commit_for_tight_copies(bed, client)
+    sender = follower(bed)
+    await_tight_copy(bed, [sender])
+    expect_mirror_survives(bed, client, job, sender.machine)
+    await_true(lambda: client.ls("thin").get("json", {}).get("mirrored"), "the repair")
+    await_intact(client, "thin")
+
+
+@scenario
+def mirror_takes_no_keys_from_rotten_segments(bed: Testbed, client: Client) -> None:
+    job = commit_for_tight_copies(bed, client)
+    partner, dice = follower(bed), Random(0)
+    await_tight_copy(bed, [node for node in bed.nodes if node is not partner])
+    bed.record.add("fault", name="rot_data", machines=[partner.machine])
+    for path in [path for path in partner.disk.files() if path.name.startswith("segment")]:
+        with contextlib.suppress(FileNotFoundError):
+            partner.disk.flip_bit(path, dice)
+    expect_mirror_survives(bed, client, job, (partner.machine + 1) % 4)
+    expect("file_damaged" in bed.log(partner), "the damage went unnoticed")
+
+
 @scenario
 def add_and_drain(bed: Testbed, client: Client) -> None:
     jobs = {mode: client.submit(mode, FIRST, "local", "--mirror", mode)["job"] for mode in MIRROR_MODES}
