@@ -106,7 +106,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Start a job on the keys in the body
-      parameters:
+      parameters: &job_options
+        - {name: remove, in: query, schema: {$ref: "#/components/schemas/Remove"}}
+        - {name: remove_prefix, in: query, schema: {$ref: "#/components/schemas/RemovePrefix"}}
+        - {name: from_scratch, in: query, schema: {$ref: "#/components/schemas/FromScratch"}}
         - {name: part_size, in: query, schema: {$ref: "#/components/schemas/PartSize"}}
         - {name: mirror, in: query, schema: {$ref: "#/components/schemas/Mirror"}}
         - {name: optimize, in: query, schema: {$ref: "#/components/schemas/Optimize"}}
@@ -121,11 +124,11 @@ paths:
         - {$ref: "#/components/parameters/if_version"}
         - {$ref: "#/components/parameters/If-Match"}
         - {$ref: "#/components/parameters/If-None-Match"}
-      requestBody:
+      requestBody: &job_keys
         required: true
         description: Lines, plain or packed with gzip or zstd. At most 1 GiB as sent.
         content: {application/octet-stream: {}}
-      responses:
+      responses: &job_accepted
         "202":
           description: The keys are stored on two machines, and the job is accepted
           content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
@@ -143,6 +146,13 @@ paths:
             application/json:
               schema: {type: object, required: [removed], properties: {removed: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/merge:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      summary: Start a job that adds the keys in the body to the table, and takes the removals away
+      parameters: *job_options
+      requestBody: *job_keys
+      responses: *job_accepted
   /v1/tables/{table}/parts/{part}:
     parameters:
       - {$ref: "#/components/parameters/table"}
@@ -305,13 +315,13 @@ components:
     JobRequest:
       type: object
       required: [table]
-      oneOf: [{required: [dataset]}, {required: [shared]}, {required: [local]}]
+      anyOf: [{required: [dataset]}, {required: [shared]}, {required: [local]}, {required: [merge]}]
       additionalProperties: false
       properties:
         table: {$ref: "#/components/schemas/Name"}
         dataset: {$ref: "#/components/schemas/Name"}
-        shared: {type: string, description: An absolute pattern of files that every node can read}
-        local: {type: string, description: "An absolute pattern of each node's own files; {node} is its name"}
+        shared: {type: [string, array], description: Absolute patterns of files that every node can read}
+        local: {type: [string, array], description: "Absolute patterns of each node's own files; {node} is its name"}
         part_size: {$ref: "#/components/schemas/PartSize"}
         mirror: {$ref: "#/components/schemas/Mirror"}
         optimize: {$ref: "#/components/schemas/Optimize"}
@@ -325,6 +335,13 @@ components:
         keep: {$ref: "#/components/schemas/Keep"}
         priority: {$ref: "#/components/schemas/Priority"}
         request_id: {$ref: "#/components/schemas/RequestId"}
+        merge: {type: boolean, default: false, description: "Add the input, if any, to the table"}
+        remove: {$ref: "#/components/schemas/Remove"}
+        remove_prefix: {$ref: "#/components/schemas/RemovePrefix"}
+        from_scratch: {$ref: "#/components/schemas/FromScratch"}
+    Remove: {type: array, items: {type: string}, description: Keys of which every copy is left out}
+    RemovePrefix: {type: array, items: {type: string}, description: Keys that start so are left out}
+    FromScratch: {type: boolean, default: false, description: Use nothing of the current version}
     JobState:
       type: object
       required: [job, table, state, submitted_unix_ms, seconds, mirror_state]
@@ -359,7 +376,7 @@ components:
         keys: {type: integer}
         input_keys: {type: integer}
         input_bytes: {type: integer}
-        dropped: {type: object, required: [duplicates, headers], additionalProperties: {type: integer}}
+        dropped: {type: object, required: [duplicates, headers, removed], additionalProperties: {type: integer}}
         parts: {type: integer}
         nodes: {type: integer}
         distinguishing_prefix_sum: {type: integer}
@@ -367,6 +384,9 @@ components:
         crash_free: {type: boolean}
         crashed: {type: array, items: {type: string}}
         repeated_bytes: {type: integer}
+        base_version: {type: integer, description: "The version that was reused, or 0"}
+        changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
+        files_reused: {type: integer}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}
         unknown: {type: array, items: {type: string}}

@@ -71,7 +71,7 @@ def test_headers_are_dropped_only_on_request_and_everything_adds_up(shared_clust
 
     report = submit(shared_cluster, name, *words, "--skip-cdx-header", "-u")
     assert read(shared_cluster, name) == [b"!late", b"a", b"b", b"c"]
-    assert (report["keys"], report["dropped"]) == (4, {"duplicates": 2, "headers": 5})
+    assert (report["keys"], report["dropped"]) == (4, {"duplicates": 2, "headers": 5, "removed": 0})
     assert (report["input_keys"], report["input_bytes"]) == (11, len(as_lines(everything)))
     before_unique = [b"!late", b"a", b"a", b"b", b"b", b"c"]
     assert report["distinguishing_prefix_sum"] == distinguishing_prefix_sum(before_unique)

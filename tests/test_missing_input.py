@@ -67,7 +67,7 @@ def start_and_interrupt(cluster, pattern):
     """Returns a job that has fixed n2's input and cannot end, since n3 is down; n2 has then lost its disk."""
     cluster.kill("n3")
     job = cluster.run("submit", "t", "--local", pattern, "--detach").stdout.decode().strip()
-    wait_until(lambda: list(cluster.dir("n2").glob(f"data/{job}/source-*")), "n2 to sort")
+    wait_until(lambda: list(cluster.dir("n2").glob(f"data/{job}/run-*")), "n2 to sort")
     cluster.destroy("n2")
     return job
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/progress_bar.h"
 #include "client/upload.h"
 
 namespace prefixsort {
@@ -11,10 +12,18 @@ class ClientFiles {
   explicit ClientFiles(const std::vector<std::string>& names);
 
   void store(Upload& upload);
+  // For a job: the files that its table holds already are not sent.
+  void store_new(Upload& upload);
 
  private:
+  UploadOptions options(ProgressBar& bar) const;
+
+  std::vector<Path> paths_;
+  bool regular_ = false;  // all of them, so they can be read twice
   InputPieces pieces_;
   uint64_t bytes_on_disk_ = 0;
 };
+
+UploadOptions upload_options();
 
 }  // namespace prefixsort

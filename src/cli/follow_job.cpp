@@ -47,13 +47,22 @@ void print_summary(const Json& report) {
        format_count(report["keys"], "key"), format_count(report["parts"], "part"),
        format_duration(std::llround(report["seconds"].get<double>() * 1000)),
        format_count(report["nodes"], "node"),
-       report.contains("version") ? ", as version " + report["version"].dump() : "");
+       report["version"] > 0 ? ", as version " + report["version"].dump() : "");
   std::string traffic = format_columns("<><", traffic_rows(report));
   traffic.pop_back();
   write_message(traffic);
+  if (report["base_version"] > 0) {
+    const uint64_t kept = report["keys"].get<uint64_t>() - report["changed"]["added"].get<uint64_t>();
+    const uint64_t files = report["files_reused"];
+    tell("  since version {}: {} added and {} removed; the other {} were not sent{}",
+         report["base_version"].dump(), format_count(report["changed"]["added"], "key"),
+         format_count(report["changed"]["removed"]), format_count(kept),
+         files > 0 ? fmt::format(", and {} not sorted", format_count(files, "file")) : "");
+  }
   if (report["keys"] != report["input_keys"]) {
-    tell("  dropped {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
-         format_count(report["dropped"]["headers"], "header line"));
+    tell("  dropped {}, {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
+         format_count(report["dropped"]["headers"], "header line"),
+         format_count(report["dropped"]["removed"], "removed key"));
   }
   if (const std::vector<std::string> crashed = report["crashed"]; !crashed.empty())
     tell("  {} restarted or went missing, so the bound does not apply", fmt::join(crashed, ", "));

@@ -20,6 +20,8 @@ namespace {
 struct SubmitOptions {
   JobRequest request;
   std::vector<std::string> files;
+  std::vector<Path> removed_keys;  // files of them
+  std::vector<std::string> removed_prefixes;
   std::string report;
   bool detach = false;
 };
@@ -51,12 +53,31 @@ void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
     record.set_id(job);
     if (!options.detach) tell("job {}", job_name(job));
   };
-  if (record.spec().input_kind() != pb::INPUT_UPLOAD) return announce(submit_job(client, record.spec()));
-  ClientFiles files(options.files);
+  const bool removes = !options.removed_keys.empty() || !options.removed_prefixes.empty();
+  // A takedown that is typed in has no keys to add.
+  const bool only_removes =
+      removes && options.request.merge && options.files.empty() && ::isatty(STDIN_FILENO) != 0;
+  const bool uploads = record.spec().input_kind() == pb::INPUT_UPLOAD && !only_removes;
+  if (!uploads && !removes) return announce(submit_job(client, record.spec()));
+  const auto is_standard_input = [](const auto& name) { return name == "-"; };
+  if (uploads && std::ranges::any_of(options.removed_keys, is_standard_input) &&
+      (options.files.empty() || std::ranges::any_of(options.files, is_standard_input))) {
+    fail(Fault::kUsage,
+         "standard input cannot be both the input and the keys to remove; name /dev/null as the input");
+  }
+  std::optional<ClientFiles> files;
+  if (uploads) files.emplace(options.files);
+  std::optional<RemovalLists> removals;
+  if (removes) {
+    const InputPieces no_keys = [] { return std::nullopt; };
+    removals.emplace(options.removed_keys.empty() ? no_keys : open_files(options.removed_keys),
+                     options.removed_prefixes, upload_options().scratch, LineReaderOptions());
+  }
   Upload upload(client, record.spec());
   announce(upload.job());
   if (upload.is_repeat()) return;
-  files.store(upload);
+  if (removals) upload.store_removals(*removals, upload_options());
+  if (files) files->store_new(upload);
   announce(upload.submit());
 }
 
@@ -101,17 +122,21 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
   add("--local", pb::INPUT_LOCAL, "Each node's own files; {node} stands for its name");
 }
 
-void define_submit(CLI::App& program) {
+void define_job_command(CLI::App& command, bool merge) {
   auto options = std::make_shared<SubmitOptions>();
   JobRequest& request = options->request;
-  CLI::App& command = *program.add_subcommand("submit", "Sort keys into a table, on the cluster");
-  command.add_option("table", request.table, "The table to make or replace")->required()->type_name("TABLE");
+  request.merge = merge;
+  command.add_option("table", request.table, merge ? "The table to change" : "The table to make or replace")
+      ->required()
+      ->type_name("TABLE");
   add_input_options(command, *options);
   const auto add_setting = [&](const char* name, std::string& value, const char* type,
                                const char* description) {
     command.add_option(name, value, description)->type_name(type)->capture_default_str();
   };
-  add_setting("--part-size", request.part_size, "SIZE", "The most bytes of keys in a part");
+  add_setting("--part-size", request.part_size, "SIZE",
+              merge ? "The most bytes of keys in a part; by default as before"
+                    : "The most bytes of keys in a part; by default 256M");
   add_setting("--mirror", request.mirror, "WHEN", "Copy whole parts: after-commit, before-commit or never");
   add_setting("--optimize", request.optimize, "GOAL", "bytes, or cpu to compress less on a fast network");
   add_setting("--patience", request.patience, "DURATION", "How long to wait for a node that the job needs");
@@ -123,6 +148,13 @@ void define_submit(CLI::App& program) {
   add_setting("--request-id", request.request_id, "TEXT",
               "If this table has had a job with this id, follow that one");
   add_setting("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
+  command.add_option("--remove", options->removed_keys, "Leave out every copy of the keys in this file")
+      ->allow_extra_args(false)
+      ->type_name("FILE");
+  command.add_option("--remove-prefix", options->removed_prefixes, "Leave out the keys that start with this")
+      ->allow_extra_args(false)
+      ->type_name("P");
+  if (!merge) command.add_flag("--from-scratch", request.from_scratch, "Use nothing of the current version");
   command.add_flag("--allow-empty", request.allow_empty,
                    "Let a result with no keys replace one that has some");
   command.add_flag("-u,--unique", request.unique, "Keep one of each run of equal keys");
@@ -132,6 +164,12 @@ void define_submit(CLI::App& program) {
   command.add_flag("--detach", options->detach, "Print the job's id, and do not wait for its verdict")
       ->excludes(report->type_name("FILE"));
   command.callback([options, load_cluster = add_cluster_option(command)] { submit(load_cluster, *options); });
+}
+
+void define_submit(CLI::App& program) {
+  define_job_command(*program.add_subcommand("submit", "Sort keys into a table, sending only what it lacks"),
+                     false);
+  define_job_command(*program.add_subcommand("merge", "Add keys to a table, and take some away"), true);
 }
 
 const Command submit_command(define_submit);

@@ -49,6 +49,8 @@ void BlockStream::request() {
   read.set_max_bytes(batch_bytes_);
   if (place_.ordinal) {
     read.set_ordinal(slice().begin);
+    constexpr size_t kMostHintBytes = 8 << 10;
+    if (place_.from.size() <= kMostHintBytes) read.set_hint(place_.from);
   } else {
     read.set_key(place_.from);
   }

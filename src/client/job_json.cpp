@@ -72,6 +72,8 @@ Json options_json(const pb::JobSpec& spec) {
           {"mirror", mirror_mode_name(spec.mirror())},
           {"unique", spec.layout().unique()},
           {"skip_cdx_header", spec.skip_cdx_header()},
+          {"merge", spec.merge()},
+          {"from_scratch", spec.from_scratch()},
           {"optimize", spec.optimize_cpu() ? "cpu" : "bytes"}};
 }
 
@@ -81,11 +83,16 @@ Json keys_json(const pb::JobView& job) {
   const bool committed = job.record().state() == pb::JOB_COMMITTED;
   return {{"keys", report.kept().keys()},
           {"output_bytes", report.kept().bytes()},
-          {"input_keys", input.totals().keys() + input.header_lines()},
-          {"input_bytes", input.totals().bytes() + input.header_bytes()},
+          {"input_keys", input.totals().keys() + input.header_lines() + input.removed_lines()},
+          {"input_bytes", input.totals().bytes() + input.header_bytes() + input.removed_bytes()},
           {"dropped",
            {{"duplicates", committed ? input.totals().keys() - report.kept().keys() : 0},
-            {"headers", input.header_lines()}}},
+            {"headers", input.header_lines()},
+            {"removed", input.removed_lines()}}},
+          {"version", job.record().version()},
+          {"base_version", report.base_version()},
+          {"changed", {{"added", report.added_keys()}, {"removed", report.removed_keys()}}},
+          {"files_reused", report.files_reused()},
           {"parts", report.parts()},
           {"nodes", job.record().nodes()},
           {"distinguishing_prefix_sum", report.prefix_sum()},

@@ -90,7 +90,10 @@ pb::JobSpec JobRequest::to_spec() const {
   spec.set_request_id(request_id);
   spec.set_priority(parse_priority(priority));
   set_guards(*this, spec);
-  spec.mutable_layout()->set_part_bytes(parse_positive("--part-size", part_size, parse_size));
+  if (merge && from_scratch) fail(Fault::kUsage, "--from-scratch goes only with submit");
+  if (!merge || !part_size.empty())
+    spec.mutable_layout()->set_part_bytes(
+        parse_positive("--part-size", part_size.empty() ? "256M" : part_size, parse_size));
   spec.mutable_layout()->set_unique(unique);
   spec.set_mirror(parse_mirror_mode(mirror));
   spec.set_skip_cdx_header(skip_cdx_header);

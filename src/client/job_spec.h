@@ -12,7 +12,7 @@ struct JobRequest {
   std::string table;
   pb::InputKind input_kind = pb::INPUT_UPLOAD;
   std::vector<std::string> inputs;  // the dataset's name, or absolute patterns
-  std::string part_size = "256M";
+  std::string part_size;            // by default 256M, or in a merge the table's
   std::string mirror = "after-commit";
   std::string optimize = "bytes";
   std::string patience = "10m";

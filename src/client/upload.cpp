@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "client/jobs.h"
+#include "client/known_files.h"
 #include "client/status.h"
+#include "load/digests.h"
 #include "load/liveness.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
@@ -70,11 +72,12 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec)
       spec_(spec),
       new_job_(new_job_id()),
       job_(begin_load(client, new_job_, spec)),
-      pin_(client, job_) {}
+      pin_(client, job_),
+      placement_(place_on(client, targets_)) {}
 
 Totals Upload::totals() const {
   Totals totals;
-  for (const pb::Chunk& chunk : dataset_.chunks()) totals += to_totals(chunk.totals());
+  for (const pb::Chunk& chunk : submit_.upload().chunks()) totals += to_totals(chunk.totals());
   return totals;
 }
 
@@ -101,14 +104,48 @@ void Upload::run_or_fail(const std::function<void()>& step) {
   }
 }
 
-void Upload::store(InputPieces pieces, const UploadOptions& options) {
-  ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes,
-                                         kChunksPerNode * targets_.size(), options.max_window_bytes});
-  Placement placement = place_on(client_, targets_);
+void Upload::store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role) {
+  // Every node fetches all chunks of removals, so those are few.
+  constexpr size_t kRemovalChunks = 16;
+  const size_t wanted = role == pb::Chunk::INPUT ? kChunksPerNode * targets_.size() : kRemovalChunks;
+  ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes, wanted, options.reading});
+  pb::Dataset stored;
   run_or_fail([&] {
-    dataset_ = store_chunks(client_.network(), cutter, placement,
-                            {job_, options.threads, [this] { check(); }, options.stored});
+    stored = prefixsort::store_chunks(client_.network(), cutter, placement_,
+                                      {job_, options.threads, [this] { check(); }, options.stored});
   });
+  for (pb::Chunk& chunk : *stored.mutable_chunks()) chunk.set_role(role);
+  submit_.mutable_upload()->MergeFrom(stored);
+}
+
+void Upload::store(InputPieces pieces, const UploadOptions& options) {
+  store_chunks(std::move(pieces), options, pb::Chunk::INPUT);
+}
+
+void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) {
+  NewFiles files;
+  run_or_fail([&] { files = find_new_files(client_, spec_, paths, options.threads, base_pin_); });
+  pb::FileDigests digests;
+  if (paths.size() <= most_listed_files(client_.cluster().nodes.size(), client_.cluster().memory_bytes)) {
+    options.reading.secret = files.secret;
+    options.reading.take_digest = [&](const PieceDigest& file) { add_digest(file, digests); };
+  }
+  options.expected_bytes = files.bytes;
+  if (!files.paths.empty()) store(open_files(files.paths), options);
+  submit_.set_base_job(files.base_job);
+  submit_.mutable_files()->set_secret(options.reading.secret);
+  for (const pb::FileDigests::Part& part : digests.parts())
+    *submit_.mutable_files()->add_files() = part.file();
+}
+
+void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
+  if (lists.empty()) return;
+  spec_.set_removals_digest(lists.digest());
+  for (const pb::Chunk::Role role : {pb::Chunk::REMOVED_KEYS, pb::Chunk::REMOVED_PREFIXES}) {
+    UploadOptions sized = options;
+    sized.expected_bytes = lists.of(role).totals().bytes;
+    if (sized.expected_bytes > 0) store_chunks(lists.pieces(role), sized, role);
+  }
 }
 
 void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes) {
@@ -151,14 +188,14 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
       throw Error(Fault::kBadInput, describe_unmatched(loads[node].unmatched(), {cluster.nodes[node].name}));
     liveness.release(node);
   }
-  for (const auto& [node, load] : loads) dataset_.mutable_chunks()->MergeFrom(load.chunks());
+  for (const auto& [node, load] : loads) submit_.mutable_upload()->mutable_chunks()->MergeFrom(load.chunks());
 }
 
 void Upload::commit(const std::string& dataset_name) {
   pb::Request request;
   request.mutable_commit_load()->set_job(job_);
   request.mutable_commit_load()->set_name(dataset_name);
-  *request.mutable_commit_load()->mutable_dataset() = dataset_;
+  *request.mutable_commit_load()->mutable_dataset() = submit_.upload();
   run_or_fail([&] {
     for (int round = 0; round < kCommitRounds; ++round) {
       const auto shortfall = client_.ask<pb::Shortfall>(request, {.patience_ms = kHandOverPatienceMs});
@@ -174,12 +211,10 @@ void Upload::commit(const std::string& dataset_name) {
 }
 
 uint64_t Upload::submit() {
-  pb::Submit submit;
-  submit.set_job(job_);
-  *submit.mutable_spec() = spec_;
-  *submit.mutable_upload() = dataset_;
+  submit_.set_job(job_);
+  *submit_.mutable_spec() = spec_;
   uint64_t job = 0;
-  run_or_fail([&] { job = submit_job(client_, submit); });
+  run_or_fail([&] { job = submit_job(client_, submit_); });
   return job;
 }
 

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <optional>
+
 #include "client/pin.h"
+#include "client/removal_lists.h"
 #include "input/line_reader.h"
+#include "load/placement.h"
 #include "protocol/ids.h"
 #include "strings/entry.h"
 
@@ -11,7 +15,7 @@ struct UploadOptions {
   Path scratch;
   uint64_t expected_bytes = 0;  // a lower bound, if one is known
   size_t threads = 1;
-  uint64_t max_window_bytes = LineReaderOptions().max_window_bytes;
+  LineReaderOptions reading;
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};  // called from all threads
 };
 
@@ -27,8 +31,12 @@ class Upload {
   bool is_repeat() const { return job_ != new_job_; }
   Totals totals() const;
 
-  // Call one of these two, once. If it throws, the load is recorded as failed.
+  // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
+  // Stores regular files, but for those that the table's current version holds already.
+  void store_files(const std::vector<Path>& paths, UploadOptions options);
+  // Must come before the input.
+  void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void store_local(const std::vector<std::string>& patterns, std::string_view nodes);
 
   // And then one of these two.
@@ -37,6 +45,7 @@ class Upload {
 
  private:
   void check() const;
+  void store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role);
   void run_or_fail(const std::function<void()>& step);
   void gather_local(const std::vector<std::string>& patterns, const Ids& origins);
 
@@ -47,7 +56,9 @@ class Upload {
   uint64_t new_job_;
   uint64_t job_;
   Pin pin_;
-  pb::Dataset dataset_;
+  Placement placement_;
+  pb::Submit submit_;  // its chunks, and its files
+  std::optional<Pin> base_pin_;
 };
 
 }  // namespace prefixsort

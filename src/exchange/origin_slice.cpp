@@ -94,6 +94,30 @@ void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
   last_step_ = true;
 }
 
+void OriginSlice::open_keys(const SourceRuns& runs, const Bounds& bounds) {
+  waived_ = true;
+  whole_keys_ = last_step_ = try_whole_keys(runs, bounds);
+}
+
+void OriginSlice::open_fingerprints(const SourceRuns& runs, const Bounds& bounds,
+                                    const FingerprintedSlice::Terms& terms) {
+  if (!fingerprinted_.emplace(scratch_).open({runs, bounds}, terms, reply_)) {
+    fingerprinted_.reset();
+    return open_keys(runs, bounds);
+  }
+  reply_.seal();
+  reply_reader_.emplace(reply_);
+}
+
+void OriginSlice::answer_about_fingerprints() {
+  asks_.seal();
+  PacketWriter out = start_reply(packing_.heads.get());
+  fingerprinted_->answer(asks_, reply_,
+                         [&](const Entry& key) { add_whole_key(out, key, key.lcp, packing_.fold_cdx); });
+  out.finish();
+  asks_.clear();
+}
+
 void OriginSlice::extend_heads() {
   asks_.seal();
   uint64_t asks_left = 0;
@@ -145,7 +169,7 @@ pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
     spent_bytes_ +=
         step == pb::SliceRequest::ASKS ? call_cost_bytes(request.asks().size()) : request.asks().size();
   }
-  if (step == pb::SliceRequest::MORE) extend_heads();
+  if (step == pb::SliceRequest::MORE) fingerprinted_ ? answer_about_fingerprints() : extend_heads();
   if (step == pb::SliceRequest::TAILS) send_tails();
 
   pb::SliceReply reply;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/spill_buffer.h"
+#include "exchange/fingerprinted_slice.h"
 #include "exchange/packets.h"
 #include "exchange/plan.h"
 #include "exchange/slice_budget.h"
@@ -21,6 +22,7 @@ namespace prefixsort {
 //
 // In a job that folds CDX lines, the texts of TAILS are folded, and so are whole keys in reply to HEADS.
 // A slice whose budget pays for its whole keys answers HEADS with the records of WHOLE, and is then done.
+// ALL_KEYS is answered likewise. For FINGERPRINTS see fingerprints.h.
 // The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
 class OriginSlice {
  public:
@@ -39,9 +41,13 @@ class OriginSlice {
   // For a job that has lost a node, and with it the bound.
   void waive_budget() { packing_.whole_keys = waived_ = true; }
 
-  // Both prepare the reply to the request that opens the session.
+  // Each prepares the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds);
   void open_whole(const SourceRuns& runs, const Bounds& bounds);
+  // The owner of an update has paid for these beforehand, so the slice's own budget is not asked.
+  void open_keys(const SourceRuns& runs, const Bounds& bounds);
+  void open_fingerprints(const SourceRuns& runs, const Bounds& bounds,
+                         const FingerprintedSlice::Terms& terms);
 
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
@@ -51,6 +57,7 @@ class OriginSlice {
   bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds);
   void extend_heads();
   void send_tails();
+  void answer_about_fingerprints();
   PacketWriter start_reply(const TextModel* model);
 
   Packing packing_;
@@ -61,6 +68,7 @@ class OriginSlice {
   SpillBuffer asks_{scratch_};
   SpillBuffer reply_{scratch_};
   std::optional<SpillBuffer::Reader> reply_reader_;
+  std::optional<FingerprintedSlice> fingerprinted_;
   SliceBudget slice_budget_;
   uint64_t spent_bytes_ = 0;
   bool local_ = false;

@@ -1,6 +1,6 @@
 // A parcel is a key file without blocks.
 //
-//   notes   the recovery file's metadata, then the digest of its keys as a varint
+//   metadata   the file's, the digest of its keys as a varint, and a delta's records of parts
 //   order   the recovery file's, or none
 //   parts   packets (packets.h), in which a key is its LCP, the rest of it, and its count if flagged
 #include "exchange/parcel.h"
@@ -8,6 +8,7 @@
 #include "exchange/key_buffer.h"
 #include "exchange/packets.h"
 #include "exchange/unfolder.h"
+#include "protocol/rpc.h"
 
 namespace prefixsort {
 namespace {
@@ -49,11 +50,13 @@ void pack_parcel(const KeyFile& recovery, bool with_order, ParcelPacking packing
   if (with_order) copy_order(recovery, parcel);
   parcel.add_record(Section::kMetadata, recovery.record(Section::kMetadata, 0));
   parcel.add_record(Section::kMetadata, digest_record(totals));
+  for (uint64_t record = 0; record < recovery.records(Section::kParts); ++record)
+    parcel.add_record(Section::kMetadata, recovery.record(Section::kParts, record));
   parcel.finish();
 }
 
 void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking packing, File out) {
-  if (parcel.records(Section::kMetadata) != 2)
+  if (parcel.records(Section::kMetadata) < 2)
     fail(Fault::kCorrupt, "a recovery file arrived without its metadata");
   Scratch scratch(packing.budget);
   SpillBuffer packets(scratch);
@@ -62,7 +65,8 @@ void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking pa
   }
   packets.seal();
 
-  KeyFileWriter recovery(std::move(out), {.codec = Codec::kLight});
+  const bool is_delta = parse<pb::FileInfo>(parcel.record(Section::kMetadata, 0)).segment().has_parent();
+  KeyFileWriter recovery(std::move(out), is_delta ? kDeltaOptions : KeyFileOptions{.codec = Codec::kLight});
   Totals totals;
   KeyBuffer key;
   Unfolder unfolder;
@@ -77,6 +81,8 @@ void unpack_parcel(const KeyFile& parcel, const KeyFile& order, ParcelPacking pa
     fail(Fault::kCorrupt, "a recovery file's keys changed on the way");
   }
   copy_order(order, recovery);
+  for (uint64_t record = 2; record < parcel.records(Section::kMetadata); ++record)
+    recovery.add_record(Section::kParts, parcel.record(Section::kMetadata, record));
   recovery.add_record(Section::kMetadata, parcel.record(Section::kMetadata, 0));
   recovery.finish();
 }

@@ -8,11 +8,15 @@ namespace prefixsort {
 // A *parcel* is a recovery file on its way to another node, and is never stored. Its keys are packed with the
 // job's text model, which a stored file cannot count on, and it leaves the order out if the receiver has
 // that.
+// A delta (delta/segment.h) goes to its second holder in the same way.
 struct ParcelPacking {
   SpillBudget& budget;
   const TextModel* model = nullptr;
   bool fold_cdx = false;
 };
+
+// A look-up unpacks a block of each layer, so a delta's are small.
+constexpr KeyFileOptions kDeltaOptions{.codec = Codec::kQuick, .block_bytes = 16 << 10};
 
 void pack_parcel(const KeyFile& recovery, bool with_order, ParcelPacking packing, File out);
 

@@ -28,7 +28,7 @@ pb::Bounds Bounds::to_message() const {
   return message;
 }
 
-Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()) {
+Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secret(message.secret()) {
   packing.fast_network = message.optimize_cpu();
   packing.whole_keys = message.models().whole_keys();
   packing.fold_cdx = message.models().fold_cdx();

@@ -39,6 +39,7 @@ struct Plan {
 
   KeyList splitters;
   Packing packing;
+  std::string secret;  // for fingerprints
 };
 
 }  // namespace prefixsort

@@ -6,8 +6,7 @@
 
 #include "exchange/key_buffer.h"
 #include "exchange/order.h"
-#include "exchange/parts.h"
-#include "exchange/plan.h"
+#include "exchange/range_summary.h"
 #include "exchange/recovery_file.h"
 
 namespace prefixsort {
@@ -31,6 +30,7 @@ class SegmentWriter {
     Bounds bounds;
     pb::Layout layout;
     Codec codec = Codec::kLight;
+    bool all_new = false;                           // in a job with a base, its keys count as added
     RecoveryWriter* recovery = nullptr;             // written in the same pass
     const pb::SegmentMetadata* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     LongKeyTurns* turns = nullptr;
@@ -46,25 +46,18 @@ class SegmentWriter {
   bool has_long_keys() const { return turn_.owns_lock(); }
 
  private:
-  void write_key(size_t next_lcp);
+  void write_key();
 
   std::unique_lock<std::mutex> turn_;  // from the first long key on
   Options options_;
   KeyFileWriter file_;
   OrderWriter order_;
-  PartCutter parts_;
-  // The key that is held back until the next one shows whether it repeats, and how much of it is shared.
+  RangeSummary summary_;
+  // The key that is held back until the next one shows whether it repeats.
   KeyBuffer key_;
   uint32_t lcp_ = 0;
   uint64_t count_ = 0;
   std::vector<uint32_t> positions_;
-
-  Totals read_;
-  Totals kept_;
-  uint64_t distinct_keys_ = 0;
-  uint64_t prefix_sum_ = 0;
-  size_t last_prefix_ = 0;
-  pb::EdgeKey first_;
 };
 
 }  // namespace prefixsort

@@ -61,7 +61,8 @@ bool is_worth_folding(const SourceRuns& runs) {
 pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
   pb::Models models;
   const bool only_heads = request.share() == pb::TrainModels::HEADS;
-  models.set_whole_keys(!only_heads && should_keys_go_whole(runs, request.wants_whole_keys()));
+  models.set_whole_keys(request.share() == pb::TrainModels::WHOLE_KEYS ||
+                        (!only_heads && should_keys_go_whole(runs, request.wants_whole_keys())));
   if (request.max_bytes() == 0) return models;
   models.set_fold_cdx(is_worth_folding(runs));
 

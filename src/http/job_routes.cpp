@@ -35,36 +35,86 @@ std::map<std::string_view, std::string*> text_options(JobRequest& request) {
 std::map<std::string_view, bool*> flag_options(JobRequest& request) {
   return {{"unique", &request.unique},
           {"skip_cdx_header", &request.skip_cdx_header},
-          {"allow_empty", &request.allow_empty}};
+          {"allow_empty", &request.allow_empty},
+          {"from_scratch", &request.from_scratch}};
 }
 
 std::vector<std::string_view> option_names() {
   JobRequest any;
-  std::vector<std::string_view> names;
+  std::vector<std::string_view> names = {"remove", "remove_prefix"};
   for (const auto& [name, value] : text_options(any)) names.push_back(name);
   for (const auto& [name, value] : flag_options(any)) names.push_back(name);
   return names;
 }
 
-void take_field(JobRequest& request, const std::string& name, const Json& value) {
+// A job as a request gives it. Keys and prefixes to remove are part of the request, and so are few.
+struct HttpJob {
+  JobRequest request;
+  std::vector<std::string> removed_keys;
+  std::vector<std::string> removed_prefixes;
+};
+
+std::string to_option(const std::string& name, const Json& value) {
+  if (!value.is_string() && !value.is_number()) fail(Fault::kUsage, "'{}' must be a string", name);
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+void take_field(HttpJob& job, const std::string& name, const Json& value) {
   const std::map<std::string, pb::InputKind> inputs = {
       {"dataset", pb::INPUT_DATASET}, {"shared", pb::INPUT_SHARED}, {"local", pb::INPUT_LOCAL}};
-  if (const auto flags = flag_options(request); flags.contains(name)) {
-    if (!value.is_boolean()) fail(Fault::kUsage, "'{}' must be true or false", name);
-    *flags.at(name) = value;
-    return;
-  }
+  JobRequest& request = job.request;
+  auto flags = flag_options(request);
+  flags["merge"] = &request.merge;
   auto texts = text_options(request);
   texts["table"] = &request.table;
+  std::map<std::string, std::vector<std::string>*> lists = {{"remove", &job.removed_keys},
+                                                            {"remove_prefix", &job.removed_prefixes}};
   if (inputs.contains(name)) {
     if (request.input_kind != pb::INPUT_UPLOAD)
       fail(Fault::kUsage, "give only one of dataset, shared and local");
     request.input_kind = inputs.at(name);
-    texts[name] = &request.inputs.emplace_back();
+    lists[name] = &request.inputs;
   }
-  if (!texts.contains(name)) fail(Fault::kUsage, "'{}' is not a field of a job; see docs/http.md", name);
-  if (!value.is_string() && !value.is_number()) fail(Fault::kUsage, "'{}' must be a string", name);
-  *texts.at(name) = value.is_string() ? value.get<std::string>() : value.dump();
+  if (flags.contains(name)) {
+    if (!value.is_boolean()) fail(Fault::kUsage, "'{}' must be true or false", name);
+    *flags.at(name) = value;
+  } else if (texts.contains(name)) {
+    *texts.at(name) = to_option(name, value);
+  } else if (lists.contains(name)) {
+    for (const Json& item : value.is_array() ? value : Json::array({value}))
+      lists.at(name)->push_back(to_option(name, item));
+  } else {
+    fail(Fault::kUsage, "'{}' is not a field of a job; see docs/http.md", name);
+  }
+}
+
+InputPieces one_piece(const File& spool, const char* name) {
+  return [&spool, name, taken = false]() mutable -> std::optional<InputPiece> {
+    if (std::exchange(taken, true)) return std::nullopt;
+    return InputPiece{File(::fcntl(spool.descriptor(), F_DUPFD_CLOEXEC, 0), name)};
+  };
+}
+
+// Stores the removals and the body, if there are any, and returns the job.
+uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& spec, const File* body) {
+  if (body == nullptr && job.removed_keys.empty() && job.removed_prefixes.empty())
+    return submit_job(call.client, spec);
+  UploadOptions options{call.gateway.scratch(), 0, kUploadThreads, {.max_window_bytes = kMaxWindowBytes}};
+  const File keys = File::temporary(options.scratch);
+  for (const std::string& key : job.removed_keys) {
+    if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
+    keys.write_at(keys.size(), key + '\n');
+  }
+  const RemovalLists removals(one_piece(keys, "the keys to remove"), job.removed_prefixes, options.scratch,
+                              options.reading);
+  Upload upload(call.client, spec);
+  if (upload.is_repeat()) return upload.job();
+  upload.store_removals(removals, options);
+  if (body != nullptr) {
+    options.expected_bytes = body->size();
+    upload.store(one_piece(*body, "the request's body"), options);
+  }
+  return upload.submit();
 }
 
 void answer_accepted(const ApiCall& call, uint64_t job) {
@@ -76,22 +126,26 @@ void submit(const ApiCall& call) {
   std::string text;
   call.connection.read_body(kMaxJsonBytes, [&](std::string_view piece) { text += piece; });
   const auto refuse_nesting = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    if (depth > 1) fail(Fault::kUsage, "a job's fields are not nested");
+    if (depth > 2) fail(Fault::kUsage, "a job's fields are not nested");
     return true;
   };
   const Json body = Json::parse(text, refuse_nesting, false);
   if (!body.is_object()) fail(Fault::kUsage, "the body must be a JSON object; see docs/http.md");
-  JobRequest request;
-  for (const auto& [name, value] : body.items()) take_field(request, name, value);
-  if (request.input_kind == pb::INPUT_UPLOAD) {
+  HttpJob job;
+  for (const auto& [name, value] : body.items()) take_field(job, name, value);
+  const bool removes = !job.removed_keys.empty() || !job.removed_prefixes.empty();
+  if (job.request.input_kind == pb::INPUT_UPLOAD && !(job.request.merge && removes))
     fail(Fault::kUsage, "give one of dataset, shared and local, or PUT the keys to /v1/tables/NAME");
-  }
-  answer_accepted(call, submit_job(call.client, request.to_spec()));
+  const Gateway::Slot turn = removes ? call.gateway.take_turn() : nullptr;
+  answer_accepted(call, start_job(call, job, job.request.to_spec(), nullptr));
 }
 
 // The body goes to disk first, so that one that breaks off starts no job.
-void submit_body(const ApiCall& call) {
-  JobRequest request{.table = call.names[0]};
+void submit_body(const ApiCall& call, bool merge) {
+  HttpJob job{{.table = call.names[0], .merge = merge},
+              call.target.texts("remove"),
+              call.target.texts("remove_prefix")};
+  JobRequest& request = job.request;
   for (const auto& [name, value] : text_options(request))
     *value = call.target.text(std::string(name)).value_or(*value);
   for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(std::string(name));
@@ -105,15 +159,11 @@ void submit_body(const ApiCall& call) {
     spool.write_at(bytes, piece);
     bytes += piece.size();
   });
-  const auto pieces = [&, taken = false]() mutable -> std::optional<InputPiece> {
-    if (std::exchange(taken, true)) return std::nullopt;
-    return InputPiece{File(::fcntl(spool.descriptor(), F_DUPFD_CLOEXEC, 0), "the request's body")};
-  };
-  Upload upload(call.client, spec);
-  if (upload.is_repeat()) return answer_accepted(call, upload.job());
-  upload.store(pieces, {call.gateway.scratch(), bytes, kUploadThreads, kMaxWindowBytes});
-  answer_accepted(call, upload.submit());
+  answer_accepted(call, start_job(call, job, spec, &spool));
 }
+
+void replace(const ApiCall& call) { submit_body(call, false); }
+void merge(const ApiCall& call) { submit_body(call, true); }
 
 void list(const ApiCall& call) { call.answer(jobs_json(call.client, list_jobs(call.client))); }
 
@@ -138,7 +188,8 @@ void cancel(const ApiCall& call) {
 
 std::vector<Route> job_routes() {
   return {{"POST", "/v1/jobs", submit},
-          {"PUT", "/v1/tables/*", submit_body, option_names()},
+          {"PUT", "/v1/tables/*", replace, option_names()},
+          {"POST", "/v1/tables/*/merge", merge, option_names()},
           {"GET", "/v1/jobs", list},
           {"GET", "/v1/jobs/*", status, {"wait"}},
           {"GET", "/v1/jobs/*/report", report},

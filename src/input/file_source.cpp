@@ -40,6 +40,7 @@ size_t FileSource::read(char* out, size_t size) {
   size = std::min(size, end_ - position_);
   const size_t got =
       position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size);
+  if (watcher_) watcher_(position_, {out, got});
   position_ += got;
   if (got == 0) end_ = position_;
   if (note_read_) note_read_(origin_ + position_);

@@ -17,6 +17,9 @@ class FileSource final : public Source {
   explicit FileSource(File file, std::function<void(uint64_t)> note_read = {});
 
   std::string name() const { return file_.path().string(); }
+  const File& file() const { return file_; }
+  // Has `read` show its bytes, with their offset.
+  void watch(std::function<void(uint64_t, std::string_view)> watcher) { watcher_ = std::move(watcher); }
   bool is_seekable() const { return seekable_; }
   // The first few bytes, which `read` returns as well.
   std::string_view head() const { return head_; }
@@ -37,6 +40,7 @@ class FileSource final : public Source {
 
   File file_;
   std::function<void(uint64_t)> note_read_;
+  std::function<void(uint64_t, std::string_view)> watcher_;
   bool seekable_ = false;
   uint64_t origin_ = 0;
   std::string head_;

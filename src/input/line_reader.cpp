@@ -8,6 +8,7 @@
 #include "input/cdx_headers.h"
 #include "input/compression.h"
 #include "input/decoder.h"
+#include "input/file_digest.h"
 #include "input/file_source.h"
 #include "input/foreign_formats.h"
 #include "strings/entry.h"
@@ -58,9 +59,12 @@ struct Buffer {
 class PieceReader {
  public:
   PieceReader(InputPiece piece, const LineReaderOptions& options)
-      : file_(std::move(piece.file), std::move(piece.note_read)), options_(options) {
+      : file_(std::move(piece.file), std::move(piece.note_read)),
+        options_(options),
+        position_(piece.position) {
     decoder_ = open_piece(file_, piece, options.max_window_bytes);
     if (options.take_header) headers_ = headers_at_begin(file_);
+    if (options.take_digest) start_digest(piece);
   }
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
@@ -77,10 +81,20 @@ class PieceReader {
     if (const void* last = ::memrchr(text.data() + known_bytes, '\n', text.size() - known_bytes))
       accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
+    if (got == 0 && digester_)
+      options_.take_digest({position_, file_.file().size(), digester_->finish(), accepted_bytes_});
     return got > 0;
   }
 
  private:
+  // A compressed file belongs to its first piece.
+  void start_digest(const InputPiece& piece) {
+    const bool plain = detect_compression(file_.head(), file_.name()) == Compression::kNone;
+    digester_.emplace(file_.file(), options_.secret, plain ? piece.begin : 0,
+                      plain ? piece.end : (decoder_ ? UINT64_MAX : 0));
+    file_.watch([this](uint64_t offset, std::string_view bytes) { digester_->add(offset, bytes); });
+  }
+
   // A plain file can be read again if a line number is ever needed, so only streams are counted.
   bool is_stream() const { return decoder_ || !file_.is_seekable(); }
 
@@ -107,6 +121,8 @@ class PieceReader {
   FileSource file_;
   std::unique_ptr<Source> decoder_;
   const LineReaderOptions& options_;
+  uint64_t position_;
+  std::optional<FileDigester> digester_;
   CdxHeaders headers_;
   uint64_t accepted_bytes_ = 0;
   uint64_t accepted_lines_ = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/keyed_hash.h"
 #include "input/compression.h"
 
 namespace prefixsort {
@@ -19,6 +20,7 @@ struct InputPiece {
   uint64_t end = UINT64_MAX;
   bool is_chunk = false;  // of a dataset: zstd frames that we wrote, whose keys may look like any format
   std::function<void(uint64_t offset)> note_read;  // if set, told how far the file has been read
+  uint64_t position = 0;                           // of the file among the input's
 };
 
 // Opens the next piece, or returns nothing at the end.
@@ -28,11 +30,21 @@ using InputPieces = std::function<std::optional<InputPiece>()>;
 // unreadable or a folder throws kBadInput at once, before any is read.
 InputPieces open_files(std::vector<Path> paths);
 
+struct PieceDigest {
+  uint64_t position = 0;
+  uint64_t file_bytes = 0;  // of the whole file
+  Hash128 digest = 0;       // this piece's share of the file's: see file_digest.h
+  uint64_t text_bytes = 0;  // of this piece's lines
+};
+
 struct LineReaderOptions {
   // If set, CDX and CDXJ header lines (see CdxHeaders) come here, without LF, instead.
   std::function<void(std::string_view)> take_header;
   // A zstd frame that needs more memory than this is refused.
   uint64_t max_window_bytes = kMostWindowBytes;
+  // If set, each piece's digest under the secret comes here once it is read. All must be regular files.
+  std::function<void(const PieceDigest&)> take_digest;
+  std::string secret;
 };
 
 // Reads pieces as one stream of whole lines. A damaged file, one of another format, or a key over the limit

@@ -63,13 +63,18 @@ struct Listing::State {
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
+  uint64_t changes = 0;
+  NameSketch sketch;
   std::string unmatched;
+  Path scratch;
+  std::vector<uint64_t> positions;  // of each file in the listing that this one is a part of, if it is
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
   void append(const ListedFile& file) {
     if (files % kFilesPerMark == 0) marks.push_back({weight(), list.end()});
     list.append(file);
+    sketch.add(file);
     ++files;
     bytes += file.bytes;
     fingerprint = checksum(fmt::format("{} {} {}", file.bytes, file.modified_ns, file.path), fingerprint);
@@ -101,11 +106,15 @@ class Listing::Cursor {
         continue;
       }
       const ListedFile& file = reader_.file();
+      const uint64_t number = number_++;
       const uint64_t start = std::exchange(weight_, weight_ + file.bytes + kWeightPerFile);
       const uint64_t begin = std::max(start, stretch.begin) - start;
       // An empty file is opened too, by the share where it starts, in case it has grown.
       if (begin == 0 || begin < file.bytes)
-        return InputPiece{state_->open_unchanged(file), begin, piece_end(file, stretch.end - start)};
+        return InputPiece{.file = state_->open_unchanged(file),
+                          .begin = begin,
+                          .end = piece_end(file, stretch.end - start),
+                          .position = state_->positions.empty() ? number : state_->positions[number]};
     }
     return std::nullopt;
   }
@@ -119,6 +128,7 @@ class Listing::Cursor {
     const Mark& mark = *std::prev(std::ranges::upper_bound(state_->marks, weight, {}, &Mark::weight));
     reader_ = FileList::Reader(state_->list, mark.position, state_->list.end());
     weight_ = mark.weight;
+    number_ = static_cast<uint64_t>(&mark - state_->marks.data()) * kFilesPerMark;
   }
 
   std::shared_ptr<const State> state_;
@@ -126,17 +136,21 @@ class Listing::Cursor {
   size_t current_ = 0;
   FileList::Reader reader_;
   uint64_t weight_ = 0;  // where the reader's next file starts
+  uint64_t number_ = 0;  // of that file
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
                  const Path& scratch, uint64_t until_ns) {
   auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
+  state->scratch = scratch;
   FileSorter sorter(scratch);
   for (const std::string& pattern : patterns) {
     bool matched = false;
     for_each_match(pattern, state->roots, [&](const std::string& path, const struct stat& status) {
       matched = true;
-      if (to_ns(status.st_ctim) <= until_ns) sorter.add(listed(path, status));
+      if (to_ns(status.st_ctim) > until_ns) return;
+      sorter.add(listed(path, status));
+      state->changes += checksum(path, to_ns(status.st_ctim));
     });
     if (!matched) state->unmatched = pattern;
   }
@@ -147,6 +161,8 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
 uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
+uint64_t Listing::changes() const { return state_->changes; }
+const NameSketch& Listing::sketch() const { return state_->sketch; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 
 std::string Listing::describe() const {
@@ -156,6 +172,25 @@ std::string Listing::describe() const {
   while (names.size() < kFilesDescribed && reader.next()) names.push_back(reader.file().path);
   const uint64_t more = files() - names.size();
   return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+std::vector<uint64_t> Listing::sizes() const {
+  std::vector<uint64_t> sizes;
+  for (FileList::Reader reader(state_->list, 0, state_->list.end()); reader.next();)
+    sizes.push_back(reader.file().bytes);
+  return sizes;
+}
+
+Listing Listing::without(const std::vector<uint64_t>& positions) const {
+  if (positions.empty()) return *this;
+  auto rest = std::make_shared<State>(State{state_->roots, FileList(state_->scratch)});
+  FileList::Reader reader(state_->list, 0, state_->list.end());
+  for (uint64_t position = 0; reader.next(); ++position) {
+    if (std::ranges::binary_search(positions, position)) continue;
+    rest->append(reader.file());
+    rest->positions.push_back(position);
+  }
+  return Listing(std::move(rest));
 }
 
 InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count) const {

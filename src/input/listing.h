@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "input/line_reader.h"
+#include "input/name_sketch.h"
 
 namespace prefixsort {
 
@@ -21,10 +22,17 @@ class Listing {
           uint64_t until_ns = UINT64_MAX);
 
   uint64_t files() const;
-  uint64_t bytes() const;                // on disk
-  uint64_t fingerprint() const;          // of every name, size and modification time
+  uint64_t bytes() const;        // on disk
+  uint64_t fingerprint() const;  // of every name, size and modification time
+  uint64_t changes() const;      // of every inode's time of change
+  const NameSketch& sketch() const;
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing
+
+  std::vector<uint64_t> sizes() const;
+  // The files at other positions than these, which ascend. Their pieces keep the positions that they have
+  // here.
+  Listing without(const std::vector<uint64_t>& positions) const;
 
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
@@ -35,6 +43,7 @@ class Listing {
  private:
   struct State;
   class Cursor;
+  explicit Listing(std::shared_ptr<const State> state) : state_(std::move(state)) {}
   std::shared_ptr<const State> state_;
 };
 

@@ -16,7 +16,9 @@ void Intake::update(const SourceSet& source_set) {
   if (std::string stored = source_set.set.SerializeAsString(); !spread_ || stored != source_set_) {
     source_set_ = std::move(stored);
     spread_.emplace(source_set, splitters_);
-    job_.budget.set_sources(source_set, job_.shape(), spread_->slices_by_range());
+    std::vector<uint32_t> slices = spread_->slices_by_range();
+    for (uint32_t& count : slices) count += job_.extends_base() ? 1 : 0;
+    job_.budget.set_sources(source_set, job_.shape(), slices);
     positions_.clear();
     for (size_t at = 0; at < source_set.sources.size(); ++at)
       positions_[job_.world.machine(origin_of(source_set.sources[at]))].push_back(at);

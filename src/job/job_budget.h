@@ -56,6 +56,7 @@ class JobBudget {
   // What is left even if every open range costs its worst. No self-funded attempt starts while it is
   // negative.
   int64_t surplus_bytes() const;
+  int64_t spendable_bytes() const;
   // For work that may prove needless. It leaves as much again for work that must be done.
   bool can_spare(uint64_t bytes) const { return 2 * static_cast<int64_t>(bytes) <= free_bytes(); }
   // Whether all keys could go whole, and unpacked.
@@ -65,6 +66,7 @@ class JobBudget {
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
   // Estimates of what an attempt costs, and of what it would with whole keys.
   uint64_t usual_bytes(uint32_t range) const;
+  uint64_t slices(uint32_t range) const { return static_cast<uint64_t>(ranges_.at(range).slices); }
   uint64_t whole_bytes(uint32_t range) const { return estimate_bytes(range, raw_); }
   uint64_t spent_bytes() const { return static_cast<uint64_t>(std::max<int64_t>(0, spent_bytes_)); }
 
@@ -93,7 +95,7 @@ class JobBudget {
   uint64_t estimate_bytes(uint32_t range, Rate rate) const;
   int64_t free_bytes() const { return surplus_bytes() - wasted_bytes_; }
   int64_t proven_bound_bytes() const;
-  int64_t spendable_bytes() const;
+
   void open(uint64_t id, const Attempt& attempt);
   void close(uint64_t id, int64_t wasted_bytes);
 

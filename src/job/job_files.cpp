@@ -14,6 +14,7 @@ void add_once(std::vector<T>& items, T item) {
 
 void JobFiles::add(NodeId node, const pb::FileInfo& info) {
   const pb::FileName& name = info.name();
+  if (name.kind() == pb::KIND_LAYER) return;  // its node looks after it
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
     if (!sources.contains(name.id())) ++inputs_version;
@@ -38,6 +39,7 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
 }
 
 void JobFiles::remove(NodeId node, const pb::FileName& name) {
+  if (name.kind() == pb::KIND_LAYER) return;
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
     ++inputs_version;

@@ -23,7 +23,9 @@ struct JobFiles {
 
   void add(NodeId node, const pb::FileInfo& info);
   void remove(NodeId node, const pb::FileName& name);
-  bool empty() const { return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty(); }
+  bool empty() const {
+    return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty() && stored_bytes == 0;
+  }
 
   std::map<uint64_t, pb::SourceMetadata> sources;
   std::map<uint64_t, Attempt> attempts;

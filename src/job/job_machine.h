@@ -17,7 +17,10 @@ class JobMachine {
     job_.input = input;
     sourcing_.look_again();
   }
-  void set_plan(const pb::Plan& stored_plan) { scheduler_.emplace(job_, stored_plan); }
+  void set_plan(const pb::Plan& stored_plan) {
+    job_.may_use_base = stored_plan.uses_base();
+    scheduler_.emplace(job_, stored_plan);
+  }
   void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
   // For a plan's samples and models, which the planner has priced.
   void charge(uint64_t bytes) { job_.budget.charge(bytes); }
@@ -46,6 +49,7 @@ class JobMachine {
   const std::optional<SourceSet>& source_set() const { return sourcing_.source_set(); }
   const Ids& sources() const { return sourcing_.members(); }  // of the latest source set, with the empty ones
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
+  const JobSetting& setting() const { return job_; }
   const JobBudget& budget() const { return job_.budget; }
   // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
   std::set<NodeId> crashed(bool at_verdict) const;

@@ -4,8 +4,10 @@
 #include <string>
 #include <vector>
 
+#include "job/base.h"
 #include "job/job_budget.h"
 #include "job/job_files.h"
+#include "job/known_files.h"
 #include "job/node_picker.h"
 
 namespace prefixsort {
@@ -29,6 +31,8 @@ struct JobSetting {
   std::set<NodeId> crashed;  // restarted, or silent for all of its patience; any one lifts the bound
 
   pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
+  std::optional<Base> base;
+  bool may_use_base = base.has_value();  // if it does, the runs are no copy, and so are not synced
   NodePicker picker{world};
   int64_t now_ms = 0;
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
@@ -47,6 +51,13 @@ struct JobSetting {
   uint64_t last_attempt = 0;
 
   ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
+  bool extends_base() const { return prefixsort::extends_base(record, input); }
+  // The keys that reused files stand for have had the same removals already, or none.
+  bool removes_from_base() const {
+    const std::string& removals = record.spec().removals_digest();
+    return base && extends_base() && !removals.empty() &&
+           (record.spec().merge() || removals != base->version.record.spec().removals_digest());
+  }
   // For work that must be done.
   bool pay(uint64_t bytes) {
     const bool paid = budget.pay(bytes);

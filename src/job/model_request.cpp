@@ -6,7 +6,11 @@ namespace prefixsort {
 
 bool ModelRequest::serves_as(const ModelRequest& wanted) const {
   const uint64_t wanted_bytes = wanted.command.max_bytes();
-  return command.wants_whole_keys() == wanted.command.wants_whole_keys() &&
+  const auto is_for_changes = [](const pb::TrainModels& one) {
+    return one.share() == pb::TrainModels::WHOLE_KEYS;
+  };
+  return is_for_changes(command) == is_for_changes(wanted.command) &&
+         command.wants_whole_keys() == wanted.command.wants_whole_keys() &&
          command.max_bytes() <= wanted_bytes && 2 * command.max_bytes() >= wanted_bytes &&
          2 * source_bytes >= wanted.source_bytes;
 }
@@ -21,6 +25,18 @@ std::optional<ModelRequest> model_request(const SourceSet& source_set, const Siz
   const auto largest = std::ranges::max_element(source_set.extents, {}, &SourceSet::Extent::bytes);
   request.command.set_source(source_set.sources[static_cast<size_t>(largest - source_set.extents.begin())]);
   request.source_bytes = largest->bytes;
+  return request;
+}
+
+std::optional<ModelRequest> change_model_request(SourceSet source_set, ClusterShape cluster,
+                                                 bool only_changes, bool optimize_cpu) {
+  // A few percent change, and the model packs them twice.
+  constexpr uint64_t kInputPerChangedByte = 16;
+  if (!only_changes) source_set.front_coded_bytes /= kInputPerChangedByte;
+  Sizing sizing = size_job(source_set, cluster);
+  sizing.whole_keys = true;
+  std::optional<ModelRequest> request = model_request(source_set, sizing, optimize_cpu);
+  if (request) request->command.set_share(pb::TrainModels::WHOLE_KEYS);
   return request;
 }
 

@@ -21,6 +21,10 @@ struct ModelRequest {
 std::optional<ModelRequest> model_request(const SourceSet& source_set, const Sizing& sizing,
                                           bool optimize_cpu);
 
+// The request of a job with a base, whose changes go as whole keys.
+std::optional<ModelRequest> change_model_request(SourceSet source_set, ClusterShape cluster,
+                                                 bool only_changes, bool optimize_cpu);
+
 // An origin that finishes its sort before the others can train while it waits. This is the request for a job
 // whose nodes all turn out like that one. Nothing unless the source's own credit could pay for a wrong guess.
 // It may leave the heads' model to a second origin.

@@ -10,15 +10,10 @@ constexpr unsigned kTasksPerNode = 3;
 
 }  // namespace
 
-Totals ReplicaRepairer::Subject::totals() const {
-  Totals sum;
-  for (const pb::Manifest::Range& range : manifest.ranges()) sum += to_totals(range.kept());
-  for (const pb::Chunk& chunk : dataset.chunks()) sum += to_totals(chunk.totals());
-  return sum;
-}
-
 ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& files)
-    : subject_(std::move(subject)), world_(world), files_(files), judge_(world, files), in_work_(items()) {}
+    : subject_(std::move(subject)), world_(world), files_(files), judge_(world, files), in_work_(items()) {
+  subject_.files[subject_.record.id()] = &files;
+}
 
 size_t ReplicaRepairer::items() const {
   return static_cast<size_t>(subject_.manifest.ranges_size()) +
@@ -28,23 +23,24 @@ size_t ReplicaRepairer::items() const {
 pb::FileName ReplicaRepairer::name_of(size_t item) const {
   const int at = static_cast<int>(item);
   return subject_.record.has_spec()
-             ? file_name(subject_.record.id(), pb::KIND_SEGMENT, subject_.manifest.ranges(at).attempt())
+             ? subject_.segment(item)
              : file_name(subject_.record.id(), pb::KIND_CHUNK, subject_.dataset.chunks(at).id());
 }
 
 Assessment ReplicaRepairer::assess(size_t item) {
   const pb::FileName name = name_of(item);
   if (name.kind() == pb::KIND_SEGMENT) {
-    // An empty range needs no file.
-    return subject_.manifest.ranges(static_cast<int>(item)).parts() == 0 ? Assessment{Safety::kMirrored}
-                                                                         : judge_.assess(name.id());
+    if (subject_.range(item).parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
+    // Only a segment that had two copies is shared with a later version, so its runs are gone.
+    return subject_.range(item).job() != 0 ? assess_copies(world_, subject_.holders(item))
+                                           : judge_.assess(name.id());
   }
   const auto found = files_.chunks.find(name.id());
   return found == files_.chunks.end() ? Assessment() : assess_copies(world_, found->second);
 }
 
 const ReplicaRepairer::Health& ReplicaRepairer::health() {
-  const Versions now(world_.version, files_.version);
+  const Versions now(world_.version, subject_.files_version());
   if (std::exchange(judged_, now) == now) return health_;
   health_ = {};
   for (size_t item = 0; item < items(); ++item) {
@@ -58,7 +54,8 @@ const ReplicaRepairer::Health& ReplicaRepairer::health() {
 
 bool ReplicaRepairer::needs_work(const Assessment& state) const {
   if (state.safety == Safety::kSpread) {
-    return effort_ == RepairLevel::kFull && subject_.record.spec().mirror() != pb::MIRROR_NEVER;
+    return effort_ >=
+           (subject_.record.spec().mirror() == pb::MIRROR_NEVER ? RepairLevel::kWhole : RepairLevel::kFull);
   }
   return state.safety == Safety::kRebuildable ||
          (state.safety == Safety::kExposed && effort_ >= RepairLevel::kSafe);
@@ -84,7 +81,7 @@ NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
   constexpr int kDraws = 7;  // a group has up to six partners, and the first draw should differ next time
   constexpr size_t kFewSources = 8;
   const auto cost = [&](NodeId node) {
-    if (name.kind() != pb::KIND_SEGMENT) return 2 * incoming_[node];
+    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return 2 * incoming_[node];
     const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
     if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) == 0)
       return 2 * incoming_[node];
@@ -105,6 +102,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
   }
   // While most of the runs remain, a recovery file makes a range safe for a fraction of a whole copy's bytes.
   if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
+      name.job() == subject_.record.id() &&
       2 * state.needed.size() < to_ids(files_.attempts.at(name.id()).metadata.source_set()).size()) {
     return protect_command(name.id(), state, *picker_, Counter::kMirror);
   }
@@ -117,7 +115,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
 std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel effort) {
   // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
   if (rebuilds_ > 0) effort = RepairLevel::kReadable;
-  const Versions now(world_.version, files_.version);
+  const Versions now(world_.version, subject_.files_version());
   const bool new_effort = std::exchange(effort_, effort) != effort;
   if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
     scanned_ = now;
@@ -182,14 +180,14 @@ void ReplicaRepairer::collect_surplus(size_t item, std::vector<PlacedFile>& garb
   const pb::FileName name = name_of(item);
   std::set<uint32_t> kept;
   for (const NodeId node :
-       name.kind() == pb::KIND_CHUNK ? files_.chunks.at(name.id()) : files_.attempts.at(name.id()).copies) {
+       name.kind() == pb::KIND_CHUNK ? files_.chunks.at(name.id()) : subject_.holders(item)) {
     if (!world_.keeps(node) || kept.size() == 2 || !kept.insert(world_.machine(node)).second)
       garbage.push_back({node, name});
   }
 }
 
 std::vector<PlacedFile> ReplicaRepairer::take_garbage() {
-  const Versions now(world_.version, files_.version);
+  const Versions now(world_.version, subject_.files_version());
   if (!work_.empty() || std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;
   std::set<FileKey> wanted;
@@ -198,7 +196,7 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage() {
   for (size_t item = 0; item < items(); ++item) {
     const Assessment state = assess(item);
     if (state.safety != Safety::kMirrored) {
-      unmirrored.insert(name_of(item).id());
+      if (name_of(item).job() == subject_.record.id()) unmirrored.insert(name_of(item).id());
       if (state.safety == Safety::kSpread) spread.insert(name_of(item).id());
       if (state.safety == Safety::kSpread) collect_surplus(item, garbage);
     } else if (state.node == kNoNode) {

@@ -5,24 +5,19 @@
 #include <set>
 
 #include "job/safety.h"
+#include "job/stored_version.h"
 
 namespace prefixsort {
 
 // Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
 class ReplicaRepairer {
  public:
-  struct Subject {
-    pb::JobRecord record;
-    pb::Manifest manifest;  // of a table
-    KeyList splitters;
-    pb::Dataset dataset;  // or of a dataset
-
-    Totals totals() const;
-  };
+  using Subject = StoredVersion;
   enum class RepairLevel : uint8_t {
     kReadable,  // only rebuild ranges that have no segment
     kSafe,      // also make second copies where one more failure would lose keys
     kFull,      // also mirror, if the table asks for it
+    kWhole,     // also mirror if it does not, since a job is updating it in place
   };
   struct Health {
     uint64_t mirrored = 0;

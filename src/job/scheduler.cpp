@@ -23,11 +23,19 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     : job_(job),
       judge_(job.world, job.files),
       splitters_(plan.splitters()),
-      mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT),
+      mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || plan.uses_base()),
       ranges_(splitters_.size() + 1),
-      queue_(ranges_.size()) {
+      queue_(ranges_.size()),
+      changes_fit_(plan.changes_fit()),
+      changed_bytes_(plan.changed_bytes()) {
   for (size_t number = 0; number < ranges_.size(); ++number) {
     total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));
+  }
+  if (plan.uses_base()) {
+    invariant(job.base.has_value(), "a job's base outlives it");
+    const auto overlaps = job.base->overlaps(splitters_);
+    for (size_t number = 0; number < ranges_.size(); ++number) ranges_[number].base = overlaps[number];
+    for (const uint64_t number : to_ids(plan.updates())) ranges_.at(number).updates = true;
   }
   job.budget.set_plan(plan);
   intake_.emplace(job, splitters_, total_weight_);
@@ -54,7 +62,8 @@ uint32_t Scheduler::kept_ranges() const {
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.world.nodes.size());
   pace_.update(total_weight_ - safe_weight_, total_weight_);
-  const std::pair versions(job_.world.version, job_.files.sources_removed);
+  const std::tuple versions(job_.world.version, job_.files.sources_removed,
+                            job_.may_use_base ? job_.base->version.files_version() : 0);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
@@ -65,13 +74,14 @@ void Scheduler::advance(const SourceSet* source_set) {
   }
   if (source_set != nullptr) intake_->update(*source_set);
   recover(source_set != nullptr);
-  unpaid_ = false;
+  unpaid_ = base_is_away_ = false;
   if (source_set == nullptr) {
     source_set_since_ms_ = job_.now_ms;
     return;
   }
   hand_out(*source_set);
-  if (pending_.empty() && job_.now_ms >= next_race_ms_) race(*source_set);
+  hand_out_updates(*source_set);
+  if (!needs_source_set() && job_.now_ms >= next_race_ms_) race(*source_set);
 }
 
 void Scheduler::resume(const Auditor::Found& found) {
@@ -98,7 +108,8 @@ void Scheduler::review(uint32_t number, bool new_world) {
       job_.budget.prove(made->second.metadata);
       range.moved = everything();
     }
-    Assessment assessed = judge_.assess(attempt);
+    Assessment assessed =
+        is_unchanged(number, attempt) ? Assessment{Safety::kMirrored} : judge_.assess(attempt);
     if (assessed.safety >= state.safety) continue;
     state = std::move(assessed);
     best = attempt;
@@ -106,6 +117,7 @@ void Scheduler::review(uint32_t number, bool new_world) {
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
   set_winner(range, safe ? best : 0);
   pending_.erase(range.turn);
+  pending_updates_.erase(range.turn);
   rebuildable_.erase(number);
   for (const uint64_t task : state.safety <= Safety::kExposed ? range.tasks : Ids()) {
     Work& work = work_.at(task);
@@ -116,7 +128,8 @@ void Scheduler::review(uint32_t number, bool new_world) {
   if (safe || !range.tasks.empty()) return;
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
-    pending_.insert(range.turn);
+    range.updates &= range.failures < 10;
+    (range.updates ? pending_updates_ : pending_).insert(range.turn);
   } else if (state.safety == Safety::kRebuildable) {
     rebuildable_[number] = {best, std::move(state)};
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
@@ -166,10 +179,13 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
     return true;
   }
   if (mirror_first_ || !job_.world.keeps(state.node)) {
-    const NodeId target = job_.picker.mirror_target(state.node);
+    // A delta waits until its base has a second holder, unless that one keeps failing.
+    const bool is_delta = job_.files.attempts.at(attempt).metadata.has_parent();
+    const NodeId target = is_delta && ranges_[number].failures < 10 ? base_partner(number, state.node)
+                                                                    : job_.picker.mirror_target(state.node);
     if (target == kNoNode) return false;
     start(copy_command(file_name(job_.record.id(), pb::KIND_SEGMENT, attempt), state.node, target,
-                       Counter::kMirror),
+                       is_delta ? Counter::kReplication : Counter::kMirror),
           number, attempt);
     return true;
   }
@@ -203,10 +219,20 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
                               uint64_t bytes_ahead) {
   const uint64_t weight = ranges_[number].weight;
   const bool race = !ranges_[number].tasks.empty();
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  const bool update = ranges_[number].updates;
+  if (base && job_.extends_base() && job_.base->first_holder(base->range, job_.world) == kNoNode) {
+    base_is_away_ = true;
+    return false;
+  }
   const uint64_t attempt = job_.new_attempt();
-  std::optional<pb::Funds> funds =
-      race ? job_.budget.reserve_prepaid(attempt, number, job_.budget.usual_bytes(number))
-           : job_.budget.reserve(attempt, number);
+  std::optional<pb::Funds> funds;
+  if (update) {
+    funds = reserve_update(attempt, number, source_set);
+  } else {
+    funds = race ? job_.budget.reserve_prepaid(attempt, number, job_.budget.usual_bytes(number))
+                 : job_.budget.reserve(attempt, number);
+  }
   if (!funds) {
     job_.short_of_bytes |= unpaid_ = !race;
     to_review_.insert(number);  // it may be rebuilt instead
@@ -216,7 +242,8 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   *funds->mutable_earlier() = ranges_[number].moved;
   NodeCommand command{.node = owner,
                       .target = mirror_first_ ? kNoNode : intake_->recovery_target(owner, number, weight)};
-  intake_->add(owner, command.target, number, weight);
+  if (update) command.target = base_partner(number, owner);
+  if (!update) intake_->add(owner, command.target, number, weight);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
@@ -228,8 +255,16 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   *run.mutable_funds() = *funds;
   run.set_race(race);
   run.set_bytes_ahead(bytes_ahead);
-  start(std::move(command), number, attempt);
+  if (job_.may_use_base) add_base(number, update, run);
+  start(std::move(command), number, attempt).updates = update;
   return true;
+}
+
+// What the leader knows of a large cluster can take the memory that ranges would have on its node.
+bool Scheduler::may_own(NodeId node) const {
+  constexpr uint64_t kLeaderBytesPerNode = 32 << 10;
+  const bool leader_is_full = load_.size() * kLeaderBytesPerNode > job_.memory_bytes / 4;
+  return job_.picker.trusted(node) && !(leader_is_full && node == job_.leader);
 }
 
 // The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
@@ -238,12 +273,9 @@ std::vector<NodeId> Scheduler::owners() const {
   std::vector<NodeId> nodes;
   size_t keeping = 0;
   size_t whole = 0;
-  // What the leader knows of a large cluster can take the memory that ranges would have on its node.
-  constexpr uint64_t kLeaderBytesPerNode = 32 << 10;
-  const bool leader_is_full = load_.size() * kLeaderBytesPerNode > job_.memory_bytes / 4;
   for (size_t step = 0; step < load_.size(); ++step) {
     const auto node = static_cast<NodeId>((job_.record.id() + step) % load_.size());
-    if (!job_.picker.trusted(node) || (leader_is_full && node == job_.leader)) continue;
+    if (!may_own(node)) continue;
     ++keeping;
     whole += job_.picker.reaches_all(node) ? 1 : 0;
     if (load_[node] < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
@@ -305,15 +337,24 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
       std::ranges::find_if(work_, [&](const auto& one) { return one.second.attempt == attempt; });
   // A race or a head start is not worth the last of the budget.
   const bool needed = found != work_.end() && ranges_[found->second.range].tasks.front() == found->first;
-  const bool paid = (needed || job_.budget.can_spare(bytes) || job_.budget.covers_all_keys()) &&
+  const bool updates = found != work_.end() && found->second.updates;
+  const bool paid = (!updates || may_spend_on_update(bytes)) &&
+                    (needed || job_.budget.can_spare(bytes) || job_.budget.covers_all_keys()) &&
                     job_.budget.extend(attempt, bytes);
   if (found != work_.end()) found->second.starved = !paid;
+  // If no other attempt can earn it the rest, the range's own keys can still pay to sort it anew.
+  const auto is_stuck = [](const auto& one) { return !one.second.is_attempt || one.second.starved; };
+  if (updates && !paid && !found->second.called_off && std::ranges::all_of(work_, is_stuck)) {
+    ranges_[found->second.range].updates = found->second.starved = false;
+    call_off(found->second);
+  }
   job_.short_of_bytes |= needed && !paid;
   return paid;
 }
 
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
+  if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
   for (const auto& [task, work] : work_) {
     const NodeView& node = job_.world.nodes[work.node];
     if (!work.is_attempt || (!work.starved && node.cut_from == kNoNode)) return "";

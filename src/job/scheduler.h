@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -38,9 +39,11 @@ class Scheduler {
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
-  bool needs_source_set() const { return !pending_.empty(); }
+  bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
   bool all_safe() const { return safe_ranges_ == ranges_.size(); }
   Ids winners() const;
+  // For each range whose keys have not changed, the base's segment, which the new version shares.
+  std::map<uint32_t, pb::FileName> shared_segments() const;
   const KeyList& splitters() const { return splitters_; }
   bool busy(NodeId node) const { return node < load_.size() && load_[node] > 0; }
   uint32_t kept_ranges() const;  // whose winner an earlier leader started
@@ -56,6 +59,8 @@ class Scheduler {
     unsigned failures = 0;
     unsigned races = 0;
     bool measured = false;
+    bool updates = false;  // a holder of its base makes a delta; otherwise any owner sorts it anew
+    std::optional<Base::Overlap> base;
     unsigned failed_recoveries = 0;
     int64_t recovery_due_ms = 0;
     pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
@@ -69,6 +74,7 @@ class Scheduler {
     bool called_off = false;
     bool precaution = false;
     bool protects = false;
+    bool updates = false;
     bool is_attempt = holds_slot;
     bool starved = false;  // it waits for more allowance
   };
@@ -86,6 +92,19 @@ class Scheduler {
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   void race(const SourceSet& source_set);
+  bool may_own(NodeId node) const;
+
+  // See scheduler_updates.cpp.
+  void hand_out_updates(const SourceSet& source_set);
+  void list_updates();
+  void sort_anew(uint32_t number);
+  bool holds_base(uint32_t number, NodeId node) const;
+  NodeId base_partner(uint32_t number, NodeId owner) const;
+  bool is_unchanged(uint32_t number, uint64_t attempt) const;
+  bool may_spend_on_update(uint64_t bytes) const;
+  std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
+  void add_base(uint32_t number, bool update, pb::RunRange& run) const;
+
   void measure(const Work& work);
   void take_precautions(NodeId node);
 
@@ -97,14 +116,24 @@ class Scheduler {
   OwnerPace pace_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
-  bool unpaid_ = false;          // a pending range has had to wait for the budget in this turn
-  std::vector<uint32_t> queue_;  // ranges, largest first
-  std::set<uint32_t> pending_;   // places in the queue
+  bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
+  std::vector<uint32_t> queue_;         // ranges, largest first
+  std::set<uint32_t> pending_;          // places in the queue
+  std::set<uint32_t> pending_updates_;  // likewise
+  struct Held {
+    std::deque<uint32_t> first;  // places of the pending updates that this node is the best holder for
+    std::deque<std::pair<uint32_t, NodeId>> second;  // and of those that it can take over from that node
+  };
+  std::vector<Held> held_;  // by node
+  int64_t next_listing_ms_ = 0;
+  bool changes_fit_;
+  uint64_t changed_bytes_;
+  bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::map<uint64_t, Work> work_;                                    // by task
   std::vector<unsigned> load_;                                       // by node
-  std::pair<uint64_t, uint64_t> reviewed_versions_;
+  std::tuple<uint64_t, uint64_t, uint64_t> reviewed_versions_;
   int64_t source_set_since_ms_ = 0;
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;

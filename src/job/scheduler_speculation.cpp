@@ -43,8 +43,10 @@ void Scheduler::race(const SourceSet& source_set) {
     // Time spent waiting for an absent node says nothing about an owner.
     if (static_cast<uint64_t>(job_.now_ms - std::max(latest.started_ms, new_world_ms_)) < limit_ms) continue;
 
-    const auto racer = std::ranges::find_if(idle, [&](NodeId node) { return node != latest.node; });
-    if (racer == idle.end()) return;
+    const auto racer = std::ranges::find_if(idle, [&](NodeId node) {
+      return node != latest.node && (!range.updates || holds_base(number, node));
+    });
+    if (racer == idle.end()) continue;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;
     ++range.races;

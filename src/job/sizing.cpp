@@ -11,9 +11,16 @@ namespace {
 
 constexpr uint64_t kFewSources = 24;
 
+uint64_t samples_and_models_bytes(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
+  return (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
+}
+
+}  // namespace
+
 // Many ranges balance well, but each talks to every origin, and a small slice is mostly overhead.
-uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_t memory_bytes,
-                       bool optimize_cpu) {
+uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, ClusterShape cluster, bool optimize_cpu) {
+  const uint64_t nodes = cluster.nodes;
+  const uint64_t memory_bytes = cluster.memory_bytes;
   // Larger slices save CPU, but a fault then costs more. Among many sources, calls are a quarter of the CPU.
   const uint64_t least_good_bytes = sources > kFewSources ? 256 << 10 : 128 << 10;
   const uint64_t good_slice_bytes =
@@ -26,20 +33,22 @@ uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, uint64_t nodes, uint64_
   const uint64_t with_good_slices = std::min(plenty, bytes / (sources * good_slice_bytes));
   const uint64_t to_use_every_link =
       std::min(6 * nodes, bytes / std::max(sources * kLeastSliceBytes, kLeastRangeBytes));
-  return std::max({uint64_t{1}, with_good_slices, to_use_every_link});
+  // Each range costs the leader some hundred bytes of memory.
+  return std::min(std::max({uint64_t{1}, with_good_slices, to_use_every_link}), memory_bytes >> 13);
 }
 
-uint64_t samples_and_models_bytes(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
-  return (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
+uint64_t bytes_for_ranges(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing) {
+  const PlanBudget budget(source_set, cluster);
+  const uint64_t taken_bytes = samples_and_models_bytes(budget, sizing, source_set.sources.size());
+  return budget.bytes() - std::min(budget.bytes(), taken_bytes);
 }
 
-uint64_t plan_cost_bytes(const PlanBudget& budget, const SourceSet& source_set, const pb::Plan& plan) {
+uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan) {
+  const PlanBudget budget(source_set, cluster);
   const KeyList splitters(plan.splitters());
   return budget.ranges_cost_bytes(splitters.size() + 1, Coverage(source_set, splitters).slices()) +
          (plan.splitters().size() * budget.splitter_copies());
 }
-
-}  // namespace
 
 Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize_cpu) {
   const uint64_t nodes = cluster.nodes;
@@ -48,9 +57,7 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   const uint64_t bytes = source_set.front_coded_bytes;
   const PlanBudget budget(source_set, cluster);
   Sizing sizing;
-  // Each range costs the leader some hundred bytes of memory.
-  sizing.ranges =
-      std::min(wanted_ranges(bytes, sources, nodes, memory_bytes, optimize_cpu), memory_bytes >> 13);
+  sizing.ranges = wanted_ranges(bytes, sources, cluster, optimize_cpu);
 
   sizing.splitter_bytes = std::min(memory_bytes / 64, budget.bytes() / 2 / budget.splitter_copies());
   // Whether the budget is too tight to keep every link busy.
@@ -94,17 +101,16 @@ uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const
 
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample) {
-  const PlanBudget budget(source_set, cluster);
-  const uint64_t taken_bytes = samples_and_models_bytes(budget, sizing, source_set.sources.size());
-  const uint64_t most_bytes = budget.bytes() - std::min(budget.bytes(), taken_bytes);
+  const uint64_t most_bytes = bytes_for_ranges(source_set, cluster, sizing);
   for (uint64_t wanted = sizing.ranges;;) {
     // With only a range or two a node, none can make up for another, so each node gets the same.
     const bool few = wanted < 3 * cluster.nodes;
     if (few && wanted > cluster.nodes) wanted -= wanted % cluster.nodes;
     pb::Plan plan = choose_splitters(sample, wanted, sizing.splitter_bytes, few);
     plan.set_prefix_credit(source_set.prefix_credit);
+    plan.set_front_coded_bytes(source_set.front_coded_bytes);
     const uint64_t ranges = plan.weights_size();
-    const uint64_t cost_bytes = plan_cost_bytes(budget, source_set, plan);
+    const uint64_t cost_bytes = plan_cost_bytes(source_set, cluster, plan);
     if (cost_bytes <= most_bytes || ranges == 1) return plan;
     const double affordable = static_cast<double>(most_bytes) / static_cast<double>(cost_bytes);
     wanted = std::min(ranges - 1, static_cast<uint64_t>(static_cast<double>(ranges) * affordable));

@@ -56,12 +56,13 @@ Sourcing::Cover Sourcing::cover(bool newest_first) const {
 SourceSet Sourcing::line_up(Ids sources) const {
   SourceSet source_set;
   Totals totals;
-  Totals headers = splits_.dropped_headers();
+  source_set.input.set_header_lines(splits_.dropped_headers().keys);
+  source_set.input.set_header_bytes(splits_.dropped_headers().bytes);
   std::ranges::sort(sources);
   for (const uint64_t source : sources) {
     const pb::SourceMetadata& metadata = job_.files.sources.at(source);
     totals += to_totals(metadata.input().totals());
-    headers += {metadata.input().header_lines(), metadata.input().header_bytes()};
+    source_set.input = with_dropped_lines(source_set.input, metadata.input());
     source_set.front_coded_bytes += metadata.front_coded_bytes();
     source_set.prefix_credit += metadata.prefix_credit();
     source_set.split_list_bytes += metadata.splits().ByteSizeLong();
@@ -70,8 +71,7 @@ SourceSet Sourcing::line_up(Ids sources) const {
     source_set.extents.push_back({metadata.first_key(), metadata.last_key(), metadata.front_coded_bytes()});
   }
   *source_set.input.mutable_totals() = to_message(totals);
-  source_set.input.set_header_lines(headers.keys);
-  source_set.input.set_header_bytes(headers.bytes);
+
   source_set.set = to_id_set(source_set.sources);
   return source_set;
 }
@@ -79,7 +79,8 @@ SourceSet Sourcing::line_up(Ids sources) const {
 // A plan from a small part of the input could leave the rest in one range.
 void Sourcing::note_present(Cover found) {
   constexpr uint64_t kLeastBytesPerNode = 256 << 10;
-  if (job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count()) return;
+  if (job_.may_use_base || job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count())
+    return;
   SourceSet present = line_up(found.sources);
   if (present.front_coded_bytes >= kLeastBytesPerNode * job_.record.nodes()) present_ = std::move(present);
 }
@@ -168,6 +169,7 @@ void Sourcing::mark_overdue() {
 }
 
 void Sourcing::sync_sources() {
+  if (job_.may_use_base) return;
   for (const auto& [source, metadata] : job_.files.sources) {
     if (metadata.durable() || !job_.world.up(origin_of(source)) || !sync_asked_.insert(source).second)
       continue;

@@ -14,8 +14,9 @@ constexpr size_t kSharesPerNode = 64;
 
 Splits::Splits(const JobSetting& job)
     : job_(job), kind_(job.record.spec().input_kind()), local_nodes_(to_ids(job.record.local_nodes())) {
+  const bool reused = kind_ == pb::INPUT_DATASET && job.input.reuses_files();
   for (const pb::Chunk& chunk : job.dataset.chunks()) {
-    if (chunk.role() != pb::Chunk::INPUT) continue;
+    if (reused || chunk.role() != pb::Chunk::INPUT) continue;
     if (chunk.header() && job.record.spec().skip_cdx_header()) {
       dropped_headers_ += to_totals(chunk.totals());
     } else {
@@ -47,10 +48,13 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   command.set_source(source);
   *command.mutable_splits() = to_id_set(splits);
   command.set_input_kind(kind_);
+  command.set_has_removals(!job_.record.spec().removals_digest().empty());
+  command.set_later_night(job_.may_use_base);
   if (shared() || local()) {
     command.set_split_count(static_cast<uint32_t>(count_));
     for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);
     *command.mutable_listing() = *listing(splits.front());
+    command.set_secret(job_.input.secret());
     command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
     return command;
   }

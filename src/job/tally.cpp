@@ -41,7 +41,7 @@ class PrefixSum {
 
 }  // namespace
 
-Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters) {
+Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base) {
   invariant(winners.size() == splitters.size() + 1, "the ranges tile the key space");
   Tally result;
   pb::Report& report = result.report;
@@ -49,6 +49,8 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters)
   const Totals input = to_totals(report.input().totals());
   Totals read;
   Totals kept;
+  Totals left_out;
+  uint64_t added_keys = 0;
   PrefixSum prefixes;
   for (size_t range = 0; range < winners.size(); ++range) {
     const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
@@ -58,6 +60,8 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters)
     }
     read += to_totals(metadata.read());
     kept += to_totals(metadata.kept());
+    left_out += to_totals(metadata.change().left_out());
+    added_keys += metadata.change().added_keys();
     if (metadata.distinct_keys() > 0) {
       prefixes.add(metadata);
     } else if (range > 0 && range < splitters.size()) {
@@ -65,16 +69,31 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters)
     }
     pb::Manifest::Range& entry = *result.manifest.add_ranges();
     entry.set_attempt(winners[range]);
+    if (const auto shared = base.shared_segments.find(range); shared != base.shared_segments.end()) {
+      entry.set_job(shared->second.job());
+      entry.set_attempt(shared->second.id());
+    }
     *entry.mutable_kept() = metadata.kept();
     entry.set_parts(metadata.parts());
     report.set_parts(report.parts() + metadata.parts());
     report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
   }
-  if (read != input) {
+  Totals due = input;
+  if (base.is_input) due += base.totals;
+  if (Totals all = read; (all += left_out) != due) {
     fail(Fault::kCorrupt,
          "the parts' {} keys do not add up to the input's {}, so nothing was committed; submit again",
-         read.keys, input.keys);
+         all.keys, due.keys);
   }
+  pb::InputSummary& summary = *report.mutable_input();
+  *summary.mutable_totals() = to_message(read);
+  summary.set_removed_lines(summary.removed_lines() + left_out.keys);
+  summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
+  // A range that was sorted anew does not know which of its keys the base had. In a merge, it had all that
+  // stay.
+  const uint64_t most_stayed = base.totals.keys - left_out.keys;
+  report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));
+  report.set_removed_keys(base.totals.keys + report.added_keys() - kept.keys);
   *report.mutable_kept() = to_message(kept);
   report.set_ranges(winners.size());
   report.set_prefix_sum(prefixes.sum());

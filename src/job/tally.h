@@ -15,8 +15,14 @@ struct Tally {
   pb::Report report;  // only the figures of the keys
 };
 
+struct TallyBase {
+  Totals totals;
+  bool is_input = false;
+  std::map<uint32_t, pb::FileName> shared_segments;  // by range
+};
+
 // Adds up the winning attempts, one for each range in order. Throws unless their keys are exactly the
 // input's, by count, bytes and digest.
-Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters);
+Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters, const TallyBase& base = {});
 
 }  // namespace prefixsort

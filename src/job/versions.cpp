@@ -84,6 +84,13 @@ void check_version(const pb::Table& table, const std::string& name, uint64_t exp
   fail(Fault::kConflict, "table {} is at version {}, but version {} was expected", name, current, expected);
 }
 
+void check_expectations(const pb::Table& table, const pb::JobSpec& spec) {
+  if (spec.has_if_version()) check_version(table, spec.table(), spec.if_version());
+  if (spec.merge() && table.versions().empty())
+    fail(Fault::kMissing, "there is no table named {} to merge into; `prefixsort submit` makes one",
+         spec.table());
+}
+
 void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys) {
   if (new_keys >= old_keys) return;
   if (new_keys == 0 && !spec.allow_empty()) {

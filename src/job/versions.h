@@ -25,6 +25,8 @@ bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uin
 
 // Throws kConflict unless the table is at that version. 0 expects no table.
 void check_version(const pb::Table& table, const std::string& name, uint64_t expected);
+// Throws unless the table is as the job expects: at its --if-version, and there at all for a merge.
+void check_expectations(const pb::Table& table, const pb::JobSpec& spec);
 // Throws kBadInput if the job's guards forbid replacing so many keys by so few.
 void check_shrinkage(const pb::JobSpec& spec, uint64_t old_keys, uint64_t new_keys);
 

@@ -1,18 +1,62 @@
 #include "leader/input_survey.h"
 
+#include <numeric>
+
 #include "base/clock.h"
+#include "base/keyed_hash.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
 
-InputSurvey::InputSurvey(LeaderContext& context, const pb::JobRecord& record)
-    : context_(context),
-      record_(record),
-      input_(context.records.get<pb::JobInput>("input", record.id()).value_or(pb::JobInput())) {
+namespace {
+
+// It goes to every node that sorts.
+constexpr size_t kMostKnownSetBytes = 8 << 10;
+
+Ids all_but(const Ids& some, uint64_t count) {
+  Ids rest;
+  for (uint64_t position = 0; position < count; ++position) {
+    if (!std::ranges::binary_search(some, position)) rest.push_back(position);
+  }
+  return rest;
+}
+
+}  // namespace
+
+InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
+                         bool inherited)
+    : context_(context), record_(record) {
+  const pb::InputKind kind = record.spec().input_kind();
+  if (auto stored = context.records.get<pb::JobInput>("input", record.id())) {
+    input_ = std::move(*stored);
+  } else if (kind != pb::INPUT_UPLOAD) {
+    base_files_ = tables.reusable_files(record.base_job(), record.spec());
+    input_.set_secret(base_files_ ? base_files_->secret() : KeyedHash::new_secret());
+    if (record.spec().merge() || (inherited && kind != pb::INPUT_DATASET)) base_files_.reset();
+    if (kind == pb::INPUT_DATASET) fix_dataset();
+  }
   for (const uint64_t node : to_ids(record.local_nodes())) unlisted_[static_cast<NodeId>(node)];
   for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
-  if (record.spec().input_kind() != pb::INPUT_SHARED || !input_.listings().empty()) return;
+  if (kind != pb::INPUT_SHARED || !input_.listings().empty()) return;
   for (NodeId node = 0; node < record.nodes(); ++node) unlisted_[node];
+}
+
+uint64_t InputSurvey::most_files() const {
+  return most_listed_files(record_.nodes(), context_.host.cluster.get()->memory_bytes);
+}
+
+// A dataset never changes, so it counts as one file that its load's id stands for.
+void InputSurvey::fix_dataset() {
+  pb::FileDigests whole;
+  pb::InputFiles::File& file = *whole.add_parts()->mutable_file();
+  file.set_digest(to_bytes(record_.chunks_job()));
+  file.set_text_bytes(1);
+  DigestSum dataset;
+  dataset.add(whole);
+  const auto known = base_files_ ? find_known(*base_files_, dataset) : std::nullopt;
+  input_.set_reuses_files(known && !known->empty());
+  if (!input_.reuses_files()) *input_.mutable_own_files()->add_files() = file;
+  store();
 }
 
 std::vector<NodeId> InputSurvey::listers(int64_t now_ms) const {
@@ -28,9 +72,15 @@ std::vector<NodeId> InputSurvey::listers(int64_t now_ms) const {
 // Listings come in rounds, so that a large cluster makes one write to the catalogue and not a thousand.
 bool InputSurvey::advance(int64_t now_ms, const Hooks& hooks) {
   if (open_calls_ > 0 || !failure_.empty()) return false;
-  if (!listed_.empty()) {
+  check_matches();
+  if (!failure_.empty()) return false;
+  if (!local() && !listed_.empty()) unlisted_.clear();
+  // A file may have moved to any node, so none is known until all have listed theirs.
+  if (!listed_.empty() && (unlisted_.empty() || !base_files_)) {
+    if (base_files_ && !digests_ && start_digests(hooks)) return false;
+    if (base_files_ && digests_) mark_known();
     store();
-    return failure_.empty();
+    return true;
   }
   for (const NodeId node : listers(now_ms)) ask(node, hooks);
   return false;
@@ -42,14 +92,16 @@ void InputSurvey::ask(NodeId node, const Hooks& hooks) {
   pb::ListInput& list = *request.mutable_list_input();
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
+  constexpr uint64_t kMostSizesOfANode = 4096;
+  if (base_files_) list.set_most_sizes(local() ? std::min(kMostSizesOfANode, most_files()) : most_files());
   Lister& lister = unlisted_.at(node);
   if (lister.calls > 0 && !hooks.pay(request.ByteSizeLong() + kReplyBytes)) return;
   ++lister.calls;
   ++open_calls_;
   context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0,
-                         [this, node, answered = hooks.answered](const Reply& reply) {
+                         [this, node, hooks](const Reply& reply) {
+                           if (base_files_) hooks.charge(reply.body.size());
                            take(node, reply);
-                           answered();
                          });
 }
 
@@ -58,6 +110,7 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
   --open_calls_;
   if (!reply.error) {
     listed_[node] = parse<pb::ListedInput>(reply.body);
+    unlisted_.erase(node);
   } else if (reply.error->fault() == Fault::kUnreachable) {
     Lister& lister = unlisted_.at(node);
     lister.due_ms = steady_ms() + (kRestMs << std::min(lister.calls, 4U));
@@ -66,23 +119,100 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
   }
 }
 
-void InputSurvey::store() {
-  std::vector<std::string> unmatched;
+void InputSurvey::check_matches() {
+  std::vector<std::string> nodes;
   std::string pattern;
-  for (const auto& [node, listed] : std::exchange(listed_, {})) {
-    *input_.add_listings() = listed.listing();
-    unlisted_.erase(node);
+  for (const auto& [node, listed] : listed_) {
     if (listed.unmatched().empty()) continue;
     if (pattern.empty()) pattern = listed.unmatched();
-    unmatched.push_back(context_.registry.world().nodes.at(node).name);
+    nodes.push_back(context_.registry.world().nodes.at(node).name);
   }
-  if (!local()) unlisted_.clear();
-  if (!unmatched.empty()) {
-    failure_ = local()
-                   ? describe_unmatched(pattern, unmatched)
-                   : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
-    return;
+  if (nodes.empty()) return;
+  failure_ = local()
+                 ? describe_unmatched(pattern, nodes)
+                 : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
+}
+
+// Returns false if the sizes alone show that some file of the base is gone.
+bool InputSurvey::start_digests(const Hooks& hooks) {
+  Ids sizes;
+  for (const auto& [node, listed] : listed_) {
+    if (static_cast<uint64_t>(listed.sizes_size()) != listed.listing().files()) return false;
+    sizes.insert(sizes.end(), listed.sizes().begin(), listed.sizes().end());
   }
+  const std::optional<Ids> candidates = find_candidates(*base_files_, sizes);
+  if (!candidates || candidates->empty() || sizes.size() > most_files()) return false;
+  digests_.emplace();
+  pb::SortSplits command;
+  for (const std::string& pattern : inputs_of(record_.spec())) command.add_patterns(pattern);
+  command.set_input_kind(record_.spec().input_kind());
+  command.set_secret(input_.secret());
+  auto next = candidates->begin();
+  uint64_t offset = 0;
+  for (const auto& [node, listed] : listed_) {
+    Ids own;
+    for (; next != candidates->end() && *next < offset + listed.listing().files(); ++next)
+      own.push_back(*next - offset);
+    *command.mutable_listing() = listed.listing();
+    *command.mutable_listing()->mutable_known() = to_id_set(all_but(own, listed.listing().files()));
+    if (command.listing().known().ByteSizeLong() > kMostKnownSetBytes) {
+      base_files_.reset();
+    } else if (local()) {
+      if (!own.empty()) digest(node, command, offset, hooks);
+    } else {
+      std::vector<NodeId> readers = context_.registry.nodes_up();
+      std::erase_if(readers, [&](NodeId one) { return !context_.registry.world().keeps(one); });
+      command.set_split_count(static_cast<uint32_t>(readers.size()));
+      for (uint64_t share = 0; share < readers.size(); ++share) {
+        *command.mutable_splits() = to_id_set({share});
+        digest(readers[share], command, 0, hooks);
+      }
+    }
+    offset += listed.listing().files();
+  }
+  return open_calls_ > 0;
+}
+
+// A failure leaves some file unknown, and the job then compares keys instead.
+void InputSurvey::digest(NodeId node, pb::SortSplits command, uint64_t offset, const Hooks& hooks) {
+  pb::Request request;
+  *request.mutable_digest_splits() = std::move(command);
+  hooks.charge(request.ByteSizeLong());
+  ++open_calls_;
+  context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0, [=, this](const Reply& reply) {
+    --open_calls_;
+    hooks.charge(reply.body.size());
+    if (!reply.error) digests_->add(parse<pb::FileDigests>(reply.body), offset);
+  });
+}
+
+void InputSurvey::mark_known() {
+  const auto known = find_known(*base_files_, *digests_);
+  if (!known) return;
+  std::map<NodeId, pb::ListedInput> marked = listed_;
+  auto next = known->begin();
+  uint64_t offset = 0;
+  for (auto& [node, listed] : marked) {
+    pb::FileListing& listing = *listed.mutable_listing();
+    Ids own;
+    for (; next != known->end() && next->first < offset + listing.files(); ++next) {
+      own.push_back(next->first - offset);
+      listing.set_known_bytes(listing.known_bytes() + next->second);
+    }
+    *listing.mutable_known() = to_id_set(own);
+    if (listing.known().ByteSizeLong() > kMostKnownSetBytes) return;
+    offset += listing.files();
+  }
+  listed_ = std::move(marked);
+  input_.set_reuses_files(true);
+}
+
+void InputSurvey::store() {
+  base_files_.reset();
+  uint64_t files = 0;
+  for (const auto& [node, listed] : std::exchange(listed_, {})) *input_.add_listings() = listed.listing();
+  for (const pb::FileListing& listing : input_.listings()) files += listing.files();
+  if (files > most_files()) input_.clear_secret();
   std::sort(input_.mutable_listings()->begin(), input_.mutable_listings()->end(),
             [](const pb::FileListing& a, const pb::FileListing& b) { return a.node() < b.node(); });
   context_.records.write(Records::Change().put_packed("input", record_.id(), input_),

@@ -2,20 +2,23 @@
 
 #include <map>
 
-#include "leader/context.h"
+#include "job/known_files.h"
+#include "leader/table_manager.h"
 
 namespace prefixsort {
 
-// Fixes a job's input before any of it is read: has the nodes list the files, and stores those listings in
-// the catalogue. A sort then reads exactly those files, or fails the job.
+// Fixes a job's input before any of it is sorted: has the nodes list the files, finds those that the base
+// holds already, and stores that in the catalogue. A sort then reads exactly the rest, or fails the job.
 class InputSurvey {
  public:
   struct Hooks {
-    std::function<bool(uint64_t)> pay;  // for a call that is made again
-    std::function<void()> answered;     // must keep the survey alive
+    std::function<bool(uint64_t)> pay;     // for a call that is made again
+    std::function<void(uint64_t)> charge;  // for what the allowance has room for
+    std::shared_ptr<void> owner;           // keeps the survey alive
   };
 
-  InputSurvey(LeaderContext& context, const pb::JobRecord& record);
+  // A job that is `inherited` may have spent its allowance for digests.
+  InputSurvey(LeaderContext& context, TableManager& tables, const pb::JobRecord& record, bool inherited);
 
   // Returns true if more of the input has become fixed.
   bool advance(int64_t now_ms, const Hooks& hooks);
@@ -29,16 +32,24 @@ class InputSurvey {
   };
 
   bool local() const { return record_.spec().input_kind() == pb::INPUT_LOCAL; }
+  uint64_t most_files() const;
+  void fix_dataset();
   std::vector<NodeId> listers(int64_t now_ms) const;
   void ask(NodeId node, const Hooks& hooks);
   void take(NodeId node, const Reply& reply);
+  void check_matches();
+  bool start_digests(const Hooks& hooks);
+  void digest(NodeId node, pb::SortSplits command, uint64_t offset, const Hooks& hooks);
+  void mark_known();
   void store();
 
   LeaderContext& context_;
   const pb::JobRecord& record_;
   pb::JobInput input_;
+  std::optional<pb::InputFiles> base_files_;  // while they may yet be found
   std::map<NodeId, Lister> unlisted_;         // for shared files, any one of these will do
   std::map<NodeId, pb::ListedInput> listed_;  // and not yet stored
+  std::optional<DigestSum> digests_;          // positions count through all listings
   size_t open_calls_ = 0;
   std::string failure_;
 };

@@ -106,8 +106,26 @@ uint64_t JobQueue::job_ahead_of(const pb::JobRecord& record) const {
 
 // Spares the client the wait, and the upload. The check that counts is at the commit.
 void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const {
-  if (spec.has_if_version() && job_ahead_of(record) == 0)
-    check_version(context_.records.table_or_empty(spec.table()), spec.table(), spec.if_version());
+  if (job_ahead_of(record) == 0) check_expectations(context_.records.table_or_empty(spec.table()), spec);
+}
+
+// The base is fixed once, so that a later leader goes on from the same one whatever was rolled back
+// meanwhile. A job of release 0.3.0, which has no sequence number, may have begun without.
+void JobQueue::start(Open& open) {
+  pb::JobRecord record = context_.records.job(open.job);
+  const pb::JobSpec& spec = record.spec();
+  const bool begun = context_.records.get<pb::JobInput>("input", open.job).has_value() &&
+                     spec.input_kind() != pb::INPUT_UPLOAD;
+  const uint64_t base =
+      record.base_job() == 0 && record.sequence() != 0 && !begun ? tables_.choose_base(spec) : 0;
+  if (base != 0) {
+    record.set_base_job(base);
+    if (spec.layout().part_bytes() == 0)
+      record.mutable_spec()->mutable_layout()->set_part_bytes(
+          context_.records.job(base).spec().layout().part_bytes());
+    context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
+  }
+  open.run = std::make_shared<JobRun>(context_, tables_, record, open.inherited);
 }
 
 void JobQueue::start_jobs() {
@@ -125,7 +143,7 @@ void JobQueue::start_jobs() {
     // One place is kept for an urgent job.
     if (working >= kJobsAtOnce + (record->spec().priority() > 0 ? 1 : 0)) return;
     if (job_ahead_of(*record) != 0) continue;
-    open->run = std::make_shared<JobRun>(context_, tables_, *record, open->inherited);
+    start(*open);
     ++working;
   }
 }
@@ -147,7 +165,9 @@ TableManager::Jobs JobQueue::jobs_in_use() const {
   TableManager::Jobs jobs{.open = loading_, .running = busy()};
   for (const Open& open : open_) {
     jobs.open.insert(open.job);
-    jobs.read.insert(context_.records.job(open.job).chunks_job());
+    const pb::JobRecord& record = context_.records.job(open.job);
+    jobs.read.insert({record.chunks_job(), record.base_job()});
+    if (open.run && open.run->uses_base()) jobs.updated.insert(record.base_job());
   }
   return jobs;
 }
@@ -231,7 +251,7 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     return accepted(earlier);
   }
   check_name("table", spec.table());
-  if (spec.layout().part_bytes() == 0) fail(Fault::kUsage, "--part-size must be above 0");
+  if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
@@ -255,7 +275,18 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     fail(Fault::kUsage, "there is no such kind of input");
   }
   if (upload) {
-    context_.records.write(Records::Change().put("chunks", job, request.upload()), {job, Counter::kLoad});
+    Records::Change change;
+    change.put("chunks", job, request.upload());
+    if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
+    record.set_base_job(request.base_job());
+    if (request.has_files()) {
+      pb::JobInput input;
+      input.set_secret(request.files().secret());
+      *input.mutable_own_files() = request.files();
+      input.set_reuses_files(request.base_job() != 0);
+      change.put_packed("input", job, input);
+    }
+    context_.records.write(change, {job, Counter::kLoad});
     // The job can start on the chunks only once they are listed.
     context_.registry.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
       if (Open* open = find_open(job)) open->listing = false;

@@ -50,6 +50,7 @@ class JobQueue {
   uint64_t find_request(const pb::JobSpec& spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
+  void start(Open& open);
   void start_jobs();
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;

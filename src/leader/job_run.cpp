@@ -1,22 +1,43 @@
 #include "leader/job_run.h"
 
 #include "base/clock.h"
+#include "base/keyed_hash.h"
 #include "base/log.h"
 #include "base/usage.h"
 #include "job/tally.h"
+#include "job/update_plan.h"
 #include "job/versions.h"
+#include "leader/base_probe.h"
 #include "leader/counting.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
 
-pb::MirrorState mirror_state_at_commit(const pb::JobSpec& spec) {
-  if (spec.mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
+// A key that shares under two bytes with the one before it earns the planner nothing, and the base's slices
+// may run into debt as a source's do.
+constexpr uint64_t kBaseDebtBytes = 512 << 10;
+
+std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const pb::JobRecord& record) {
+  if (record.base_job() == 0) return std::nullopt;
+  const StoredVersion& version = tables.repairer(record.base_job()).subject();
+  const auto report =
+      context.records.get<pb::Report>("report", record.base_job()).value_or(version.record.summary());
+  // Its D counted the repeats that -u then dropped, and those whole.
+  const uint64_t lost_bytes =
+      kBaseDebtBytes + (2 * (report.input().totals().bytes() - report.kept().bytes()));
+  return Base{version, context.records.get<pb::Plan>("plan", record.base_job()).value_or(pb::Plan()),
+              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes)};
+}
+
+pb::MirrorState mirror_state_at_commit(const pb::JobRecord& record) {
+  const pb::JobSpec& spec = record.spec();
+  if (spec.mirror() == pb::MIRROR_BEFORE_COMMIT || record.base_job() != 0) return pb::MIRROR_STATE_DONE;
   return spec.mirror() == pb::MIRROR_NEVER ? pb::MIRROR_STATE_OFF : pb::MIRROR_STATE_RUNNING;
 }
 
-JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record, bool inherited) {
+JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
+                       const pb::JobInput& input, bool inherited) {
   const auto cluster = context.host.cluster.get();
   FileIndex& file_index = context.registry.file_index();
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
@@ -34,7 +55,9 @@ JobSetting setting_for(LeaderContext& context, const pb::JobRecord& record, bool
           .keepers = cluster->keepers.size(),
           .submitted_ms = steady_ms() - (unix_ms() - record.submitted_unix_ms()),
           .inherited = inherited,
-          .crashed = {earlier.crashed().begin(), earlier.crashed().end()}};
+          .crashed = {earlier.crashed().begin(), earlier.crashed().end()},
+          .input = input,
+          .base = base_of(context, tables, record)};
 }
 
 }  // namespace
@@ -43,10 +66,10 @@ JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord
     : context_(context),
       tables_(tables),
       record_(record),
-      machine_(setting_for(context, record, inherited)),
+      survey_(context, tables, record_, inherited),
+      machine_(setting_for(context, tables, record, survey_.input(), inherited)),
       plan_(context.records.get<pb::Plan>("plan", record.id())),
       cpu_at_start_ms_(thread_cpu_ms()) {
-  machine_.set_input(survey_.input());
   if (plan_) machine_.set_plan(*plan_);
   // The nodes still have the last leader's text models, so none need be trained and sent anew.
   if (const uint64_t epoch = context.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
@@ -70,7 +93,7 @@ bool JobRun::advance_input(int64_t now_ms) {
     return false;
   }
   const InputSurvey::Hooks hooks{[this](uint64_t bytes) { return machine_.pay(bytes); },
-                                 [self = shared_from_this()] {}};
+                                 [this](uint64_t bytes) { machine_.charge(bytes); }, shared_from_this()};
   if (survey_.advance(now_ms, hooks)) machine_.set_input(survey_.input());
   if (!survey_.failure().empty()) end(pb::JOB_FAILED, survey_.failure(), {});
   return survey_.failure().empty();
@@ -106,7 +129,7 @@ void JobRun::advance(int64_t now_ms) {
              source_set && machine_.wants_plan() && !planning_) {
     start_planning(*source_set);
   } else if (!plan_ && !planning_ && machine_.budget().audited()) {
-    training_.guess(shape(), resume_planning());
+    if (record_.base_job() == 0) training_.guess(shape(), resume_planning());
   } else if (!context_.registry.knows_who_is_absent(now_ms)) {
     return;
   } else if (phase_ == Phase::kConfirmed) {
@@ -141,16 +164,13 @@ void JobRun::start_planning(const SourceSet& source_set) {
   report_.set_sorted_ms(age_ms());
   if (machine_.source_set()) *report_.mutable_input() = source_set.input;
   const bool optimize_cpu = record_.spec().optimize_cpu();
-  Planning& planning = planning_.emplace(source_set, size_job(source_set, shape(), optimize_cpu));
-  const auto wanted = [&] { return model_request(source_set, planning.sizing, optimize_cpu); };
-  if (const uint64_t wasted_bytes = training_.check_guess(source_set, wanted()); wasted_bytes > 0) {
-    machine_.charge(wasted_bytes);
-    planning.sizing = size_job(planning.source_set, shape(), optimize_cpu);
-  }
-  planning.trained_early = training_.has_guess();
-  training_.complete(wanted(), resume_planning());
-
-  planning.sampling = !plan_ && planning.sizing.ranges > 1;
+  const JobSetting& job = machine_.setting();
+  Planning& planning = planning_.emplace(source_set);
+  planning.with_base = job.may_use_base;
+  if (job.base && job.extends_base() && !job.removes_from_base())
+    planning.source_set.prefix_credit += job.base->prefix_sum;
+  size_and_train();
+  planning.sampling = !plan_ && (planning.sizing.ranges > 1 || (job.base && !source_set.sources.empty()));
   if (planning.sampling) {
     pb::Request request;
     *request.mutable_take_sample() = planning.sizing.sampling;
@@ -161,6 +181,22 @@ void JobRun::start_planning(const SourceSet& source_set) {
   finish_planning();
 }
 
+void JobRun::size_and_train() {
+  Planning& planning = *planning_;
+  const SourceSet& source_set = planning.source_set;
+  const bool optimize_cpu = record_.spec().optimize_cpu();
+  const auto wanted = [&] {
+    planning.sizing = size_job(source_set, shape(), optimize_cpu);
+    if (!planning.with_base) return model_request(source_set, planning.sizing, optimize_cpu);
+    auto request = change_model_request(source_set, shape(), machine_.setting().extends_base(), optimize_cpu);
+    planning.sizing.model_bytes = request ? request->command.max_bytes() : 0;
+    return request;
+  };
+  machine_.charge(training_.check_guess(source_set, wanted()));
+  planning.trained_early = training_.has_guess();
+  training_.complete(wanted(), resume_planning());
+}
+
 void JobRun::take_sample(const Reply& reply) {
   if (reply.error) {
     log("planning_degraded", "{}", reply.error->what());
@@ -169,13 +205,40 @@ void JobRun::take_sample(const Reply& reply) {
     planning_->sample = KeyList(sample.keys());
     planning_->source_set.prefix_credit += sample.added_credit();
   }
-  planning_->sampling = false;
-  finish_planning();
+  const JobSetting& job = machine_.setting();
+  if (phase_ >= Phase::kReporting) return;
+  // A job that cannot pay to find out is too small to gain.
+  if (!job.base || job.extends_base() ||
+      bytes_for_ranges(planning_->source_set, shape(), planning_->sizing) < 2 * kProbeBytes) {
+    planning_->sampling = false;
+    return finish_planning();
+  }
+  machine_.charge(kProbeBytes);
+  probe_base(context_, record_.id(), *job.base, planning_->source_set, planning_->sample,
+             [self = shared_from_this()](double found) {
+               log("base_probed", "the base has about {:.0f}% of the keys", 100 * found);
+               self->planning_->new_share = 1 - found;
+               self->planning_->sampling = false;
+               self->finish_planning();
+             });
+}
+
+// Tries the base, and otherwise turns the job into a first night.
+void JobRun::choose_plan() {
+  const JobSetting& job = machine_.setting();
+  Planning& planning = *planning_;
+  if (!job.base) return;
+  const Night night{*job.base, planning.source_set, planning.sample, job.extends_base(), planning.new_share};
+  planning.update = plan_update(night, shape(), planning.sizing);
+  if (planning.update) return;
+  planning.with_base = false;
+  size_and_train();
 }
 
 // Before any range starts, so every segment on any disk belongs to this plan.
 void JobRun::store_plan() {
-  plan_ = make_plan(planning_->source_set, shape(), planning_->sizing, planning_->sample);
+  plan_ = planning_->update ? *planning_->update
+                            : make_plan(planning_->source_set, shape(), planning_->sizing, planning_->sample);
   report_.set_etcd_bytes(
       context_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
   machine_.set_plan(*plan_);
@@ -183,6 +246,7 @@ void JobRun::store_plan() {
 
 void JobRun::finish_planning() {
   if (!planning_ || planning_->sampling || phase_ >= Phase::kReporting) return;
+  if (!plan_ && planning_->with_base && !planning_->update) choose_plan();
   std::optional<pb::Models> models = training_.models();
   // Ranges get what the models leave over, but a job that could pay for a guess need not wait for that.
   if (models && !planning_->trained_early)
@@ -192,6 +256,7 @@ void JobRun::finish_planning() {
   pb::SharedPlan shared;
   *shared.mutable_models() = std::move(*models);
   shared.set_splitters(plan_->splitters());
+  if (uses_base()) shared.set_secret(KeyedHash::new_secret());
   shared.set_optimize_cpu(record_.spec().optimize_cpu());
   machine_.charge(planning_bytes(planning_->source_set, shape(), planning_->sizing, *plan_));
   planning_.reset();
@@ -204,21 +269,31 @@ void JobRun::finish_planning() {
 // Heartbeats would miss a node that died in the last seconds, so each one vouches for its files anew.
 void JobRun::confirm() {
   phase_ = Phase::kConfirming;
-  collect_counts(context_, record_, charge(), false, [self = shared_from_this()](const auto& round) {
-    merge_counts(self->report_, round);
-    self->context_.registry.refresh(self->context_.registry.nodes_in_doubt(round), self->charge(), [self] {
-      if (self->phase_ != Phase::kConfirming) return;
-      self->phase_ = Phase::kConfirmed;
-      self->advance(steady_ms());
-    });
-  });
+  const auto confirmed = [self = shared_from_this(), left = std::make_shared<int>(2)] {
+    if (--*left > 0 || self->phase_ != Phase::kConfirming) return;
+    self->phase_ = Phase::kConfirmed;
+    self->advance(steady_ms());
+  };
+  if (machine_.pay(file_list_.cost_bytes(machine_.sources().size()))) {
+    file_list_.collect(machine_.sources(), confirmed);
+  } else {
+    confirmed();
+  }
+  collect_counts(context_, record_, charge(), false,
+                 [self = shared_from_this(), confirmed](const auto& round) {
+                   merge_counts(self->report_, round);
+                   self->context_.registry.refresh(self->context_.registry.nodes_in_doubt(round),
+                                                   self->charge(), confirmed);
+                 });
 }
 
 // `keys` are those of the result, once they are known.
 void JobRun::check_guards(std::optional<uint64_t> keys) {
   const pb::JobSpec& spec = record_.spec();
   const pb::Table table = context_.records.table_or_empty(spec.table());
-  if (spec.has_if_version()) check_version(table, spec.table(), spec.if_version());
+  check_expectations(table, spec);
+  if (spec.merge() && current_version(table).job() != record_.base_job())
+    fail(Fault::kConflict, "table {} was rolled back while the merge ran; merge again", spec.table());
   if (keys) check_shrinkage(spec, tables_.keys_of(table), *keys);
 }
 
@@ -233,17 +308,35 @@ void JobRun::note_inputs() {
     input.set_files(input.files() + found->second.files());
     input.set_bytes(input.bytes() + read.totals().bytes() + read.header_bytes() + read.removed_bytes());
   }
+  for (const pb::FileListing& listing : survey_.input().listings()) {
+    pb::Report::NodeInput& input = inputs[listing.node()];
+    input.set_files(input.files() + to_ids(listing.known()).size());
+    input.set_bytes(input.bytes() + listing.known_bytes());
+  }
   for (auto& [node, input] : inputs) {
     input.set_node(node);
     *report_.add_node_inputs() = input;
   }
 }
 
+void JobRun::note_base(const pb::JobRecord& base) {
+  report_.set_base_version(std::max<uint64_t>(1, base.version()));  // release 0.3.0 made only first versions
+  const auto files =
+      survey_.input().reuses_files() ? tables_.reusable_files(base.id(), record_.spec()) : std::nullopt;
+  if (!files) return;
+  report_.set_files_reused(files->files_size());
+  *report_.mutable_input() = with_dropped_lines(report_.input(), files->input());
+}
+
 void JobRun::commit(const Scheduler& scheduler) {
+  const JobSetting& job = machine_.setting();
+  const Ids winners = scheduler.winners();
+  TallyBase base;
+  if (job.base && uses_base())
+    base = {job.base->version.totals(), job.extends_base(), scheduler.shared_segments()};
   Tally result;
   try {
-    result = tally(context_.registry.file_index().of_job(record_.id()), scheduler.winners(),
-                   scheduler.splitters());
+    result = tally(job.files, winners, scheduler.splitters(), base);
     check_guards(result.report.kept().keys());
   } catch (const Error& error) {
     end(pb::JOB_FAILED, error.what(), {});
@@ -254,8 +347,15 @@ void JobRun::commit(const Scheduler& scheduler) {
   report_.set_races(scheduler.races());
   Records::Change change;
   change.put("manifest", record_.id(), result.manifest);
+  if (job.base && uses_base()) {
+    note_base(job.base->version.record);
+  } else {
+    record_.clear_base_job();
+  }
+  if (const auto files = file_list_.finish(job.files.attempts.at(winners.front()).metadata.input(), report_))
+    change.put("files", record_.id(), *files);
   record_.set_version(
-      tables_.add_version(record_.spec(), record_.id(), mirror_state_at_commit(record_.spec()), change));
+      tables_.add_version(record_.spec(), record_.id(), mirror_state_at_commit(record_), change));
   end(pb::JOB_COMMITTED, "", std::move(change));
 }
 

@@ -6,6 +6,7 @@
 #include "job/job_machine.h"
 #include "job/sizing.h"
 #include "leader/context.h"
+#include "leader/file_list_builder.h"
 #include "leader/input_survey.h"
 #include "leader/model_training.h"
 #include "leader/table_manager.h"
@@ -25,6 +26,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const;
+  bool uses_base() const { return plan_ && plan_->uses_base(); }
   void describe_progress(pb::JobView& view) const;
   const pb::Report& report() const { return report_; }
 
@@ -36,6 +38,9 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     KeyList sample;
     bool sampling = false;
     bool trained_early = false;
+    bool with_base = false;  // as far as is known
+    double new_share = 1;
+    std::optional<pb::Plan> update;
   };
 
   struct Asker {
@@ -48,11 +53,14 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void count_finally(int64_t now_ms);
   ModelTraining::Answered resume_planning();
   void start_planning(const SourceSet& source_set);
+  void size_and_train();
   void take_sample(const Reply& reply);
+  void choose_plan();
   void store_plan();
   void finish_planning();
   void check_guards(std::optional<uint64_t> keys);
   void note_inputs();
+  void note_base(const pb::JobRecord& base);
   void confirm();
   void commit(const Scheduler& scheduler);
   void end(pb::JobState state, const std::string& error, Records::Change change);
@@ -63,10 +71,12 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   LeaderContext& context_;
   TableManager& tables_;
   pb::JobRecord record_;
+  InputSurvey survey_;
+  FileListBuilder file_list_{context_, tables_, record_, survey_.input()};
   JobMachine machine_;
   std::optional<pb::Plan> plan_;
   std::optional<Planning> planning_;
-  InputSurvey survey_{context_, record_};
+
   ModelTraining training_{context_, record_};
   std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;

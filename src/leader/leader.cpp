@@ -137,6 +137,10 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
       return answer([&] { return locate_range(context_, tables_, request.locate()); });
     case pb::Request::kLocateSpread:
       return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
+    case pb::Request::kGetBaseFiles:
+      return answer([&] { return offer_base_files(request.get_base_files()); });
+    case pb::Request::kLocateRemovals:
+      return answer([&] { return locate_removals(context_, call->charge.job); });
     case pb::Request::kListVersions:
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:
@@ -149,6 +153,17 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
     default:
       call->refuse({Fault::kUsage, "this node does not know that request; upgrade it"});
   }
+}
+
+pb::BaseFiles Leader::offer_base_files(const pb::JobSpec& spec) {
+  pb::BaseFiles offer;
+  const uint64_t base = tables_.choose_base(spec);
+  if (std::optional<pb::InputFiles> files = tables_.reusable_files(base, spec)) {
+    offer.set_job(base);
+    *offer.mutable_files() = std::move(*files);
+    tables_.pin(base, steady_ms());
+  }
+  return offer;
 }
 
 void Leader::pin(uint64_t job) {

@@ -29,6 +29,7 @@ class Leader {
   // Makes the change, unless the request has come before.
   void write_once(uint64_t request, const std::function<Records::Change()>& make_change);
   void pin(uint64_t job);
+  pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   LeaderContext context_;

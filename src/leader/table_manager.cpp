@@ -68,6 +68,9 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   if (manifest && plan) {
     subject.manifest = *manifest;
     subject.splitters = KeyList(plan->splitters());
+    for (const pb::Manifest::Range& range : manifest->ranges()) {
+      if (range.job() != 0) subject.files[range.job()] = &context_.registry.file_index().of_job(range.job());
+    }
   } else if (chunks && !subject.record.has_spec()) {
     subject.dataset = *chunks;
   } else {
@@ -98,7 +101,9 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
   }
   // What a job reads must stay readable even if its name is gone.
   for (const uint64_t job : jobs_.read) {
-    if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
+    if (needed.insert(job).second && has(job))
+      tend(job, jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : RepairLevel::kReadable,
+           now_ms);
   }
   for (const auto& [job, at_ms] : pinned_ms_) {
     if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
@@ -116,7 +121,10 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
     if (jobs_.open.contains(job)) continue;
     const bool yields =
         jobs_.running && unix_ms() - context_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
-    tend(job, std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull), now_ms);
+    const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
+    // An update commits only once its base is on two machines.
+    tend(job, jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level,
+         now_ms);
     if (ReplicaRepairer& later = repairer(job); !later.idle())
       most = std::min(most, later.health().at_risk > 0 ? RepairLevel::kReadable : RepairLevel::kSafe);
   }
@@ -140,6 +148,22 @@ uint64_t TableManager::add_version(const pb::JobSpec& spec, uint64_t job, pb::Mi
   });
   change.put_table(spec.table(), table);
   return table.last_number();
+}
+
+std::optional<pb::InputFiles> TableManager::reusable_files(uint64_t job, const pb::JobSpec& spec) {
+  std::optional<pb::InputFiles> files = context_.records.get<pb::InputFiles>("files", job);
+  if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
+  if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
+    return std::nullopt;
+  return files;
+}
+
+uint64_t TableManager::choose_base(const pb::JobSpec& spec) {
+  const uint64_t job = current_version(context_.records.table_or_empty(spec.table())).job();
+  if (job == 0 || spec.merge()) return job;
+  ReplicaRepairer& base = repairer(job);
+  const bool would_mirror_it = spec.mirror() == pb::MIRROR_NEVER && !base.mirrored();
+  return spec.from_scratch() || would_mirror_it || base.health().unreadable > 0 ? 0 : job;
 }
 
 uint64_t TableManager::keys_of(const pb::Table& table) {
@@ -189,6 +213,7 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
 
 pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
   if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
+  if (job.base_job() != 0) return pb::MIRROR_STATE_DONE;
   if (job.spec().mirror() == pb::MIRROR_NEVER) return pb::MIRROR_STATE_OFF;
   if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
   const pb::Table table = context_.records.table_or_empty(job.spec().table());
@@ -229,15 +254,40 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   }
   if (!change.empty()) context_.records.write(change, charge);
 
+  delete_dead_files(dead);
+}
+
+// A dead job's segment stays while a live version names it. One that is only a parent of such a segment is
+// kept by its node.
+void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dead) {
+  if (Ids live = context_.records.jobs_with("manifest"); live != live_versions_) {
+    live_versions_ = std::move(live);
+    shared_segments_.clear();
+    swept_.clear();
+    for (const uint64_t job : live_versions_) {
+      if (context_.records.job(job).base_job() == 0) continue;
+      const StoredVersion& version = repairer(job).subject();
+      for (int range = 0; range < version.manifest.ranges_size(); ++range) {
+        if (version.range(range).job() != 0) shared_segments_.insert(to_key(version.segment(range)));
+      }
+    }
+  }
   FileIndex& file_index = context_.registry.file_index();
   Ids jobs;
-  for (const auto& [job, files] : file_index.jobs()) jobs.push_back(job);
+  for (const auto& [job, files] : file_index.jobs()) {
+    if (!is_dead(job)) continue;
+    const uint64_t version = files.version + context_.registry.world().version;
+    if (std::exchange(swept_[job], version) != version || files.empty()) jobs.push_back(job);
+  }
   for (const uint64_t job : jobs) {
-    if (!dead(job)) continue;
-    context_.registry.remove(list_files(job, file_index.of_job(job)),
-                             clearing_charge(context_.records.job(job)));
-    file_index.forget_if_empty(job);
-    context_.registry.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
+    std::vector<PlacedFile> garbage = list_files(job, file_index.of_job(job));
+    std::erase_if(garbage,
+                  [&](const PlacedFile& file) { return shared_segments_.contains(to_key(file.name)); });
+    context_.registry.remove(garbage, clearing_charge(context_.records.job(job)));
+    if (!garbage.empty())
+      context_.registry.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
+    const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
+    if (shared == shared_segments_.end() || std::get<0>(*shared) != job) file_index.forget_if_empty(job);
   }
 }
 

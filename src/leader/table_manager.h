@@ -16,8 +16,9 @@ class TableManager {
   TableManager(LeaderContext& context, int64_t now_ms);
 
   struct Jobs {
-    std::set<uint64_t> open;  // not ended, or not yet reported
-    std::set<uint64_t> read;  // the datasets and versions that those read
+    std::set<uint64_t> open;     // not ended, or not yet reported
+    std::set<uint64_t> read;     // the datasets and versions that those read
+    std::set<uint64_t> updated;  // the versions that they update in place
     bool running = false;
   };
   void advance(int64_t now_ms, Jobs jobs);
@@ -29,6 +30,10 @@ class TableManager {
   ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
   bool has(uint64_t job) const { return kept_.contains(job); }
   pb::MirrorState mirror_state(const pb::JobRecord& job);
+  // The job whose version a job with this spec would build on now; 0 for none.
+  uint64_t choose_base(const pb::JobSpec& spec);
+  // The files that the version was made from, if a job with this spec may take its keys for theirs.
+  std::optional<pb::InputFiles> reusable_files(uint64_t job, const pb::JobSpec& spec);
   // Adds to `change` that the job's output becomes its table's current version, and returns the number.
   uint64_t add_version(const pb::JobSpec& spec, uint64_t job, pb::MirrorState state, Records::Change& change);
   // Of the table's current version; 0 if there is none.
@@ -47,6 +52,7 @@ class TableManager {
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
   void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
+  void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
 
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
@@ -55,6 +61,9 @@ class TableManager {
       was_mirrored_;               // of replaced tables, so that listing jobs need not read their reports
   bool may_drop_versions_ = true;  // a mirror has ended since the last look
   Jobs jobs_;
+  Ids live_versions_;
+  std::set<FileKey> shared_segments_;   // that those have taken over from earlier jobs
+  std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at
   int64_t next_clearing_ms_ = 0;
   bool recording_ = false;  // one table at a time, since each calls every node
 };

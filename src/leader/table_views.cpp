@@ -7,6 +7,16 @@
 namespace prefixsort {
 namespace {
 
+// The files of its own job, and of all that it rests on. What versions share counts for each of them.
+uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
+  const auto& held = context.registry.file_index().jobs();
+  uint64_t bytes = 0;
+  for (uint64_t job = version.record.id(); job != 0; job = context.records.job(job).base_job()) {
+    if (const auto found = held.find(job); found != held.end()) bytes += found->second.stored_bytes;
+  }
+  return bytes;
+}
+
 pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name,
                            uint64_t version = 0) {
   const ReplicaRepairer::Subject& subject = repairer.subject();
@@ -21,7 +31,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   summary.set_ranges_at_risk(repairer.health().at_risk);
   summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
-  summary.set_stored_bytes(context.registry.file_index().of_job(subject.record.id()).stored_bytes);
+  summary.set_stored_bytes(stored_bytes(context, subject));
   return summary;
 }
 
@@ -33,18 +43,18 @@ const pb::Manifest::Range& range_of(const ReplicaRepairer::Subject& table, uint3
 
 pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number,
                          uint64_t first_part) {
-  const uint64_t job = repairer.subject().record.id();
-  const pb::Manifest::Range& range = range_of(repairer.subject(), number);
+  const StoredVersion& table = repairer.subject();
+  const pb::Manifest::Range& range = range_of(table, number);
   pb::RangeView view;
   view.set_range(number);
-  *view.mutable_segment() = file_name(job, pb::KIND_SEGMENT, range.attempt());
+  *view.mutable_segment() = table.segment(number);
   *view.mutable_totals() = range.kept();
   view.set_first_part(first_part);
   view.set_parts(range.parts());
   const Safety safety = repairer.assess(number).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
-  const auto& attempts = context.registry.file_index().of_job(job).attempts;
+  const auto& attempts = context.registry.file_index().of_job(view.segment().job()).attempts;
   if (const auto found = attempts.find(range.attempt()); found != attempts.end()) {
     const World& world = context.registry.world();
     for (const NodeId node : found->second.copies) {
@@ -117,6 +127,22 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   return view;
 }
 
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
+  const std::optional<pb::Dataset> uploaded = context.records.get<pb::Dataset>("chunks", job);
+  if (!uploaded) fail(Fault::kCancelled, "the job has ended");
+  const auto& held = context.registry.file_index().of_job(job).chunks;
+  pb::RemovalChunks located;
+  for (const pb::Chunk& chunk : uploaded->chunks()) {
+    if (chunk.role() == pb::Chunk::INPUT) continue;
+    pb::RemovalChunks::Placed& placed = *located.add_chunks();
+    *placed.mutable_chunk() = chunk;
+    for (const NodeId node : held.contains(chunk.id()) ? held.at(chunk.id()) : std::vector<NodeId>()) {
+      if (context.registry.world().up(node)) placed.add_holders(node);
+    }
+  }
+  return located;
+}
+
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
   ReplicaRepairer& repairer = tables.repairer(request.job());
   uint64_t first_part = 0;
@@ -128,11 +154,13 @@ pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const p
 // Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
   const ReplicaRepairer::Subject& table = tables.repairer(request.job()).subject();
-  const uint64_t attempt = range_of(table, request.range()).attempt();
+  if (range_of(table, request.range()).job() != 0) fail(Fault::kMissing, "that range has no spread copy");
+  const uint64_t attempt = table.range(request.range()).attempt();
   const World& world = context.registry.world();
   const JobFiles& files = context.registry.file_index().of_job(request.job());
   const auto found = files.attempts.find(attempt);
-  if (found == files.attempts.end()) fail(Fault::kMissing, "no node has a file of that range");
+  if (found == files.attempts.end() || found->second.recovery_files.empty())
+    fail(Fault::kMissing, "that range has no spread copy");
 
   pb::SpreadView view;
   Ids sources = to_ids(found->second.metadata.source_set());

@@ -8,12 +8,17 @@ namespace {
 constexpr uint64_t kLeastChunkBytes = 64 << 10;
 constexpr uint64_t kFrameBytes = 1 << 20;
 
+LineReaderOptions with_headers(LineReaderOptions reading, std::function<void(std::string_view)> take) {
+  reading.take_header = std::move(take);
+  return reading;
+}
+
 }  // namespace
 
 ChunkCutter::ChunkCutter(InputPieces pieces, CutOptions options)
     : options_(std::move(options)),
-      reader_(std::move(pieces), {.take_header = [this](std::string_view line) { add_header(line); },
-                                  .max_window_bytes = options_.max_window_bytes}),
+      reader_(std::move(pieces),
+              with_headers(options_.reading, [this](std::string_view line) { add_header(line); })),
       buffer_(2 * kMaxKeyBytes, '\0') {}
 
 // Chunks grow with what has been read, so input of any size is spread evenly.

@@ -16,7 +16,7 @@ struct CutOptions {
   Path scratch;
   uint64_t expected_bytes = 0;  // a lower bound on the input, if one is known
   uint64_t wanted_chunks = 1;   // fewer for tiny input, more for huge input or input of unknown size
-  uint64_t max_window_bytes = LineReaderOptions().max_window_bytes;
+  LineReaderOptions reading;    // but for `take_header`
 };
 
 // Deals lines into chunks without looking at keys. Several threads may each build a chunk at once.

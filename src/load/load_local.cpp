@@ -18,7 +18,8 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
   pb::Loaded loaded;
   loaded.set_unmatched(files.unmatched());
   if (!files.unmatched().empty()) return loaded;
-  ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, max_window_bytes});
+  ChunkCutter cutter(files.shares({0}, 1),
+                     {scratch, files.bytes(), kChunksPerNode, {.max_window_bytes = max_window_bytes}});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
   pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/spill_buffer.h"
 #include "catalog/cluster_watch.h"
+#include "delta/removals.h"
 #include "exchange/segment_writer.h"
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
@@ -14,6 +15,7 @@
 #include "node/effort.h"
 #include "node/gathered.h"
 #include "node/limits.h"
+#include "node/per_job.h"
 #include "node/plans.h"
 #include "node/restorer.h"
 #include "node/store.h"
@@ -56,6 +58,8 @@ struct NodeContext {
   Plans plans{network};
   GatheredRanges gathered;
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
+  PerJob<std::shared_ptr<const Removals>> removals;
+  PerJob<std::map<uint64_t, pb::FileDigests>> file_digests;  // by source
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
   std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner

@@ -1,6 +1,7 @@
 #include "node/file_service.h"
 
 #include "load/liveness.h"
+#include "node/compactor.h"
 #include "node/copy_sender.h"
 #include "node/repairing.h"
 
@@ -25,6 +26,34 @@ void write_page(NodeContext& node, const pb::WriteFile& request, std::string_vie
     node.restorer.close(request.upload());
     throw;
   }
+}
+
+// A target that lacks the delta's parent gets that first, which also serves the version that the parent is
+// of. If no version has it any more, the target gets the segment whole.
+pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
+  const auto check = [&] { task.check(command.target()); };
+  const auto send = [&] {
+    const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
+    pb::Receipt receipt = send_file(node.network, file, command.target(), command.name(), charge, check);
+    *receipt.mutable_info()->mutable_segment() = node.store.info(command.name()).segment();
+    return receipt;
+  };
+  try {
+    return send();
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
+    if (error.fault() != Fault::kMissing) throw;
+  }
+  const std::vector<pb::FileInfo> layers = node.store.layers_of(command.name());
+  const Charge whole{charge.job, Counter::kMirror};
+  if (layers.size() == 1 || layers[1].name().kind() == pb::KIND_LAYER) {
+    flatten_stored(node, command.name(), check);
+    return copy_stored_file(node, whole, command, task);
+  }
+  pb::CopyFile parent = command;
+  *parent.mutable_name() = layers[1].name();
+  copy_stored_file(node, whole, parent, task);
+  return send();
 }
 
 }  // namespace
@@ -63,6 +92,7 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
+  if (node.store.info(command.name()).segment().has_parent()) return copy_delta(node, charge, command, task);
   const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
   std::optional<Liveness> target;
@@ -88,7 +118,8 @@ void check_stored_file(NodeContext& node, const pb::FileName& name) {
       for (const auto& run : node.store.open_runs(name)) run->check();
       if (!node.store.info(name).source().durable()) return;
     }
-    check_file(node.store.open(name), name.kind());
+    for (const pb::FileInfo& layer : node.store.layers_of(name))
+      check_file(node.store.open(layer.name()), name.kind());
   });
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 // Names count as sorting bytes. The cut falls between two characters.
 std::string shortened(std::string names) {
-  size_t end = 400;
+  size_t end = 300;
   if (names.size() <= end) return names;
   while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
   return names.substr(0, end) + "...";
@@ -35,23 +35,36 @@ pb::ListedInput list_input(NodeContext& node, const pb::ListInput& request) {
   listing.set_node(node.self.node);
   listing.set_files(files.files());
   listing.set_fingerprint(files.fingerprint());
+  listing.set_changes(files.changes());
+  listing.set_sketch(files.sketch().bytes());
   listing.set_names(shortened(files.describe()));
   listing.set_listed_ns(static_cast<uint64_t>(now.count()));
+  if (files.files() <= request.most_sizes()) {
+    for (const uint64_t bytes : files.sizes()) listed.add_sizes(bytes);
+  }
   return listed;
 }
 
 Listing list_fixed_input(NodeContext& node, const pb::SortSplits& command) {
   const bool local = command.input_kind() == pb::INPUT_LOCAL;
   const pb::FileListing& fixed = command.listing();
+  const auto is_as_fixed = [&](const Listing& files) {
+    return files.fingerprint() == fixed.fingerprint() &&
+           (fixed.node() != node.self.node || files.changes() == fixed.changes());
+  };
   const Listing now = list_files(node, command.patterns(), local);
-  if (now.fingerprint() == fixed.fingerprint()) return now;
+  if (is_as_fixed(now)) return now.without(to_ids(fixed.known()));
   // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
   const Listing then = list_files(node, command.patterns(), local, fixed.listed_ns());
-  if (then.fingerprint() == fixed.fingerprint()) return then;
+  if (is_as_fixed(then)) return then.without(to_ids(fixed.known()));
+  // A file that was rewritten under its old time shows only among those that are left out for being new.
+  std::vector<std::string> changed = now.sketch().differences(fixed.sketch());
+  if (changed.empty()) changed = then.sketch().differences(fixed.sketch());
   fail(Fault::kBadInput,
-       "the input is missing or has changed: when the job began, {} matched {}{}, and now it matches {}; {}",
-       fmt::join(command.patterns(), " and "), fixed.names(),
-       local ? "" : " on " + node.cluster.get()->nodes.at(fixed.node()).name, shortened(now.describe()),
+       "input is missing or has changed{}{}. When the job began, {} matched {}{}, and now it matches {}; {}",
+       changed.empty() ? "" : ": ", fmt::join(changed, ", "), fmt::join(command.patterns(), " and "),
+       fixed.names(), local ? "" : " on " + node.cluster.get()->nodes.at(fixed.node()).name,
+       shortened(now.describe()),
        local ? "restore the files and submit again"
              : "submit again once they are still, or use --local if each node has files of its own");
 }

@@ -6,11 +6,13 @@
 #include "exchange/training.h"
 #include "load/load_local.h"
 #include "load/load_watch.h"
+#include "node/compactor.h"
 #include "node/file_service.h"
 #include "node/gathering.h"
 #include "node/input_files.h"
 #include "node/owning.h"
 #include "node/reading.h"
+#include "node/removal_lists.h"
 #include "node/repairing.h"
 #include "node/sample_tree.h"
 #include "node/scrubber.h"
@@ -62,12 +64,14 @@ void Node::run() {
     });
   });
   Scrubber scrubber(context_, catalog_);
+  Compactor compactor(context_);
   repeat(1s, [&] {
     slices_.close_idle();
     context_.restorer.close_idle();
     uploads_.sweep();
     context_.accounts.save_all();
     give_back_memory();
+    compactor.step();
     scrubber.step();
   });
 }
@@ -77,6 +81,8 @@ void Node::end_job(uint64_t job) {
   context_.attempts.forget(job);
   context_.plans.forget(job);
   context_.gathered.forget(job);
+  context_.removals.forget(job);
+  context_.file_digests.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
 }
@@ -161,6 +167,9 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       uploads_.forget(request->seal_file().upload());
       answer_on(syncing_, call, [=, this] { return seal_upload(context_, request->seal_file()); });
       return true;
+    case pb::Request::kReadFile:
+      answer_on(files_, call, [=, this] { return read_chunk(context_, request->read_file()); });
+      return true;
     case pb::Request::kGetPlan:
       answer_on(planning_, call,
                 [=, this] { return context_.plan(job, request->get_plan().epoch())->stored; });
@@ -190,6 +199,8 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.tasks.cancel_all(open_jobs);
           context_.plans.forget_all_but(open_jobs);
           context_.gathered.forget_all_but(open_jobs);
+          context_.removals.forget_all_but(open_jobs);
+          context_.file_digests.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
         }
         return inventory;
@@ -202,6 +213,14 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
         sort_splits(context_, job, request->sort_splits(), *task);
       });
+      return true;
+    case pb::Request::kDigestSplits:
+      answer_on(sorting_, call, [=, this, task = context_.tasks.add(job)] {
+        return digest_splits(context_, request->digest_splits(), *task);
+      });
+      return true;
+    case pb::Request::kGetDigests:
+      answer(call, [&] { return digests_of_source(context_, job, request->get_digests()); });
       return true;
     case pb::Request::kSyncSource:
       answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });

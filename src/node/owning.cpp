@@ -4,8 +4,10 @@
 
 #include "base/log.h"
 #include "exchange/range_pull.h"
+#include "node/base_slices.h"
 #include "node/remote_slices.h"
 #include "node/repairing.h"
+#include "node/updating.h"
 
 namespace prefixsort {
 namespace {
@@ -54,7 +56,8 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     RemoteSlices channel(node, task, job, source_set, opening,
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
     GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), source_set, channel);
-    RangePull pull(slices, node.buffers, packing, source_set.size(), command.attempt());
+    BaseSlices with_base(command, slices);
+    RangePull pull(with_base, node.buffers, packing, source_set.size(), command.attempt());
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();
@@ -67,13 +70,16 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
                          {.bounds = bounds,
                           .layout = command.layout(),
                           .codec = segment_codec(packing),
+                          .all_new = command.uses_base() && !command.has_base_slice(),
                           .recovery = recovery_writer ? &*recovery_writer : nullptr,
                           .turns = &node.long_key_turns,
                           .check = [&] { task.check(); }});
     pull.merge(writer);
     pb::SegmentMetadata metadata;
     metadata.set_range(command.range());
-    *metadata.mutable_source_set() = command.source_set();
+    if (!command.uses_base()) *metadata.mutable_source_set() = command.source_set();
+    if (command.has_base_slice())
+      *metadata.mutable_change()->mutable_left_out() = to_message(with_base.left_out());
     *metadata.mutable_input() = command.input();
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());
@@ -98,8 +104,9 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
       const Charge charge{
           job, Counter::kReplication, false,
           command.funds().earlier().recovery_begun() || budget.repeats(Counter::kReplication)};
-      *outcome.add_receipts() = send_recovery(node, recovery, command.attempt(), command.recovery_target(),
-                                              charge, task, parcel ? &*parcel : nullptr);
+      *outcome.add_receipts() =
+          send_draft(node, recovery, new_recovery_name(job, command.attempt()), command.recovery_target(),
+                     charge, task, parcel ? &*parcel : nullptr);
     }
   } catch (const Error& error) {
     // The segment is worth keeping: the leader will see that it lacks a recovery file, and name another
@@ -118,6 +125,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                            AttemptBudget& budget) {
   return run_attempt(node, job, command.plan_epoch(), task, budget, [&](pb::RangeOutcome& outcome) {
+    if (command.has_update()) return update_range(node, job, command, task, budget, outcome);
     own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
   });
 }

@@ -14,7 +14,7 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
   };
   for (; more && fits(); more = keys.next()) block.add(keys.entry());
   pb::KeyPage page;
-  if (more) {
+  if (more && !request.last_page()) {
     const Entry& next = keys.entry();
     page.set_next(block.is_empty() ? request.bounds().from() : std::string(next.key.substr(0, next.lcp + 1)));
     page.set_next_key_bytes(static_cast<uint32_t>(next.key.size()));
@@ -23,13 +23,42 @@ pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes
   return page;
 }
 
+// Merges the layers into blocks like those of a whole segment.
+std::string merge_blocks(const Segment& segment, const pb::ReadBlocks& request, size_t max_bytes) {
+  const auto open_at = [&](const std::string& key) { return SegmentCursor(segment, {key}); };
+  SegmentCursor keys = open_at(request.has_key() ? request.key() : request.hint());
+  if (!request.has_key() && keys.ordinal() != request.ordinal())
+    keys = open_at(segment.key_near(request.ordinal()));
+  bool more = keys.next();
+  while (more && keys.ordinal() + keys.entry().count <= request.ordinal()) more = keys.next();
+  // A reader learns of the end from a block that reaches it.
+  if (!more && request.has_key() && segment.keys() > 0) {
+    pb::ReadBlocks last;
+    last.set_ordinal(segment.keys() - 1);
+    return merge_blocks(segment, last, max_bytes);
+  }
+  std::string blocks;
+  blocks.reserve(max_bytes + KeyFileOptions().block_bytes);
+  BlockEncoder block(std::min(max_bytes, KeyFileOptions().block_bytes), keys.ordinal());
+  while (more && (blocks.empty() || blocks.size() < max_bytes)) {
+    do {
+      block.add(keys.entry());
+      more = keys.next();
+    } while (more && !block.is_full());
+    block.finish_block(Codec::kNone, blocks);
+  }
+  return blocks;
+}
+
 }  // namespace
 
 std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
   return node.store.guard(request.name(), [&] {
-    const KeyFile file(node.store.open(request.name()));
-    const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
+    const Segment segment = node.store.open_segment(request.name());
+    const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
+    if (segment.parent() != nullptr) return merge_blocks(segment, request, max_bytes);
+    const KeyFile& file = segment.top();
     std::string blocks;
     blocks.reserve(max_bytes + KeyFileOptions().block_bytes);
     uint64_t block =
@@ -52,15 +81,14 @@ pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
 
 pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   const pb::FileName& name = request.name();
-  if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY)
-    fail(Fault::kUsage, "only sources and recovery files are read by key");
+  if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY && name.kind() != pb::KIND_SEGMENT)
+    fail(Fault::kUsage, "that kind of file is not read by key");
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.guard(name, [&] {
     if (name.kind() == pb::KIND_SOURCE)
       return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
-    return fill_page(KeyFileCursor(KeyFile(node.store.open(name)), bounds.from, bounds.to), request,
-                     max_bytes);
+    return fill_page(SegmentCursor(node.store.open_segment(name), bounds), request, max_bytes);
   });
 }
 

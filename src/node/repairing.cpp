@@ -8,10 +8,6 @@
 namespace prefixsort {
 namespace {
 
-pb::FileName new_recovery_name(uint64_t job, uint64_t attempt) {
-  return file_name(job, pb::KIND_RECOVERY, attempt, random_id() >> 36);
-}
-
 Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
   return parcel.plan_epoch() == 0 ? Packing() : node.plan(job, parcel.plan_epoch())->plan.packing;
 }
@@ -30,15 +26,17 @@ pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
 
 }  // namespace
 
-pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
-                          Charge charge, const Task& task, const pb::Parcel* parcel) {
-  const uint64_t job = charge.job;
+pb::FileName new_recovery_name(uint64_t job, uint64_t attempt) {
+  return file_name(job, pb::KIND_RECOVERY, attempt, random_id() >> 36);
+}
+
+pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName& name, NodeId target,
+                       Charge charge, const Task& task, const pb::Parcel* parcel) {
   const Draft packed(node.store.draft_path());
-  if (parcel != nullptr) pack_draft(node, job, recovery, *parcel, packed);
-  const File file = File::open((parcel != nullptr ? packed : recovery).path());
+  if (parcel != nullptr) pack_draft(node, charge.job, draft, *parcel, packed);
+  const File file = File::open((parcel != nullptr ? packed : draft).path());
   const auto check = [&] { task.check(target); };
-  return with_metadata(recovery, send_file(node.network, file, target, new_recovery_name(job, attempt),
-                                           charge, check, parcel));
+  return with_metadata(draft, send_file(node.network, file, target, name, charge, check, parcel));
 }
 
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task) {
@@ -50,13 +48,8 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
     extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
                      [&] { task.check(); });
   });
-  const Draft packed(node.store.draft_path());
-  pack_draft(node, charge.job, recovery, command.parcel(), packed);
-  const File parcel = File::open(packed.path());
-  const auto check = [&] { task.check(command.target()); };
-  return with_metadata(recovery, send_file(node.network, parcel, command.target(),
-                                           new_recovery_name(charge.job, command.attempt()), charge, check,
-                                           &command.parcel()));
+  return send_draft(node, recovery, new_recovery_name(charge.job, command.attempt()), command.target(),
+                    charge, task, &command.parcel());
 }
 
 void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& request) {

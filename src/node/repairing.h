@@ -4,9 +4,10 @@
 
 namespace prefixsort {
 
-// Packs it as `parcel` first, if that is given.
-pb::Receipt send_recovery(NodeContext& node, const Draft& recovery, uint64_t attempt, NodeId target,
-                          Charge charge, const Task& task, const pb::Parcel* parcel);
+pb::FileName new_recovery_name(uint64_t job, uint64_t attempt);
+// Sends a recovery file or a delta. Packs it as `parcel` first, if that is given.
+pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName& name, NodeId target,
+                       Charge charge, const Task& task, const pb::Parcel* parcel);
 
 // Sends another recovery file of a segment, for sources that no longer count as a second copy.
 pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& command, const Task& task);

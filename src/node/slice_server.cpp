@@ -1,5 +1,7 @@
 #include "node/slice_server.h"
 
+#include "node/base_slices.h"
+
 namespace prefixsort {
 
 std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
@@ -21,8 +23,8 @@ void SliceServer::choose_codec(Session& session) {
 void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
   const bool whole = request.step() == pb::SliceRequest::WHOLE;
   const auto loaded = whole ? nullptr : node_.plan(session.job, request.plan_epoch());
-  const Bounds bounds = whole ? Bounds::of_message(request.bounds())
-                              : Bounds::of_range(loaded->plan.splitters, request.range());
+  const Bounds bounds = request.has_bounds() ? Bounds::of_message(request.bounds())
+                                             : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
   const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
   session.adapts = !local && packing.codec == Codec::kSmall;
@@ -31,16 +33,23 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
   if (local) slice.stay_local();
   if (request.whole_keys()) slice.waive_budget();
   choose_codec(session);
-  const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
-  node_.store.guard(source, [&] {
-    const auto held = runs_of(source);
-    const SourceRuns& runs = *held;
-    if (whole) {
-      slice.open_whole(runs, bounds);
-    } else {
-      slice.open_heads(runs, bounds);
+  const auto open_slice = [&](const SourceRuns& runs) {
+    switch (request.step()) {
+      case pb::SliceRequest::WHOLE:
+        return slice.open_whole(runs, bounds);
+      case pb::SliceRequest::ALL_KEYS:
+        return slice.open_keys(runs, bounds);
+      case pb::SliceRequest::FINGERPRINTS:
+        return slice.open_fingerprints(
+            runs, bounds, {KeyedHash(loaded->plan.secret), request.modulus(), request.most_keys()});
+      default:
+        return slice.open_heads(runs, bounds);
     }
-  });
+  };
+  if (request.has_base())
+    return open_slice(base_as_source(node_, session.job, request, bounds, session.left_out));
+  const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
+  node_.store.guard(source, [&] { open_slice(*runs_of(source)); });
 }
 
 std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const pb::SliceRequest& request,
@@ -48,7 +57,9 @@ std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const 
   const std::lock_guard lock(mutex_);
   const auto found = sessions_.find(name);
   if (found != sessions_.end() && found->second->job == job) return found->second;
-  if (request.step() != pb::SliceRequest::HEADS && request.step() != pb::SliceRequest::WHOLE)
+  constexpr std::array kOpenings = {pb::SliceRequest::HEADS, pb::SliceRequest::WHOLE,
+                                    pb::SliceRequest::ALL_KEYS, pb::SliceRequest::FINGERPRINTS};
+  if (std::ranges::count(kOpenings, request.step()) == 0)
     fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
   if (request.step() != pb::SliceRequest::WHOLE) {
     std::vector<NodeId>& owners = owners_[job];
@@ -73,6 +84,7 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
     choose_codec(session);
   session.packet.clear();
   pb::SliceReply reply = session.slice->answer(request);
+  if (request.has_base()) *reply.mutable_left_out() = to_message(session.left_out);
   // A slice that fits one reply can be made anew, which saves its owner the call to close it.
   const bool cut = request.most_bytes() != 0 && reply.packet().size() > request.most_bytes();
   session.kept = !session.slice->finished() || (!local && (session.turns > 0 || cut));

@@ -3,8 +3,11 @@
 #include <deque>
 #include <set>
 
+#include "input/file_digest.h"
 #include "input/read_ahead.h"
+#include "load/digests.h"
 #include "node/input_files.h"
+#include "node/removal_lists.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
 
@@ -35,6 +38,31 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes) {
           .drop_behind = 3 * expected_bytes > free_bytes};
 }
 
+// Merges the runs into one that lacks the removed keys.
+Runs remove_keys(const Runs& runs, const Removals& removals, const Path& path, pb::InputSummary& summary) {
+  SourceRuns opened;
+  for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
+  SliceCursor keys(opened, {});
+  KeyFileWriter out(File::create(path), kSourceRunOptions);
+  const FilteredRun left = write_filtered_run(keys, &removals, "", out);
+  summary.set_removed_lines(left.left_out.keys);
+  summary.set_removed_bytes(left.left_out.bytes);
+  return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
+}
+
+// A node's own files are a single split.
+struct Shares {
+  explicit Shares(const pb::SortSplits& command) {
+    if (command.input_kind() == pb::INPUT_LOCAL) return;
+    const Ids splits = to_ids(command.splits());
+    numbers.assign(splits.begin(), splits.end());
+    count = std::max(1U, command.split_count());
+  }
+
+  std::vector<uint32_t> numbers = {0};
+  uint32_t count = 1;
+};
+
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
                  const std::function<void(const Totals&)>& vouch) {
@@ -47,16 +75,22 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
     };
   }
+  pb::FileDigests digests;
+  reading.secret = command.secret();
+  if (!command.secret().empty())
+    reading.take_digest = [&](const PieceDigest& piece) { add_digest(piece, digests); };
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes);
+  std::unique_lock memory(node.sort_memory);
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
   std::mutex mutex;
   Store::WriteBacks write_backs;
   const auto write_back = [&](const Path& run) {
+    if (command.has_removals() || command.later_night()) return;  // these runs may never be a copy
     const std::lock_guard lock(mutex);
     write_backs.push_back(node.write_back.start(run));
   };
   const bool fits_in_cache = expected_bytes > 0 && !ahead.drop_behind;
-  const Runs runs =
+  Runs runs =
       write_runs(input, {.memory_bytes = node.limits.sort_bytes,
                          .threads = node.limits.threads,
                          .expected_bytes = expected_bytes,
@@ -72,6 +106,14 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                          .bytes_are_cheap = [&] { return fits_in_cache && node.write_back.is_idle(); }});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
+  memory.unlock();
+  const Draft filtered(node.store.draft_path());
+  if (command.has_removals() && runs.totals.keys > 0)
+    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }), filtered.path(), summary);
+  if (const auto held = node.file_digests.of(job); reading.take_digest) {
+    const std::lock_guard lock(held->mutex);
+    held->value[command.source()] = std::move(digests);
+  }
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);
   metadata.set_prefix_credit(runs.prefix_credit);
@@ -82,12 +124,10 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 }
 
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
-  const bool local = command.input_kind() == pb::INPUT_LOCAL;
   const Listing files = list_fixed_input(node, command);
-  // A node's own files are a single split.
-  const Ids splits = local ? Ids{0} : to_ids(command.splits());
-  const std::vector<uint32_t> shares(splits.begin(), splits.end());
-  const uint32_t count = local ? 1 : std::max(1U, command.split_count());
+  const Shares split(command);
+  const std::vector<uint32_t>& shares = split.numbers;
+  const uint32_t count = split.count;
   pb::SourceMetadata metadata;
   const InputPieces pieces = files.shares(shares, count);
   while (const std::optional<InputPiece> piece = pieces())
@@ -125,12 +165,33 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 
 void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
   task.check();
-  const std::lock_guard memory(node.sort_memory);
+
   if (command.has_chunks()) {
     sort_chunks(node, job, command, task);
   } else {
     sort_files(node, job, command, task);
   }
+}
+
+pb::FileDigests digest_splits(NodeContext& node, const pb::SortSplits& command, const Task& task) {
+  const Listing files = list_fixed_input(node, command);
+  const Shares split(command);
+  pb::FileDigests digests;
+  const InputPieces pieces = files.shares(split.numbers, split.count);
+  while (const std::optional<InputPiece> piece = pieces()) {
+    FileDigester digester(piece->file, command.secret(), piece->begin, piece->end);
+    add_digest({piece->position, piece->file.size(), digester.finish([&] { task.check(); })}, digests);
+  }
+  files.check_unchanged(split.numbers, split.count);
+  return digests;
+}
+
+pb::FileDigests digests_of_source(NodeContext& node, uint64_t job, uint64_t source) {
+  const auto held = node.file_digests.of(job);
+  const std::lock_guard lock(held->mutex);
+  const auto found = held->value.find(source);
+  if (found == held->value.end()) fail(Fault::kMissing, "the digests of that source's files are gone");
+  return found->second;
 }
 
 }  // namespace prefixsort

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 6> kKindNames = {"unknown", "source", "segment",
-                                                        "spare",   "chunk",  "damaged"};
+constexpr std::array<std::string_view, 7> kKindNames = {"unknown", "source",  "segment", "spare",
+                                                        "chunk",   "damaged", "layer"};
 
 uint64_t parse_hex(std::string_view text) {
   uint64_t value = 0;
@@ -41,6 +41,11 @@ File claim_folder(const Path& folder, const std::string& node_name) {
   return lock;
 }
 
+pb::FileName as_kind(pb::FileName name, pb::Kind kind) {
+  name.set_kind(kind);
+  return name;
+}
+
 void move_file(const Path& from, const Path& to) {
   std::error_code error;
   fs::rename(from, to, error);
@@ -56,6 +61,16 @@ Store::Store(const Path& folder, const std::string& node_name)
   make_folder(data_);
   for (const auto& job : fs::directory_iterator(data_)) {
     if (job.is_directory()) load_job(job.path());
+  }
+  // Removals and renames are not synced, so a power cut can have kept any of them.
+  for (const pb::FileName& name : names()) {
+    const auto found = files_.find(to_key(name));
+    if (found != files_.end() && found->second.info.segment().has_parent() &&
+        !find_parent(found->second.info))
+      set_aside(name, fmt::format("{} is a delta whose parent is gone", path_of(name).string()));
+  }
+  for (const pb::FileName& name : names()) {
+    if (name.kind() == pb::KIND_LAYER) drop_unused_layer(name);
   }
 }
 
@@ -126,11 +141,17 @@ void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) 
   const pb::FileInfo info = read_info(draft, name);
   File::open(draft).sync();
   const std::lock_guard lock(folders_mutex_);
-  if (replaces) receipt(name);  // throws if it has been set aside or removed meanwhile
+  // This throws if it has been set aside or removed meanwhile.
+  const pb::FileInfo replaced = replaces ? this->info(name) : pb::FileInfo();
+  if (info.segment().has_parent() && !find_parent(info))
+    fail(Fault::kMissing, "a delta's parent is not here");
   make_folder(folder_of(name.job()));
   move_file(draft, path_of(name));
   sync_folder(folder_of(name.job()));
   list(info);
+  if (!replaced.segment().has_parent()) return;
+  const std::lock_guard layers(layers_mutex_);
+  drop_unused_layer(replaced.segment().parent());
 }
 
 void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metadata,
@@ -189,6 +210,54 @@ pb::FileInfo Store::info(const pb::FileName& name) const { return std::move(*rec
 
 File Store::open(const pb::FileName& name) const { return File::open(path_of(info(name).name())); }
 
+std::optional<pb::FileName> Store::find_parent(const pb::FileInfo& delta) const {
+  const std::lock_guard lock(mutex_);
+  for (const pb::Kind kind : {pb::KIND_SEGMENT, pb::KIND_LAYER}) {
+    if (pb::FileName name = as_kind(delta.segment().parent(), kind); files_.contains(to_key(name)))
+      return name;
+  }
+  return std::nullopt;
+}
+
+std::vector<pb::FileName> Store::deltas_on(const pb::FileName& name) const {
+  if (name.kind() != pb::KIND_SEGMENT && name.kind() != pb::KIND_LAYER) return {};
+  const FileKey parent = to_key(as_kind(name, pb::KIND_SEGMENT));
+  std::vector<pb::FileName> deltas;
+  const std::lock_guard lock(mutex_);
+  for (auto at = deltas_.lower_bound({parent, {}}); at != deltas_.end() && at->first == parent; ++at)
+    deltas.push_back(to_name(at->second));
+  return deltas;
+}
+
+std::vector<pb::FileInfo> Store::layers_of(const pb::FileName& name) const {
+  const std::shared_lock lock(layers_mutex_);
+  std::vector<pb::FileInfo> layers = {info(name)};
+  while (layers.back().segment().has_parent())
+    layers.push_back(info(find_parent(layers.back()).value_or(layers.back().segment().parent())));
+  return layers;
+}
+
+Segment Store::open_segment(const pb::FileName& name) const {
+  const std::shared_lock lock(layers_mutex_);
+  return {name, [&, top = true](const pb::FileName& layer) mutable {
+            const bool listed = !names(layer.job(), layer.kind(), layer.id()).empty();
+            return open(std::exchange(top, false) || listed ? layer : as_kind(layer, pb::KIND_LAYER));
+          }};
+}
+
+// The lowest layer that fails its checksums, or else the file itself.
+pb::FileName Store::damaged_layer(const pb::FileName& name) const {
+  pb::FileName suspect = name;
+  try {
+    const std::vector<pb::FileInfo> layers = layers_of(name);
+    for (size_t at = layers.size() - 1; at > 0; --at)
+      check_file(open(suspect = layers[at].name()), pb::KIND_SEGMENT);
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing) return suspect;
+  }
+  return name;
+}
+
 SourceRuns Store::open_runs(const pb::FileName& source) const {
   SourceRuns runs;
   const uint32_t count = info(source).source().runs();
@@ -224,10 +293,18 @@ std::vector<pb::FileInfo> Store::infos(uint64_t job, pb::Kind kind) const {
 
 void Store::set_aside(const pb::FileName& name, std::string_view reason) {
   const std::lock_guard lock(folders_mutex_);
+  const std::lock_guard layers(layers_mutex_);
+  set_aside_with_deltas(name, reason);
+}
+
+void Store::set_aside_with_deltas(const pb::FileName& name, std::string_view reason) {
   const auto info = unlist(name);
   if (!info) return;
   log("file_damaged", "{}", reason);
   for (const Path& path : paths_of(*info)) keep_as_damaged(name.job(), path);
+  for (const pb::FileName& delta : deltas_on(name))
+    set_aside_with_deltas(delta, fmt::format("{} rests on a damaged file", path_of(delta).string()));
+  if (info->segment().has_parent()) drop_unused_layer(info->segment().parent());
 }
 
 // It stays on the list under a new name, so that the leader clears it away once it has been replaced.
@@ -243,16 +320,38 @@ void Store::keep_as_damaged(uint64_t job, const Path& path) {
 void Store::remove(const pb::DeleteFiles& order) {
   for (const pb::FileName& name : order.names()) {
     const std::lock_guard lock(folders_mutex_);
-    const auto info = unlist(name, order.fence());
+    const std::lock_guard layers(layers_mutex_);
+    std::optional<pb::FileInfo> info = unlist(name, order.fence());
     if (!info) continue;
-    std::error_code ignored;
-    for (const Path& path : paths_of(*info)) fs::remove(path, ignored);
-    std::unique_lock list_lock(mutex_);
-    const auto next = files_.lower_bound({name.job(), pb::KIND_UNKNOWN, 0, 0});
-    const bool last = next == files_.end() || next->second.info.name().job() != name.job();
-    list_lock.unlock();
-    if (last) fs::remove_all(folder_of(name.job()), ignored);
+    if (deltas_on(name).empty()) {
+      delete_files(*info);
+      continue;
+    }
+    info->mutable_name()->set_kind(pb::KIND_LAYER);
+    std::error_code error;
+    fs::rename(path_of(name), path_of(info->name()), error);
+    // If that has failed, it is a segment still, and the leader will order its removal again.
+    if (error) *info->mutable_name() = name;
+    list(*info);
   }
+}
+
+void Store::delete_files(const pb::FileInfo& info) {
+  const uint64_t job = info.name().job();
+  std::error_code ignored;
+  for (const Path& path : paths_of(info)) fs::remove(path, ignored);
+  std::unique_lock lock(mutex_);
+  const auto next = files_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
+  const bool last = next == files_.end() || next->second.info.name().job() != job;
+  lock.unlock();
+  if (last) fs::remove_all(folder_of(job), ignored);
+  if (info.segment().has_parent()) drop_unused_layer(info.segment().parent());
+}
+
+void Store::drop_unused_layer(pb::FileName name) {
+  name.set_kind(pb::KIND_LAYER);
+  if (!deltas_on(name).empty()) return;
+  if (const std::optional<pb::FileInfo> layer = unlist(name)) delete_files(*layer);
 }
 
 void Store::list(pb::FileInfo info, WriteBacks write_backs) {
@@ -260,6 +359,8 @@ void Store::list(pb::FileInfo info, WriteBacks write_backs) {
   const std::lock_guard lock(mutex_);
   Listed& listed = files_[key];
   added_.erase(listed.version);
+  deltas_.erase({to_key(listed.info.segment().parent()), key});
+  if (info.segment().has_parent()) deltas_.emplace(to_key(info.segment().parent()), key);
   listed = {std::move(info), ++version_, std::move(write_backs)};
   added_[version_] = key;
 }
@@ -270,6 +371,7 @@ std::optional<pb::FileInfo> Store::unlist(const pb::FileName& name, std::optiona
   auto entry = files_.extract(to_key(name));
   if (!entry) return std::nullopt;
   added_.erase(entry.mapped().version);
+  deltas_.erase({to_key(entry.mapped().info.segment().parent()), entry.key()});
   removed_[++version_] = entry.key();
   return std::move(entry.mapped().info);
 }

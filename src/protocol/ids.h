@@ -23,6 +23,10 @@ constexpr unsigned kEpochShift = 40;
 constexpr uint64_t source_id(uint64_t epoch, uint64_t generation, NodeId origin) {
   return (epoch << kEpochShift) | (generation << kNodeBits) | origin;
 }
+// Stands for a holder of the base among a range's sources, and sorts after all real ones.
+constexpr uint64_t base_source_id(uint64_t epoch, NodeId holder) {
+  return source_id(epoch, (uint64_t{1} << (kEpochShift - kNodeBits - 1)) - 1, holder);
+}
 constexpr NodeId origin_of(uint64_t source) { return static_cast<NodeId>(source & ((1U << kNodeBits) - 1)); }
 // The top bit below the epoch keeps attempts apart from sources.
 constexpr uint64_t attempt_id(uint64_t epoch, uint64_t serial) {

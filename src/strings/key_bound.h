@@ -15,6 +15,9 @@ class KeyBound {
 
   const std::string& key() const { return key_; }
 
+  // With the last entry seen, as long as none has reached the bound.
+  size_t shared_bytes() const { return shared_bytes_; }
+
   // Whether the entry is at or above the bound. Must see every entry of a cursor, up to the first yes.
   bool is_reached_by(const Entry& entry) {
     if (entry.lcp != shared_bytes_) return entry.lcp < shared_bytes_;

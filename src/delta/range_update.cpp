@@ -1,0 +1,158 @@
+#include "delta/range_update.h"
+
+#include <numeric>
+#include <random>
+
+#include "delta/base_matcher.h"
+#include "exchange/key_record.h"
+#include "exchange/parcel.h"
+#include "exchange/range_summary.h"
+#include "exchange/spill_merge.h"
+
+namespace prefixsort {
+
+RangeUpdate::RangeUpdate(const Segment& base, SpillBudget& budget, Options options)
+    : base_(base), options_(std::move(options)), scratch_(budget), positions_(options_.sources) {
+  std::iota(positions_.begin(), positions_.end(), 0);
+  std::shuffle(positions_.begin(), positions_.end(), std::mt19937_64(options_.shuffle_seed));
+}
+
+void RangeUpdate::fetch_additions() {
+  const Packing& packing = options_.packing;
+  SliceStep step{.step = pb::SliceRequest::ALL_KEYS, .positions = positions_};
+  step.take = [](size_t, const SpillBuffer&) { fail(Fault::kCorrupt, "an origin did not send whole keys"); };
+  step.take_whole = [&](size_t, const SpillBuffer& reply) {
+    fetched_.emplace_back(scratch_).take_whole({reply, packing.heads.get()}, options_.bounds.from,
+                                               packing.fold_cdx);
+  };
+  run_step(*options_.connect({}), scratch_, step);
+  join_fetched();
+}
+
+// The base is matched in windows of the key space, each as large as memory allows.
+void RangeUpdate::compare(const KeyedHash& hash) {
+  constexpr uint64_t kMostWindowKeys = 1 << 24;
+  const uint64_t room =
+      std::clamp<uint64_t>(scratch_.budget().merge_bytes / BaseMatcher::kBytesPerKey, 1, kMostWindowKeys);
+  const uint64_t distinct_keys = base_.metadata().distinct_keys();
+  const uint64_t window_keys = 1 + (distinct_keys / (1 + (distinct_keys / room)));
+  SpillBuffer& counts = counts_.emplace(scratch_);
+  SegmentCursor base(base_, options_.bounds);
+  Bounds window = options_.bounds;
+  for (bool first = true, more = base.next(); first || more; first = false) {
+    options_.check();
+    BaseMatcher matcher(base, more, window_keys, hash, scratch_);
+    more = matcher.has_more();
+    window.to = more ? std::string(base.entry().key.substr(0, base.entry().lcp + 1)) : options_.bounds.to;
+    pb::SliceRequest opening;
+    matcher.set_terms(opening);
+    if (!first || more) *opening.mutable_bounds() = window.to_message();
+    matcher.match(*options_.connect(opening), positions_, options_.packing, window.from, fetched_);
+    matcher.write_counts(counts);
+    join_fetched();
+    window.from = window.to.value_or("");
+  }
+  counts.seal();
+}
+
+// Appends the fetched keys to `added_`, each once. They are above all that it has.
+void RangeUpdate::join_fetched() {
+  std::vector<const SpillBuffer*> buffers;
+  for (const OwnerSlice& slice : fetched_) buffers.push_back(&slice.keys());
+  size_t lcp = 0;
+  uint64_t count = 0;
+  const auto write_last = [&] {
+    if (count > 0) KeyRecord{lcp, std::exchange(count, 0), last_added_.view().substr(lcp)}.write(added_);
+  };
+  for (SpillMerge merge(buffers, scratch_); merge.next();) {
+    const Entry& entry = merge.entry();
+    if (count == 0 || !entry.key.empty()) {
+      write_last();
+      lcp = entry.lcp + common_prefix(entry.key, last_added_.view().substr(entry.lcp));
+      last_added_.advance(entry.lcp, entry.key);
+    }
+    count += entry.count;
+  }
+  write_last();
+  fetched_.clear();
+}
+
+// The base's figures are those of its input, so they hold only if -u dropped nothing, and drops nothing now.
+bool RangeUpdate::leaves_base_as_it_is() const {
+  const pb::SegmentMetadata& base = base_.metadata();
+  return !counts_ && added_.empty() && base.read().keys() == base.kept().keys() &&
+         (!options_.layout.unique() || base.distinct_keys() == base.kept().keys());
+}
+
+void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata) {
+  added_.seal();
+  KeyFileWriter delta(std::move(out), kDeltaOptions);
+  if (same_shape && removals == nullptr && leaves_base_as_it_is()) {
+    const pb::SegmentMetadata& base = base_.metadata();
+    *metadata.mutable_read() = *metadata.mutable_kept() = base.kept();
+    *metadata.mutable_first() = base.first();
+    *metadata.mutable_last() = base.last();
+    metadata.set_distinct_keys(base.distinct_keys());
+    metadata.set_prefix_sum(base.prefix_sum());
+    metadata.set_parts(base.parts());
+    metadata.mutable_change()->set_none(true);
+    for (uint64_t record = 0; record < base_.top().records(Section::kParts); ++record)
+      delta.add_record(Section::kParts, base_.top().record(Section::kParts, record));
+  } else {
+    apply(delta, removals, metadata);
+    const bool same_keys = metadata.change().added_keys() == 0 && metadata.kept().keys() == base_.keys();
+    metadata.mutable_change()->set_none(same_shape && same_keys);
+  }
+  finish_segment(delta, metadata);
+}
+
+void RangeUpdate::apply(KeyFileWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata) {
+  constexpr uint64_t kKeysPerCheck = 1 << 14;
+  constexpr size_t kMostBoundBytes = 200;
+  const Bounds& bounds = options_.bounds;
+  SegmentCursor base(base_, bounds);
+  KeyRecordCursor added(added_);
+  std::optional<SpillBuffer::Reader> counts;
+  if (counts_) counts.emplace(*counts_);
+  std::optional<RemovalFilter> filter;
+  if (removals != nullptr) filter.emplace(*removals, bounds.from);
+
+  RangeSummary summary(delta, bounds, options_.layout);
+  SpanWriter removed(delta);
+  SkippingLcp summary_lcp;
+  SkippingLcp delta_lcp;
+  Totals left_out;
+  uint64_t added_keys = 0;
+  removed.add(0, base.ordinal());
+  if (base.ordinal() > 0) metadata.mutable_change()->set_from(bounds.from.substr(0, kMostBoundBytes));
+  PairMerge merge;
+  for (uint64_t step = 0; merge.next(base, added); ++step) {
+    if (step % kKeysPerCheck == 0) options_.check();
+    const uint64_t held = merge.in_left() ? base.entry().count : 0;
+    uint64_t count = held;
+    if (held > 0 && counts) {
+      invariant(counts->more(), "each key of the base has been matched");
+      count = counts->fields().varint();
+    } else if (held > 0 && filter && filter->removes(merge.key())) {
+      left_out.add(merge.key(), std::exchange(count, 0));
+    }
+    if (merge.in_right()) count += added.entry().count;
+    summary_lcp.pass(merge.lcp());
+    delta_lcp.pass(merge.lcp());
+    if (count > 0) summary.add({merge.key(), summary_lcp.take(), count});
+
+    const uint64_t kept = options_.layout.unique() ? std::min<uint64_t>(count, 1) : count;
+    if (kept < held) removed.add(base.ordinal() + kept, base.ordinal() + held);
+    if (kept > held) {
+      delta.add({merge.key(), delta_lcp.take(), kept - held});
+      added_keys += kept - held;
+    }
+  }
+  removed.add(base.ordinal(), base_.keys());
+  removed.finish();
+  summary.finish(metadata);
+  metadata.mutable_change()->set_added_keys(added_keys);
+  *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
+}
+
+}  // namespace prefixsort

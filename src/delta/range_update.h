@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "base/keyed_hash.h"
+#include "delta/removals.h"
+#include "delta/segment.h"
+#include "exchange/owner_slice.h"
+#include "exchange/slice_channel.h"
+
+namespace prefixsort {
+
+// An owner's work on a range whose base it holds: fetches what has changed, and writes that as a delta.
+class RangeUpdate {
+ public:
+  // Opens a channel whose first request to each origin has these fields too.
+  using Connect = std::function<std::unique_ptr<SliceChannel>(const pb::SliceRequest& opening)>;
+  struct Options {
+    Bounds bounds;
+    pb::Layout layout;
+    Packing packing;
+    size_t sources = 0;
+    uint64_t shuffle_seed = 0;
+    Connect connect;
+    std::function<void()> check;  // called often; may throw to stop
+  };
+  RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
+
+  // Call one of these two. In the first the sources have only keys to add, and in the second all keys.
+  void fetch_additions();
+  void compare(const KeyedHash& hash);
+
+  // Writes the delta, and completes `metadata`, which must name the parent. Removals apply to the base's
+  // keys. If the base has the `same_shape`, bounds and part size, and nothing can have changed, it is not
+  // even read.
+  void write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata);
+
+ private:
+  bool leaves_base_as_it_is() const;
+  void apply(KeyFileWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata);
+  void join_fetched();
+
+  const Segment& base_;
+  Options options_;
+  Scratch scratch_;
+  std::vector<size_t> positions_;
+  std::deque<OwnerSlice> fetched_;
+  SpillBuffer added_{scratch_};        // all fetched keys, merged
+  std::optional<SpillBuffer> counts_;  // after `compare`, tonight's of each of the base's keys
+  KeyBuffer last_added_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,70 @@
+#include "delta/segment.h"
+
+#include <ranges>
+
+#include "exchange/range_summary.h"
+#include "exchange/recovery_file.h"
+
+namespace prefixsort {
+
+Segment::Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open)
+    : file_(open(name)), metadata_(read_metadata(file_).segment()) {
+  if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open);
+}
+
+std::string Segment::key_near(uint64_t ordinal) const {
+  std::string best;
+  for (const Segment* layer = this; layer != nullptr && ordinal > 0; layer = layer->parent()) {
+    const auto blocks = std::views::iota(uint64_t{0}, layer->file_.blocks());
+    const auto beyond = std::ranges::partition_point(blocks, [&](uint64_t block) {
+      return SegmentCursor(*this, {layer->file_.first_key(block)}).ordinal() <= ordinal;
+    });
+    if (beyond != blocks.begin()) best = std::max(best, layer->file_.first_key(*beyond - 1));
+  }
+  return best;
+}
+
+SegmentCursor::SegmentCursor(const Segment& segment, const Bounds& bounds)
+    : own_(segment.top(), bounds.from), to_(bounds.to), ordinal_(own_.start()), end_(segment.keys()) {
+  if (segment.parent() == nullptr) return;
+  parent_ = std::make_unique<SegmentCursor>(
+      *segment.parent(), Bounds{std::max(bounds.from, segment.metadata().change().from())});
+  removed_keys_ = removed_.emplace(segment.top(), parent_->ordinal()).removed_below(parent_->ordinal());
+  ordinal_ += parent_->ordinal() - removed_keys_;
+}
+
+bool SegmentCursor::next_of_delta() {
+  while (merge_.next(*parent_, own_)) {
+    uint64_t count = merge_.in_right() ? own_.entry().count : 0;
+    if (merge_.in_left()) {
+      const uint64_t held = parent_->entry().count;
+      const uint64_t removed = removed_->removed_below(parent_->ordinal() + held);
+      count += held - (removed - std::exchange(removed_keys_, removed));
+    }
+    lcp_.pass(merge_.lcp());
+    if (count == 0) continue;
+    entry_ = {merge_.key(), lcp_.take(), count};
+    return true;
+  }
+  return false;
+}
+
+void flatten(const Segment& segment, File out, const std::function<void()>& check) {
+  constexpr uint64_t kKeysPerCheck = 4096;
+  KeyFileWriter whole(std::move(out), {.codec = Codec::kBalanced, .start_sync = true});
+  Totals totals;
+  SegmentCursor keys(segment);
+  for (uint64_t done = 0; keys.next(); ++done) {
+    if (done % kKeysPerCheck == 0) check();
+    whole.add(keys.entry());
+    totals.add(keys.entry().key, keys.entry().count);
+  }
+  pb::SegmentMetadata metadata = segment.metadata();
+  if (totals != to_totals(metadata.kept())) fail(Fault::kCorrupt, "a delta and its parents do not add up");
+  for (uint64_t record = 0; record < segment.top().records(Section::kParts); ++record)
+    whole.add_record(Section::kParts, segment.top().record(Section::kParts, record));
+  metadata.clear_parent();
+  finish_segment(whole, metadata);
+}
+
+}  // namespace prefixsort

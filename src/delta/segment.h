@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "delta/removed_spans.h"
+#include "exchange/plan.h"
+#include "protocol/ids.h"
+#include "strings/pair_merge.h"
+
+namespace prefixsort {
+
+// A range of one version, as a node holds it. A copy is either whole, or a *delta*: a key file whose metadata
+// names a parent segment, with the keys to add in its blocks and the keys to remove as spans
+// (removed_spans.h). The parent may be a delta too. Each of these files is a *layer*. All copies of a segment
+// have the same keys at the same ordinals, whatever their layers.
+class Segment {
+ public:
+  // `open` is called with `name`, and then with each parent's.
+  Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open);
+
+  const KeyFile& top() const { return file_; }
+  const pb::SegmentMetadata& metadata() const { return metadata_; }
+  const Segment* parent() const { return parent_.get(); }
+  uint64_t keys() const { return parent_ ? metadata_.kept().keys() : file_.keys(); }
+
+  // A key from which a cursor reaches the ordinal within a block of each layer.
+  std::string key_near(uint64_t ordinal) const;
+
+ private:
+  KeyFile file_;
+  pb::SegmentMetadata metadata_;
+  std::unique_ptr<const Segment> parent_;
+};
+
+// A cursor over a segment's keys within some bounds. The segment must outlive it.
+class SegmentCursor {
+ public:
+  explicit SegmentCursor(const Segment& segment, const Bounds& bounds = {});
+
+  [[gnu::always_inline]] bool next() {
+    ordinal_ += entry_.count;
+    entry_.count = 0;
+    if (ordinal_ >= end_ || !(parent_ ? next_of_delta() : next_of_whole())) return false;
+    if (to_ && to_->is_reached_by(entry_)) [[unlikely]] {
+      end_ = entry_.count = 0;
+      return false;
+    }
+    return true;
+  }
+  const Entry& entry() const { return entry_; }
+  // Of the entry's first repeat. Before the first entry and after the last, of the key that would come next.
+  uint64_t ordinal() const { return ordinal_; }
+
+ private:
+  // Has moved to its first key already, to learn that key's ordinal.
+  class OwnKeys {
+   public:
+    OwnKeys(const KeyFile& file, std::string_view from)
+        : keys_(file, from), found_(keys_.next()), start_(found_ ? keys_.ordinal() : file.keys()) {}
+    [[gnu::always_inline]] bool next() { return std::exchange(started_, true) ? keys_.next() : found_; }
+    const Entry& entry() const { return keys_.entry(); }
+    uint64_t start() const { return start_; }
+
+   private:
+    KeyFileCursor keys_;
+    bool found_;
+    bool started_ = false;
+    uint64_t start_;
+  };
+
+  [[gnu::always_inline]] bool next_of_whole() {
+    if (!own_.next()) return false;
+    entry_ = own_.entry();
+    return true;
+  }
+  bool next_of_delta();
+
+  OwnKeys own_;
+  std::unique_ptr<SegmentCursor> parent_;
+  std::optional<SpanReader> removed_;
+  uint64_t removed_keys_ = 0;  // below the parent's next entry
+  PairMerge merge_;
+  SkippingLcp lcp_;
+  std::optional<KeyBound> to_;
+  Entry entry_{.count = 0};
+  uint64_t ordinal_;
+  uint64_t end_;
+};
+
+// Writes the segment as one whole file, which has no order. `check` is called often, and may throw to stop.
+void flatten(const Segment& segment, File out, const std::function<void()>& check);
+
+}  // namespace prefixsort

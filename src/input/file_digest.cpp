@@ -1,0 +1,88 @@
+#include "input/file_digest.h"
+
+#include <openssl/evp.h>
+
+#include "base/error.h"
+#include "base/varint.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kBlockBytes = 64 << 10;
+constexpr size_t kKeyBytes = 32;
+
+uint64_t next_block_start(uint64_t offset, uint64_t file_bytes) {
+  return std::min(file_bytes, (std::min(offset, file_bytes) + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
+}
+
+const unsigned char* as_unsigned(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+void require(bool success) {
+  if (!success) fail(Fault::kFailed, "OpenSSL cannot compute Poly1305");
+}
+
+}  // namespace
+
+struct FileDigester::Mac {
+  std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> kind{EVP_MAC_fetch(nullptr, "POLY1305", nullptr),
+                                                         EVP_MAC_free};
+  std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context{
+      kind ? EVP_MAC_CTX_new(kind.get()) : nullptr, EVP_MAC_CTX_free};
+  std::string key;
+};
+
+FileDigester::FileDigester(const File& file, std::string_view secret, uint64_t begin, uint64_t end)
+    : file_(file),
+      hash_(secret),
+      mac_(std::make_unique<Mac>()),
+      next_(next_block_start(begin, file.size())),
+      end_(next_block_start(end, file.size())) {
+  require(mac_->context != nullptr);
+  mac_->key = secret.substr(secret.size() - kKeyBytes);
+}
+
+FileDigester::~FileDigester() = default;
+
+void FileDigester::add(uint64_t offset, std::string_view bytes) {
+  read_up_to(std::min(offset, end_), [] {});
+  if (next_ < end_ && next_ < offset + bytes.size()) take(bytes.substr(next_ - offset, end_ - next_));
+}
+
+Hash128 FileDigester::finish(const std::function<void()>& check) {
+  read_up_to(end_, check);
+  return sum_;
+}
+
+void FileDigester::read_up_to(uint64_t offset, const std::function<void()>& check) {
+  for (std::string bytes; next_ < offset; take(bytes)) {
+    check();
+    bytes.resize(std::min(4 * kBlockBytes, offset - next_));
+    file_.read_at(next_, bytes.data(), bytes.size());
+  }
+}
+
+void FileDigester::take(std::string_view bytes) {
+  EVP_MAC_CTX* const context = mac_->context.get();
+  while (!bytes.empty()) {
+    if (next_ % kBlockBytes == 0)
+      require(EVP_MAC_init(context, as_unsigned(mac_->key), kKeyBytes, nullptr) == 1);
+    const std::string_view some = bytes.substr(0, kBlockBytes - (next_ % kBlockBytes));
+    require(EVP_MAC_update(context, as_unsigned(some), some.size()) == 1);
+    bytes.remove_prefix(some.size());
+    next_ += some.size();
+    if (next_ % kBlockBytes == 0 || next_ == end_) end_block();
+  }
+}
+
+void FileDigester::end_block() {
+  std::string term(sizeof(Hash128), '\0');
+  size_t written = 0;
+  require(EVP_MAC_final(mac_->context.get(), reinterpret_cast<unsigned char*>(term.data()), &written,
+                        term.size()) == 1);
+  append_varint(term, next_);
+  sum_ += hash_(term);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/file.h"
+#include "base/keyed_hash.h"
+
+namespace prefixsort {
+
+// The digest of a file's stored bytes is a sum over its blocks of 64 KiB, so the nodes that read one file in
+// pieces can add theirs up. A block's term is the keyed hash of its number and its Poly1305 tag. The tags
+// never leave this class, so one secret key can serve them all.
+class FileDigester {
+ public:
+  // For the blocks that start in [begin, end) of a regular file, which must outlive it.
+  FileDigester(const File& file, std::string_view secret, uint64_t begin = 0, uint64_t end = UINT64_MAX);
+  ~FileDigester();
+
+  // Saves it reading these bytes itself. Offsets ascend.
+  void add(uint64_t offset, std::string_view bytes);
+  // Reads what it has not been given. `check` is called often, and may throw to stop.
+  Hash128 finish(const std::function<void()>& check = [] {});
+
+ private:
+  void read_up_to(uint64_t offset, const std::function<void()>& check);
+  void take(std::string_view bytes);
+  void end_block();
+
+  struct Mac;
+  const File& file_;
+  KeyedHash hash_;
+  std::unique_ptr<Mac> mac_;
+  uint64_t next_;
+  uint64_t end_;
+  Hash128 sum_ = 0;
+};
+
+}  // namespace prefixsort

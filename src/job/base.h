@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "job/stored_version.h"
+#include "job/world.h"
+
+namespace prefixsort {
+
+// The version that a job builds on.
+struct Base {
+  StoredVersion version;
+  pb::Plan plan;
+  uint64_t prefix_sum = 0;  // its keys' D is at least this
+
+  // The one range with keys that a range of tonight's overlaps.
+  struct Overlap {
+    uint32_t range = 0;
+    bool same_bounds = false;
+  };
+  // For each of tonight's ranges. Their splitters include the base's, but for those next to empty ranges.
+  std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
+  // The holder that is up and has the copy that is quickest to read, or kNoNode.
+  NodeId first_holder(size_t range, const World& world) const;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,144 @@
+// Ranges that a holder of the base updates in place. Such an attempt is prepaid, and its result is a delta on
+// both holders.
+#include <algorithm>
+
+#include "job/scheduler.h"
+#include "protocol/timing.h"
+
+namespace prefixsort {
+
+void Scheduler::sort_anew(uint32_t number) {
+  ranges_[number].updates = false;
+  if (pending_updates_.erase(ranges_[number].turn) > 0) pending_.insert(ranges_[number].turn);
+}
+
+bool Scheduler::holds_base(uint32_t number, NodeId node) const {
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  return base && job_.base && std::ranges::count(job_.base->version.holders(base->range), node) > 0;
+}
+
+NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  if (!base || !job_.base) return kNoNode;
+  for (const NodeId node : job_.base->version.holders(base->range)) {
+    if (job_.world.keeps(node) && job_.world.machine(node) != job_.world.machine(owner) &&
+        job_.picker.rested(node))
+      return node;
+  }
+  return kNoNode;
+}
+
+// Then the base's own copies make the range safe, and the empty delta needs none.
+bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
+  const std::optional<Base::Overlap>& base = ranges_[number].base;
+  const auto made = job_.files.attempts.find(attempt);
+  return base && job_.base && made != job_.files.attempts.end() && made->second.metadata.change().none() &&
+         machines_keeping(job_.world, job_.base->version.holders(base->range)) == 2;
+}
+
+std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
+  std::map<uint32_t, pb::FileName> segments;
+  for (uint32_t number = 0; number < ranges_.size(); ++number) {
+    const std::optional<Base::Overlap>& base = ranges_[number].base;
+    if (base && job_.base && is_unchanged(number, ranges_[number].winner))
+      segments[number] = job_.base->version.segment(base->range);
+  }
+  return segments;
+}
+
+void Scheduler::list_updates() {
+  next_listing_ms_ = job_.now_ms + survey_ms(load_.size());
+  held_.assign(load_.size(), {});
+  for (const uint32_t turn : std::set(pending_updates_)) {
+    const std::optional<Base::Overlap>& base = ranges_[queue_[turn]].base;
+    invariant(base && job_.base, "only a range with a base is updated");
+    NodeId first = kNoNode;
+    for (const NodeId node : job_.base->version.holders(base->range)) {
+      if (!may_own(node) || !job_.picker.reaches_all(node)) continue;
+      if (first == kNoNode) {
+        held_[first = node].first.push_back(turn);
+      } else {
+        held_[node].second.emplace_front(turn, first);
+      }
+    }
+    if (first == kNoNode) sort_anew(queue_[turn]);
+  }
+}
+
+// Each holder takes its own ranges. One that has none left helps a partner that is far behind.
+void Scheduler::hand_out_updates(const SourceSet& source_set) {
+  if (pending_updates_.empty()) return;
+  if (job_.now_ms >= next_listing_ms_ || held_.size() != load_.size()) list_updates();
+  const auto next_for = [&](NodeId node) -> std::optional<uint32_t> {
+    Held& held = held_[node];
+    while (!held.first.empty() && !pending_updates_.contains(held.first.front())) held.first.pop_front();
+    if (!held.first.empty()) return held.first.front();
+    std::erase_if(held.second, [&](const auto& other) { return !pending_updates_.contains(other.first); });
+    for (const auto& [turn, first] : held.second) {
+      if (held_[first].first.size() > job_.range_slots / 2 || !job_.picker.rested(first)) return turn;
+    }
+    return std::nullopt;
+  };
+  const std::vector<NodeId> nodes = owners();
+  for (unsigned level = 0; level < job_.range_slots; ++level) {
+    for (const NodeId node : nodes) {
+      const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
+      if (!turn || !holds_base(queue_[*turn], node)) continue;
+      if (!start_attempt(queue_[*turn], node, source_set)) {
+        // A range that is sorted anew pays for itself, and what it proves pays for updates.
+        if (work_.empty() && pending_.empty()) sort_anew(queue_[*turn]);
+        return;
+      }
+      pending_updates_.erase(*turn);
+    }
+  }
+}
+
+// Unless the changes are known to fit the bound, updates leave enough to sort every open range anew.
+bool Scheduler::may_spend_on_update(uint64_t bytes) const {
+  return changes_fit_ || static_cast<int64_t>(bytes) <= job_.budget.surplus_bytes();
+}
+
+// A tight allowance makes for small replies and calls to the leader, so a rich job gives more than is likely
+// to be needed.
+std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t number,
+                                                   const SourceSet& source_set) {
+  constexpr uint64_t kFingerprintBytes = 3;
+  constexpr uint64_t kSliceBytes = 1500;
+  constexpr uint64_t kAmpleSliceBytes = 64 << 10;
+  const uint64_t fingerprints = job_.extends_base() ? 0 : source_set.input.totals().keys();
+  const double share = static_cast<double>(ranges_[number].weight) / static_cast<double>(total_weight_);
+  const uint64_t slices = job_.budget.slices(number);
+  const uint64_t likely_bytes =
+      (slices * kSliceBytes) +
+      static_cast<uint64_t>(share * static_cast<double>(changed_bytes_ + (fingerprints * kFingerprintBytes)));
+  const auto fair_bytes = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.spendable_bytes())) /
+                          (2 * load_.size() * job_.range_slots);
+  uint64_t bytes = std::clamp(fair_bytes, likely_bytes, (8 * likely_bytes) + (slices * kAmpleSliceBytes));
+  // What is set aside for updates that are open must not be what a range needs to be sorted anew.
+  const auto surplus_share = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.surplus_bytes())) /
+                             (load_.size() * job_.range_slots);
+  if (!changes_fit_) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
+  return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
+}
+
+void Scheduler::add_base(uint32_t number, bool update, pb::RunRange& run) const {
+  run.set_uses_base(true);
+  const std::optional<Base::Overlap>& overlap = ranges_[number].base;
+  if (!overlap || !job_.base) return;
+  const StoredVersion& base = job_.base->version;
+  run.set_has_removals(job_.removes_from_base());
+  if (update) {
+    *run.mutable_update()->mutable_base() = base.segment(overlap->range);
+    run.mutable_update()->set_extends_base(job_.extends_base());
+    run.mutable_update()->set_same_shape(overlap->same_bounds && base.record.spec().layout().part_bytes() ==
+                                                                     run.layout().part_bytes());
+  } else if (job_.extends_base()) {
+    *run.mutable_base_slice() = base.segment(overlap->range);
+    Ids sources = to_ids(run.source_set());
+    sources.push_back(base_source_id(job_.epoch, job_.base->first_holder(overlap->range, job_.world)));
+    *run.mutable_source_set() = to_id_set(sources);
+  }
+}
+
+}  // namespace prefixsort

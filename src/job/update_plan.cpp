@@ -1,0 +1,164 @@
+#include "job/update_plan.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "exchange/plan.h"
+
+namespace prefixsort {
+namespace {
+
+// A second copy before commit costs what the first does, so beyond this a first night commits sooner.
+constexpr double kMostNewShare = 0.45;
+// For a base whose plan does not say.
+constexpr double kFrontCodedShare = 0.6;
+// A first night's ranges are up to 1.25 times the mean, and samples err by about a third.
+constexpr double kMostOverMean = 2.5;
+
+// One range of the base tonight. Sizes are front-coded bytes, by estimate.
+struct Drift {
+  double before = 0;
+  double input = 0;  // of the sources
+  double added = 0;
+  double size = 0;
+};
+
+std::vector<Drift> measure_drift(const Night& night) {
+  const StoredVersion& base = night.base.version;
+  const auto& weights = night.base.plan.weights();
+  const auto input_bytes = static_cast<double>(night.source_set.front_coded_bytes);
+  const auto base_keys = static_cast<double>(base.totals().keys);
+  const auto input_keys = static_cast<double>(night.source_set.input.totals().keys());
+  auto base_bytes = static_cast<double>(night.base.plan.front_coded_bytes());
+  if (base_bytes == 0) base_bytes = kFrontCodedShare * static_cast<double>(base.totals().bytes);
+  if (!night.extends_base) base_bytes = input_bytes * base_keys / std::max(input_keys, 1.0);
+  const double bytes_per_weight = base_bytes / std::reduce(weights.begin(), weights.end(), 0.0);
+  const double bytes_per_sample =
+      input_bytes / std::max(1.0, static_cast<double>(night.sample.total_count()));
+
+  std::vector<Drift> ranges(base.splitters.size() + 1);
+  KeyList::Cursor bound(base.splitters);
+  size_t range = 0;
+  bool bounded = bound.next();
+  for (KeyList::Cursor key(night.sample); key.next();) {
+    for (; bounded && bound.entry().key <= key.entry().key; bounded = bound.next()) ++range;
+    ranges[range].input += bytes_per_sample * static_cast<double>(key.entry().count);
+  }
+  for (range = 0; range < ranges.size(); ++range) {
+    Drift& drift = ranges[range];
+    drift.before = base.range(range).parts() == 0 ? 0 : bytes_per_weight * weights[static_cast<int>(range)];
+    drift.added = night.extends_base ? drift.input : std::max(0.0, drift.input - drift.before);
+    drift.size = night.extends_base ? drift.before + drift.input : drift.input;
+  }
+  return ranges;
+}
+
+class RangeCutter {
+ public:
+  RangeCutter(const Night& night, double mean_bytes)
+      : night_(night), mean_bytes_(mean_bytes), sample_(night.sample), has_sample_(sample_.next()) {}
+
+  void add(size_t range, const Drift& drift) {
+    const Bounds bounds = Bounds::of_range(night_.base.version.splitters, range);
+    const bool empty = night_.base.version.range(range).parts() == 0;
+    const bool flooded = drift.added > std::max(drift.before, mean_bytes_);
+    const bool cut = flooded || drift.size > kMostOverMean * mean_bytes_;
+    // An empty range joins the one before it. One at the start joins the one after it.
+    if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
+    has_keys_ |= !empty || cut;
+    updates_ |= !empty && !flooded;
+
+    const double pieces = cut ? std::ceil(drift.size / mean_bytes_) : 1;
+    const double step = drift.input / pieces;
+    const double bytes_per_sample = static_cast<double>(night_.source_set.front_coded_bytes) /
+                                    std::max(1.0, static_cast<double>(night_.sample.total_count()));
+    double passed = 0;
+    double left = drift.size;
+    for (; has_sample_ && (!bounds.to || sample_.entry().key < *bounds.to); has_sample_ = sample_.next()) {
+      const Entry& key = sample_.entry();
+      if (cut && passed >= step) {
+        // The shortest key that lies between two neighbouring samples.
+        const double size = drift.size * std::exchange(passed, 0) / drift.input;
+        size_ += size;
+        left -= size;
+        start_range(key.key.substr(0, key.lcp + 1));
+        has_keys_ = true;
+        updates_ = !empty && !flooded;
+      }
+      passed += bytes_per_sample * static_cast<double>(key.count);
+    }
+    size_ += std::max(0.0, left);
+  }
+
+  pb::Plan finish() {
+    end_range();
+    plan_.set_uses_base(true);
+    plan_.set_splitters(splitters_.stored());
+    *plan_.mutable_updates() = to_id_set(updated_);
+    return std::move(plan_);
+  }
+
+ private:
+  void start_range(std::string_view from) {
+    end_range();
+    splitters_.add(from, 0);
+  }
+
+  void end_range() {
+    constexpr double kMeanWeight = 100;
+    if (std::exchange(updates_, false)) updated_.push_back(plan_.weights_size());
+    plan_.set_front_coded_bytes(plan_.front_coded_bytes() + static_cast<uint64_t>(size_));
+    plan_.add_weights(
+        static_cast<uint32_t>(std::min(kMeanWeight * std::exchange(size_, 0) / mean_bytes_, 1e9)) + 1);
+    has_keys_ = false;
+  }
+
+  const Night& night_;
+  double mean_bytes_;
+  KeyList::Cursor sample_;
+  bool has_sample_;
+  pb::Plan plan_;
+  KeyList splitters_;
+  Ids updated_;
+  // Of the open range.
+  double size_ = 0;
+  bool has_keys_ = false;
+  bool updates_ = false;
+};
+
+}  // namespace
+
+std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
+  if (!night.extends_base && night.new_share > kMostNewShare) return std::nullopt;
+  const std::vector<Drift> drifts = measure_drift(night);
+  double total_bytes = 1;
+  for (const Drift& drift : drifts) total_bytes += drift.size;
+  const uint64_t wanted = wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster);
+  const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
+
+  // Coarser and coarser, until nothing is split.
+  pb::Plan plan;
+  bool affordable = false;
+  for (double mean_bytes = total_bytes / static_cast<double>(wanted);
+       !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
+    RangeCutter cutter(night, mean_bytes);
+    for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
+    plan = cutter.finish();
+    // Last night's plan may have spent all of its budget, so tonight's gets some slack. Attempts never pass
+    // the bound, whatever the plan.
+    affordable = plan_cost_bytes(night.source_set, cluster, plan) <= most_bytes + (most_bytes / 8) &&
+                 static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
+    if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
+  }
+  if (!affordable && !night.extends_base) return std::nullopt;
+
+  const uint64_t input_bytes = night.source_set.front_coded_bytes;
+  plan.set_changed_bytes(static_cast<uint64_t>(night.new_share * static_cast<double>(input_bytes)));
+  // A merge's removals leave the base's prefixes unproven, but seldom take most of them.
+  plan.set_changes_fit(night.extends_base &&
+                       input_bytes < night.source_set.prefix_credit / 2 + night.base.prefix_sum);
+  plan.set_prefix_credit(night.source_set.prefix_credit);
+  return plan;
+}
+
+}  // namespace prefixsort

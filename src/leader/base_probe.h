@@ -1,0 +1,15 @@
+#pragma once
+
+#include "job/base.h"
+#include "job/sourcing.h"
+#include "leader/context.h"
+
+namespace prefixsort {
+
+// Draws keys from tonight's sources, looks each up in the base, and gives `done` the share that it has. It
+// costs at most kProbeBytes. Calls that fail are left out.
+constexpr uint64_t kProbeBytes = 96 << 10;
+void probe_base(LeaderContext& context, uint64_t job, const Base& base, const SourceSet& source_set,
+                const KeyList& sample, const std::function<void(double)>& done);
+
+}  // namespace prefixsort

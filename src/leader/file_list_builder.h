@@ -1,0 +1,35 @@
+#pragma once
+
+#include "job/known_files.h"
+#include "leader/table_manager.h"
+
+namespace prefixsort {
+
+// Makes the list of files that a job's version is made from, out of the base's list, a client's, and the
+// digests that the sorts took. The list only saves later work, so any failure just leaves the version
+// without.
+class FileListBuilder {
+ public:
+  FileListBuilder(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
+                  const pb::JobInput& input)
+      : context_(context), tables_(tables), record_(record), input_(input) {}
+
+  // The most that `collect` and storing the list can cost in sorting bytes.
+  uint64_t cost_bytes(uint64_t sources) const;
+  // Fetches the digests of sources that hold the whole input, and then calls `done`.
+  void collect(const Ids& sources, const NodeRegistry::Done& done);
+  // `read` is what the committed ranges' sources held, and `report` has the job's figures.
+  std::optional<pb::InputFiles> finish(const pb::InputSummary& read, const pb::Report& report) const;
+
+ private:
+  bool reads_files() const { return !input_.listings().empty(); }
+
+  LeaderContext& context_;
+  TableManager& tables_;
+  const pb::JobRecord& record_;
+  const pb::JobInput& input_;
+  std::optional<DigestSum> digests_;
+  Totals collected_;  // of their sources
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,71 @@
+#include "node/compactor.h"
+
+#include "base/log.h"
+
+namespace prefixsort {
+namespace {
+
+// Each costs a reader a merge, and a look-up a block.
+constexpr size_t kUsualDeltas = 2;
+constexpr size_t kMostDeltas = 8;
+
+bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
+  if (layers.size() < 2 || layers[1].name().kind() != pb::KIND_LAYER) return false;
+  const uint64_t whole_keys = layers.back().segment().kept().keys();
+  uint64_t added_keys = 0;
+  for (size_t at = 0; at + 1 < layers.size(); ++at) added_keys += layers[at].segment().change().added_keys();
+  const uint64_t removed_keys = whole_keys + added_keys - layers.front().segment().kept().keys();
+  return layers.size() > kUsualDeltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
+}
+
+}  // namespace
+
+void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
+  const Draft whole(node.store.draft_path());
+  File out = File::create(whole.path());
+  node.store.guard(name, [&] { flatten(node.store.open_segment(name), std::move(out), check); });
+  node.store.publish(whole.path(), name, true);
+}
+
+void Compactor::step() {
+  if (running_.exchange(true)) return;
+  worker_.post([this] {
+    run();
+    running_ = false;
+  });
+}
+
+void Compactor::run() {
+  const uint64_t version = node_.store.version();
+  if (version == seen_version_) return;
+  bool put_off = false;
+  // The shallow ones first, since flattening one makes those above it shallower.
+  std::multimap<size_t, pb::FileName> deltas;
+  const auto attempt = [](const auto& work) {
+    try {
+      work();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kMissing) log("flattening_failed", "{}", error.what());
+    }
+  };
+  for (const pb::FileName& name : node_.store.names()) {
+    if (name.kind() == pb::KIND_SEGMENT)
+      attempt([&] { deltas.emplace(node_.store.layers_of(name).size(), name); });
+  }
+  deltas.erase(1);
+  for (const auto& [depth, name] : deltas) {
+    attempt([&] {
+      const std::vector<pb::FileInfo> layers = node_.store.layers_of(name);
+      const bool urgent = layers.size() > kMostDeltas + 1;
+      if (!urgent && !is_worth_flattening(layers)) return;
+      if (!urgent && node_.tasks.count() > 0) {
+        put_off = true;
+      } else {
+        flatten_stored(node_, name, [] {});
+      }
+    });
+  }
+  if (!put_off) seen_version_ = version;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,126 @@
+#include "node/removal_lists.h"
+
+#include <deque>
+#include <random>
+
+#include "protocol/calls.h"
+#include "sorter/runs.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kReplyTimeoutMs = 30'000;
+
+class ChunkFetcher {
+ public:
+  ChunkFetcher(NodeContext& node, uint64_t job, std::function<void()> check)
+      : node_(node), job_(job), calls_(node.network, std::move(check)) {}
+
+  pb::RemovalChunks locate() {
+    pb::Request request;
+    request.mutable_locate_removals();
+    return parse<pb::RemovalChunks>(call(node_.commander, request));
+  }
+
+  // From this node if it can, and else from any holder that answers.
+  File fetch(const pb::RemovalChunks::Placed& placed) {
+    std::vector<NodeId> holders(placed.holders().begin(), placed.holders().end());
+    std::ranges::sort(holders, {}, [&](NodeId holder) { return holder ^ node_.self.node; });
+    std::string trouble = "no node that has them is up";
+    for (const NodeId holder : holders) {
+      try {
+        return fetch_from(holder, file_name(job_, pb::KIND_CHUNK, placed.chunk().id()));
+      } catch (const Error& error) {
+        if (error.fault() == Fault::kCancelled) throw;
+        trouble = error.what();
+      }
+    }
+    fail(Fault::kUnreachable, "cannot fetch the keys to remove: {}", trouble);
+  }
+
+ private:
+  std::string call(NodeId peer, const pb::Request& request) {
+    calls_.start(0, peer, request, {{job_, Counter::kLoad}, kReplyTimeoutMs});
+    return calls_.next_success().reply.body;
+  }
+
+  File fetch_from(NodeId holder, const pb::FileName& name) {
+    File copy = File::temporary(node_.store.scratch());
+    pb::Request request;
+    pb::ReadFile& read = *request.mutable_read_file();
+    *read.mutable_name() = name;
+    for (std::string page = call(holder, request); !page.empty(); page = call(holder, request)) {
+      copy.write_at(read.offset(), page);
+      read.set_offset(read.offset() + page.size());
+    }
+    return copy;
+  }
+
+  NodeContext& node_;
+  uint64_t job_;
+  Calls calls_;
+};
+
+SourceRuns sort_chunks(NodeContext& node, ChunkFetcher& fetcher, const pb::RemovalChunks& chunks,
+                       pb::Chunk::Role role, const std::function<void()>& check) {
+  std::vector<const pb::RemovalChunks::Placed*> left;
+  Totals expected;
+  for (const pb::RemovalChunks::Placed& placed : chunks.chunks()) {
+    if (placed.chunk().role() != role) continue;
+    left.push_back(&placed);
+    expected += to_totals(placed.chunk().totals());
+  }
+  if (left.empty()) return {};
+  // Or all nodes would ask the same holder at once.
+  std::shuffle(left.begin(), left.end(), std::mt19937_64(node.self.node));
+  LineReader lines([&]() -> std::optional<InputPiece> {
+    if (left.empty()) return std::nullopt;
+    InputPiece piece{.file = fetcher.fetch(*left.back()), .is_chunk = true};
+    left.pop_back();
+    return piece;
+  });
+  const Runs runs = write_runs(lines, {.memory_bytes = node.limits.sort_bytes,
+                                       .expected_bytes = expected.bytes,
+                                       .cursors_bytes = node.limits.merge_bytes,
+                                       .file = kSourceRunOptions,
+                                       .new_path = [&] { return node.store.draft_path(); },
+                                       .progress = [&](uint64_t) { check(); }});
+  const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
+  if (runs.totals != expected) fail(Fault::kCorrupt, "the keys to remove are not those that were stored");
+  SourceRuns opened;
+  for (const Path& path : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(path)));
+  return opened;
+}
+
+}  // namespace
+
+std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
+                                               const std::function<void()>& check) {
+  const auto held = node.removals.of(job);
+  const std::lock_guard lock(held->mutex);
+  if (held->value) return held->value;
+  ChunkFetcher fetcher(node, job, check);
+  const pb::RemovalChunks chunks = fetcher.locate();
+  const std::lock_guard memory(node.sort_memory);
+  try {
+    return held->value = std::make_shared<const Removals>(
+               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_KEYS, check),
+               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check));
+  } catch (const Error& error) {
+    // Chunks are our own files, so this is damage, and the next try may fare better.
+    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
+  }
+}
+
+std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {
+  if (request.name().kind() != pb::KIND_CHUNK) fail(Fault::kUsage, "only chunks are read as they are stored");
+  return node.store.guard(request.name(), [&] {
+    // A reader that is refused goes to the other copy.
+    if (request.offset() == 0) check_file(node.store.open(request.name()), pb::KIND_CHUNK);
+    const File file = node.store.open(request.name());
+    const uint64_t offset = std::min(request.offset(), file.size());
+    return file.read_at(offset, std::min<uint64_t>(node.limits.page_bytes, file.size() - offset));
+  });
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "node/context.h"
+
+namespace prefixsort {
+
+// A job's removals. The first call fetches their chunks, as `load` bytes, and sorts them, so the caller must
+// not hold the sort's memory. `check` is called often, and may throw to stop.
+std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
+                                               const std::function<void()>& check);
+
+// The next page of a chunk; none past its end.
+std::string read_chunk(NodeContext& node, const pb::ReadFile& request);
+
+}  // namespace prefixsort

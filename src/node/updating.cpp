@@ -1,0 +1,85 @@
+#include "node/updating.h"
+
+#include "base/log.h"
+#include "delta/range_update.h"
+#include "node/file_service.h"
+#include "node/remote_slices.h"
+#include "node/removal_lists.h"
+#include "node/repairing.h"
+
+namespace prefixsort {
+namespace {
+
+pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRange& command,
+                                const Task& task, AttemptBudget& budget, pb::RangeOutcome& outcome,
+                                File out) {
+  const auto loaded = node.plan(job, command.plan_epoch());
+  const Plan& plan = loaded->plan;
+  const auto check = [&] { task.check(); };
+  const auto removals = command.has_removals() ? fetch_removals(node, job, check) : nullptr;
+  const Ids sources = to_ids(command.source_set());
+  const auto connect = [&](pb::SliceRequest opening) {
+    opening.set_range(command.range());
+    opening.set_plan_epoch(command.plan_epoch());
+    return std::make_unique<RemoteSlices>(
+        node, task, job, sources, std::move(opening),
+        RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing),
+                                 !command.race()});
+  };
+  const Segment base = node.store.open_segment(command.update().base());
+  RangeUpdate update(base, node.buffers,
+                     {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,
+                      sources.size(), command.attempt(), connect, check});
+  const int64_t started_ms = steady_ms();
+  if (command.update().extends_base()) {
+    update.fetch_additions();
+  } else {
+    update.compare(KeyedHash(plan.secret));
+  }
+  const int64_t fetched_ms = steady_ms();
+  pb::SegmentMetadata metadata;
+  metadata.set_range(command.range());
+  *metadata.mutable_input() = command.input();
+  *metadata.mutable_parent() = command.update().base();
+  metadata.set_sort_bytes(budget.spending().sort_bytes());
+  update.write(std::move(out), removals.get(), command.update().same_shape(), metadata);
+  log("range_updated", "job {}: range {}: changes fetched in {} ms, and applied in {} ms; {} keys added",
+      job_name(job), command.range(), fetched_ms - started_ms, steady_ms() - fetched_ms,
+      metadata.change().added_keys());
+  return metadata;
+}
+
+}  // namespace
+
+void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                  AttemptBudget& budget, pb::RangeOutcome& outcome) {
+  const Draft delta(node.store.draft_path());
+  pb::SegmentMetadata metadata;
+  try {
+    metadata = write_delta(node, job, command, task, budget, outcome, File::create(delta.path()));
+  } catch (const Error& error) {
+    // The damage may be an origin's, so the base is set aside only if it fails its own checksums.
+    if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing)
+      check_stored_file(node, command.update().base());
+    throw;
+  }
+  const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  try {
+    if (command.has_recovery_target() && !metadata.change().none()) {
+      outcome.mutable_spending()->set_recovery_begun(true);
+      const Charge charge{job, Counter::kReplication, false, command.funds().earlier().recovery_begun()};
+      pb::Parcel parcel;
+      parcel.set_plan_epoch(command.plan_epoch());
+      *outcome.add_receipts() =
+          send_draft(node, delta, name, command.recovery_target(), charge, task, &parcel);
+    }
+  } catch (const Error& error) {
+    // The leader will see that the delta has one copy.
+    log("delta_not_sent", "{}", error.what());
+  }
+  task.check();
+  node.store.publish(delta.path(), name);
+  *outcome.add_receipts() = node.receipt(name);
+}
+
+}  // namespace prefixsort
