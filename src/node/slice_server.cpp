@@ -23,8 +23,9 @@ void SliceServer::choose_codec(Session& session) {
 void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
   const bool whole = request.step() == pb::SliceRequest::WHOLE;
   const auto loaded = whole ? nullptr : node_.plan(session.job, request.plan_epoch());
-  const Bounds bounds = request.has_bounds() ? Bounds::of_message(request.bounds())
-                                             : Bounds::of_range(loaded->plan.splitters, request.range());
+  const Bounds bounds = whole || request.has_bounds()
+                            ? Bounds::of_message(request.bounds())
+                            : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
   const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
   session.adapts = !local && packing.codec == Codec::kSmall;
