@@ -131,7 +131,9 @@ foreach(program ${programs})
 endforeach()
 target_include_directories(local_sort_bench SYSTEM PRIVATE bench/no_openmp)
 
-# The fault harness preloads this into each node.
+# The fault harness preloads this into each node, and so into its etcd, which has no sanitizer.
 add_library(disk_shim SHARED tests/faults/disk_shim.cpp)
+target_compile_options(disk_shim PRIVATE -fno-sanitize=all)
+target_link_options(disk_shim PRIVATE -fno-sanitize=all)
 
 include(packaging/install.cmake)
