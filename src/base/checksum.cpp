@@ -7,10 +7,8 @@ namespace prefixsort {
 
 uint64_t checksum_with_avx2(const char* bytes, size_t size, uint64_t seed);
 
-uint64_t c512(const char* b, size_t s, uint64_t seed);static const bool XH = getenv("XH");
 uint64_t checksum(std::string_view bytes, uint64_t seed) {
 #ifdef __x86_64__
- if (XH && bytes.size() > XXH3_MIDSIZE_MAX) return c512(bytes.data(), bytes.size(), seed);
   if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2"))
     return checksum_with_avx2(bytes.data(), bytes.size(), seed);
 #endif

@@ -11,7 +11,7 @@ using namespace key_file_layout;
 
 namespace {
 
-static const long XW = getenv("XW") ? atol(getenv("XW")) : 256;const size_t kWriteBytes = XW << 10;
+constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint64_t kStartSyncBytes = 4 << 20;
 constexpr uint64_t kLeastPlainBlocks = 15;  // between two trials
 constexpr uint64_t kMostPlainBlocks = 63;

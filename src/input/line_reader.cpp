@@ -72,7 +72,7 @@ class PieceReader {
     Source& source = decoder_ ? *decoder_ : file_;
     const size_t known_bytes = buffer.unfinished().size();
     // Stopping one byte past the limit means that every line which ends in this step is short enough.
-    static const long XS = getenv("XS") ? atol(getenv("XS")) : 4096;const size_t step_bytes = std::min({size_t(XS)<<10, buffer.capacity - buffer.filled_bytes, kMaxKeyBytes + 1 - known_bytes});
+    const size_t step_bytes = std::min(buffer.capacity - buffer.filled_bytes, kMaxKeyBytes + 1 - known_bytes);
     const size_t got = source.read(buffer.data + buffer.filled_bytes, step_bytes);
     buffer.filled_bytes += got;
     if (got == 0 && known_bytes > 0) buffer.data[buffer.filled_bytes++] = '\n';
@@ -155,7 +155,7 @@ LineReader::~LineReader() = default;
 size_t LineReader::read(char* out, size_t capacity) {
   invariant(capacity > kMaxKeyBytes, "the buffer holds the longest key");
   Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};
-  static const long XS = getenv("XS") ? atol(getenv("XS")) : 4096;while (buffer.filled_bytes < capacity && buffer.whole_bytes < (XS << 9)) {
+  while (buffer.filled_bytes < capacity) {
     PieceReader* piece = state_->current_piece();
     if (piece == nullptr) break;
     if (!piece->append(buffer)) state_->piece.reset();

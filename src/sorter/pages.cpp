@@ -26,13 +26,12 @@ Pages::Pages(size_t bytes) : size_(bytes) {
 // The host of a virtual machine may take free huge pages away, and one then takes milliseconds to get back.
 // Small pages were mostly in use a moment ago.
 void Pages::populate(size_t bytes) const {
-  static const long XD = getenv("XD") ? atol(getenv("XD")) : 3;const uint64_t kDearMs = XD;
+  constexpr uint64_t kDearMs = 3;
   bytes = std::min(bytes, size_);
-  const uint64_t start_ms = thread_cpu_ms(); static const bool XM = getenv("XM");
   for (size_t at = 0; at < bytes; at += kHugePageBytes) {
     const uint64_t before_ms = thread_cpu_ms();
     ::madvise(data_ + at, std::min(kHugePageBytes, bytes - at), MADV_POPULATE_WRITE);
-    if (XM) { if (thread_cpu_ms() - start_ms >= kDearMs * (at / kHugePageBytes + 8)) ::madvise(data_, size_, MADV_NOHUGEPAGE); } else if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
+    if (thread_cpu_ms() - before_ms >= kDearMs) ::madvise(data_, size_, MADV_NOHUGEPAGE);
   }
 }
 

@@ -11,7 +11,7 @@ namespace prefixsort {
 namespace {
 
 // Fresh pages cost more than a few more runs do, so even an input that fits in memory is cut this often.
-static const long XR = getenv("XR") ? atol(getenv("XR")) : 6;const size_t kPreferredRuns = XR;
+constexpr size_t kPreferredRuns = 6;
 constexpr uint64_t kLeastGoalBytes = 8 << 20;
 constexpr uint64_t kUnknownSizeGoalBytes = 64 << 20;
 

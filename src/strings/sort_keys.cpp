@@ -28,7 +28,7 @@ constexpr uint64_t kTied = uint64_t{1} << 63;
 constexpr size_t kWordBytes = 7;
 constexpr size_t kMostSkippedBytes = 32;
 static_assert(kMostSkippedBytes + sizeof(uint64_t) <= kTextPaddingBytes);
-static const long XP = getenv("XP") ? atol(getenv("XP")) : 0;constexpr size_t kAheadKeys = 32;
+constexpr size_t kAheadKeys = 32;
 
 // For each number of bytes, a mask of that many at the top of a word.
 constexpr auto kKeptBits = [] {
@@ -94,8 +94,6 @@ class KeySorter {
 
   // All that a word can need.
   void fetch(size_t offset) const {
-    if (XP) {__builtin_prefetch(text_ + offset,0,2);
-    __builtin_prefetch(text_ + offset + kMostSkippedBytes + kWordBytes,0,2); return;}
     __builtin_prefetch(text_ + offset);
     __builtin_prefetch(text_ + offset + kMostSkippedBytes + kWordBytes);
   }
