@@ -16,6 +16,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "sorter/preallocation.h"
 
 namespace prefixsort {
 namespace {
@@ -110,7 +111,7 @@ void OutputFile::open_draft(const Path& path) {
   // On these, write() admits one thread at a time, and a mapping admits all.
   struct statfs system{};
   ::fstatfs(descriptor, &system);
-  allocates_ahead_ = system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC;
+  allocates_ahead_ = gains_from_preallocation(descriptor);
   can_map_ = allocates_ahead_ || system.f_type == TMPFS_MAGIC;
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sorter/merge_runs.h"
+#include "sorter/preallocation.h"
 #include "sorter/sort_chunks.h"
 
 namespace prefixsort {
@@ -42,7 +43,7 @@ class NamedRuns : public RunStore {
   std::unique_ptr<Medium> create(size_t& number) override {
     const std::scoped_lock lock(mutex_);
     number = paths_.size();
-    return medium_of(File::create(paths_.emplace_back(new_path_())), bytes_are_cheap_);
+    return preallocating_medium(File::create(paths_.emplace_back(new_path_())), bytes_are_cheap_);
   }
 
   std::function<Path()> new_path_;

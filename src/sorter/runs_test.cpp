@@ -1,5 +1,6 @@
 #include "sorter/runs.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -75,6 +76,16 @@ TEST_F(RunsTest, KeysThatPackToAHalfStayPlainOnlyWhileBytesAreCheap) {
     EXPECT_TRUE(cheap ? percent > 90 : percent < 60) << percent;
     expect_runs(runs, counts);
   }
+}
+
+TEST_F(RunsTest, ARunKeepsNoDiskBlocksPastItsEnd) {
+  std::mt19937_64 random(1);
+  std::string text;
+  while (text.size() < 2 << 20) text += fmt::format("{:x}{:x}\n", random(), random());
+  struct stat status{};
+  ASSERT_EQ(::stat(sort(text).paths.at(0).c_str(), &status), 0);
+  EXPECT_GT(status.st_size, 1 << 20);
+  EXPECT_LT(status.st_blocks * 512, status.st_size + (1 << 20));
 }
 
 TEST_F(RunsTest, MatchesTheModel) {
