@@ -1,7 +1,11 @@
 #include <libdeflate.h>
 #include <zstd.h>
 
+#include <span>
+#include <thread>
+
 #include "input/listing.h"
+#include "input/read_ahead.h"
 #include "input/test_support.h"
 
 namespace prefixsort {
@@ -121,6 +125,45 @@ TEST_F(CompressionTest, AChunksKeysMayLookLikeAnything) {
   for (const std::string& text : {gzip("a\n") + "\n", "<!DOCTYPE html>\n"s}) {
     std::optional piece = InputPiece{.file = File::open(write("chunk", zstd(text))), .is_chunk = true};
     EXPECT_EQ(read_all([&] { return std::exchange(piece, std::nullopt); }), text);
+  }
+}
+
+TEST_F(CompressionTest, SiblingsReadEachLineOnceAndLeaveZstdToTheFirstReader) {
+  for (const size_t first_zstd : {0, 25, 40}) {
+    std::vector<Path> paths;
+    std::string expected;
+    for (size_t i = 0; i < 40; ++i) {
+      const std::string lines = std::string(40'000, static_cast<char>('A' + i)) + '\n';
+      const std::string text = lines + " CDX N\n";
+      paths.push_back(write(std::to_string(i), i == first_zstd ? zstd(text)
+                                               : i % 3 == 0    ? text
+                                                               : gzip(text)));
+      expected += lines;
+    }
+    size_t headers = 0;
+    LineReader first(read_ahead(open_files(paths), {1 << 20, true, true}),
+                     {.take_header = [&](auto) { ++headers; }});
+    std::array<std::string, 4> texts;
+    const auto drain = [](LineReader& reader, std::string& text) {
+      std::string buffer(kMaxKeyBytes + 1, '\0');
+      while (const size_t size = reader.read(buffer.data(), buffer.size())) text.append(buffer, 0, size);
+    };
+    {
+      std::vector<std::jthread> threads;
+      for (std::string& text : std::span(texts).subspan(1)) {
+        threads.emplace_back([&] {
+          LineReader sibling(LineReader::SiblingOf{first});
+          drain(sibling, text);
+        });
+      }
+    }
+    drain(first, texts[0]);
+    EXPECT_EQ(texts[0].size(), (40 - first_zstd) * 40'001);
+    std::string all = texts[0] + texts[1] + texts[2] + texts[3];
+    std::ranges::sort(all);
+    std::ranges::sort(expected);
+    EXPECT_TRUE(all == expected);
+    EXPECT_EQ(headers, 40);
   }
 }
 

@@ -27,6 +27,7 @@ class FileSource final : public Source {
   // Narrows a seekable file to the lines that start in [begin, end). Call it before reading.
   void keep_lines(uint64_t begin, uint64_t end);
   size_t read(char* out, size_t size) override;
+  uint64_t position() const { return position_; }
 
   // The rest is for seekable files only.
   uint64_t begin() const { return begin_; }

@@ -1,7 +1,10 @@
 #include "input/line_reader.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
+#include <mutex>
+#include <utility>
 
 #include "base/error.h"
 #include "base/size.h"
@@ -63,9 +66,14 @@ class PieceReader {
         options_(options),
         position_(piece.position) {
     decoder_ = open_piece(file_, piece, options.max_window_bytes);
+    is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
     if (options.take_digest) start_digest(piece);
   }
+
+  // How much of the input's stated size has been read, and how much text that was.
+  uint64_t stored_bytes() const { return is_packed_ ? file_.position() : accepted_bytes_; }
+  uint64_t text_bytes() const { return accepted_bytes_; }
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
   bool append(Buffer& buffer) {
@@ -124,42 +132,99 @@ class PieceReader {
   uint64_t position_;
   std::optional<FileDigester> digester_;
   CdxHeaders headers_;
+  bool is_packed_ = false;
   uint64_t accepted_bytes_ = 0;
   uint64_t accepted_lines_ = 0;
+};
+
+bool is_users_zstd(const InputPiece& piece) {
+  const std::string head = piece.file.read_at(0, std::min<uint64_t>(piece.file.size(), kHeadBytes));
+  return !piece.is_chunk && detect_compression(head, piece.file.path().string()) == Compression::kZstd;
+}
+
+// What a reader shares with its siblings.
+class SharedPieces {
+ public:
+  SharedPieces(InputPieces pieces, LineReaderOptions options)
+      : pieces_(std::move(pieces)), options_(std::move(options)) {
+    serialize(options_.take_header);
+  }
+
+  const LineReaderOptions& options() const { return options_; }
+
+  // There is memory for one zstd window, so a sibling that meets such a file leaves it and all the rest to
+  // the first reader. That one cannot have ended, since it has not been given this piece.
+  std::optional<InputPiece> next(bool for_first_reader) {
+    const std::lock_guard lock(mutex_);
+    if (!waiting_ && pieces_) waiting_ = pieces_();
+    if (!waiting_) pieces_ = nullptr;
+    if (waiting_ && !for_first_reader && is_users_zstd(*waiting_)) return std::nullopt;
+    return std::exchange(waiting_, std::nullopt);
+  }
+
+  std::atomic<uint64_t> stored_bytes = 0;
+  std::atomic<uint64_t> text_bytes = 0;
+
+ private:
+  template <typename Argument>
+  void serialize(std::function<void(Argument)>& callback) {
+    if (!callback) return;
+    callback = [this, unguarded = std::move(callback)](Argument argument) {
+      const std::lock_guard lock(mutex_);
+      unguarded(argument);
+    };
+  }
+
+  std::mutex mutex_;
+  InputPieces pieces_;  // null after the last
+  std::optional<InputPiece> waiting_;
+  LineReaderOptions options_;
 };
 
 }  // namespace
 
 struct LineReader::State {
-  InputPieces pieces;  // null after the last
-  LineReaderOptions options;
+  std::shared_ptr<SharedPieces> shared;
+  bool is_first = true;
   std::optional<PieceReader> piece;
   std::string unfinished;  // the start of the line that did not fit the last buffer
 
-  PieceReader* current_piece() {
-    if (!piece && pieces) {
-      if (std::optional<InputPiece> next = pieces())
-        piece.emplace(std::move(*next), options);
-      else
-        pieces = nullptr;
+  // Returns false if there is nothing more to read.
+  bool append(Buffer& buffer) {
+    if (!piece) {
+      std::optional<InputPiece> next = shared->next(is_first);
+      if (!next) return false;
+      piece.emplace(std::move(*next), shared->options());
     }
-    return piece ? &*piece : nullptr;
+    const uint64_t stored_before = piece->stored_bytes();
+    const uint64_t text_before = piece->text_bytes();
+    const bool has_more = piece->append(buffer);
+    shared->stored_bytes += piece->stored_bytes() - stored_before;
+    shared->text_bytes += piece->text_bytes() - text_before;
+    if (!has_more) piece.reset();
+    return true;
   }
 };
 
 LineReader::LineReader(InputPieces pieces, LineReaderOptions options)
-    : state_(std::make_unique<State>(std::move(pieces), std::move(options))) {}
+    : state_(std::make_unique<State>(std::make_shared<SharedPieces>(std::move(pieces), std::move(options)))) {
+}
+
+LineReader::LineReader(SiblingOf other)
+    : state_(std::make_unique<State>(other.reader.state_->shared, false)) {}
 
 LineReader::~LineReader() = default;
+
+double LineReader::expansion() const {
+  const uint64_t stored_bytes = state_->shared->stored_bytes;
+  if (stored_bytes == 0) return 1;
+  return static_cast<double>(state_->shared->text_bytes) / static_cast<double>(stored_bytes);
+}
 
 size_t LineReader::read(char* out, size_t capacity) {
   invariant(capacity > kMaxKeyBytes, "the buffer holds the longest key");
   Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};
-  while (buffer.filled_bytes < capacity) {
-    PieceReader* piece = state_->current_piece();
-    if (piece == nullptr) break;
-    if (!piece->append(buffer)) state_->piece.reset();
-  }
+  while (buffer.filled_bytes < capacity && state_->append(buffer)) continue;
   state_->unfinished = buffer.unfinished();
   return buffer.whole_bytes;
 }

@@ -52,10 +52,20 @@ struct LineReaderOptions {
 class LineReader {
  public:
   explicit LineReader(InputPieces pieces, LineReaderOptions options = {});
+  // A *sibling* lets another thread read at the same time. Each piece goes to one of the readers, and the
+  // options' callbacks are called one at a time. All readers must be read until they end.
+  struct SiblingOf {
+    const LineReader& reader;
+  };
+  explicit LineReader(SiblingOf other);
   ~LineReader();
+
   // Fills `out` with as many whole lines as fit, each ended by LF, and returns their size.
   // `capacity` must exceed kMaxKeyBytes. Returns 0 only at the end.
   size_t read(char* out, size_t capacity);
+  // Bytes of text for each byte of the files that it and its siblings have read so far. A chunk counts as
+  // plain. Thread-safe.
+  double expansion() const;
 
  private:
   struct State;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <utility>
 
 #include "base/workers.h"
@@ -39,6 +40,7 @@ struct ByteSpan {
   }
 
   void drop_up_to(uint64_t offset) {
+    if (offset <= dropped) return;
     ::posix_fadvise(file.descriptor(), static_cast<off_t>(dropped), static_cast<off_t>(offset - dropped),
                     POSIX_FADV_DONTNEED);
     dropped = offset;
@@ -66,65 +68,87 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   ReadAhead(InputPieces pieces, ReadAheadOptions options) : source_(std::move(pieces)), options_(options) {}
 
   std::optional<InputPiece> next() {
-    if (stretches_.size() > opened_.size()) {
-      note_read(stretches_.front()->end);
-      stretches_.pop_front();
-    }
+    const std::lock_guard lock(mutex_);
     if (opened_.empty() && !open_another()) return std::nullopt;
-    InputPiece piece = std::move(opened_.front());
+    Opened first = std::move(opened_.front());
     opened_.pop_front();
-    piece.note_read = [self = shared_from_this()](uint64_t offset) { self->note_read(offset); };
-    return piece;
+    const auto reading = std::make_shared<Reading>(shared_from_this(), std::move(first.span));
+    first.piece.note_read = [reading](uint64_t offset) { reading->ahead->note_read(reading->span, offset); };
+    return std::move(first.piece);
   }
 
  private:
+  using SpanPointer = std::shared_ptr<ByteSpan>;
+
+  struct Opened {
+    InputPiece piece;
+    SpanPointer span;
+  };
+
+  // Lives as long as a piece that has been given out.
+  struct Reading {
+    Reading(std::shared_ptr<ReadAhead> owner, SpanPointer bytes)
+        : ahead(std::move(owner)), span(std::move(bytes)) {
+      ++ahead->readings_;
+    }
+    Reading(const Reading&) = delete;
+    Reading& operator=(const Reading&) = delete;
+    ~Reading() {
+      --ahead->readings_;
+      if (ahead->options_.drop_behind) span->drop_up_to(span->end);
+    }
+
+    std::shared_ptr<ReadAhead> ahead;
+    SpanPointer span;
+  };
+
   bool open_another() {
     std::optional<InputPiece> piece = source_ ? source_() : std::nullopt;
     if (!piece) {
       source_ = nullptr;
       return false;
     }
-    ByteSpan& stretch = *stretches_.emplace_back(std::make_shared<ByteSpan>());
-    stretch.file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
-    stretch.end = end_of(*piece);
-    stretch.dropped = stretch.read = stretch.asked = std::min(piece->begin, stretch.end);
-    opened_.push_back(std::move(*piece));
+    const auto span = std::make_shared<ByteSpan>();
+    span->file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
+    span->end = end_of(*piece);
+    span->dropped = span->read = span->asked = std::min(piece->begin, span->end);
+    opened_.push_back({std::move(*piece), span});
     return true;
   }
 
-  void note_read(uint64_t offset) {
-    ByteSpan& current = *stretches_.front();
-    current.read = std::clamp<uint64_t>(offset, current.read, current.end);
-    current.asked = std::max<uint64_t>(current.asked, current.read);
+  void note_read(const SpanPointer& span, uint64_t offset) {
+    span->read = std::clamp<uint64_t>(offset, span->read, span->end);
+    span->asked = std::max<uint64_t>(span->asked, span->read);
     // The cache may hold pages of up to 2 MiB, and drops only whole ones.
-    const uint64_t droppable =
-        current.read == current.end ? current.end : current.read / kStepBytes * kStepBytes;
-    if (options_.drop_behind && droppable > current.dropped) current.drop_up_to(droppable);
+    if (options_.drop_behind) span->drop_up_to(span->read / kStepBytes * kStepBytes);
+    const std::lock_guard lock(mutex_);
     options_.even_if_cached = options_.even_if_cached || blocks_read_from_disks() > first_blocks_;
-    if (options_.even_if_cached) ask_for_more();
+    if (!options_.even_if_cached) return;
+    // Each reader has its share of the distance. What its own piece leaves of that goes to the next ones.
+    uint64_t left_bytes = ask(span, options_.distance_bytes / readings_);
+    for (size_t at = 0; left_bytes > 0 && at < kMostOpenPieces && (at < opened_.size() || open_another());
+         ++at)
+      left_bytes = ask(opened_[at].span, left_bytes);
   }
 
-  void ask_for_more() {
-    uint64_t ahead_bytes = 0;
-    for (size_t at = 0; ahead_bytes < options_.distance_bytes && at < kMostOpenPieces; ++at) {
-      if (at == stretches_.size() && !open_another()) return;
-      const std::shared_ptr<ByteSpan> stretch = stretches_[at];
-      const uint64_t goal = std::min(stretch->end, stretch->read + (options_.distance_bytes - ahead_bytes));
-      while (stretch->asked < goal) {
-        const uint64_t to = std::min(stretch->end, stretch->asked + kStepBytes);
-        fetcher_.post([wanted = std::weak_ptr(stretch), from = std::exchange(stretch->asked, to), to] {
-          if (const auto still_wanted = wanted.lock()) still_wanted->fetch(from, to);
-        });
-      }
-      ahead_bytes += stretch->asked - stretch->read;
+  // Has this many bytes fetched beyond what has been read, and returns how many of them are past the end.
+  uint64_t ask(const SpanPointer& span, uint64_t bytes) {
+    const uint64_t within_bytes = std::min(bytes, span->end - span->read);
+    while (span->asked < span->read + within_bytes) {
+      const uint64_t to = std::min(span->end, span->asked + kStepBytes);
+      fetcher_.post([wanted = std::weak_ptr(span), from = std::exchange(span->asked, to), to] {
+        if (const auto still_wanted = wanted.lock()) still_wanted->fetch(from, to);
+      });
     }
+    return bytes - within_bytes;
   }
 
+  std::mutex mutex_;
   InputPieces source_;  // null after the last
   ReadAheadOptions options_;
   const int64_t first_blocks_ = blocks_read_from_disks();
-  std::deque<InputPiece> opened_;                    // not yet given out
-  std::deque<std::shared_ptr<ByteSpan>> stretches_;  // of the piece that is being read, and then of those
+  std::deque<Opened> opened_;  // not yet given out
+  std::atomic<size_t> readings_ = 0;
   Workers fetcher_{1};
 };
 

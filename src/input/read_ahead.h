@@ -12,8 +12,8 @@ struct ReadAheadOptions {
   bool even_if_cached = false;  // otherwise it starts only once the process has had to read a disk
 };
 
-// Gives the same pieces, and brings them into the page cache ahead of their one reader. The disk then works
-// while the reader's thread sorts.
+// Gives the same pieces, and brings them into the page cache ahead of their readers. The disk then works
+// while their threads sort.
 InputPieces read_ahead(InputPieces pieces, ReadAheadOptions options);
 
 }  // namespace prefixsort

@@ -29,7 +29,7 @@ size_t Chunk::free_bytes() const {
          kTextPaddingBytes;
 }
 
-bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
+bool Chunk::fill(ReaderPool& readers, const std::function<size_t()>& goal_bytes) {
   read_bytes_ -= indexed_bytes_;
   std::memmove(pages_.data(), pages_.data() + indexed_bytes_, read_bytes_);
   indexed_bytes_ = 0;
@@ -37,7 +37,7 @@ bool Chunk::fill(ReaderPool& readers, size_t goal_bytes) {
   keys_ = keys_end();
   index_lines();
   ReaderPool::Loan input(readers);
-  while (read_bytes_ < goal_bytes && free_bytes() >= kReadBytes) {
+  while (read_bytes_ < goal_bytes() && free_bytes() >= kReadBytes) {
     const size_t got = input.read(pages_.data() + read_bytes_, kReadBytes);
     input_ended_ = got == 0;
     if (input_ended_) break;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "sorter/pages.h"
@@ -21,8 +22,12 @@ class Chunk {
 
   // Drops the keys held and takes new ones, until it has about `goal_bytes` or is full. Returns false
   // if there are none.
-  bool fill(ReaderPool& readers, size_t goal_bytes);
-  // Recovery files the next `fill` a page fault for each page of this much text.
+  bool fill(ReaderPool& readers, size_t goal_bytes) {
+    return fill(readers, [=] { return goal_bytes; });
+  }
+  // The same, for a goal that may change as the input is read.
+  bool fill(ReaderPool& readers, const std::function<size_t()>& goal_bytes);
+  // Spares the next `fill` a page fault for each page of this much text.
   void expect(size_t text_bytes) const { pages_.populate(text_bytes); }
   size_t bytes() const { return indexed_bytes_; }
   const Totals& totals() const { return totals_; }

@@ -1,6 +1,7 @@
 #include "sorter/runs.h"
 
 #include <algorithm>
+#include <deque>
 #include <mutex>
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kPreferredRuns = 6;
 constexpr uint64_t kLeastGoalBytes = 8 << 20;
 constexpr uint64_t kUnknownSizeGoalBytes = 64 << 20;
+constexpr uint64_t kSiblingMemoryBytes = 2 * kReaderMemoryBytes;  // with the window of a dataset's chunk
 
 // Runs in named files. Those that are not kept are removed at the end.
 class NamedRuns : public RunStore {
@@ -52,24 +54,33 @@ class NamedRuns : public RunStore {
   std::vector<Path> paths_;
 };
 
-ChunkPlan plan_for(const RunOptions& options, uint64_t memory_bytes, const RunStore& store) {
-  const uint64_t expected_bytes = options.expected_bytes;
-  const uint64_t useful_threads =
-      expected_bytes == 0 ? options.threads : 1 + (expected_bytes / kLeastGoalBytes);
+// Each reader but one may end in mid-chunk and so add a run. Too many runs would have to be merged.
+size_t readers_for(const RunOptions& options, size_t threads) {
+  return std::clamp<size_t>(options.max_runs / 2, 1, threads);
+}
+
+ChunkPlan plan_for(const LineReader& input, const RunOptions& options, uint64_t memory_bytes,
+                   const RunStore& store) {
+  const uint64_t stored_bytes = options.expected_bytes;
+  const uint64_t useful_threads = stored_bytes == 0 ? options.threads : 1 + (stored_bytes / kLeastGoalBytes);
   // Many small chunks would only have to be merged again, so each thread gets twice the least.
   const uint64_t own_bytes = store.writer_memory_bytes(kMaxKeyBytes);
   const uint64_t threads =
       std::min({uint64_t{options.threads}, useful_threads, memory_bytes / own_bytes / 4});
-  ChunkPlan plan = plan_chunks(memory_bytes, threads, own_bytes);
+  const size_t siblings = readers_for(options, std::max<uint64_t>(threads, 1)) - 1;
+  ChunkPlan plan = plan_chunks(memory_bytes - (siblings * kSiblingMemoryBytes), threads, own_bytes);
   plan.adds_up = true;
   const size_t preferred_runs = (kPreferredRuns + plan.threads - 1) / plan.threads * plan.threads;
-  const size_t runs = std::clamp<size_t>(options.max_runs, 1, preferred_runs);
+  const size_t runs = std::clamp<size_t>(options.max_runs - siblings, 1, preferred_runs);
   // A larger chunk needs huge pages at any price, and the disk should not wait for them.
   constexpr uint64_t kMostExpectedBytes = 128 << 20;
-  if (expected_bytes / runs <= kMostExpectedBytes) plan.expected_bytes = expected_bytes / runs;
+  if (stored_bytes / runs <= kMostExpectedBytes) plan.expected_bytes = stored_bytes / runs;
   // Chunks are even while the hint holds. Past it they grow with what has been read, to keep runs few.
-  plan.goal_bytes = [=, threads = plan.threads](uint64_t read_bytes) {
-    if (read_bytes < expected_bytes) return std::max(kLeastGoalBytes, (expected_bytes / runs) + 1);
+  plan.goal_bytes = [=, &input, threads = plan.threads](uint64_t read_bytes) {
+    // For compressed input this is an estimate, and a little too much is better than one more run.
+    const double expansion = input.expansion() > 1.1 ? 1.03 * input.expansion() : 1;
+    const auto text_bytes = static_cast<uint64_t>(static_cast<double>(stored_bytes) * expansion);
+    if (read_bytes < text_bytes) return std::max(kLeastGoalBytes, (text_bytes / runs) + 1);
     return std::max(kUnknownSizeGoalBytes, read_bytes / threads);
   };
   return plan;
@@ -97,7 +108,12 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
                        options.threads};
   if (options.progress) merging.progress = options.progress;
   NamedRuns store(options);
-  ReaderPool readers({&input});
+  const ChunkPlan plan = plan_for(input, options, merging.memory_bytes, store);
+  std::deque<LineReader> siblings;
+  std::vector<LineReader*> all_readers = {&input};
+  while (all_readers.size() < readers_for(options, plan.threads))
+    all_readers.push_back(&siblings.emplace_back(LineReader::SiblingOf{input}));
+  ReaderPool readers(all_readers);
   std::mutex mutex;
   Runs result;
 
@@ -112,7 +128,8 @@ Runs write_runs(LineReader& input, const RunOptions& options) {
     result.prefix_credit += credit;
     return run;
   };
-  std::vector<Run> runs = sort_chunks(readers, plan_for(options, merging.memory_bytes, store), write);
+  std::vector<Run> runs = sort_chunks(readers, plan, write);
+  siblings.clear();
   merge_down(runs, store, merging);
   merge_long_keys_down(runs, store, merging, options.cursors_bytes);
 

@@ -17,7 +17,7 @@ constexpr KeyFileOptions kSourceRunOptions{.codec = Codec::kFast, .block_bytes =
 struct RunOptions {
   uint64_t memory_bytes = 0;  // all that may be resident at once, for all threads; 16 MiB at least
   unsigned threads = 1;
-  uint64_t expected_bytes = 0;  // a hint of the input's size; 0 if unknown
+  uint64_t expected_bytes = 0;  // a hint of the input's size, compressed files as stored; 0 if unknown
   size_t max_runs = 16;         // more are merged down, in several passes if need be
   uint64_t cursors_bytes =
       UINT64_MAX;  // and runs with long keys, until a merge of all needs only this for keys

@@ -1,5 +1,6 @@
 #include "sorter/runs.h"
 
+#include <libdeflate.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -86,6 +87,33 @@ TEST_F(RunsTest, ARunKeepsNoDiskBlocksPastItsEnd) {
   ASSERT_EQ(::stat(sort(text).paths.at(0).c_str(), &status), 0);
   EXPECT_GT(status.st_size, 1 << 20);
   EXPECT_LT(status.st_blocks * 512, status.st_size + (1 << 20));
+}
+
+TEST_F(RunsTest, CompressedFilesMakeAsFewRunsAsPlainOnesAndAreNeverMerged) {
+  const auto keys = awkward_keys(7, 2000);
+  const std::string once = as_lines(keys);
+  std::string packed(libdeflate_gzip_compress_bound(nullptr, once.size()), '\0');
+  libdeflate_compressor* const compressor = libdeflate_alloc_compressor(1);
+  packed.resize(libdeflate_gzip_compress(compressor, once.data(), once.size(), packed.data(), packed.size()));
+  libdeflate_free_compressor(compressor);
+  const size_t copies = (64 << 20) / once.size();
+  KeyCounts counts = count_keys(keys);
+  for (auto& [key, count] : counts) count *= copies;
+  options_.memory_bytes = 1 << 30;
+  options_.expected_bytes = copies * packed.size();
+  for (const unsigned threads : {1U, 3U, 16U}) {
+    made_ = 0;
+    options_.threads = threads;
+    LineReader reader([&, left = copies]() mutable -> std::optional<InputPiece> {
+      if (left-- == 0) return std::nullopt;
+      InputPiece piece{File::temporary(folder_)};
+      piece.file.write_at(0, packed);
+      return piece;
+    });
+    const Runs runs = write_runs(reader, options_);
+    EXPECT_EQ(made_, threads == 1 ? 6 : runs.paths.size());
+    expect_runs(runs, counts);
+  }
 }
 
 TEST_F(RunsTest, MatchesTheModel) {

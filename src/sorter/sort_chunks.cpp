@@ -30,8 +30,10 @@ std::vector<Run> sort_chunks(ReaderPool& readers, const ChunkPlan& plan,
       chunk = std::make_unique<Chunk>(plan.chunk_memory_bytes, plan.adds_up);
       chunk->expect(plan.expected_bytes);
     }
-    while (!crew.has_failed() &&
-           (std::exchange(filled, false) || chunk->fill(readers, plan.goal_bytes(read_bytes)))) {
+    const auto fill = [&] {
+      return chunk->fill(readers, [&, before = read_bytes.load()] { return plan.goal_bytes(before); });
+    };
+    while (!crew.has_failed() && (std::exchange(filled, false) || fill())) {
       read_bytes += chunk->bytes();
       SortedKeyCursor keys = chunk->sort();
       const Run run = write(keys, chunk->totals());
