@@ -30,5 +30,4 @@ counts as damage. A test flips every bit of a small file of each kind.
 
 ## Which inflater
 
-zlib gives 249 MB/s. libdeflate needs a whole member in memory, and a member can be gigabytes. Debian 12 has
-ISA-L only as a shared library, and the binary must be static. Neither was measured.
+See [inflate.md](inflate.md).

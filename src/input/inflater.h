@@ -8,7 +8,7 @@
 
 namespace prefixsort {
 
-// Unpacks DEFLATE streams (RFC 1951) of any length in constant memory. It accepts just what zlib does, at
+// Unpacks DEFLATE streams (RFC 1951) of any length in constant memory. It accepts what zlib does, at
 // about the speed of libdeflate, which needs a whole stream in memory. See journal/inflate.md.
 class Inflater {
  public:
