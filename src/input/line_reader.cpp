@@ -148,6 +148,7 @@ class SharedPieces {
   SharedPieces(InputPieces pieces, LineReaderOptions options)
       : pieces_(std::move(pieces)), options_(std::move(options)) {
     serialize(options_.take_header);
+    serialize(options_.take_digest);
   }
 
   const LineReaderOptions& options() const { return options_; }
