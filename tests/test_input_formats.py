@@ -12,7 +12,7 @@ import zlib
 
 import pytest
 from cluster_fixture import run
-from sorted_keys import as_lines
+from sorted_keys import as_lines, job_of
 
 KEYS = [b"org,example)/%d 2024" % (at * 7919 % 10007) for at in range(3000)]
 TEXT = as_lines(KEYS)
@@ -184,3 +184,15 @@ def test_zstd_long_is_read_if_it_fits_and_else_the_limit_and_its_cure_are_named(
     assert done.returncode == 1
     assert b"window of 128 MiB, and the limit here is" in done.stderr and b"--memory 1G" in done.stderr
     assert submit(make_cluster(memory="1G"), tmp_path, "shared", large).returncode == 0
+
+
+def test_a_nodes_threads_share_its_files_and_count_each_once(make_cluster):
+    cluster = make_cluster(memory="256M", threads=4)
+    keys = [b"%07d " % (at * 7919 % 400_009) + b"%080x" % (at**13) for at in range(400_000)]
+    packs = [bytes, gzip.compress, bytes] * 6 + [zstd, gzip.compress]
+    for at, pack in enumerate(packs):
+        (cluster.inputs / f"{at:02}").write_bytes(pack(HEADER + as_lines(keys[at :: len(packs)])))
+    for _ in "first night", "second night":
+        done = cluster.run("submit", "t", "--local", cluster.inputs / "*", "--nodes=n0", "--skip-cdx-header")
+        assert cluster.json("job", "report", job_of(done))["dropped"]["headers"] == len(packs)
+        assert cluster.run("cat", "t").stdout == as_lines(sorted(keys))
