@@ -189,7 +189,7 @@ def test_zstd_long_is_read_if_it_fits_and_else_the_limit_and_its_cure_are_named(
 def test_a_nodes_threads_share_its_files_and_count_each_once(make_cluster):
     cluster = make_cluster(memory="256M", threads=4)
     keys = [b"%07d " % (at * 7919 % 400_009) + b"%080x" % (at**13) for at in range(400_000)]
-    packs = [bytes, gzip.compress, bytes] * 6 + [zstd, gzip.compress]
+    packs: list = [bytes, gzip.compress, bytes] * 6 + [zstd, gzip.compress]
     for at, pack in enumerate(packs):
         (cluster.inputs / f"{at:02}").write_bytes(pack(HEADER + as_lines(keys[at :: len(packs)])))
     for _ in "first night", "second night":
