@@ -54,6 +54,7 @@ There are two builds, since the thread sanitizer excludes the address sanitizer.
 undefined behaviour) and 30 (thread) minutes of CPU. Reports go to files, and any file fails the run: the fault harness
 kills nodes, so an exit code would not show a race in one. The fault runs drop only their check of peak memory, which
 shadow memory inflates. Unit tests run one a process, because `exchange`'s took 218 s in a row under the thread sanitizer.
+CI runs the two side by side, since each ends on a few long tests that leave most cores idle.
 
 The first runs, on the code of 0.3.0, found:
 
