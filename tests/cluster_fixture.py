@@ -52,7 +52,7 @@ def is_gone(pid):
 class Cluster:
     """Processes are named "n0" for a node and "etcd-m0" for an etcd member. Nodes may read `inputs`."""
 
-    def __init__(self, folder, nodes=4, machines=None, memory="128M", threads=1, env=None):
+    def __init__(self, folder, nodes=4, machines=None, memory="128M", threads=1, env=None, racks=None):
         self.folder = Path(folder) / "cluster"
         self.inputs = Path(folder) / "inputs"
         self.inputs.mkdir(parents=True, exist_ok=True)
@@ -61,6 +61,7 @@ class Cluster:
         self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
         self.options = ["--memory", memory, "--threads", threads, "--input-root", self.inputs]
         self.options += ["--machines", machines] if machines else []
+        self.options += ["--racks", racks] if racks else []
 
     def __enter__(self):
         try:
@@ -147,16 +148,18 @@ class Cluster:
 
 
 class Hosts:
-    """A cluster as on real hosts: one loopback address a machine, and nodes that run etcd themselves."""
+    """A cluster as on real hosts: one loopback address a machine, and nodes that run etcd themselves.
 
-    def __init__(self, folder, machines, env=None):
+    Each host gets a copy of the cluster's folder when it first starts. Commands use the original."""
+
+    def __init__(self, folder, machines, env=None, racks=None):
         self.folder = Path(folder)
         self.file = self.folder / "config" / "cluster.json"
         self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
         self.processes = {}
         # Addresses that are unique to this run, so that the default ports are free.
         self.network = f"127.{1 + hash(self.folder) % 250}.{hash(self.folder) // 250 % 250}"
-        hosts = ",".join(map(self.host, range(machines)))
+        hosts = ",".join(self.host(at) + (f" rack={racks[at]}" if racks else "") for at in range(machines))
         options = ["--data-dir", self.folder / "data", "--memory", "64M", "--threads", 1]
         run("cluster", "init", "--dir", self.file.parent, "--hosts", hosts, *options)
 
@@ -179,12 +182,18 @@ class Hosts:
         data = self.folder / "data"
         return [folder for folder in (data / f"n{machine}", data / f"etcd-m{machine}") if folder.exists()]
 
+    def file_of(self, machine):
+        return self.folder / f"config-{machine}" / "cluster.json"
+
     def log(self, machine):
         return (self.folder / f"n{machine}.log").read_text()
 
-    def start(self, *machines, file=None):
+    def start(self, *machines):
         for machine in machines:
-            words = [str(BINARY), "node", "--cluster", str(file or self.file), "--name", f"n{machine}"]
+            file = self.file_of(machine)
+            if not file.exists():
+                shutil.copytree(self.file.parent, file.parent)
+            words = [str(BINARY), "node", "--cluster", str(file), "--name", f"n{machine}"]
             with (self.folder / f"n{machine}.log").open("a") as log:
                 self.processes[machine] = subprocess.Popen(
                     words, env=os.environ | self.env, stderr=log, start_new_session=True

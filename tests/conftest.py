@@ -3,7 +3,7 @@ import itertools
 import shutil
 
 import pytest
-from cluster_fixture import Cluster
+from cluster_fixture import Cluster, Hosts
 
 
 @pytest.fixture
@@ -47,3 +47,17 @@ def shared_cluster(tmp_path_factory):
     """Four nodes for all tests that break nothing. Each must use table names of its own."""
     with Cluster(tmp_path_factory.mktemp("shared")) as started:
         yield started
+
+
+@pytest.fixture
+def make_hosts(tmp_path):
+    """Starts a cluster with the options of `Hosts`."""
+    with contextlib.ExitStack() as stack:
+
+        def make(machines, **options):
+            hosts = stack.enter_context(Hosts(tmp_path, machines, **options))
+            hosts.start(*range(machines))
+            hosts.await_healthy()
+            return hosts
+
+        yield make

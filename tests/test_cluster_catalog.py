@@ -1,6 +1,5 @@
 """The catalogue and etcd on real processes, while machines go back in time or etcd refuses to run."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -10,19 +9,6 @@ import pytest
 from cluster_fixture import Hosts, run, wait_until
 
 KEYS = b"a\nb\n"
-
-
-@pytest.fixture
-def make_hosts(tmp_path):
-    with contextlib.ExitStack() as stack:
-
-        def make(machines, **options):
-            hosts = stack.enter_context(Hosts(tmp_path, machines, **options))
-            hosts.start(*range(machines))
-            hosts.await_healthy()
-            return hosts
-
-        yield make
 
 
 def commit(hosts, table):
@@ -56,11 +42,11 @@ def await_waiting(hosts, absent):
 
 
 def roll_back_beside_a_lagging_machine(hosts):
-    """Machine 2 misses a commit, machine 0 forgets it, and machine 1 stays down."""
+    """The last etcd machine misses a commit, machine 0 forgets it, and machine 1 stays down."""
     everyone = list(hosts.processes)
     restore = back_up(hosts, 0)
     hosts.await_healthy()
-    hosts.kill(2)
+    hosts.kill(int(hosts.status()["etcd"][2]["machine"][1:]))
     commit(hosts, "t")
     hosts.kill(*hosts.processes)
     restore()

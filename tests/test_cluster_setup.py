@@ -27,6 +27,7 @@ def file(tmp_path):
         (["--nodes", 2], "at least three machines"),
         (["--nodes", 6, "--machines", 2], "at least three machines"),
         (["--nodes", 3, "--machines", 4], "--machines"),
+        (["--nodes", 6, "--machines", 3, "--racks", 4], "--racks"),
         (["--nodes", -1], "--nodes"),
         (["--nodes", 3, "--memory", "63M"], "--memory"),
         (["--nodes", 3, "--memory", "lots"], "--memory"),
@@ -66,7 +67,7 @@ def test_init_refuses_wrong_hosts(tmp_path, hosts, message):
 
 
 def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
-    (tmp_path / "hosts").write_text("a.example\nb.example\na.example\n2001:db8::1\n")
+    (tmp_path / "hosts").write_text("a.example\nb.example\na.example\n::1\n")
     run("cluster", "init", "--dir", tmp_path, "--hosts", tmp_path / "hosts", "--port", 9000)
     run("cluster", "add", "c.example", "--cluster", tmp_path / "cluster.json")
     written = json.loads((tmp_path / "cluster.json").read_text())
@@ -74,7 +75,7 @@ def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
         ("n0", "m0", "a.example:9000"),
         ("n1", "m1", "b.example:9000"),
         ("n2", "m0", "a.example:9002"),
-        ("n3", "m2", "[2001:db8::1]:9000"),
+        ("n3", "m2", "[::1]:9000"),
         ("n4", "m3", "c.example:9000"),
     ]
     assert written["keepers"] == ["n0", "n1", "n3", "n4"]
@@ -98,6 +99,12 @@ def test_init_reads_a_file_of_hosts_as_people_write_it(tmp_path, text):
         (b"a\nA\nb\n", "three machines"),
         ("a\nb\nc\n".encode("utf-8-sig"), "byte order mark"),
         ("a\nb\nc\n".encode("utf-16"), "UTF-16"),
+        (b"a rack=1\nb\nc rack=2\n", "only one of a and b has a rack"),
+        (b"a\nb rack=1\nc\n", "only one of a and b has a rack"),
+        (b"a rack=1\na rack=2\nb rack=2\nc rack=3\n", "a is in rack 1 and in rack 2"),
+        (b"a\nrack=1\nb\nc\n", "line 2: 'rack=1' is out of place"),
+        (b"a zone=1\nb\nc\n", "line 1: 'zone=1' is out of place"),
+        (b"a rack=../1\nb rack=2\nc rack=3\n", "not a name"),
         (b"# none yet\n", "names no hosts"),
         (None, "there is no file"),
     ],
@@ -106,6 +113,48 @@ def test_init_says_what_is_wrong_with_a_file_of_hosts(tmp_path, text, message):
     if text is not None:
         (tmp_path / "hosts").write_bytes(text)
     assert message in refusal(2, "cluster", "init", "--dir", tmp_path / "c", "--hosts", tmp_path / "hosts")
+
+
+def catalog_hosts(tmp_path, racks):
+    """Which lines of a hosts file get the keepers and the etcd members, and what `init` says."""
+    lines = [f"h{host}" + (f" rack={rack}" if rack else "") for host, rack in enumerate(racks)]
+    (tmp_path / "hosts").write_text("\n".join(lines))
+    said = run("cluster", "init", "--dir", tmp_path / "c", "--hosts", tmp_path / "hosts").stderr.decode()
+    written = json.loads((tmp_path / "c" / "cluster.json").read_text())
+    assert [node["rack"] for node in written["nodes"]] == list(racks)
+    keepers = [int(name[1:]) for name in written["keepers"]]
+    return keepers, [int(member["machine"][1:]) for member in written["etcd"]], said
+
+
+@pytest.mark.parametrize("racks", ["ABCD", "AABBC", "AAABBC", "AABBCC", "AAAAAAABCD", sorted("ABCDEFG" * 9)])
+def test_no_rack_holds_half_of_the_keepers_or_of_etcd(tmp_path, racks):
+    keepers, members, said = catalog_hosts(tmp_path, racks)
+    assert len(keepers) >= 4
+    for hosts in (keepers, members):
+        assert all(2 * [racks[host] for host in hosts].count(rack) < len(hosts) for rack in racks)
+    assert "stops without it" not in said
+
+
+@pytest.mark.parametrize("racks", ["AAABBB", "AABC"])
+def test_init_says_when_there_are_too_few_racks(tmp_path, racks):
+    assert "Rack A has half of the keepers" in catalog_hosts(tmp_path, racks)[2]
+
+
+def test_without_racks_the_catalogue_is_spread_over_the_list(tmp_path):
+    assert catalog_hosts(tmp_path, [""] * 240)[:2] == ([0, 40, 80, 120, 160, 200], [0, 80, 160])
+
+
+def test_the_authoritys_key_is_not_in_the_folder_that_hosts_get(file, tmp_path):
+    key = tmp_path / "c.ca-key.pem"
+    assert stat.S_IMODE(key.stat().st_mode) == 0o600
+    assert [path.name for path in file.parent.rglob("*.pem") if "PRIVATE" in path.read_text()] == ["key.pem"]
+    key.rename(tmp_path / "elsewhere")
+    add = ["cluster", "add", "127.0.0.4", "--cluster", file]
+    assert "--authority-key" in refusal(1, *add)
+    assert "not this cluster's key" in refusal(1, *add, "--authority-key", file.parent / "secrets/key.pem")
+    assert "127.0.0.4" not in file.read_text()
+    run(*add, "--authority-key", tmp_path / "elsewhere")
+    assert "127.0.0.4" in file.read_text()
 
 
 @pytest.mark.parametrize("hosts, tls", [("a,b,c", True), ("127.0.0.1,127.0.0.2,127.0.0.3", False)])

@@ -8,6 +8,8 @@
 //               "dir": "...", "drained": false}, ...]}
 #include "catalog/cluster_file.h"
 
+#include <sys/file.h>
+
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -15,6 +17,7 @@
 
 #include "base/error.h"
 #include "catalog/host_port.h"
+#include "catalog/topology.h"
 
 namespace prefixsort {
 namespace {
@@ -23,7 +26,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr uint64_t kVersion = 1;
 constexpr size_t kLongestName = 63;
-constexpr size_t kShortestToken = 16;
 constexpr unsigned kMostThreads = 1024;
 
 // Names end up in paths, patterns and etcd's options.
@@ -108,6 +110,7 @@ class Field {
     require(json_.is_number_unsigned(), "a whole number");
     return json_;
   }
+  uint64_t number_or_zero(const char* name) const { return has(name) ? (*this)[name].whole_number() : 0; }
   // False if it is left out.
   bool flag(const char* name) const {
     if (!has(name)) return false;
@@ -142,11 +145,11 @@ bool leaves_loopback(const ClusterFile& cluster) {
   return std::ranges::any_of(addresses_of(cluster), is_remote);
 }
 
-void parse(const Field& file, ClusterFile& cluster) {
+void read_fields(const Field& file, ClusterFile& cluster) {
   if (const uint64_t version = file["version"].whole_number(); version != kVersion)
     fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
          version, kVersion);
-  if (file.has("revision")) cluster.revision = file["revision"].whole_number();
+  cluster.revision = file.number_or_zero("revision");
   const Path folder = cluster.path.parent_path();
   for (const Field& node : file["nodes"].items())
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
@@ -154,7 +157,8 @@ void parse(const Field& file, ClusterFile& cluster) {
                              node.flag("drained"), node.text_or_empty("rack")});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
-                            member["dir"].path_from(folder), member["beacon_address"].text()});
+                            member["dir"].path_from(folder), member["beacon_address"].text(),
+                            member.number_or_zero("since_revision")});
   for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
   for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.path_from(folder));
   cluster.memory_bytes = file["memory_bytes"].whole_number();
@@ -164,27 +168,20 @@ void parse(const Field& file, ClusterFile& cluster) {
   cluster.tls = file.flag("tls") || leaves_loopback(cluster);
 }
 
-std::string load_token(const Path& path) {
-  std::string text = read_file(path);
-  using std::filesystem::perms;
-  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none)
-    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", path.string());
-  text.erase(text.find_last_not_of(" \r\n") + 1);
-  if (text.size() < kShortestToken)
-    fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again", path.string());
-  return text;
-}
-
 }  // namespace
 
 ClusterFile ClusterFile::load(const Path& path) {
+  const Path whole_path = std::filesystem::absolute(path).lexically_normal();
+  return parse(whole_path, read_file(whole_path));
+}
+
+ClusterFile ClusterFile::parse(const Path& path, const std::string& text) {
   ClusterFile cluster;
-  cluster.path = std::filesystem::absolute(path).lexically_normal();
-  const std::string text = read_file(cluster.path);
+  cluster.path = path;
   try {
-    parse(Field(Json::parse(text)), cluster);
+    read_fields(Field(Json::parse(text)), cluster);
     cluster.check();
-    cluster.even_out_keepers();
+    even_out_keepers(cluster);
   } catch (const std::exception& error) {
     fail(Fault::kFailed, "the cluster file {} is not valid: {}", cluster.path.string(), error.what());
   }
@@ -209,17 +206,15 @@ void ClusterFile::check() const {
     fail(Fault::kUsage, "a node needs 1 to {} threads", kMostThreads);
 }
 
-// Two majorities of an even number share two keepers, so one of them may go back in time.
-void ClusterFile::even_out_keepers() {
-  for (NodeId node = 0; node < nodes.size() && keepers.size() % 2 == 1; ++node) {
-    const auto is_beside = [&](NodeId keeper) { return nodes[keeper].machine == nodes[node].machine; };
-    if (!nodes[node].drained && std::ranges::none_of(keepers, is_beside)) keepers.push_back(node);
-  }
+void ClusterFile::check_follows(const ClusterFile& earlier) const {
+  if (std::ranges::mismatch(earlier.nodes, nodes, {}, &NodeConfig::name, &NodeConfig::name).in1 !=
+      earlier.nodes.end())
+    fail(Fault::kUsage, "the new {} drops or reorders nodes; drain them instead", path.string());
 }
 
 void ClusterFile::save() {
-  even_out_keepers();
   check();
+  even_out_keepers(*this);
   ++revision;
   const Path folder = path.parent_path();
   Json json = {{"version", kVersion},
@@ -239,7 +234,8 @@ void ClusterFile::save() {
                             {"address", member.address},
                             {"peer_address", member.peer_address},
                             {"beacon_address", member.beacon_address},
-                            {"dir", place(member.dir)}});
+                            {"dir", place(member.dir)},
+                            {"since_revision", member.since_revision}});
   for (const NodeConfig& node : nodes)
     json["nodes"].push_back({{"name", node.name},
                              {"machine", node.machine},
@@ -251,13 +247,6 @@ void ClusterFile::save() {
   write_file(path, json.dump(2) + "\n", 0644);
 }
 
-std::string ClusterFile::token() const { return load_token(token_file()); }
-
-std::optional<std::string> ClusterFile::read_only_token() const {
-  if (!exists(read_only_token_file())) return std::nullopt;
-  return load_token(read_only_token_file());
-}
-
 NodeId ClusterFile::find_node(const std::string& name) const {
   const auto found = std::ranges::find(nodes, name, &NodeConfig::name);
   if (found == nodes.end())
@@ -265,12 +254,21 @@ NodeId ClusterFile::find_node(const std::string& name) const {
   return static_cast<NodeId>(found - nodes.begin());
 }
 
-std::optional<size_t> ClusterFile::runs_etcd(NodeId node) const {
-  const std::string& machine = nodes.at(node).machine;
+std::optional<size_t> ClusterFile::find_member(const std::string& machine) const {
   const auto member = std::ranges::find(etcd, machine, &EtcdConfig::machine);
-  const bool is_first = std::ranges::find(nodes, machine, &NodeConfig::machine) == nodes.begin() + node;
-  if (local || member == etcd.end() || !is_first) return std::nullopt;
-  return member - etcd.begin();
+  return member == etcd.end() ? std::nullopt : std::optional<size_t>(member - etcd.begin());
+}
+
+bool ClusterFile::supervises_etcd(NodeId node) const {
+  return !local &&
+         std::ranges::find(nodes, nodes.at(node).machine, &NodeConfig::machine) == nodes.begin() + node;
+}
+
+File lock_folder(const Path& folder) {
+  File file = File::open(folder);
+  if (::flock(file.descriptor(), LOCK_EX) != 0)
+    fail(Fault::kDisk, "cannot lock {}: {}", folder.string(), describe_errno(errno));
+  return file;
 }
 
 }  // namespace prefixsort

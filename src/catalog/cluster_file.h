@@ -30,7 +30,8 @@ struct EtcdConfig {
   std::string address;       // host:port for clients
   std::string peer_address;  // host:port
   Path dir;
-  std::string beacon_address;  // host:port; open only while the member has no disk to vote from
+  std::string beacon_address;   // host:port; open only while the member has no disk to vote from
+  uint64_t since_revision = 0;  // of the file, if it has replaced another member
 
   bool operator==(const EtcdConfig&) const = default;
 };
@@ -54,16 +55,15 @@ struct ClusterFile {
 
   // Checks everything, at least three machines included. Relative paths count from the file's folder.
   static ClusterFile load(const Path& path);
-  void check() const;  // what `load` checks; throws kUsage
-  void save();         // as the next revision
-  // Adds a keeper if their number is odd and a machine has none. `load` and `save` do this.
-  void even_out_keepers();
-  std::string token() const;
-  std::optional<std::string> read_only_token() const;  // for HTTP; a cluster need not have one
-  NodeId find_node(const std::string& name) const;     // throws kUsage
+  static ClusterFile parse(const Path& path, const std::string& text);
+  void check_follows(const ClusterFile& earlier) const;  // throws kUsage if it drops or reorders nodes
+  void check() const;                                    // what `load` checks; throws kUsage
+  void save();                                           // as the next revision
+  NodeId find_node(const std::string& name) const;       // throws kUsage
 
-  // The etcd member that this node must run, if any.
-  std::optional<size_t> runs_etcd(NodeId node) const;
+  std::optional<size_t> find_member(const std::string& machine) const;
+  // Whether this node runs its machine's etcd member, whenever the machine has one.
+  bool supervises_etcd(NodeId node) const;
 
   // PEM files. One certificate serves etcd, its clients and the nodes' HTTPS.
   Path authority_file() const { return secrets / "ca.pem"; }
@@ -72,5 +72,8 @@ struct ClusterFile {
   Path token_file() const { return secrets / "token"; }
   Path read_only_token_file() const { return secrets / "read-only-token"; }
 };
+
+// Waits for the folder's lock, which is held until the result is destroyed.
+File lock_folder(const Path& folder);
 
 }  // namespace prefixsort

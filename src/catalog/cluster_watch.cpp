@@ -1,10 +1,10 @@
 #include "catalog/cluster_watch.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "catalog/reloading.h"
 
 namespace prefixsort {
 
@@ -17,16 +17,13 @@ std::shared_ptr<const ClusterFile> ClusterWatch::get() const {
 }
 
 void ClusterWatch::poll() {
+  const std::lock_guard polling(poll_mutex_);
   const auto old = get();
-  std::error_code error;
-  const auto modified = std::filesystem::last_write_time(old->path, error);
-  if (error || std::exchange(modified_, modified) == modified) return;
+  const std::vector<uint64_t> version = file_versions({old->path});
+  if (std::exchange(version_, version) == version || !exists(old->path)) return;
   try {
     auto file = std::make_shared<const ClusterFile>(ClusterFile::load(old->path));
-    const auto same = [](const NodeConfig& a, const NodeConfig& b) { return a.name == b.name; };
-    if (std::ranges::mismatch(old->nodes, file->nodes, same).in1 != old->nodes.end()) {
-      fail(Fault::kUsage, "{} drops or reorders nodes; drain them instead", old->path.string());
-    }
+    file->check_follows(*old);
     const std::lock_guard lock(mutex_);
     current_ = std::move(file);
   } catch (const Error& problem) {

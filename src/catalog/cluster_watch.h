@@ -19,7 +19,8 @@ class ClusterWatch {
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterFile> current_;
-  std::filesystem::file_time_type modified_;
+  std::mutex poll_mutex_;
+  std::vector<uint64_t> version_;
 };
 
 }  // namespace prefixsort

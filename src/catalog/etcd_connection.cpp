@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "catalog/host_port.h"
+#include "catalog/reloading.h"
 
 namespace prefixsort {
 
@@ -19,26 +20,36 @@ namespace {
 // A request may still sit in socket buffers when its last byte is written, so a large one waits longer.
 constexpr size_t kSlowestBytesPerMs = 200;
 
+std::shared_ptr<asio::ssl::context> load_context(const Path& authority, const Path& certificate,
+                                                 const Path& key) {
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  try {
+    // Given the choice etcd takes P-384, which costs another round trip and several milliseconds.
+    SSL_CTX_set1_groups_list(context->native_handle(), "P-256");
+    // The authority signs only this cluster's certificate, so host names need no check.
+    context->set_verify_mode(asio::ssl::verify_peer);
+    context->load_verify_file(authority);
+    context->use_certificate_chain_file(certificate);
+    context->use_private_key_file(key, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    fail(Fault::kFailed, "cannot load the certificates in {} ({}): copy the cluster's secrets there",
+         key.parent_path().string(), error.what());
+  }
+  return context;
+}
+
 }  // namespace
 
 struct EtcdCredentials::State {
-  asio::ssl::context context{asio::ssl::context::tls_client};
+  explicit State(const std::vector<Path>& files)
+      : context(files, [files] { return load_context(files[0], files[1], files[2]); }) {}
+
+  Reloading<asio::ssl::context> context;
 };
 
-EtcdCredentials::EtcdCredentials(const ClusterFile& cluster) : state_(std::make_unique<State>()) {
-  try {
-    // Given the choice etcd takes P-384, which costs another round trip and several milliseconds.
-    SSL_CTX_set1_groups_list(state_->context.native_handle(), "P-256");
-    // The authority signs only this cluster's certificate, so host names need no check.
-    state_->context.set_verify_mode(asio::ssl::verify_peer);
-    state_->context.load_verify_file(cluster.authority_file());
-    state_->context.use_certificate_chain_file(cluster.certificate_file());
-    state_->context.use_private_key_file(cluster.key_file(), asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    fail(Fault::kFailed, "cannot load the certificates in {} ({}): copy the cluster's secrets there",
-         cluster.secrets.string(), error.what());
-  }
-}
+EtcdCredentials::EtcdCredentials(const ClusterFile& cluster)
+    : state_(std::make_unique<State>(
+          std::vector{cluster.authority_file(), cluster.certificate_file(), cluster.key_file()})) {}
 
 EtcdCredentials::~EtcdCredentials() = default;
 
@@ -81,7 +92,7 @@ struct EtcdConnection::State {
 };
 
 EtcdConnection::EtcdConnection(const EtcdCredentials& credentials, const std::string& address)
-    : state_(std::make_unique<State>(credentials.state_->context, address)) {}
+    : state_(std::make_unique<State>(*credentials.state_->context.get(), address)) {}
 
 EtcdConnection::~EtcdConnection() = default;
 

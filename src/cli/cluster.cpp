@@ -1,15 +1,13 @@
 #include <fmt/ranges.h>
 
 #include "base/size.h"
+#include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/host_list.h"
-#include "client/status.h"
-#include "cluster/drain.h"
-#include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
-#include "cluster/local_files.h"
+#include "cluster/secrets.h"
 #include "cluster/survey.h"
 
 namespace prefixsort {
@@ -51,6 +49,7 @@ void bring_up(const LocalRequest& request) {
   const size_t found_running = start_local_cluster(cluster);
   fmt::print(stderr, "{} nodes are up. Their machines are only labels: all copies share one real disk.\n",
              cluster.nodes.size());
+  warn_of_fatal_rack(cluster);
   if (found_running > 0)
     fmt::print(stderr, "{} were running already, with the settings that they started with.\n", found_running);
   fmt::print(stderr, "Set PREFIXSORT_CLUSTER to {}, or pass that with --cluster.\n", cluster.path.string());
@@ -66,6 +65,8 @@ void define_up(CLI::App& parent) {
   command->add_option("--nodes", request->nodes, "How many nodes")->check(CLI::Range(0, kMostLocalNodes));
   command->add_option("--machines", request->machines, "How many machine labels (default: one a node)")
       ->check(CLI::Range(0, kMostLocalNodes));
+  command->add_option("--racks", request->racks, "How many rack labels to deal the machines to")
+      ->check(CLI::Range(1, kMostLocalNodes));
   add_settings(*command, request->settings, "a share of the cores");
   command->callback([request] { bring_up(*request); });
 }
@@ -76,7 +77,8 @@ void define_down(CLI::App& parent) {
 }
 
 std::string notes_on(const Json& node, const Json& leader) {
-  std::vector<std::string_view> notes;
+  std::vector<std::string> notes;
+  if (!node["rack"].is_null()) notes.push_back("rack " + node["rack"].get<std::string>());
   if (node["name"] == leader) notes.emplace_back("leader");
   if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
   if (node["drained"]) notes.emplace_back("drained");
@@ -124,6 +126,7 @@ void define_init(CLI::App& parent) {
       ->add_option("--data-dir", request->data_folder,
                    "Where each host keeps its data (default /var/lib/prefixsort)")
       ->type_name("DIR");
+  add_authority_option(*command, request->authority_key);
   add_settings(*command, request->settings, "this machine's cores");
   command->callback([request, hosts] {
     request->hosts = read_hosts(hosts->as<std::string>());
@@ -132,74 +135,16 @@ void define_init(CLI::App& parent) {
                "Copy {} to every host, and run on each, with its name from n0 to {}:\n"
                "  prefixsort node --cluster {} --name NAME\n",
                cluster.path.parent_path().string(), cluster.nodes.back().name, cluster.path.string());
-  });
-}
-
-// Reads the file again under its lock, so that two edits cannot lose one another.
-ClusterFile edit(const Path& path, const std::function<void(ClusterFile&)>& change) {
-  const File lock = lock_folder(path.parent_path());
-  ClusterFile cluster = ClusterFile::load(path);
-  change(cluster);
-  return cluster;
-}
-
-void define_add(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("add", "Append a node on another host to the cluster file");
-  const auto host = std::make_shared<std::string>();
-  command->add_option("host", *host, "Its name or address")->required();
-  command->callback([host, load_cluster = add_cluster_option(*command)] {
-    const ClusterFile cluster = edit(load_cluster().path, [&](ClusterFile& file) { add_host(file, *host); });
-    fmt::print(stderr, "Copy {} to every host, and run on {}:\n  prefixsort node --cluster {} --name {}\n",
-               cluster.path.parent_path().string(), *host, cluster.path.string(), cluster.nodes.back().name);
-  });
-}
-
-void drain(const Path& path, const std::string& name, bool undo) {
-  const ClusterFile cluster =
-      edit(path, [&](ClusterFile& file) { set_drained(file, file.find_node(name), !undo); });
-  if (!cluster.local) fmt::print(stderr, "Copy {} to every host now, unless they share it.\n", path.string());
-  if (undo) return;
-  const NodeId node = cluster.find_node(name);
-  await_drained(cluster, node,
-                [&](uint64_t files) { fmt::print(stderr, "{} still holds {} files\n", name, files); });
-  const bool keeps_catalog = std::ranges::count(cluster.keepers, node) > 0;
-  fmt::print(stderr, "{} is drained{}.\n", name,
-             keeps_catalog
-                 ? ", but it is a keeper of the catalogue: leave it running, or start it on another host"
-                 : ", and may be stopped");
-}
-
-void define_drain(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("drain", "Move a node's data to the others, and wait for that");
-  const auto name = std::make_shared<std::string>();
-  command->add_option("name", *name, "The node")->required();
-  const CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data again");
-  command->callback([name, undo, load_cluster = add_cluster_option(*command)] {
-    drain(load_cluster().path, *name, undo->count() > 0);
-  });
-}
-
-void define_recover(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("recover", "Stop waiting for keepers that are gone for good");
-  const auto names = std::make_shared<std::vector<std::string>>();
-  command->add_option("--without", *names, "Their nodes, with commas between")
-      ->required()
-      ->delimiter(',')
-      ->type_name("NODES");
-  command->callback([names, load_cluster = add_cluster_option(*command)] {
-    const ClusterFile cluster = load_cluster();
-    NodeSet lost;
-    for (const std::string& name : *names) lost.insert(cluster.find_node(name));
-    recover_without(cluster, lost);
-    fmt::print(stderr, "The cluster serves without {}.\n", fmt::join(*names, ", "));
+    fmt::print(stderr, "Keep {} safe, and off the hosts. Only `cluster add` and `cluster rotate` need it.\n",
+               find_authority_key(cluster, request->authority_key).string());
+    warn_of_fatal_rack(cluster);
   });
 }
 
 const Command kCluster([](CLI::App& program) {
   CLI::App* cluster = program.add_subcommand("cluster", "Set up, inspect and stop a cluster");
   cluster->require_subcommand(1);
-  for (const auto define :
-       {define_up, define_status, define_down, define_init, define_add, define_drain, define_recover})
+  for (const auto define : {define_up, define_status, define_down, define_init, define_cluster_changes})
     define(*cluster);
 });
 

@@ -12,7 +12,7 @@ void run_member(const ClusterFile& cluster, const std::string& machine) {
   if (member == cluster.etcd.end())
     fail(Fault::kUsage, "--machine {} has no etcd member in {}: `prefixsort cluster status` lists them",
          machine, cluster.path.string());
-  const std::string end = EtcdMember(cluster, member - cluster.etcd.begin()).wait();
+  const std::string end = EtcdMember(cluster, machine).wait();
   fail(Fault::kFailed,
        "the etcd of {} {}. Its files in {} are kept, and `prefixsort cluster up` starts it again", machine,
        end, member->dir.string());

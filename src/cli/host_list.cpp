@@ -1,7 +1,6 @@
 #include "cli/host_list.h"
 
 #include <algorithm>
-#include <iterator>
 #include <sstream>
 
 #include "base/error.h"
@@ -12,31 +11,42 @@
 namespace prefixsort {
 namespace {
 
-std::vector<std::string> hosts_in(std::string text) {
+std::vector<Host> hosts_in(std::string text, const std::string& place) {
+  constexpr std::string_view kRack = "rack=";
   std::ranges::replace(text, ',', ' ');
   std::istringstream words(text);
-  return {std::istream_iterator<std::string>(words), {}};
+  std::vector<Host> hosts;
+  for (std::string word; words >> word;) {
+    if (word.find('=') == std::string::npos) {
+      hosts.push_back({word});
+      continue;
+    }
+    if (!word.starts_with(kRack) || word == kRack || hosts.empty() || !hosts.back().rack.empty())
+      fail(Fault::kUsage, "{}: '{}' is out of place: write HOST rack=NAME", place, printable(word));
+    hosts.back().rack = word.substr(kRack.size());
+  }
+  return hosts;
 }
 
 bool is_address(const std::string& host) { return HostPort{host}.is_number(); }
 
-std::vector<std::string> read_host_file(const std::string& path) {
+std::vector<Host> read_host_file(const std::string& path) {
   std::string text = read_file(path);
   if (text.find('\0') != std::string::npos || text.starts_with("\xef\xbb\xbf"))
     fail(Fault::kUsage, "{} is UTF-16 or has a byte order mark: save it as plain ASCII", path);
-  std::vector<std::string> hosts;
+  std::vector<Host> hosts;
   std::istringstream lines(text);
   size_t number = 1;
   const char line_end = text.find('\n') == std::string::npos ? '\r' : '\n';
   for (std::string line; std::getline(lines, line, line_end); ++number) {
     line.erase(std::min(line.find('#'), line.size()));
-    const std::vector<std::string> some = hosts_in(line);
+    const std::vector<Host> some = hosts_in(line, fmt::format("{}, line {}", path, number));
     // As in /etc/hosts, these would be one machine, and so no second copy of each other.
     if (some.size() > 1 && line.find(',') == std::string::npos &&
-        is_address(some[0]) != is_address(some[1])) {
+        is_address(some[0].name) != is_address(some[1].name)) {
       fail(Fault::kUsage,
            "{}, line {}: '{}' and '{}' may be one host: keep one, or put each on a line of its own", path,
-           number, printable(some[0]), printable(some[1]));
+           number, printable(some[0].name), printable(some[1].name));
     }
     hosts.insert(hosts.end(), some.begin(), some.end());
   }
@@ -46,10 +56,10 @@ std::vector<std::string> read_host_file(const std::string& path) {
 
 }  // namespace
 
-std::vector<std::string> read_hosts(const std::string& argument) {
+std::vector<Host> read_hosts(const std::string& argument) {
   if (argument.find(',') == std::string::npos && std::filesystem::exists(argument))
     return read_host_file(argument);
-  std::vector<std::string> hosts = hosts_in(argument);
+  std::vector<Host> hosts = hosts_in(argument, "--hosts");
   if (hosts.size() == 1) {
     fail(Fault::kUsage,
          "--hosts: there is no file '{}', and a cluster needs at least three machines: name a file, or hosts "

@@ -3,8 +3,10 @@
 #include <malloc.h>
 
 #include <csignal>
+#include <future>
 
 #include "base/usage.h"
+#include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cluster/etcd_member.h"
@@ -27,19 +29,45 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
+sigset_t stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+// A node may be killed at any moment. Handing over first only spares the others their timeouts.
+void stop_when_told(Node& server, const std::optional<EtcdMember>& etcd) {
+  constexpr std::chrono::seconds kHandOverLimit{2};
+  const sigset_t signals = stop_signals();
+  int signal = 0;
+  ::sigwait(&signals, &signal);
+  const auto handed_over = std::async(std::launch::async, [&] {
+    if (etcd) etcd->hand_over();
+    server.hand_over();
+  });
+  handed_over.wait_for(kHandOverLimit);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  static_cast<void>(std::raise(signal));
+}
+
 const Command command([](CLI::App& program) {
   CLI::App& node = *program.add_subcommand("node", "Run one node of a cluster, in the foreground");
   const auto load_cluster = add_cluster_option(node);
   const auto name = std::make_shared<std::string>();
   node.add_option("--name", *name, "The node's name in the cluster file")->required()->type_name("NAME");
   node.callback([=] {
+    finish_install(load_cluster());
     const ClusterFile cluster = load_cluster();
     const NodeId id = cluster.find_node(*name);
     prepare_process(cluster);
+    const sigset_t signals = stop_signals();
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     Node server(cluster, id);
     const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;
-    if (const auto member = cluster.runs_etcd(id)) etcd.emplace(cluster, *member);
+    if (cluster.supervises_etcd(id)) etcd.emplace(cluster, cluster.nodes[id].machine);
+    std::thread([&] { stop_when_told(server, etcd); }).detach();
     server.run();
   });
 });

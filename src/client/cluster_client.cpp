@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "catalog/tokens.h"
 #include "client/descriptors.h"
 #include "protocol/ids.h"
 
@@ -131,19 +132,18 @@ NetworkOptions ClusterClient::network_options() const {
   const auto address_of = [this](NodeId node) {
     const auto cluster = listing(node);
     if (node >= cluster->nodes.size()) {
-      fail(Fault::kFailed, "it is not in {}; fetch the current cluster file", cluster->path.string());
+      fail(Fault::kFailed, "it is not in {}; run `prefixsort cluster sync`", cluster->path.string());
     }
     return cluster->nodes[node].address;
   };
   const auto cluster = cluster_.get();
-  return {.secret = cluster->token(),
+  return {.secrets = watch_tokens(cluster->token_file()),
           .tls = cluster->tls,
           .address_of = address_of,
           .max_dialed_per_lane = connections_per_lane()};
 }
 
 std::shared_ptr<const ClusterFile> ClusterClient::reread() const {
-  const std::lock_guard lock(rereading_);
   cluster_.poll();
   return cluster_.get();
 }

@@ -47,7 +47,6 @@ class ClusterClient {
   std::shared_ptr<const ClusterFile> listing(NodeId node) const;
   NetworkOptions network_options() const;
 
-  mutable std::mutex rereading_;
   mutable ClusterWatch cluster_;
   std::shared_ptr<ReadBudget> read_budget_;
   std::atomic<NodeId> leader_ = kNoNode;

@@ -26,7 +26,7 @@ class ReadingTest : public InputTest {
  protected:
   ReadingTest() {
     cluster_.secrets = folder_;
-    write_file(cluster_.token_file(), test_options(0, false).secret);
+    write_file(cluster_.token_file(), test_options(0, false).secrets()[0]);
     for (NodeId node = 0; node < 3; ++node) {
       Network& network = *networks_.emplace_back(std::make_unique<Network>(test_options(node, false)));
       network.serve([this, node](const std::shared_ptr<Incoming>& call) { serve(node, call); });

@@ -24,7 +24,7 @@ class SpreadReadingTest : public InputTest {
  protected:
   SpreadReadingTest() {
     cluster_.secrets = folder_;
-    write_file(cluster_.token_file(), test_options(0, false).secret);
+    write_file(cluster_.token_file(), test_options(0, false).secrets()[0]);
     std::mt19937_64 random(1);
     for (int number = 0; number < 900; ++number) {
       const std::string key = fmt::format("{:03}{}", number, std::string(random() % 300, 'x'));

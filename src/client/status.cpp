@@ -20,7 +20,7 @@ void await_drained(const ClusterFile& cluster, NodeId node, const std::function<
   for (uint64_t last_files = 0;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
     const pb::StatusReply status = fetch_status(client);
     if (static_cast<int>(node) >= status.nodes_size())
-      fail(Fault::kFailed, "the leader does not know {}: copy the cluster file to every host",
+      fail(Fault::kFailed, "the leader does not know {}: run `prefixsort cluster sync`",
            cluster.nodes[node].name);
     const uint64_t files = status.nodes(static_cast<int>(node)).files();
     if (files == 0) return;

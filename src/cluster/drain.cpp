@@ -14,7 +14,6 @@ void set_drained(ClusterFile& cluster, NodeId node, bool drained) {
   if (drained && machines.size() < kLeastMachines)
     fail(Fault::kFailed, "draining {} would leave fewer than three machines: add one first",
          cluster.nodes[node].name);
-  cluster.save();
 }
 
 }  // namespace prefixsort

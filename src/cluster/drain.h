@@ -4,7 +4,7 @@
 
 namespace prefixsort {
 
-// Sets or clears the node's `drained` flag and saves the file. Refuses to leave fewer than three machines.
+// Sets or clears the node's `drained` flag. Refuses to leave fewer than three machines.
 void set_drained(ClusterFile& cluster, NodeId node, bool drained);
 
 }  // namespace prefixsort

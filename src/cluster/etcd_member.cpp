@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/cluster_watch.h"
 #include "cluster/etcd_program.h"
 #include "cluster/etcd_setup.h"
 #include "cluster/local_files.h"
@@ -23,6 +24,7 @@ constexpr int64_t kRetryMs = 500;
 constexpr int kMostRetryDoublings = 3;
 constexpr int64_t kFirstAuditMs = 1000;
 constexpr int64_t kAuditGapMs = 4000;
+constexpr int64_t kRestartGapMs = 2 * kAuditGapMs;
 // Members that are just starting still show their beacons, and must be given time to elect.
 constexpr int64_t kAbandonAfterMs = 5000;
 constexpr const char* kRemoved = "it is no longer in etcd's member list";
@@ -31,8 +33,11 @@ constexpr const char* kRemoved = "it is no longer in etcd's member list";
 
 class EtcdMember::Supervisor {
  public:
-  Supervisor(ClusterFile cluster, size_t index)
-      : cluster_(std::move(cluster)), index_(index), setup_(cluster_, index), thread_([this] { run(); }) {}
+  Supervisor(const ClusterFile& cluster, std::string machine)
+      : machine_(std::move(machine)), watch_(cluster) {
+    if (follow_file()) etcd_minor_version();
+    thread_ = std::thread([this] { run(); });
+  }
 
   ~Supervisor() {
     {
@@ -48,6 +53,12 @@ class EtcdMember::Supervisor {
     return last_end_;
   }
 
+  void hand_over() const {
+    const auto cluster = watch_.get();
+    if (const std::optional<size_t> index = cluster->find_member(machine_))
+      EtcdSetup(*cluster, *index).hand_over();
+  }
+
  private:
   enum class End : uint8_t { kByUs, kKilled, kExited };
 
@@ -60,9 +71,28 @@ class EtcdMember::Supervisor {
     return !wake_.wait_for(lock, std::chrono::milliseconds(duration_ms), [&] { return stopping_; });
   }
 
+  // Returns whether the file gives this machine a member. If it no longer does, the last view is kept.
+  bool follow_file() {
+    watch_.poll();
+    const auto now = watch_.get();
+    const std::optional<size_t> index = now->find_member(machine_);
+    if (index && (!setup_ || now->etcd != cluster_.etcd)) {
+      setup_.reset();
+      cluster_ = *now;
+      index_ = *index;
+      setup_ = std::make_unique<EtcdSetup>(cluster_, index_);
+    }
+    return index.has_value();
+  }
+
   void run() {
     do {
       try {
+        if (!follow_file()) {
+          last_end_ = "was replaced";
+          if (cluster_.local) return;
+          continue;
+        }
         minor_version_ = etcd_minor_version();
         const std::optional<EtcdSetup::Command> command = decide();
         const End end = command ? run_etcd(*command) : End::kByUs;
@@ -76,14 +106,14 @@ class EtcdMember::Supervisor {
   }
 
   std::optional<EtcdSetup::Command> decide() {
-    const EtcdDisk disk = setup_.disk();
+    const EtcdDisk disk = setup_->disk();
     if (disk == EtcdDisk::kOwn) {
       const bool has_doubts = !disk_fault_.empty() || failed_starts_ > 0;
-      const std::optional<size_t> peer = has_doubts ? setup_.find_serving_peer() : std::nullopt;
-      if (peer && setup_.was_removed(*peer)) disk_fault_ = kRemoved;
+      const std::optional<size_t> peer = has_doubts ? setup_->find_serving_peer() : std::nullopt;
+      if (peer && setup_->was_removed(*peer)) disk_fault_ = kRemoved;
       if (peer && !disk_fault_.empty()) return rejoin(*peer, disk_fault_);
       disk_fault_.clear();
-      return setup_.command(minor_version_);
+      return setup_->command(minor_version_);
     }
     log("etcd_waiting", "{} is {}, so this member waits for a quorum of the others, or for all of them",
         config().dir.string(), disk == EtcdDisk::kCopy ? "a copy" : "empty");
@@ -92,20 +122,20 @@ class EtcdMember::Supervisor {
     do {
       const Beacons beacons = count_beacons(cluster_);
       if (beacons.total() == cluster_.etcd.size() && beacons.copies < majority()) {
-        setup_.set_disk_aside();
-        return setup_.command(minor_version_);
+        setup_->set_disk_aside();
+        return setup_->command(minor_version_);
       }
-      if (disk == EtcdDisk::kCopy && beacons.copies >= majority()) return setup_.command(minor_version_);
-      if (const std::optional<size_t> peer = setup_.find_serving_peer())
+      if (disk == EtcdDisk::kCopy && beacons.copies >= majority()) return setup_->command(minor_version_);
+      if (const std::optional<size_t> peer = setup_->find_serving_peer())
         return rejoin(*peer, "it has no files of its own");
-    } while (pause(steady_ms() - start_ms < kEagerMs ? kPollMs : kSlowPollMs));
+    } while (pause(steady_ms() - start_ms < kEagerMs ? kPollMs : kSlowPollMs) && follow_file());
     return std::nullopt;
   }
 
   EtcdSetup::Command rejoin(size_t peer, std::string_view reason) {
     log("etcd_rejoining", "{}: removing this member and adding it anew, through {}", reason,
         cluster_.etcd[peer].machine);
-    EtcdSetup::Command command = setup_.rejoin(peer, minor_version_);
+    EtcdSetup::Command command = setup_->rejoin(peer, minor_version_);
     disk_fault_.clear();
     return command;
   }
@@ -133,25 +163,27 @@ class EtcdMember::Supervisor {
     bool has_served = false;
     int64_t hopeful_ms = steady_ms();
     int64_t next_audit_ms = steady_ms() + kFirstAuditMs;
-    EtcdHistoryCheck history = setup_.history_check();
+    const std::string authorities = read_file(cluster_.authority_file());
     while (pause(has_served ? kSlowPollMs : kPollMs)) {
       if (const std::optional<int> status = etcd.poll()) return status;
-      if (!has_served && setup_.serves()) {
-        setup_.mark_disk_as_own();
+      // A member that is being replaced serves on, until its successor removes it.
+      if (!follow_file()) continue;
+      if (!has_served && setup_->serves()) {
+        setup_->mark_disk_as_own();
         has_served = has_ever_served_ = true;
         failed_starts_ = 0;
         beacon_.reset();
       }
-      if (has_served) setup_.reserve_space();
-      if (steady_ms() >= next_audit_ms && setup_.disk() == EtcdDisk::kOwn) {
-        disk_fault_ = audit(history);
-        if (!disk_fault_.empty()) break;
+      if (has_served) setup_->reserve_space();
+      if (steady_ms() >= next_audit_ms && setup_->disk() == EtcdDisk::kOwn) {
+        disk_fault_ = audit();
+        if (!disk_fault_.empty() || must_restart_to_distrust(authorities)) break;
         next_audit_ms = steady_ms() + kAuditGapMs;
       }
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();
       if (steady_ms() - hopeful_ms < kAbandonAfterMs) continue;
       etcd.process().send(SIGKILL);
-      setup_.set_disk_aside();
+      setup_->set_disk_aside();
       log("etcd_abandoned", "most members have lost their disks: starting over, from the keepers' records");
       break;
     }
@@ -159,25 +191,41 @@ class EtcdMember::Supervisor {
   }
 
   // What shows that the running member's disk is of no use, if anything does.
-  std::string audit(EtcdHistoryCheck& history) {
+  std::string audit() {
     try {
-      const std::optional<size_t> peer = setup_.serves() ? std::nullopt : setup_.find_serving_peer();
-      return peer && setup_.was_removed(*peer) ? kRemoved : history.find_split().value_or("");
+      const std::optional<size_t> peer = setup_->serves() ? std::nullopt : setup_->find_serving_peer();
+      return peer && setup_->was_removed(*peer) ? kRemoved : setup_->find_split().value_or("");
     } catch (const std::exception&) {
       return "";
     }
+  }
+
+  // etcd reads its authorities only when it starts. Members restart in turn, and only while all serve.
+  bool must_restart_to_distrust(const std::string& authorities) {
+    const bool is_dropped = read_file(cluster_.authority_file()).find(authorities) == std::string::npos;
+    if (!is_dropped || !setup_->all_serve())
+      restart_due_ms_ = INT64_MAX;
+    else if (restart_due_ms_ == INT64_MAX)
+      restart_due_ms_ = steady_ms() + static_cast<int64_t>(index_) * kRestartGapMs;
+    if (steady_ms() < restart_due_ms_) return false;
+    log("etcd_restarting", "so that it no longer trusts the old authority");
+    setup_->hand_over();
+    return true;
   }
 
   bool quorum_is_lost_for_good() {
     // A beacon of our own means that this start is the founding, or a rejoin.
     if (beacon_) return false;
     const Beacons beacons = count_beacons(cluster_);
-    return beacons.total() >= majority() && beacons.copies < majority() && !setup_.serves();
+    return beacons.total() >= majority() && beacons.copies < majority() && !setup_->serves();
   }
 
-  const ClusterFile cluster_;
-  const size_t index_;
-  EtcdSetup setup_;
+  const std::string machine_;
+  ClusterWatch watch_;
+  ClusterFile cluster_;
+  size_t index_ = 0;
+  std::unique_ptr<EtcdSetup> setup_;
+  int64_t restart_due_ms_ = INT64_MAX;
   std::optional<Beacon> beacon_;
   int minor_version_ = 0;
   int failed_starts_ = 0;  // exits since it last served
@@ -190,10 +238,10 @@ class EtcdMember::Supervisor {
   std::thread thread_;
 };
 
-EtcdMember::EtcdMember(const ClusterFile& cluster, size_t index) {
-  etcd_minor_version();
-  supervisor_ = std::make_unique<Supervisor>(cluster, index);
-}
+EtcdMember::EtcdMember(const ClusterFile& cluster, const std::string& machine)
+    : supervisor_(std::make_unique<Supervisor>(cluster, machine)) {}
+
+void EtcdMember::hand_over() const { supervisor_->hand_over(); }
 
 EtcdMember::~EtcdMember() = default;
 

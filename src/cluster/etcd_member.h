@@ -23,12 +23,15 @@ namespace prefixsort {
 // longer in etcd's list, or by EtcdHistoryCheck. An exit alone shows nothing.
 class EtcdMember {
  public:
-  // Returns at once. Throws if the `etcd` program or the certificates are missing.
-  EtcdMember(const ClusterFile& cluster, size_t index);
+  // Returns at once, and follows the cluster file: on real hosts a machine with no member may be given one.
+  // Throws if it has one, and the `etcd` program or the certificates are missing.
+  EtcdMember(const ClusterFile& cluster, const std::string& machine);
   ~EtcdMember();
 
-  // In a local cluster an etcd that is killed, or that cannot start, stays down. This then returns why.
+  // In a local cluster an etcd that is killed, replaced or cannot start stays down. This then returns why.
   std::string wait();
+  // If this member leads etcd, lets another take over.
+  void hand_over() const;
 
  private:
   class Supervisor;

@@ -11,6 +11,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/log.h"
 #include "catalog/file_identity.h"
@@ -56,6 +57,7 @@ EtcdDisk inspect_etcd_disk(const Path& folder) {
 
 void EtcdSetup::mark_disk_as_own() {
   if (!exists(config().dir / kIdName)) {
+    claim_member_list(index_);
     const Json status = etcd_.call_member(index_, "maintenance/status", Json::object(), kMembershipMs);
     write_file(config().dir / kIdName, status.at("header").at("member_id").get<std::string>());
   }
@@ -107,7 +109,43 @@ bool EtcdSetup::was_removed(size_t peer) {
   return std::ranges::none_of(list.at("members"), [&](const Json& entry) { return entry.at("ID") == id; });
 }
 
-EtcdHistoryCheck EtcdSetup::history_check() { return {cluster_, index_, access_}; }
+bool EtcdSetup::all_serve() {
+  for (size_t member = 0; member < cluster_.etcd.size(); ++member)
+    if (!etcd_.member_serves(member, kProbeMs)) return false;
+  return true;
+}
+
+void EtcdSetup::hand_over() {
+  constexpr int64_t kStepMs = 400;
+  const auto status_of = [&](size_t member) {
+    return etcd_.call_member(member, "maintenance/status", Json::object(), kStepMs);
+  };
+  for (size_t peer = 0; peer < cluster_.etcd.size(); ++peer) {
+    try {
+      const Json own = status_of(index_);
+      if (own.value("leader", "") != own.at("header").value("member_id", "")) return;
+      if (peer != index_)
+        etcd_.call_member(index_, "maintenance/transfer-leadership",
+                          {{"targetID", status_of(peer).at("header").at("member_id")}}, kStepMs);
+    } catch (const Error&) {
+      // Another may take it. If none does, they elect one when this member has gone.
+    }
+  }
+}
+
+// etcd's key "members" holds the last revision of the cluster file that replaced a member. So a machine that
+// returns with an older file cannot put itself back.
+void EtcdSetup::claim_member_list(size_t through) {
+  const uint64_t revision = std::ranges::max(cluster_.etcd, {}, &EtcdConfig::since_revision).since_revision;
+  const std::string key = to_base64("members");
+  const std::string value = to_base64(fmt::format("{:020}", revision));
+  const Json is_later = {{"key", key}, {"target", "VALUE"}, {"result", "GREATER"}, {"value", value}};
+  Json request = {{"compare", Json::array({is_later})}};
+  if (revision > 0) request["failure"] = Json::array({{{"request_put", {{"key", key}, {"value", value}}}}});
+  if (etcd_.call_member(through, "kv/txn", request, kMembershipMs).value("succeeded", false))
+    fail(Fault::kStale, "etcd's members have changed since {} was written: waiting for the new one",
+         cluster_.path.string());
+}
 
 Json EtcdSetup::call_membership(size_t peer, const std::string& method, const Json& request) {
   return etcd_.call_member(peer, "cluster/member/" + method, request, kMembershipMs);
@@ -121,10 +159,13 @@ EtcdSetup::Command EtcdSetup::command(int minor_version) const {
 }
 
 EtcdSetup::Command EtcdSetup::rejoin(size_t peer, int minor_version) {
+  claim_member_list(peer);
   const Json before = call_membership(peer, "list", Json::object());
   set_disk_aside();
   for (const Json& entry : before.at("members"))
-    if (is_entry_of(entry, config())) call_membership(peer, "remove", {{"ID", entry.at("ID")}});
+    if (is_entry_of(entry, config()) ||
+        std::ranges::none_of(cluster_.etcd, std::bind_front(is_entry_of, entry)))
+      call_membership(peer, "remove", {{"ID", entry.at("ID")}});
   const Json after = call_membership(peer, "add", {{"peerURLs", Json::array({url(config().peer_address)})}});
   std::vector<const EtcdConfig*> members;
   for (const Json& entry : after.at("members"))

@@ -29,23 +29,29 @@ class EtcdSetup {
   std::optional<size_t> find_serving_peer();
   // Whether that peer's member list lacks the member that this disk belongs to.
   bool was_removed(size_t peer);
-  EtcdHistoryCheck history_check();
+  std::optional<std::string> find_split() { return history_.find_split(); }
+  bool all_serve();
+  // If this member leads etcd, lets another take over.
+  void hand_over();
 
   // Founds the cluster if the disk is empty. Otherwise etcd goes by what the disk says.
   Command command(int minor_version) const;
-  // Removes this member through `peer`, sets its disk aside, and adds it under a new id.
+  // Removes this member through `peer`, sets its disk aside, and adds it under a new id. Also removes the
+  // member that it replaces. Throws if etcd knows a later list of members than the cluster file.
   Command rejoin(size_t peer, int minor_version);
 
  private:
   const EtcdConfig& config() const { return cluster_.etcd[index_]; }
   Command command_for(const std::vector<const EtcdConfig*>& members, const std::string& state,
                       int minor_version) const;
+  void claim_member_list(size_t through);
   nlohmann::json call_membership(size_t peer, const std::string& method, const nlohmann::json& request);
 
   const ClusterFile& cluster_;
   size_t index_;
   EtcdAccess access_;
   EtcdClient etcd_;
+  EtcdHistoryCheck history_{cluster_, index_, access_};
   std::pair<uint64_t, uint64_t> reserved_for_;  // the database's identity and size
 };
 

@@ -1,6 +1,7 @@
 #include "cluster/keeper_calls.h"
 
 #include "client/status.h"
+#include "cluster/call_nodes.h"
 
 namespace prefixsort {
 
@@ -8,12 +9,9 @@ KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const kee
   constexpr int64_t kAnswerMs = 1500;
   pb::Request message;
   message.set_catalog(request.SerializeAsString());
-  Calls calls(client.network(), [] {});
-  for (const NodeId node : nodes) calls.start(node, node, message, {.timeout_ms = kAnswerMs});
   KeeperAnswers answers;
-  for (size_t open = nodes.size(); open > 0; --open)
-    if (const auto finished = calls.next_within(2 * kAnswerMs); finished && !finished->reply.error)
-      answers[static_cast<NodeId>(finished->tag)] = parse<keeper::Answer>(finished->reply.body);
+  for (const auto& [node, reply] : call_nodes(client, nodes, message, kAnswerMs))
+    if (!reply.error) answers[node] = parse<keeper::Answer>(reply.body);
   return answers;
 }
 

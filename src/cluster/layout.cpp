@@ -3,9 +3,11 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/host_port.h"
+#include "catalog/topology.h"
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
@@ -17,7 +19,6 @@ namespace {
 constexpr size_t kEtcdMembers = 3;
 constexpr size_t kPortsPerMember = 3;
 constexpr size_t kPortsPerNode = 2;
-constexpr size_t kMostKeepers = 6;
 
 ClusterFile blank_cluster(const Path& folder) {
   ClusterFile cluster;
@@ -46,19 +47,6 @@ void require_three_machines(size_t machines, std::string_view remedy) {
          remedy);
 }
 
-std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster) {
-  std::set<std::string> machines;
-  std::vector<NodeId> firsts;
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
-    if (machines.insert(cluster.nodes[node].machine).second) firsts.push_back(node);
-  return firsts;
-}
-
-void choose_keepers(ClusterFile& cluster) {
-  cluster.keepers = first_node_of_each_machine(cluster);
-  cluster.keepers.resize(std::min(cluster.keepers.size(), kMostKeepers));
-}
-
 // `next_address` gives an unused address on the node's host.
 template <typename NextAddress>
 void add_node(ClusterFile& cluster, const std::string& machine, const Path& parent,
@@ -67,25 +55,28 @@ void add_node(ClusterFile& cluster, const std::string& machine, const Path& pare
   cluster.nodes.push_back({name, machine, next_address(), next_address(), parent / name});
 }
 
-template <typename NextAddress>
-void add_member(ClusterFile& cluster, const std::string& machine, const Path& parent,
-                NextAddress next_address) {
-  cluster.etcd.push_back(
-      {machine, next_address(), next_address(), parent / ("etcd-" + machine), next_address()});
-}
+std::string loopback_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
 
 void grow_local_cluster(ClusterFile& cluster, size_t nodes, std::optional<size_t> machines) {
   const Path folder = cluster.path.parent_path();
-  const size_t new_members = cluster.etcd.empty() ? kEtcdMembers : 0;
-  const std::vector<uint16_t> ports =
-      reserve_ports((nodes - cluster.nodes.size()) * kPortsPerNode + new_members * kPortsPerMember, folder);
+  const std::vector<uint16_t> ports = reserve_ports((nodes - cluster.nodes.size()) * kPortsPerNode, folder);
   auto port = ports.begin();
-  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", *port++); };
   while (cluster.nodes.size() < nodes)
     add_node(cluster, fmt::format("m{}", cluster.nodes.size() % machines.value_or(nodes)), folder,
-             next_address);
-  for (size_t member = 0; member < new_members; ++member)
-    add_member(cluster, cluster.nodes[member].machine, folder, next_address);
+             [&] { return loopback_address(*port++); });
+}
+
+size_t count_racks(const ClusterFile& cluster) {
+  std::set<std::string> racks;
+  for (const NodeConfig& node : cluster.nodes)
+    if (!node.rack.empty()) racks.insert(node.rack);
+  return racks.size();
+}
+
+void deal_to_racks(ClusterFile& cluster, size_t racks) {
+  std::map<std::string, size_t> machines;
+  for (NodeConfig& node : cluster.nodes)
+    node.rack = fmt::format("r{}", machines.emplace(node.machine, machines.size()).first->second % racks);
 }
 
 // The first port from `port` up that nothing in the cluster has on this host.
@@ -105,19 +96,30 @@ std::string unused_address(const ClusterFile& cluster, const std::string& host, 
   fail(Fault::kUsage, "{} has run out of ports: give a lower --port", host);
 }
 
-void add_node_on_host(ClusterFile& cluster, const std::string& host, unsigned port, const Path& parent) {
+void add_node_on_host(ClusterFile& cluster, const Host& host, unsigned port, const Path& parent) {
   const auto neighbour = std::ranges::find_if(
-      cluster.nodes, [&](const NodeConfig& node) { return HostPort::parse(node.address).host == host; });
-  const std::string machine = neighbour != cluster.nodes.end()
-                                  ? neighbour->machine
-                                  : fmt::format("m{}", first_node_of_each_machine(cluster).size());
-  add_node(cluster, machine, parent, [&] { return unused_address(cluster, host, port); });
+      cluster.nodes, [&](const NodeConfig& node) { return HostPort::parse(node.address).host == host.name; });
+  const bool is_new = neighbour == cluster.nodes.end();
+  const std::string machine =
+      is_new ? fmt::format("m{}", first_node_of_each_machine(cluster).size()) : neighbour->machine;
+  const std::string rack = is_new ? host.rack : neighbour->rack;
+  if (!host.rack.empty() && !rack.empty() && host.rack != rack)
+    fail(Fault::kUsage, "{} is in rack {} and in rack {}: keep one", host.name, rack, host.rack);
+  if (!cluster.nodes.empty() && (rack.empty() && host.rack.empty()) != cluster.nodes[0].rack.empty())
+    fail(Fault::kUsage, "only one of {} and {} has a rack: give every host one, or none",
+         HostPort::parse(cluster.nodes[0].address).host, host.name);
+  add_node(cluster, machine, parent, [&] { return unused_address(cluster, host.name, port); });
+  cluster.nodes.back().rack = rack;
 }
 
-ClusterFile create(ClusterFile& cluster) {
-  choose_keepers(cluster);
+ClusterFile create(ClusterFile& cluster, const std::optional<Path>& authority_key) {
+  cluster.keepers = choose_keepers(cluster);
+  for (const NodeId node : spread_machines(cluster, kEtcdMembers)) {
+    cluster.etcd.push_back(lay_out_member(cluster, node));
+    cluster.etcd.back().since_revision = 0;
+  }
   cluster.check();
-  create_secrets(cluster);
+  create_secrets(cluster, authority_key);
   cluster.save();
   return ClusterFile::load(cluster.path);
 }
@@ -136,6 +138,8 @@ ClusterFile update_local_cluster(const Path& path, const LocalRequest& request) 
   apply(request.settings, cluster);
   cluster.check();
   if (nodes > cluster.nodes.size()) grow_local_cluster(cluster, nodes, request.machines);
+  const size_t racks = request.racks.value_or(count_racks(before));
+  if (racks > 0 && (request.racks || nodes > before.nodes.size())) deal_to_racks(cluster, racks);
   if (cluster != before) cluster.save();
   return cluster;
 }
@@ -147,6 +151,8 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
   if (request.machines) require_three_machines(*request.machines, "raise --machines");
   if (request.nodes && request.machines > request.nodes)
     fail(Fault::kUsage, "--machines cannot be more than --nodes");
+  if (request.nodes && request.racks > request.machines.value_or(*request.nodes))
+    fail(Fault::kUsage, "--racks cannot be more than the machines");
   for (const Path& root : request.settings.input_roots)
     if (!is_directory(root))
       fail(Fault::kUsage, "--input-root {} is not a folder: create it first", root.string());
@@ -160,7 +166,8 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
   cluster.threads = std::max<size_t>(1, count_cores() / *request.nodes);
   apply(request.settings, cluster);
   grow_local_cluster(cluster, *request.nodes, request.machines);
-  return create(cluster);
+  if (request.racks) deal_to_racks(cluster, *request.racks);
+  return create(cluster, {});
 }
 
 ClusterFile lay_out_hosts(const HostsRequest& request) {
@@ -171,37 +178,50 @@ ClusterFile lay_out_hosts(const HostsRequest& request) {
   cluster.threads = count_cores();
   apply(request.settings, cluster);
   const Path parent = absolute(request.data_folder).lexically_normal();
-  for (const std::string& host : unify_hosts(request.hosts))
-    add_node_on_host(cluster, host, request.first_port, parent);
-  const std::vector<NodeId> firsts = first_node_of_each_machine(cluster);
-  require_three_machines(firsts.size(), "name more --hosts (two names of one host are one machine)");
-  for (size_t member = 0; member < kEtcdMembers; ++member) {
-    const NodeConfig& node = cluster.nodes[firsts[member]];
-    unsigned port = request.first_port;
-    add_member(cluster, node.machine, parent,
-               [&] { return unused_address(cluster, HostPort::parse(node.address).host, port); });
-  }
-  return create(cluster);
+  std::vector<std::string> names(request.hosts.size());
+  std::ranges::transform(request.hosts, names.begin(), &Host::name);
+  names = unify_hosts(names);
+  for (size_t at = 0; at < names.size(); ++at)
+    add_node_on_host(cluster, {names[at], request.hosts[at].rack}, request.first_port, parent);
+  require_three_machines(first_node_of_each_machine(cluster).size(),
+                         "name more --hosts (two names of one host are one machine)");
+  return create(cluster, request.authority_key);
 }
 
-void add_host(ClusterFile& cluster, const std::string& host) {
+EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node) {
+  const NodeConfig& beside = cluster.nodes[node];
+  const HostPort place = HostPort::parse(beside.address);
+  std::vector<std::string> addresses;
+  if (cluster.local) {
+    for (const uint16_t port : reserve_ports(kPortsPerMember, cluster.path.parent_path()))
+      addresses.push_back(loopback_address(port));
+  } else {
+    for (unsigned port = place.port; addresses.size() < kPortsPerMember;)
+      addresses.push_back(unused_address(cluster, place.host, port));
+  }
+  return {beside.machine, addresses[0],
+          addresses[1],   beside.dir.parent_path() / ("etcd-" + beside.machine),
+          addresses[2],   cluster.revision + 1};
+}
+
+void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>& authority_key) {
   if (cluster.local)
     fail(Fault::kUsage, "this cluster is local: grow it with `prefixsort cluster up --nodes N`");
   const NodeConfig first = cluster.nodes[0];
   std::vector<std::string> hosts;
   for (const NodeConfig& node : cluster.nodes) hosts.push_back(HostPort::parse(node.address).host);
-  hosts.push_back(host);
+  hosts.push_back(host.name);
   // A machine that is in the file keeps the spelling that it has there.
   const std::vector<std::string> unified = unify_hosts(hosts);
   hosts.back() = unified.back();
   const std::string spelling = hosts[std::ranges::find(unified, unified.back()) - unified.begin()];
-  add_node_on_host(cluster, spelling, HostPort::parse(first.address).port, first.dir.parent_path());
+  add_node_on_host(cluster, {spelling, host.rack}, HostPort::parse(first.address).port,
+                   first.dir.parent_path());
   if (!cluster.tls && !HostPort::parse(cluster.nodes.back().address).is_loopback())
     fail(Fault::kUsage, "the other nodes are on loopback, where {} cannot reach them: make a new cluster",
-         host);
+         host.name);
   cluster.check();
-  issue_certificate(cluster);
-  cluster.save();
+  issue_certificate(cluster, find_authority_key(cluster, authority_key));
 }
 
 }  // namespace prefixsort

@@ -17,23 +17,33 @@ struct LocalRequest {
   Path folder;
   std::optional<size_t> nodes;
   std::optional<size_t> machines;
+  std::optional<size_t> racks;
   NodeSettings settings;
 };
 
 // Writes the file and secrets of a cluster on loopback, or brings an existing file up to the request.
 ClusterFile lay_out_local_cluster(const LocalRequest& request);
 
+struct Host {
+  std::string name;
+  std::string rack{};  // empty if none was given
+};
+
 struct HostsRequest {
   Path folder;
-  std::vector<std::string> hosts;  // a host that is named again gets a further node, on the same machine
+  std::vector<Host> hosts;  // a host that is named again gets a further node, on the same machine
   unsigned first_port = 7400;
   Path data_folder = "/var/lib/prefixsort";
+  std::optional<Path> authority_key;
   NodeSettings settings;
 };
 
 // Writes the file and secrets of a cluster on real hosts. Never replaces an existing one.
 ClusterFile lay_out_hosts(const HostsRequest& request);
-// Appends a node on that host, with ports and a folder like the first node's, and saves the file.
-void add_host(ClusterFile& cluster, const std::string& host);
+// Appends a node on that host, with ports and a folder like the first node's, and names it in the
+// certificate.
+void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>& authority_key);
+// An etcd member beside that node, with ports and a folder of its own.
+EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node);
 
 }  // namespace prefixsort

@@ -167,6 +167,11 @@ size_t start_local_cluster(const ClusterFile& cluster) {
   return found_running;
 }
 
+void start_local_member(const ClusterFile& cluster, size_t member) {
+  const File lock = lock_folder(pid_folder(cluster));
+  ensure_member(cluster, member);
+}
+
 void stop_local_cluster(const ClusterFile& cluster) {
   if (!cluster.local)
     fail(Fault::kUsage, "{} is for real hosts: stop `prefixsort node` on each of them",
@@ -178,9 +183,9 @@ void stop_local_cluster(const ClusterFile& cluster) {
   node_files.reserve(cluster.nodes.size());
   for (size_t node = 0; node < cluster.nodes.size(); ++node)
     node_files.push_back(node_pid_file(cluster, node));
-  for (size_t member = 0; member < cluster.etcd.size(); ++member)
-    etcd_files.insert(etcd_files.end(),
-                      {supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)});
+  // A member that has been replaced may run yet.
+  for (const auto& entry : std::filesystem::directory_iterator(pid_folder(cluster)))
+    if (!entry.path().filename().string().starts_with("node-")) etcd_files.push_back(entry);
   // Nodes go first, so that the leader can resign and the next start need not wait out its lease.
   for (const std::vector<Path>& files : {node_files, etcd_files}) {
     end_processes(load_all(files));

@@ -7,6 +7,8 @@ namespace prefixsort {
 // Starts whichever etcd members and nodes are not running, and returns once all are ready. Returns how
 // many nodes it found running.
 size_t start_local_cluster(const ClusterFile& cluster);
+// Starts one etcd member, unless it runs.
+void start_local_member(const ClusterFile& cluster, size_t member);
 // Ends all of the cluster's processes. Their data stays.
 void stop_local_cluster(const ClusterFile& cluster);
 

@@ -1,10 +1,5 @@
 #pragma once
 
-#include <fcntl.h>
-#include <sys/file.h>
-
-#include <cerrno>
-
 #include "base/error.h"
 #include "catalog/cluster_file.h"
 
@@ -24,14 +19,6 @@ inline Path etcd_pid_file(const ClusterFile& cluster, size_t member) {
 // Of the `prefixsort etcd` process that looks after the member.
 inline Path supervisor_pid_file(const ClusterFile& cluster, size_t member) {
   return pid_folder(cluster) / ("supervisor-" + cluster.etcd[member].machine + ".pid");
-}
-
-// Waits for the folder's lock, which is held until the result is destroyed.
-inline File lock_folder(const Path& folder) {
-  File file = File::open(folder);
-  if (::flock(file.descriptor(), LOCK_EX) != 0)
-    fail(Fault::kDisk, "cannot lock {}: {}", folder.string(), describe_errno(errno));
-  return file;
 }
 
 }  // namespace prefixsort

@@ -1,3 +1,5 @@
+// ca.pem holds the authority's certificate, and during a rotation the old one's after it. cert.pem holds the
+// hosts' certificate, and after rotations also the last authorities', each signed by the one before.
 #include "cluster/secrets.h"
 
 #include <fmt/ranges.h>
@@ -7,6 +9,7 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <set>
 
@@ -24,7 +27,8 @@ using Buffer = Owned<BIO, BIO_free>;
 
 constexpr long kDaySeconds = 24L * 60 * 60;
 constexpr long kLifeSeconds = kDaySeconds * 365 * 30;
-constexpr const char* kAuthorityName = "prefixsort authority";
+// An etcd member that has not restarted, or a client, may be this many rotations behind.
+constexpr size_t kMostCrossSigned = 3;
 
 void require(bool succeeded) {
   if (succeeded) return;
@@ -33,47 +37,84 @@ void require(bool succeeded) {
        reason != nullptr ? reason : "OpenSSL failed");
 }
 
-Path authority_key_file(const ClusterFile& cluster) { return cluster.secrets / "ca-key.pem"; }
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+struct Authority {
+  std::string name;
+  Key key;
+};
 
 template <typename Print>
-void save_pem(const Path& path, Print print) {
+std::string pem_text(Print print) {
   const Buffer buffer(BIO_new(BIO_s_mem()));
   require(print(buffer.get()) == 1);
   char* text = nullptr;
   const long size = BIO_get_mem_data(buffer.get(), &text);
-  write_file(path, {text, static_cast<size_t>(size)});
+  return {text, static_cast<size_t>(size)};
 }
 
-void create_token(const Path& path) {
-  std::array<unsigned char, 32> token{};
-  require(RAND_bytes(token.data(), token.size()) == 1);
-  write_file(path, fmt::format("{:02x}\n", fmt::join(token, "")));
+std::string random_hex(size_t size) {
+  std::vector<unsigned char> bytes(size);
+  require(RAND_bytes(bytes.data(), static_cast<int>(size)) == 1);
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
-Key create_key(const Path& path) {
+Key create_key() {
   Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   require(key != nullptr);
-  save_pem(path, [&](BIO* out) {
+  return key;
+}
+
+std::string key_text(const Key& key) {
+  return pem_text([&](BIO* out) {
     return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  return key;
 }
 
-Key load_key(const Path& path) {
+// Returns the first key in the file that `fits`.
+Key load_key(
+    const Path& path, const std::function<bool(const Key&)>& fits = [](const Key&) { return true; }) {
   const std::string text = read_file(path);
   const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-  Key key(PEM_read_bio_PrivateKey(buffer.get(), nullptr, nullptr, nullptr));
-  if (!key) fail(Fault::kCorrupt, "{} is not a key: restore it from another host", path.string());
-  return key;
+  while (Key key{PEM_read_bio_PrivateKey(buffer.get(), nullptr, nullptr, nullptr)})
+    if (fits(key)) return key;
+  fail(Fault::kCorrupt, "{} is not this cluster's key: restore it, or name the right one", path.string());
 }
 
-void set_name(X509_NAME* name, const char* text) {
-  require(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const unsigned char*>(text),
-                                     -1, -1, 0) == 1);
+// Up to `count` of the file's certificates, from number `first` on.
+std::string read_certificates(const Path& path, size_t first, size_t count) {
+  const std::string text = read_file(path);
+  std::string chosen;
+  for (size_t at = 0, number = 0; at < text.size() && number < first + count; ++number) {
+    const size_t end = std::min(text.find("-----BEGIN", at + 1), text.size());
+    if (number >= first) chosen += text.substr(at, end - at);
+    at = end;
+  }
+  return chosen;
 }
 
-void write_certificate(const Path& path, const char* subject, const Key& key, const Key& authority_key,
-                       const std::vector<std::pair<int, std::string>>& extensions) {
+Authority load_authority(const ClusterFile& cluster, const Path& key_file) {
+  const std::string text = read_file(cluster.authority_file());
+  const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  const Certificate certificate(PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr));
+  std::array<char, 128> name{};
+  require(certificate && X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName,
+                                                   name.data(), name.size()) > 0);
+  return {name.data(), load_key(key_file, [&](const Key& key) {
+            return X509_check_private_key(certificate.get(), key.get()) == 1;
+          })};
+}
+
+// Names differ, or a certificate of one authority that another has signed would pass for self-signed.
+Authority create_authority() { return {"prefixsort authority " + random_hex(4), create_key()}; }
+
+void set_name(X509_NAME* name, const std::string& text) {
+  require(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
+                                     reinterpret_cast<const unsigned char*>(text.c_str()), -1, -1, 0) == 1);
+}
+
+std::string sign(const std::string& subject, const Key& key, const Authority& issuer,
+                 const Extensions& extensions) {
   const Certificate certificate(X509_new());
   X509* made = certificate.get();
   uint64_t serial = 0;
@@ -84,19 +125,27 @@ void write_certificate(const Path& path, const char* subject, const Key& key, co
   require(ASN1_TIME_set(X509_getm_notBefore(made), 0) != nullptr);
   require(X509_gmtime_adj(X509_getm_notAfter(made), kLifeSeconds) != nullptr);
   set_name(X509_get_subject_name(made), subject);
-  set_name(X509_get_issuer_name(made), kAuthorityName);
+  set_name(X509_get_issuer_name(made), issuer.name);
   require(X509_set_pubkey(made, key.get()) == 1);
   // Given the issuer's key, OpenSSL derives its identifier without the issuer's certificate.
   X509V3_CTX context;
   X509V3_set_ctx(&context, made, made, nullptr, nullptr, 0);
-  require(X509V3_set_issuer_pkey(&context, authority_key.get()) == 1);
+  require(X509V3_set_issuer_pkey(&context, issuer.key.get()) == 1);
   for (const auto& [kind, value] : extensions) {
     const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
         X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
     require(extension != nullptr && X509_add_ext(made, extension.get(), -1) == 1);
   }
-  require(X509_sign(made, authority_key.get(), EVP_sha256()) > 0);
-  save_pem(path, [&](BIO* out) { return PEM_write_bio_X509(out, made); });
+  require(X509_sign(made, issuer.key.get(), EVP_sha256()) > 0);
+  return pem_text([&](BIO* out) { return PEM_write_bio_X509(out, made); });
+}
+
+std::string sign_authority(const Authority& subject, const Authority& issuer) {
+  return sign(subject.name, subject.key, issuer,
+              {{NID_basic_constraints, "critical,CA:TRUE"},
+               {NID_key_usage, "critical,keyCertSign"},
+               {NID_subject_key_identifier, "hash"},
+               {NID_authority_key_identifier, "keyid:always"}});
 }
 
 std::string host_names(const ClusterFile& cluster) {
@@ -114,29 +163,79 @@ std::string host_names(const ClusterFile& cluster) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-}  // namespace
-
-void create_secrets(const ClusterFile& cluster) {
-  make_folder(cluster.secrets);
-  std::filesystem::permissions(cluster.secrets, std::filesystem::perms::owner_all);
-  create_token(cluster.token_file());
-  create_token(cluster.read_only_token_file());
-  const Key authority_key = create_key(authority_key_file(cluster));
-  write_certificate(cluster.authority_file(), kAuthorityName, authority_key, authority_key,
-                    {{NID_basic_constraints, "critical,CA:TRUE"},
-                     {NID_key_usage, "critical,keyCertSign"},
-                     {NID_subject_key_identifier, "hash"}});
-  create_key(cluster.key_file());
-  issue_certificate(cluster);
+std::string sign_hosts(const ClusterFile& cluster, const Key& key, const Authority& issuer) {
+  return sign("prefixsort", key, issuer,
+              {{NID_key_usage, "critical,digitalSignature"},
+               {NID_ext_key_usage, "serverAuth,clientAuth"},
+               {NID_authority_key_identifier, "keyid:always"},
+               {NID_subject_alt_name, host_names(cluster)}});
 }
 
-void issue_certificate(const ClusterFile& cluster) {
-  write_certificate(cluster.certificate_file(), "prefixsort", load_key(cluster.key_file()),
-                    load_key(authority_key_file(cluster)),
-                    {{NID_key_usage, "critical,digitalSignature"},
-                     {NID_ext_key_usage, "serverAuth,clientAuth"},
-                     {NID_authority_key_identifier, "keyid:always"},
-                     {NID_subject_alt_name, host_names(cluster)}});
+// A local cluster has no other hosts, and release 0.3.0 kept the key there too.
+Path key_among_secrets(const ClusterFile& cluster) { return cluster.secrets / "ca-key.pem"; }
+
+Path key_beside_folder(const ClusterFile& cluster) {
+  return cluster.path.parent_path().string() + ".ca-key.pem";
+}
+
+}  // namespace
+
+void create_token(const Path& path) { write_file(path, random_hex(32) + "\n"); }
+
+void create_secrets(const ClusterFile& cluster, const std::optional<Path>& authority_key) {
+  make_folder(cluster.secrets);
+  std::filesystem::permissions(cluster.secrets, std::filesystem::perms::owner_all);
+  const Path key_file = absolute(
+      authority_key.value_or(cluster.local ? key_among_secrets(cluster) : key_beside_folder(cluster)));
+  const Authority authority = create_authority();
+  try {
+    // A key that is there may be that of a cluster whose folder has moved on to its hosts.
+    write_file(key_file, key_text(authority.key) + (exists(key_file) ? read_file(key_file) : ""));
+  } catch (const Error& error) {
+    fail(error.fault(), "{}: say with --authority-key where the authority's key may go", error.what());
+  }
+  create_token(cluster.token_file());
+  create_token(cluster.read_only_token_file());
+  const Key key = create_key();
+  write_file(cluster.authority_file(), sign_authority(authority, authority));
+  write_file(cluster.key_file(), key_text(key));
+  write_file(cluster.certificate_file(), sign_hosts(cluster, key, authority));
+}
+
+Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
+  const Path path = absolute(given.value_or(exists(key_among_secrets(cluster)) ? key_among_secrets(cluster)
+                                                                               : key_beside_folder(cluster)));
+  if (!exists(path))
+    fail(Fault::kMissing,
+         "the authority's key is not at {}: run this where `cluster init` was run, or give --authority-key",
+         path.string());
+  load_authority(cluster, path);
+  return path;
+}
+
+void issue_certificate(const ClusterFile& cluster, const Path& authority_key) {
+  const std::string certificate =
+      sign_hosts(cluster, load_key(cluster.key_file()), load_authority(cluster, authority_key));
+  write_file(cluster.certificate_file(),
+             certificate + read_certificates(cluster.certificate_file(), 1, kMostCrossSigned));
+}
+
+void renew_authority(const ClusterFile& cluster, const Path& authority_key) {
+  const Authority old = load_authority(cluster, authority_key);
+  const Authority authority = create_authority();
+  const Key key = create_key();
+  // Earlier keys stay in the file, so that no crash leaves ca.pem without its key.
+  write_file(authority_key, key_text(authority.key) + read_file(authority_key));
+  write_file(cluster.authority_file(),
+             sign_authority(authority, authority) + read_file(cluster.authority_file()));
+  write_file(cluster.key_file(), key_text(key));
+  write_file(cluster.certificate_file(),
+             sign_hosts(cluster, key, authority) + sign_authority(authority, old) +
+                 read_certificates(cluster.certificate_file(), 1, kMostCrossSigned - 1));
+}
+
+void drop_old_authorities(const ClusterFile& cluster) {
+  write_file(cluster.authority_file(), read_certificates(cluster.authority_file(), 0, 1));
 }
 
 }  // namespace prefixsort

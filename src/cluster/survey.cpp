@@ -1,9 +1,11 @@
 #include "cluster/survey.h"
 
 #include <future>
+#include <numeric>
 
 #include "catalog/etcd_client.h"
 #include "client/status.h"
+#include "cluster/call_nodes.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/local_files.h"
 #include "cluster/process.h"
@@ -36,12 +38,10 @@ std::vector<bool> call_each_node(ClusterClient& client) {
   const size_t nodes = client.cluster().nodes.size();
   pb::Request request;
   request.mutable_find_leader();
-  Calls calls(client.network(), [] {});
-  for (NodeId node = 0; node < nodes; ++node) calls.start(node, node, request, {.timeout_ms = kProbeMs});
+  std::vector<NodeId> all(nodes);
+  std::iota(all.begin(), all.end(), 0);
   std::vector<bool> answers(nodes);
-  for (size_t open = nodes; open > 0; --open)
-    if (const auto finished = calls.next_within(2 * kProbeMs))
-      answers[finished->tag] = !finished->reply.error;
+  for (const auto& [node, reply] : call_nodes(client, all, request, kProbeMs)) answers[node] = !reply.error;
   return answers;
 }
 

@@ -39,7 +39,9 @@ class TestCluster {
     remove_all(folder_);
   }
 
-  void start_etcd(size_t member) { members_[member] = std::make_unique<EtcdMember>(file, member); }
+  void start_etcd(size_t member) {
+    members_[member] = std::make_unique<EtcdMember>(file, file.etcd[member].machine);
+  }
   void stop_etcd(size_t member) { members_[member].reset(); }
   void signal_etcd(size_t member, int signal) const {
     Process::load(etcd_pid_file(file, member))->send(signal);

@@ -24,8 +24,10 @@ size_t turns_of(const ClusterFile& cluster) {
   return std::min(cluster.memory_bytes / kNodeBytesPerTurn, kMostTurns);
 }
 
-bool is_token(const std::string& shown, const std::string& token) {
-  return shown.size() == token.size() && CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
+bool is_token(const std::string& shown, const TokenSource& tokens) {
+  return std::ranges::any_of(tokens(), [&](const std::string& token) {
+    return shown.size() == token.size() && CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
+  });
 }
 
 }  // namespace
@@ -34,8 +36,8 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self)
     : self_(self),
       cluster_path_(cluster.path),
       scratch_(cluster.nodes.at(self).dir),
-      token_(cluster.token()),
-      read_only_token_(cluster.read_only_token()),
+      tokens_(watch_tokens(cluster.token_file())),
+      read_only_tokens_(watch_tokens(cluster.read_only_token_file(), false)),
       max_connections_(std::min(cluster.memory_bytes / kNodeBytesPerConnection, kMostConnections)),
       turns_(turns_of(cluster)),
       lookup_turns_(turns_of(cluster)),
@@ -47,8 +49,8 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self)
 
 Gateway::Access Gateway::access_of(const RequestHead& request) const {
   const std::string shown = request.token();
-  if (is_token(shown, token_)) return Access::kFull;
-  return read_only_token_ && is_token(shown, *read_only_token_) ? Access::kReadOnly : Access::kNone;
+  if (is_token(shown, tokens_)) return Access::kFull;
+  return is_token(shown, read_only_tokens_) ? Access::kReadOnly : Access::kNone;
 }
 
 // The cluster file changes when nodes are added or drained.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "catalog/tokens.h"
 #include "client/cluster_client.h"
 #include "http/lookup_statistics.h"
 #include "http/request_head.h"
@@ -50,8 +51,8 @@ class Gateway {
   NodeId self_;
   Path cluster_path_;
   Path scratch_;
-  std::string token_;
-  std::optional<std::string> read_only_token_;
+  TokenSource tokens_;
+  TokenSource read_only_tokens_;
   std::shared_ptr<ReadBudget> read_budget_ = std::make_shared<ReadBudget>();
   size_t max_connections_;
   Quota turns_;

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/reloading.h"
 #include "http/http_error.h"
 #include "http/routes.h"
 #include "net/socket.h"
@@ -28,7 +29,7 @@ class Session {
   Session(File socket, const TlsContext& tls, Gateway& gateway, const std::atomic<bool>& crowded)
       : socket_(std::move(socket)),
         crowded_(crowded),
-        thread_([this, &tls, &gateway] { run(tls, gateway); }) {}
+        thread_([this, tls, &gateway] { run(tls, gateway); }) {}
   ~Session() { hang_up(); }
 
   bool has_ended() const { return ended_; }
@@ -80,7 +81,9 @@ class Session {
 class HttpServer::Listener {
  public:
   Listener(const ClusterFile& cluster, NodeId self)
-      : gateway_(cluster, self), tls_(load_tls_context(cluster)) {
+      : gateway_(cluster, self), tls_({cluster.certificate_file(), cluster.key_file()}, [cluster] {
+          return load_tls_context(cluster);
+        }) {
     listen_on(socket_, cluster.nodes.at(self).http_address);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferSeconds,
                  sizeof kDeferSeconds);
@@ -109,7 +112,7 @@ class HttpServer::Listener {
   void accept() {
     try {
       if (std::optional<Socket> socket = accept_from(socket_)) {
-        sessions_.emplace_back(File(socket->release(), "a connection"), tls_, gateway_, crowded_);
+        sessions_.emplace_back(File(socket->release(), "a connection"), tls_.get(), gateway_, crowded_);
       }
     } catch (const std::exception& error) {
       log("http_accept_failed", "{}", error.what());
@@ -125,7 +128,7 @@ class HttpServer::Listener {
   }
 
   Gateway gateway_;
-  TlsContext tls_;
+  Reloading<TlsCertificate> tls_;
   boost::asio::io_context io_{1};
   Socket socket_{io_};
   // While it is set, connections are not kept alive, so that callers in the queue get their turn.

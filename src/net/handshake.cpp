@@ -15,6 +15,7 @@
 #include <openssl/crypto.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -81,7 +82,11 @@ std::string make_nonce() {
 Handshake::Handshake(const NetworkOptions& options) : options_(options), stage_(Stage::kAwaitHello) {}
 
 Handshake::Handshake(const NetworkOptions& options, NodeId target, Charge charge)
-    : options_(options), stage_(Stage::kSendHello), peer_{target}, charge_(charge) {}
+    : options_(options),
+      secret_(options.secrets().front()),
+      stage_(Stage::kSendHello),
+      peer_{target},
+      charge_(charge) {}
 
 bool Handshake::advance(std::string_view& input, std::string& output) {
   std::string_view allowed = input.substr(0, kMaxHandshakeBytes - received_bytes_);
@@ -152,7 +157,11 @@ bool Handshake::await_hello(std::string_view& input, std::string& output) {
 }
 
 void Handshake::check_hello(std::string& output) {
-  if (!is_proven(kForHello, transcript_)) refuse(Refusal::kSecret, output);
+  const auto proves_hello = [&](const std::string& secret) {
+    secret_ = secret;
+    return is_proven(kForHello, transcript_);
+  };
+  if (std::ranges::none_of(options_.secrets(), proves_hello)) refuse(Refusal::kSecret, output);
   ByteReader reader(std::string_view(transcript_).substr(kPreambleBytes));
   const bool tls = reader.varint() != 0;
   const Peer peer{static_cast<NodeId>(reader.varint() - 1), decode_word(reader.bytes(kWordBytes))};
@@ -185,7 +194,7 @@ bool Handshake::await_proof(std::string_view& input) {
 }
 
 std::string Handshake::sign(char purpose, std::string_view bytes) const {
-  return hmac_sha256(options_.secret, purpose + std::string(bytes));
+  return hmac_sha256(secret_, purpose + std::string(bytes));
 }
 
 std::string Handshake::prove(char purpose, std::string_view bytes) const {

@@ -43,6 +43,7 @@ class Handshake {
   bool is_proven(char purpose, std::string_view bytes) const;
 
   const NetworkOptions& options_;
+  std::string secret_;
   Stage stage_;
   Peer peer_;
   Charge charge_;

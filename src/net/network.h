@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "net/meter.h"
@@ -16,7 +17,8 @@ constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 struct NetworkOptions {
   Peer self;           // a client has kNoNode; its traffic is never metered
   std::string listen;  // host:port, or empty for a client
-  std::string secret;  // the cluster's token: proves membership, and is the pre-shared key of TLS
+  // The cluster's tokens, which prove membership and key TLS. A dialer shows the first; a listener takes any.
+  std::function<std::vector<std::string>()> secrets;
   bool tls = false;
   std::function<std::string(NodeId)> address_of;  // host:port; may throw
   int64_t dead_path_ms = 30'000;  // calls fail once the peer's kernel has not answered for about this long

@@ -77,7 +77,7 @@ TEST_P(NetworkTest, HandlersErrorsReachTheCaller) {
 
 TEST_P(NetworkTest, MismatchesAreNamed) {
   NetworkOptions options = caller_options();
-  options.secret = "another";
+  options.secrets = [] { return std::vector<std::string>{"another"}; };
   EXPECT_PRED2(mentions, error_with(options), "secret differs");
   EXPECT_PRED2(mentions, error_with(test_options(0, !GetParam(), server->port())), "one end uses TLS");
   EXPECT_PRED2(mentions, error_with(caller_options(), 2), "another node listens");

@@ -13,7 +13,7 @@ namespace prefixsort {
 inline NetworkOptions test_options(NodeId node, bool tls, uint16_t peer_port = 0) {
   return {.self = {node, uint64_t{1000} + node},
           .listen = "127.0.0.1:0",
-          .secret = "a secret for tests",
+          .secrets = [] { return std::vector<std::string>{"a secret for tests"}; },
           .tls = tls,
           .address_of = [peer_port](NodeId) { return fmt::format("127.0.0.1:{}", peer_port); }};
 }

@@ -115,7 +115,8 @@ TEST_P(WireTest, ARecordingHoldsNoSecretAndCannotBeReplayed) {
   link.caller->call(1, "a private key", {});
   link.hang_up();
   const std::string& record = link.proxy->requests.record;
-  EXPECT_EQ((record + link.proxy->replies.record).find(test_options(0, false).secret), std::string::npos);
+  EXPECT_EQ((record + link.proxy->replies.record).find(test_options(0, false).secrets()[0]),
+            std::string::npos);
   EXPECT_EQ(record.find("a private key") == std::string::npos, GetParam());
   send_raw(link.server.port(), record);
   EXPECT_EQ(link.served, 1);

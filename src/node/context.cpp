@@ -1,5 +1,7 @@
 #include "node/context.h"
 
+#include "catalog/tokens.h"
+
 namespace prefixsort {
 
 NodeContext::NodeContext(const ClusterFile& file, NodeId id)
@@ -12,7 +14,7 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
               limits.merge_bytes},
       network({.self = self,
                .listen = file.nodes[id].address,
-               .secret = file.token(),
+               .secrets = watch_tokens(file.token_file()),
                .tls = file.tls,
                .address_of =
                    [this](NodeId node) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <numeric>
+#include <thread>
 
 #include "base/log.h"
 #include "base/usage.h"
+#include "protocol/calls.h"
 
 namespace prefixsort {
 namespace {
@@ -32,7 +34,7 @@ std::optional<NodeId> ask_a_keeper(Network& network, const ClusterFile& cluster,
 void Membership::send_heartbeat() {
   const NodeId leader = leader_;
   const size_t nodes = node_.cluster.get()->nodes.size();
-  if (leader == kNoNode || steady_ms() < next_heartbeat_ms_) return;
+  if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
   next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
 
   pb::Request request;
@@ -59,6 +61,8 @@ void Membership::send_heartbeat() {
 }
 
 void Membership::follow_election() {
+  const std::lock_guard electing(election_mutex_);
+  if (stopping_) return;
   const auto cluster = node_.cluster.get();
   const int64_t period_ms = heartbeat_ms(cluster->nodes.size());
   if (own_leader_ && own_leader_->running()) return;
@@ -66,7 +70,8 @@ void Membership::follow_election() {
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
   const int64_t trust_ms = 1000 + heartbeat_gap_ms(cluster->nodes.size()) + period_ms;
-  if (steady_ms() - answered_ms_ < trust_ms || steady_ms() < next_election_ms_) return;
+  const bool is_trusted = steady_ms() - answered_ms_ < trust_ms && leader_ != departed_;
+  if (is_trusted || steady_ms() < next_election_ms_) return;
   next_election_ms_ =
       steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
   if (leader_ != kNoNode) last_leader_ = leader_;
@@ -74,6 +79,7 @@ void Membership::follow_election() {
     if (!may_call_etcd(*cluster, node_.self.node)) {
       const NodeId named = ask_a_keeper(node_.network, *cluster, period_ms).value_or(leader_);
       if (leader_.exchange(named) != named) next_heartbeat_ms_ = 0;
+      if (named != kNoNode) departed_ = kNoNode;
       return;
     }
     const std::optional<Catalog::Leader> found = catalog_.leader();
@@ -82,6 +88,7 @@ void Membership::follow_election() {
     if (!found && may_campaign(*cluster) && campaign(silence_limit_ms(cluster->nodes.size()) / 2))
       leader = node_.self.node;
     if (leader_.exchange(leader) != leader) next_heartbeat_ms_ = 0;
+    if (leader != kNoNode) departed_ = kNoNode;
   } catch (const Error& error) {
     vacant_ = false;
     log("no_leader", "{}", error.what());
@@ -93,7 +100,7 @@ void Membership::follow_election() {
 bool Membership::may_campaign(const ClusterFile& cluster) const {
   constexpr size_t kPlentyOfNodes = 8;
   const NodeConfig& self = cluster.nodes[node_.self.node];
-  const bool defers = cluster.nodes.size() >= kPlentyOfNodes &&
+  const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
   return !self.drained && steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(cluster.nodes.size()));
@@ -109,9 +116,60 @@ bool Membership::campaign(int64_t silence_ms) {
                   .cluster = node_.cluster,
                   .share_plan = std::bind_front(&Plans::put, &node_.plans),
                   .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
-                  .silent_leader = silent ? last_leader_ : kNoNode};
+                  .silent_leader = silent ? last_leader_ : departed_.load()};
   replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
   return true;
+}
+
+void Membership::hand_over() {
+  constexpr int64_t kSuccessionMs = 1000;
+  stopping_ = true;
+  std::unique_lock electing(election_mutex_, std::try_to_lock);
+  // A follower may be held up by etcd for seconds, and has nothing to hand over.
+  if (!electing && leader_ != node_.self.node) return;
+  if (!electing) electing.lock();
+  if (!own_leader_) return;
+  leader_ = kNoNode;
+  replace_own_leader(nullptr);
+  pb::HandOver news;
+  if (tell_all(news) == 0) return;
+  for (const int64_t end_ms = steady_ms() + kSuccessionMs; steady_ms() < end_ms;
+       std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    if (const std::optional<Catalog::Leader> successor = catalog_.leader()) {
+      news.set_successor(leader_ = successor->node);
+      tell_all(news);
+      return;
+    }
+  }
+}
+
+// Returns how many have answered within a moment.
+size_t Membership::tell_all(const pb::HandOver& news) {
+  constexpr int64_t kAnswerMs = 250;
+  pb::Request request;
+  *request.mutable_hand_over() = news;
+  const size_t nodes = node_.cluster.get()->nodes.size();
+  Calls calls(node_.network, [] {});
+  for (NodeId node = 0; node < nodes; ++node)
+    if (node != node_.self.node) calls.start(node, node, request, {{}, kAnswerMs, Lane::kControl});
+  size_t answers = 0;
+  for (size_t open = nodes - 1; open > 0; --open)
+    if (const auto finished = calls.next_within(kAnswerMs); finished && !finished->reply.error) ++answers;
+  return answers;
+}
+
+void Membership::note_hand_over(NodeId from, const pb::HandOver& news) {
+  if (stopping_) fail(Fault::kStale, "{} is stopping too", node_.name);
+  if (leader_ != from && leader_ != kNoNode) return;
+  if (news.has_successor()) {
+    if (news.successor() == node_.self.node) return;
+    leader_ = news.successor();
+    departed_ = kNoNode;
+    next_heartbeat_ms_ = 0;
+  } else {
+    departed_ = from;
+    next_election_ms_ = 0;
+  }
 }
 
 void Membership::replace_own_leader(std::unique_ptr<Leader> leader) {

@@ -19,6 +19,10 @@ class Membership {
   void send_heartbeat();
   void follow_election();
 
+  // Gives up office for good, if this node has it, and returns once the others know who has taken over.
+  void hand_over();
+  void note_hand_over(NodeId from, const pb::HandOver& news);
+
   NodeId leader() const { return leader_; }
   // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
@@ -26,6 +30,7 @@ class Membership {
  private:
   bool may_campaign(const ClusterFile& cluster) const;
   bool campaign(int64_t silence_ms);
+  size_t tell_all(const pb::HandOver& news);
   void replace_own_leader(std::unique_ptr<Leader> leader);
 
   NodeContext& node_;
@@ -38,7 +43,10 @@ class Membership {
   bool vacant_ = false;  // as etcd last said
   int64_t vacant_since_ms_ = 0;
   std::atomic<int64_t> next_heartbeat_ms_ = 0;
-  int64_t next_election_ms_ = 0;
+  std::atomic<int64_t> next_election_ms_ = 0;
+  std::atomic<NodeId> departed_ = kNoNode;  // the leader that said that it is stopping
+  std::atomic<bool> stopping_ = false;
+  std::mutex election_mutex_;
   int64_t next_campaign_ms_ = 0;
   std::mutex mutex_;
   std::unique_ptr<Leader> own_leader_;

@@ -73,6 +73,7 @@ void Node::run() {
     give_back_memory();
     compactor.step();
     scrubber.step();
+    config_sync_.step(membership_.leader());
   });
 }
 
@@ -176,6 +177,12 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kTakeSample:
       answer_on(sampling_, call, [=, this] { return take_sample(context_, job, request->take_sample()); });
+      return true;
+    case pb::Request::kExchangeConfig:
+      answer_on(syncing_, call, [=, this] { return config_sync_.exchange(request->exchange_config()); });
+      return true;
+    case pb::Request::kHandOver:
+      answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;
     case pb::Request::kCatalog:
       answer_on(records_, call, [=, this] { return catalog_.serve_peer(request->catalog()); });

@@ -2,6 +2,7 @@
 
 #include "base/workers.h"
 #include "node/command_log.h"
+#include "node/config_sync.h"
 #include "node/membership.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
@@ -14,6 +15,8 @@ class Node {
  public:
   Node(const ClusterFile& cluster, NodeId id);
   [[noreturn]] void run();
+  // If this node leads, lets another take over. Call it only before the process ends.
+  void hand_over() { membership_.hand_over(); }
 
  private:
   using Call = std::shared_ptr<Incoming>;
@@ -34,6 +37,7 @@ class Node {
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
   Membership membership_{context_, catalog_};
+  ConfigSync config_sync_{context_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};

@@ -1,6 +1,6 @@
 // catalog_faults SEED SECONDS NODES
 //
-// The nodes that are no keepers fight to lead and count upwards in the catalogue, as fast as they can,
+// The nodes from the fourth on fight to lead and count upwards in the catalogue, as fast as they can,
 // while machines are stopped, paused, emptied and restored. Aborts if a leader finds less than was
 // confirmed or served before, finds half a write, or if counting does not resume after a fault.
 #include <atomic>
@@ -10,6 +10,8 @@
 
 namespace prefixsort {
 namespace {
+
+constexpr NodeId kMachinesAtFault = 3;
 
 struct History {
   std::atomic<uint64_t> known = 0;  // the highest count that was confirmed, or served by a new leader
@@ -56,7 +58,7 @@ void contend(Catalog& catalog, History& history, unsigned seed) {
 
 void strike(TestCluster& cluster, std::mt19937& random) {
   const auto linger = [&] { std::this_thread::sleep_for(std::chrono::milliseconds(random() % 1500)); };
-  const size_t machine = random() % 3;
+  const size_t machine = random() % kMachinesAtFault;
   const std::vector<Path> disks = {cluster.file.etcd[machine].dir, cluster.file.nodes[machine].dir};
   const auto restart = [&](const std::function<void(const Path&)>& meanwhile) {
     cluster.stop_etcd(machine);
@@ -90,7 +92,7 @@ void run(unsigned seed, int64_t seconds, size_t nodes) {
   TestCluster cluster(nodes);
   History history;
   std::vector<std::thread> contenders;
-  for (auto node = static_cast<NodeId>(cluster.file.keepers.size()); node < nodes; ++node)
+  for (NodeId node = kMachinesAtFault; node < nodes; ++node)
     contenders.emplace_back([&, node] { contend(cluster.node(node), history, seed + node); });
   std::mt19937 random(seed);
   uint64_t faults = 0;

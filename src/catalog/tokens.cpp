@@ -1,0 +1,35 @@
+#include "catalog/tokens.h"
+
+#include "base/error.h"
+#include "catalog/reloading.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kShortestToken = 16;
+
+std::string load_token(const Path& path) {
+  std::string text = read_file(path);
+  using std::filesystem::perms;
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none)
+    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", path.string());
+  text.erase(text.find_last_not_of(" \r\n") + 1);
+  if (text.size() < kShortestToken)
+    fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again", path.string());
+  return text;
+}
+
+}  // namespace
+
+TokenSource watch_tokens(const Path& file, bool required) {
+  const std::vector<Path> paths = {file, file.string() + kNextEnding, file.string() + kOldEnding};
+  const auto watched = std::make_shared<Reloading<std::vector<std::string>>>(paths, [=] {
+    auto tokens = std::make_shared<std::vector<std::string>>();
+    for (const Path& path : paths)
+      if ((required && path == file) || exists(path)) tokens->push_back(load_token(path));
+    return tokens;
+  });
+  return [watched] { return *watched->get(); };
+}
+
+}  // namespace prefixsort

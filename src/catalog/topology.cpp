@@ -1,0 +1,88 @@
+#include "catalog/topology.h"
+
+#include <algorithm>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMostKeepers = 6;
+// Fewer cannot tell a restart from a restore while one is missing.
+constexpr size_t kFewestGoodKeepers = 4;
+
+size_t count_in_rack(const ClusterFile& cluster, std::span<const NodeId> nodes, const std::string& rack) {
+  if (rack.empty()) return 0;
+  return std::ranges::count_if(nodes, [&](NodeId node) { return cluster.nodes[node].rack == rack; });
+}
+
+}  // namespace
+
+std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster) {
+  std::set<std::string> machines;
+  std::vector<NodeId> firsts;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (machines.insert(cluster.nodes[node].machine).second) firsts.push_back(node);
+  return firsts;
+}
+
+std::vector<NodeId> spread_machines(const ClusterFile& cluster, size_t count) {
+  const std::vector<NodeId> firsts = first_node_of_each_machine(cluster);
+  const bool has_racks = !cluster.nodes[0].rack.empty();
+  std::vector<NodeId> chosen;
+  for (size_t turn = 0; turn < count; ++turn)
+    chosen.push_back(has_racks ? next_machine(cluster, chosen).value_or(kNoNode)
+                               : firsts[turn * firsts.size() / count]);
+  std::ranges::sort(chosen);
+  return chosen;
+}
+
+std::vector<NodeId> choose_keepers(const ClusterFile& cluster) {
+  const size_t most = std::min(first_node_of_each_machine(cluster).size(), kMostKeepers);
+  for (size_t count = most; count >= kFewestGoodKeepers; --count)
+    if (std::vector<NodeId> keepers = spread_machines(cluster, count); !fatal_rack(cluster, keepers))
+      return keepers;
+  return spread_machines(cluster, most);
+}
+
+std::optional<NodeId> next_machine(const ClusterFile& cluster, std::span<const NodeId> chosen,
+                                   NodeId shunned) {
+  std::set<std::string> taken;
+  for (const NodeId node : chosen) taken.insert(cluster.nodes[node].machine);
+  if (shunned != kNoNode) taken.insert(cluster.nodes[shunned].machine);
+  std::vector<NodeId> free = first_node_of_each_machine(cluster);
+  std::erase_if(free, [&](NodeId node) {
+    return cluster.nodes[node].drained || taken.contains(cluster.nodes[node].machine);
+  });
+  if (free.empty()) return std::nullopt;
+  return std::ranges::min(free, {}, [&](NodeId node) {
+    int64_t distance = INT64_MAX;
+    for (const NodeId other : chosen) distance = std::min(distance, std::abs(int64_t{node} - other));
+    return std::pair(count_in_rack(cluster, chosen, cluster.nodes[node].rack), -distance);
+  });
+}
+
+std::optional<std::string> fatal_rack(const ClusterFile& cluster, std::span<const NodeId> chosen) {
+  for (const NodeId node : chosen)
+    if (2 * count_in_rack(cluster, chosen, cluster.nodes[node].rack) >= chosen.size())
+      return cluster.nodes[node].rack;
+  return std::nullopt;
+}
+
+std::vector<NodeId> etcd_nodes(const ClusterFile& cluster) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(cluster.etcd.size());
+  for (const EtcdConfig& member : cluster.etcd)
+    nodes.push_back(static_cast<NodeId>(
+        std::ranges::find(cluster.nodes, member.machine, &NodeConfig::machine) - cluster.nodes.begin()));
+  return nodes;
+}
+
+void even_out_keepers(ClusterFile& cluster) {
+  std::vector<NodeId>& keepers = cluster.keepers;
+  const std::optional<NodeId> next = keepers.size() % 2 == 1 ? next_machine(cluster, keepers) : std::nullopt;
+  if (!next) return;
+  keepers.push_back(*next);
+  if (keepers.size() > kFewestGoodKeepers && fatal_rack(cluster, keepers)) keepers.pop_back();
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,187 @@
+#include "cli/cluster_changes.h"
+
+#include <fmt/ranges.h>
+
+#include "catalog/topology.h"
+#include "cli/cluster_option.h"
+#include "client/status.h"
+#include "cluster/drain.h"
+#include "cluster/keeper_calls.h"
+#include "cluster/layout.h"
+#include "cluster/replace.h"
+#include "cluster/rotation.h"
+
+namespace prefixsort {
+namespace {
+
+// Says who lacks the change, and returns the file.
+ClusterFile report(const Edited& edited) {
+  const std::string folder = edited.cluster.path.parent_path().string();
+  if (!edited.refusals.empty())
+    fail(Fault::kFailed,
+         "{} has changed, but {} nodes could not store that ({}): mend that and run `prefixsort cluster "
+         "sync`, or copy the folder to their hosts",
+         folder, edited.refusals.size(), edited.refusals[0]);
+  if (edited.cluster.local || edited.absent.empty()) return edited.cluster;
+  if (edited.absent.size() == edited.cluster.nodes.size()) {
+    fmt::print(stderr, "No node answers. Copy {} to one of the hosts, and the others fetch it from there.\n",
+               folder);
+  } else {
+    fmt::print(stderr, "Not running: {}. They fetch the change when they start.\n",
+               fmt::join(edited.absent, ", "));
+  }
+  return edited.cluster;
+}
+
+void define_add(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("add", "Add a node on another host");
+  const auto host = std::make_shared<Host>();
+  const auto key = std::make_shared<std::optional<Path>>();
+  command->add_option("host", host->name, "Its name or address")->required();
+  command->add_option("--rack", host->rack, "Its rack, if the others have one")->type_name("NAME");
+  add_authority_option(*command, *key);
+  command->callback([host, key, load_cluster = add_cluster_option(*command)] {
+    Edited edited =
+        edit_cluster(load_cluster().path, [&](ClusterFile& file) { add_host(file, *host, *key); });
+    const std::string name = edited.cluster.nodes.back().name;
+    std::erase(edited.absent, name);
+    const Path path = report(edited).path;
+    fmt::print(stderr, "Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}\n",
+               path.parent_path().string(), host->name, path.string(), name);
+  });
+}
+
+void drain(const Path& path, const std::string& name, bool undo) {
+  const ClusterFile cluster =
+      report(edit_cluster(path, [&](ClusterFile& file) { set_drained(file, file.find_node(name), !undo); }));
+  if (undo) return;
+  const NodeId node = cluster.find_node(name);
+  await_drained(cluster, node,
+                [&](uint64_t files) { fmt::print(stderr, "{} still holds {} files\n", name, files); });
+  if (std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0) {
+    fmt::print(stderr,
+               "{0} is drained, but serves the catalogue: run `prefixsort cluster replace {0}` before you "
+               "stop it.\n",
+               name);
+  } else {
+    fmt::print(stderr, "{} is drained, and may be stopped.\n", name);
+  }
+}
+
+void define_drain(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("drain", "Move a node's data to the others, and wait for that");
+  const auto name = std::make_shared<std::string>();
+  command->add_option("name", *name, "The node")->required();
+  const CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data again");
+  command->callback([name, undo, load_cluster = add_cluster_option(*command)] {
+    drain(load_cluster().path, *name, undo->count() > 0);
+  });
+}
+
+void replace(const Path& path, const std::string& old_name, const std::string& new_name) {
+  ClusterFile before;
+  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+    before = file;
+    move_catalog_roles(file, file.find_node(old_name),
+                       new_name.empty() ? std::nullopt : std::optional(file.find_node(new_name)));
+  }));
+  await_catalog_roles(before, cluster);
+  const auto names = [&](std::vector<NodeId> nodes) {
+    std::ranges::sort(nodes);
+    std::vector<std::string> all(nodes.size());
+    std::ranges::transform(nodes, all.begin(), [&](NodeId node) { return cluster.nodes[node].name; });
+    return fmt::format("{}", fmt::join(all, ", "));
+  };
+  fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
+             names(etcd_nodes(cluster)));
+  warn_of_fatal_rack(cluster);
+}
+
+void define_replace(CLI::App& parent) {
+  CLI::App* command =
+      parent.add_subcommand("replace", "Move a machine's keeper and etcd member to another machine");
+  const auto names = std::make_shared<std::pair<std::string, std::string>>();
+  command->add_option("old", names->first, "A node of the machine, which may be gone")->required();
+  command->add_option("new", names->second, "A running node (default: the best placed)");
+  command->callback([names, load_cluster = add_cluster_option(*command)] {
+    replace(load_cluster().path, names->first, names->second);
+  });
+}
+
+void define_recover(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("recover", "Stop waiting for keepers that are gone for good");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command->add_option("--without", *names, "Their nodes, with commas between")
+      ->required()
+      ->delimiter(',')
+      ->type_name("NODES");
+  command->callback([names, load_cluster = add_cluster_option(*command)] {
+    const ClusterFile cluster = load_cluster();
+    NodeSet lost;
+    for (const std::string& name : *names) lost.insert(cluster.find_node(name));
+    recover_without(cluster, lost);
+    fmt::print(stderr, "The cluster serves without {}.\n", fmt::join(*names, ", "));
+  });
+}
+
+void define_rotate(CLI::App& parent) {
+  CLI::App* command =
+      parent.add_subcommand("rotate", "Replace the tokens and certificates while the cluster runs");
+  const auto key = std::make_shared<std::optional<Path>>();
+  const CLI::Option* finish = command->add_flag("--finish")->description("Make the old ones invalid");
+  add_authority_option(*command, *key);
+  command->callback([key, finish, load_cluster = add_cluster_option(*command)] {
+    if (finish->count() > 0) {
+      report(finish_rotation(load_cluster().path));
+      fmt::print(
+          stderr,
+          "The old tokens are invalid. etcd's members now restart in turn, to forget the old authority.\n");
+      return;
+    }
+    fmt::print(stderr,
+               "The old secrets are still valid. Give your clients the new ones in {}, and then run "
+               "`prefixsort cluster rotate --finish`.\n",
+               report(begin_rotation(load_cluster().path, *key)).secrets.string());
+  });
+}
+
+void define_sync(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand(
+      "sync", "Fetch the nodes' cluster file and secrets if they are newer, or else send these");
+  command->callback([load_cluster = add_cluster_option(*command)] {
+    const ClusterFile cluster = load_cluster();
+    if (const uint64_t revision = pull_config(cluster.path).revision; revision > cluster.revision) {
+      fmt::print(stderr, "Fetched revision {} into {}.\n", revision, cluster.path.parent_path().string());
+      return;
+    }
+    fmt::print(stderr, "Sent revision {}.\n",
+               report(edit_cluster(cluster.path, [](ClusterFile&) {})).revision);
+  });
+}
+
+}  // namespace
+
+void define_cluster_changes(CLI::App& parent) {
+  for (const auto define :
+       {define_add, define_drain, define_replace, define_recover, define_rotate, define_sync})
+    define(parent);
+}
+
+void add_authority_option(CLI::App& command, std::optional<Path>& path) {
+  command
+      .add_option("--authority-key", path,
+                  "The authority's key (default: beside the cluster's folder, as DIR.ca-key.pem)")
+      ->type_name("FILE");
+}
+
+void warn_of_fatal_rack(const ClusterFile& cluster) {
+  for (const auto& [role, nodes] :
+       {std::pair("keepers", cluster.keepers), std::pair("etcd members", etcd_nodes(cluster))})
+    if (const std::optional<std::string> rack = fatal_rack(cluster, nodes))
+      fmt::print(stderr,
+                 "Rack {} has half of the {} or more, so the cluster stops without it. With three racks of "
+                 "two machines, or four racks, `prefixsort cluster replace` can spread them.\n",
+                 *rack, role);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,121 @@
+#include "cluster/replace.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
+#include "catalog/etcd_client.h"
+#include "catalog/topology.h"
+#include "client/status.h"
+#include "cluster/keeper_calls.h"
+#include "cluster/layout.h"
+#include "cluster/local_cluster.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kProbeMs = 1500;
+constexpr int64_t kCatchUpMs = 120'000;
+
+// The position among `nodes` of the one on this node's machine.
+std::optional<size_t> find_beside(const ClusterFile& cluster, const std::vector<NodeId>& nodes, NodeId node) {
+  for (size_t at = 0; at < nodes.size(); ++at)
+    if (cluster.nodes[nodes[at]].machine == cluster.nodes[node].machine) return at;
+  return std::nullopt;
+}
+
+// Who takes the place of `holders[at]`: the wanted node, unless it is a holder already.
+std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusReply& status,
+                                std::vector<NodeId> holders, size_t at, std::optional<NodeId> wanted) {
+  if (wanted && !find_beside(cluster, holders, *wanted)) return wanted;
+  const NodeId old_node = holders[at];
+  holders.erase(holders.begin() + static_cast<ptrdiff_t>(at));
+  ClusterFile available = cluster;
+  for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node)
+    if (node >= status.nodes_size() || !status.nodes(node).up()) available.nodes[node].drained = true;
+  return next_machine(available, holders, old_node);
+}
+
+void require_other_members(const ClusterFile& cluster, size_t leaving) {
+  EtcdAccess access(cluster, nullptr);
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    if (member != leaving && !EtcdClient(access).member_serves_after_election(member, kProbeMs))
+      fail(Fault::kFailed, "the etcd member of {} is down: start or replace that one first",
+           cluster.etcd[member].machine);
+}
+
+bool keepers_are_those_of(ClusterClient& client, const ClusterFile& cluster) {
+  const NodeSet wanted(cluster.keepers.begin(), cluster.keepers.end());
+  NodeSet agreeing;
+  for (const auto& [node, answer] : ask_keepers(client, wanted)) {
+    keeper::Config config;
+    if (answer.verified() && config.ParseFromString(answer.config()) && config.rules_size() == 1 &&
+        members_of(config) == wanted)
+      agreeing.insert(node);
+  }
+  return is_write_quorum(majority_config(cluster.keepers), agreeing);
+}
+
+}  // namespace
+
+void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<NodeId> new_node) {
+  const std::string& name = cluster.nodes[old_node].name;
+  const std::optional<size_t> keeper = find_beside(cluster, cluster.keepers, old_node);
+  const std::optional<size_t> member = find_beside(cluster, etcd_nodes(cluster), old_node);
+  if (!keeper && !member)
+    fail(Fault::kUsage,
+         "{}'s machine has no keeper and no etcd member: `prefixsort cluster status` lists them", name);
+  if (new_node && find_beside(cluster, {old_node}, *new_node))
+    fail(Fault::kUsage, "{} and {} are on one machine: name a node of another", name,
+         cluster.nodes[*new_node].name);
+  ClusterClient client(cluster);
+  const pb::StatusReply status = fetch_status(client, {});
+  if (new_node && (std::cmp_greater_equal(*new_node, status.nodes_size()) ||
+                   !status.nodes(static_cast<int>(*new_node)).up()))
+    fail(Fault::kFailed, "{} is down: start it first", cluster.nodes[*new_node].name);
+
+  const ClusterFile before = cluster;
+  if (member) {
+    require_other_members(cluster, *member);
+    if (const auto heir = find_heir(cluster, status, etcd_nodes(cluster), *member, new_node))
+      cluster.etcd[*member] = lay_out_member(cluster, *heir);
+  }
+  if (keeper) {
+    if (const auto heir = find_heir(cluster, status, cluster.keepers, *keeper, new_node)) {
+      cluster.keepers[*keeper] = *heir;
+    } else if (cluster.nodes[cluster.keepers[*keeper]].drained && cluster.keepers.size() > kLeastMachines) {
+      cluster.keepers.erase(cluster.keepers.begin() + static_cast<ptrdiff_t>(*keeper));
+    }
+  }
+  if (cluster == before)
+    fail(Fault::kFailed,
+         "no running machine is free to take over from {0}: add one, or drain {0} first to do with a keeper "
+         "less",
+         name);
+}
+
+void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster) {
+  const int64_t deadline_ms = steady_ms() + kCatchUpMs;
+  const auto await = [&](const std::string& what, const std::function<bool()>& is_done) {
+    while (!is_done()) {
+      if (steady_ms() > deadline_ms)
+        fail(
+            Fault::kFailed,
+            "{} has not caught up yet, and goes on trying: read its log, and see `prefixsort cluster status`",
+            what);
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  };
+  EtcdAccess access(cluster, nullptr);
+  for (size_t member = 0; member < cluster.etcd.size(); ++member) {
+    if (cluster.etcd[member] == before.etcd[member]) continue;
+    if (cluster.local) start_local_member(cluster, member);
+    await("the etcd member of " + cluster.etcd[member].machine,
+          [&] { return EtcdClient(access).member_serves(member, kProbeMs); });
+  }
+  ClusterClient client(cluster);
+  await("the new keeper", [&] { return keepers_are_those_of(client, cluster); });
+  fetch_status(client, {});
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,246 @@
+"""Changes to a running cluster: racks lost, keepers replaced, hosts added, secrets rotated."""
+
+import contextlib
+import json
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from cluster_fixture import BINARY, Hosts, run, wait_until
+
+KEYS = b"a\nb\n"
+
+
+def commit(cluster, table):
+    cluster.run("submit", table, "-", "--mirror", "before-commit", stdin=KEYS)
+
+
+def listing(cluster):
+    return json.loads(cluster.run("ls", "--json").stdout)["tables"]
+
+
+def tables(cluster):
+    return sorted(table["name"] for table in listing(cluster))
+
+
+def roles(cluster):
+    status = cluster.status()
+    keepers = {int(node["name"][1:]) for node in status["nodes"] if node["keeper"]}
+    return keepers, {int(member["machine"][1:]) for member in status["etcd"]}
+
+
+@contextlib.contextmanager
+def repeating(action):
+    """Runs the action again and again meanwhile, and fails if it ever does."""
+    over, failures = threading.Event(), []
+
+    def repeat():
+        while not over.is_set():
+            try:
+                action()
+            except (AssertionError, OSError) as failure:
+                failures.append(failure)
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+    assert not failures
+
+
+@pytest.mark.parametrize("rack", "ABC")
+def test_the_catalogue_outlives_a_blackout_and_a_whole_rack(make_hosts, rack):
+    racks = "AAABBBCCC"
+    hosts = make_hosts(9, racks=racks)
+    assert "".join(node["rack"] for node in hosts.status()["nodes"]) == racks
+    commit(hosts, "t")
+    hosts.kill(*range(9))
+    hosts.start(*(machine for machine in range(9) if racks[machine] != rack))
+    commit(hosts, "u")
+    assert tables(hosts) == ["t", "u"]
+
+
+def test_a_local_cluster_has_racks_and_replaces_a_lost_member(make_cluster):
+    cluster = make_cluster(nodes=8, racks=4)
+    assert [node["rack"] for node in cluster.status()["nodes"]] == ["r0", "r1", "r2", "r3"] * 2
+    commit(cluster, "t")
+    cluster.destroy("n0", "etcd-m0")
+    assert b"stops without it" not in cluster.run("cluster", "replace", "n0").stderr
+    keepers, members = roles(cluster)
+    assert (len(keepers), len(members), 0 in keepers | members) == (6, 3, False)
+    cluster.kill(f"etcd-m{min(members)}", *(f"n{keeper}" for keeper in sorted(keepers)[:2]))
+    commit(cluster, "u")
+    assert tables(cluster) == ["t", "u"]
+
+
+def add_and_start(hosts, machine):
+    hosts.run("cluster", "add", hosts.host(machine))
+    hosts.start(machine)
+    hosts.await_healthy()
+
+
+@pytest.mark.parametrize("gone", [True, False], ids=["gone", "running"])
+def test_every_machine_is_replaced_in_turn(make_hosts, gone):
+    hosts = make_hosts(3)
+    commit(hosts, "t")
+    with repeating(lambda: hosts.run("cat", "t")):
+        for old in range(3):
+            if gone:
+                hosts.destroy(old)
+            add_and_start(hosts, old + 3)
+            hosts.run("cluster", "drain", f"n{old}")
+            hosts.run("cluster", "replace", f"n{old}", f"n{old + 3}")
+            hosts.destroy(old)
+            wait_until(lambda: hosts.run("verify", "t", check=False).returncode == 0, "two copies")
+            wait_until(lambda: not listing(hosts)[0]["at_risk"], "the repair")
+    assert roles(hosts) == ({3, 4, 5}, {3, 4, 5})
+    hosts.kill(3, 4, 5)
+    for machine in (3, 4, 5):
+        shutil.rmtree(hosts.folders(machine)[1])
+    hosts.start(3, 4, 5)
+    assert hosts.run("cat", "t").stdout == KEYS
+
+
+def test_a_replaced_machine_that_returns_with_its_old_file_changes_nothing(make_hosts):
+    hosts = make_hosts(7)
+    hosts.kill(0)
+    hosts.run("cluster", "replace", "n0", "n6")
+    commit(hosts, "t")
+    # With no node beside it, the member never gets the new file.
+    stale = hosts.file_of(0)
+    etcd = hosts.folder / "etcd.log"
+    words = [str(BINARY), "etcd", "--cluster", str(stale), "--machine", "m0"]
+    with etcd.open("w") as log, subprocess.Popen(words, stderr=log) as member:
+        try:
+            wait_until(lambda: "waiting for the new one" in etcd.read_text(), "the old member to be refused")
+        finally:
+            member.kill()
+    hosts.start(0)
+    wait_until(lambda: stale.read_text() == hosts.file.read_text(), "the old host to fetch the file")
+    hosts.await_healthy()
+    assert roles(hosts) == ({1, 2, 3, 4, 5, 6}, {2, 4, 6})
+    assert tables(hosts) == ["t"]
+
+
+def test_replace_refuses_what_would_cost_the_quorum(make_hosts):
+    hosts = make_hosts(7)
+    before = hosts.file.read_text()
+    hosts.kill(2, 6)
+    wait_until(lambda: hosts.status()["nodes"][6]["state"] == "down" and hosts.status()["leader"], "the loss")
+    for words, message in [
+        (["n0", "n1"], "member of m2 is down"),
+        (["n2", "n6"], "n6 is down"),
+        (["n6"], "no keeper and no etcd member"),
+        (["n1", "n1"], "on one machine"),
+        (["n1"], "no running machine is free"),
+    ]:
+        assert message in hosts.run("cluster", "replace", *words, check=False).stderr.decode()
+    assert hosts.file.read_text() == before
+
+
+def test_a_new_host_needs_no_copying_to_the_others(make_hosts):
+    hosts = make_hosts(4)
+    outdated = shutil.copytree(hosts.file.parent, hosts.folder / "laptop") / "cluster.json"
+    hosts.kill(3)
+    assert b"Not running: n3." in hosts.run("cluster", "add", hosts.host(4)).stderr
+    hosts.start(3, 4)
+    hosts.await_healthy()
+    for name in ("cluster.json", "secrets/cert.pem"):
+        files = [hosts.file_of(machine).parent / name for machine in range(5)] + [hosts.file.parent / name]
+        wait_until(lambda: len({file.read_text() for file in files}) == 1, "one version")  # noqa: B023
+
+    # An edit of an outdated copy starts from the newest.
+    run("cluster", "drain", "n3", "--cluster", outdated)
+    assert b"Fetched" in hosts.run("cluster", "sync").stderr
+    assert [node["drained"] for node in hosts.status()["nodes"]] == [False, False, False, True, False]
+
+
+def http_status(hosts, secrets, token, machine=1):
+    context = ssl.create_default_context(cafile=secrets / "ca.pem")
+    handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)]
+    headers = {"Authorization": f"Bearer {(secrets / token).read_text().strip()}"}
+    request = urllib.request.Request(f"https://{hosts.host(machine)}:7401/v1/tables/t/keys", headers=headers)
+    try:
+        with urllib.request.build_opener(*handlers).open(request, timeout=30) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def etcd_accepts(hosts, secrets, machine):
+    context = ssl.create_default_context(cafile=hosts.file.parent / "secrets" / "ca.pem")
+    context.load_cert_chain(secrets / "cert.pem", secrets / "key.pem")
+    with contextlib.suppress(OSError), socket.create_connection((hosts.host(machine), 7402), 5) as plain:
+        with context.wrap_socket(plain, server_hostname=hosts.host(machine)) as tls:
+            tls.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            return b"200 OK" in tls.recv(100)
+    return False
+
+
+def test_secrets_are_rotated_with_no_failed_read_and_the_old_ones_end(tmp_path):
+    with Hosts(tmp_path, 4) as hosts:
+        hosts.file.write_text(hosts.file.read_text().replace('"tls": false', '"tls": true'))
+        hosts.start(0, 1, 2, 3)
+        hosts.await_healthy()
+        commit(hosts, "t")
+        old = shutil.copytree(hosts.file.parent, tmp_path / "old") / "secrets"
+        new = hosts.file.parent / "secrets"
+
+        def read_with(secrets):
+            run("cat", "t", "--cluster", secrets.parent / "cluster.json")
+            assert http_status(hosts, secrets, "read-only-token") == 200
+
+        hosts.kill(3)
+        with repeating(lambda: read_with(old)):
+            hosts.run("cluster", "rotate")
+            assert b"n3 would be locked out" in hosts.run("cluster", "rotate", "--finish", check=False).stderr
+            hosts.start(3)
+            hosts.await_healthy()
+        for name in ("token", "read-only-token", "key.pem", "ca.pem"):
+            assert (old / name).read_text() != (new / name).read_text()
+        assert all(etcd_accepts(hosts, old, machine) for machine in range(3))
+
+        with repeating(lambda: read_with(new)):
+            hosts.run("cluster", "rotate", "--finish")
+            for machine in range(3):
+                wait_until(lambda: "etcd_restarting" in hosts.log(machine), "a restart", 60)  # noqa: B023
+            hosts.await_healthy()
+            commit(hosts, "u")
+        for machine in range(3):
+            assert etcd_accepts(hosts, new, machine)
+            assert not etcd_accepts(hosts, old, machine)
+        assert [http_status(hosts, old, token) for token in ("token", "read-only-token")] == [401, 401]
+        assert b"secret differs" in run("ls", "--cluster", old.parent / "cluster.json", check=False).stderr
+
+        hosts.run("cluster", "rotate")
+        hosts.kill(0, 1, 2, 3)
+        hosts.start(0, 1, 2, 3)
+        assert tables(hosts) == ["t", "u"]
+
+
+@pytest.mark.parametrize("machines", [3, 9])
+def test_a_leader_that_is_told_to_stop_hands_over(make_hosts, machines):
+    hosts = make_hosts(machines)
+    commit(hosts, "t")
+    seconds = []
+    for _ in range(5):
+        leader = int(hosts.status()["leader"][1:])
+        start = time.monotonic()
+        hosts.processes[leader].terminate()
+        assert hosts.processes.pop(leader).wait() == -signal.SIGTERM
+        assert tables(hosts) == ["t"]
+        seconds.append(time.monotonic() - start)
+        hosts.start(leader)
+        hosts.await_healthy()
+    print(seconds)
+    assert sorted(seconds)[2] < 1, seconds
