@@ -12,8 +12,8 @@ namespace prefixsort {
 constexpr uint64_t kNoLimitBytes = uint64_t{1} << 55;
 
 // The owner's side of job/job_budget.h: one attempt's allowance, and what it has spent in all. The allowance
-// pays for every sorting call of a prepaid attempt, and for those that a self-funded one makes again. Such a
-// call is paid for before it goes, and names the longest reply that it has paid for.
+// pays for every sorting call of a prepaid attempt, and for those that a self-funded one makes again or
+// relays. Such a call is paid for before it goes, and names the longest reply that it has paid for.
 class AttemptBudget {
  public:
   struct Need {
@@ -22,11 +22,13 @@ class AttemptBudget {
     uint64_t request_bytes = 0;
     uint64_t most_reply_bytes = 0;  // 0 for a whole packet
     uint64_t fee_bytes = 0;         // from the allowance in any case, and never given back
+    bool relayed = false;           // both hops are paid from the allowance
   };
   struct Ticket {
     Counter counter = Counter::kSort;
     uint64_t most_reply_bytes = 0;
     uint64_t paid_bytes = 0;
+    uint64_t hops = 1;
   };
 
   // What the planner has set aside for the tie rounds of the `slices` joins a self-funded attempt's

@@ -163,8 +163,12 @@ void NodeRegistry::call(NodeId node, pb::Request request, Charge charge, int64_t
                         Network::Callback done) {
   request.set_epoch(epoch_);
   network_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
-                [mailbox = mailbox_, done = std::move(done)](Reply reply) {
-                  mailbox->post([done, reply = std::move(reply)]() mutable { done(std::move(reply)); });
+                [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
+                  mailbox->post([=, this, reply = std::move(reply)]() mutable {
+                    // The second hop of a command is small, and an audit finds it if it cannot be paid now.
+                    if (reply.relayed) pay(charge, reply.request_wire_bytes + reply.reply_wire_bytes);
+                    done(std::move(reply));
+                  });
                 });
 }
 

@@ -16,6 +16,7 @@ class DialedConnection final : public Connection {
   // Starts to connect, after the first call was made.
   void dial();
   void watch(int64_t now_ms) override;
+  using Connection::connected;
   // When its last call ended. Nothing while a caller waits for a reply.
   std::optional<int64_t> idle_since_ms() const;
 

@@ -7,8 +7,9 @@
 namespace prefixsort {
 
 Charge Charge::of_tag(uint64_t job, uint64_t tag) {
-  if (tag >= 4 * kCounters) fail(Fault::kCorrupt, "a message names the unknown counter {}", tag);
-  return {job, static_cast<Counter>(tag % kCounters), tag / kCounters % 2 == 1, tag >= 2 * kCounters};
+  if (tag >= 8 * kCounters) fail(Fault::kCorrupt, "a message names the unknown counter {}", tag);
+  const uint64_t flags = tag / kCounters;
+  return {job, static_cast<Counter>(tag % kCounters), (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0};
 }
 
 Traffic& Meter::bookkeeping_with(uint64_t job, NodeId peer) {

@@ -23,10 +23,12 @@ struct Charge {
   Counter counter = Counter::kUpkeep;
   bool bookkeeping = false;  // it follows the job's verdict, and is listed apart from the job's other bytes
   bool repeated = false;     // it is sent again, raced or relayed
+  bool enveloped = false;    // the request is for net/relays.h
 
   // On the wire, the counter and the flags are one number.
   uint64_t tag() const {
-    return static_cast<uint64_t>(counter) + (bookkeeping ? kCounters : 0) + (repeated ? 2 * kCounters : 0);
+    const uint64_t flags = (bookkeeping ? 1 : 0) | (repeated ? 2 : 0) | (enveloped ? 4 : 0);
+    return static_cast<uint64_t>(counter) + (flags * kCounters);
   }
   static Charge of_tag(uint64_t job, uint64_t tag);  // throws kCorrupt
 };

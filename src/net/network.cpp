@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "net/accepted_connection.h"
 #include "net/dialed_connection.h"
+#include "net/relays.h"
 
 namespace prefixsort {
 namespace {
@@ -42,6 +43,7 @@ struct Network::State {
   void call_self(std::string request, CallOptions options, Callback done);
   void reject(const Error& error, Callback done);
   void disconnect(NodeId peer);
+  void stop_dialing(NodeId peer);
   void accept();
   void tick();
   void stop();
@@ -55,6 +57,8 @@ struct Network::State {
   std::map<Lane, std::map<NodeId, std::weak_ptr<DialedConnection>>> dialed;
   std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
   OpenCalls own_calls;
+  Relays relays{context.options,
+                {std::bind_front(&State::call, this), std::bind_front(&State::stop_dialing, this)}};
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   bool stopping = false;
@@ -141,7 +145,15 @@ void Network::State::reject(const Error& error, Callback done) {
   own_calls.finish(own_calls.add({}, std::move(done)), {}, static_cast<uint8_t>(error.fault()), error.what());
 }
 
+void Network::State::stop_dialing(NodeId peer) {
+  for (const Lane lane : {Lane::kMain, Lane::kControl}) {
+    if (const auto connection = connection_to(peer, lane); connection && !connection->connected())
+      connection->close("nothing gets through to it", Outage::kSilence);
+  }
+}
+
 void Network::State::disconnect(NodeId peer) {
+  relays.abandon(peer);
   for (const Lane lane : {Lane::kMain, Lane::kControl}) {
     const auto entry = dialed[lane].extract(peer);
     if (!entry) continue;
@@ -169,6 +181,7 @@ void Network::State::tick() {
   if (stopping) return;
   const int64_t now_ms = steady_ms();
   for (const auto& connection : connections()) connection->watch(now_ms);
+  relays.tick(now_ms);
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
   ticker.async_wait([this](boost::system::error_code /*error*/) { tick(); });
@@ -205,7 +218,9 @@ void Network::serve(Handler handler) {
   listen_on(state_->listener, state_->context.options.listen);
   state_->port = state_->listener.local_endpoint().port();
   state_->post([state = state_.get(), handler = std::move(handler)]() mutable {
-    state->context.handler = std::move(handler);
+    state->context.handler = [state, handler = std::move(handler)](std::shared_ptr<Incoming> incoming) {
+      if (state->relays.accept(incoming)) handler(std::move(incoming));
+    };
     state->accept();
   });
 }
@@ -213,7 +228,7 @@ void Network::serve(Handler handler) {
 void Network::call(NodeId peer, std::string request, CallOptions options, Callback done) {
   state_->post(
       [state = state_.get(), peer, request = std::move(request), options, done = std::move(done)]() mutable {
-        state->call(peer, std::move(request), options, std::move(done));
+        state->relays.call(peer, std::move(request), options, std::move(done));
       });
 }
 
@@ -230,6 +245,8 @@ Reply Network::call(NodeId peer, std::string request, CallOptions options) {
 void Network::disconnect(NodeId peer) {
   state_->post([state = state_.get(), peer] { state->disconnect(peer); });
 }
+
+NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
 
 uint16_t Network::port() const { return state_->port; }
 

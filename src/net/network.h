@@ -25,6 +25,7 @@ struct NetworkOptions {
   // Beyond this many connections in a lane, a call to a new peer closes the one that has been idle longest.
   // If all are busy it waits, and its timeout starts once it is sent.
   size_t max_dialed_per_lane = SIZE_MAX;
+  std::function<size_t()> node_count;  // if set, calls go round dead links through those nodes
 };
 
 // Heartbeats, commands and questions to the leader have a connection of their own, so that they never queue
@@ -45,6 +46,7 @@ struct Reply {
   uint64_t request_wire_bytes = 0;  // what the request and the reply cost on the socket
   uint64_t reply_wire_bytes = 0;
   Outage outage = Outage::kNone;
+  bool relayed = false;  // so it cost as much again on a second hop
 };
 
 // A request being served. Answer once, from any thread and at any later time; dropping the last
@@ -65,6 +67,7 @@ struct CallOptions {
   Charge charge;
   int64_t timeout_ms = 0;  // 0 waits for as long as the connection lives
   Lane lane = Lane::kMain;
+  std::optional<NodeId> relay;  // for a caller that must know the cost; by default `relay_for` its peer
 };
 
 // Requests and replies between nodes, many at a time over one connection a peer and lane, on one
@@ -87,6 +90,8 @@ class Network {
   Reply call(NodeId peer, std::string request, CallOptions options);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
+  // The node through which calls to the peer go while the link to it is dead, or kNoNode. Thread-safe.
+  NodeId relay_for(NodeId peer) const;
 
   // The port that `serve` listens on, for when `listen` asked for port 0.
   uint16_t port() const;

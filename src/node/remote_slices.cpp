@@ -44,7 +44,8 @@ void RemoteSlices::close(size_t position) {
   request.mutable_slice()->set_session(first_session_ + position);
   node_.network.call(peer(position), request.SerializeAsString(), {{job_, origin.counter}, 10'000},
                      [](const Reply&) {});
-  if (!local(position) && origin.counter == Counter::kSort) budget_.count(call_cost_bytes(0));
+  if (!local(position) && origin.counter == Counter::kSort)
+    budget_.count((node_.network.relay_for(peer(position)) == kNoNode ? 1 : 2) * call_cost_bytes(0));
 }
 
 uint64_t RemoteSlices::worst_reply_bytes(const Request& turn) const {
@@ -73,6 +74,8 @@ bool RemoteSlices::call(size_t position, Request& turn) {
   Origin& origin = origins_[position];
   turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong();
   turn.need.most_reply_bytes = origin.fragile ? kPieceBytes : 0;
+  const NodeId relay = node_.network.relay_for(peer(position));
+  turn.need.relayed = relay != kNoNode;
   turn.resumptions = task_.resumptions();
   if (!local(position)) {
     if (task_.suspended() && !turn.copies) return false;
@@ -86,7 +89,10 @@ bool RemoteSlices::call(size_t position, Request& turn) {
   pb::Request wrapped;
   *wrapped.mutable_slice() = turn.request;
   const CallOptions options{
-      {job_, origin.counter, false, turn.need.repeat || budget_.repeats(origin.counter)}};
+      {job_, origin.counter, false, turn.need.repeat || budget_.repeats(origin.counter)},
+      0,
+      Lane::kMain,
+      relay};
   if (local(position)) {
     calls_.start(position, peer(position), wrapped, options);
   } else {

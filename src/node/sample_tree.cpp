@@ -85,8 +85,11 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
     pb::TakeSample& take = *forwarded.mutable_take_sample() = request;
     *take.mutable_sources() = to_id_set(share);
     take.set_root(false);
+    // The planner has priced one hop.
+    const NodeId relay = node.network.relay_for(origin_of(share.front()));
+    if (relay != kNoNode) take.set_max_bytes(request.max_bytes() / 2);
     calls.start(child, origin_of(share.front()), forwarded,
-                {{job, Counter::kSort}, timeout_ms(share.size()) + proof_ms});
+                {{job, Counter::kSort}, timeout_ms(share.size()) + proof_ms, Lane::kMain, relay});
   }
 
   Gathered gathered(request, node.limits.sample_bytes);

@@ -1,0 +1,116 @@
+#include "net/relays.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+constexpr NodeId kNodes = 4;
+constexpr Charge kCharge{7, Counter::kSort};
+
+// Four nodes that answer with their caller's name, on links that a test can cut.
+class RelaysTest : public testing::Test {
+ protected:
+  struct Request final : Incoming {
+    void answer(std::string text) override { done({.body = std::move(text), .from = replier}); }
+    void refuse(const Error& error) override { done({.error = error, .from = replier}); }
+    Peer replier;
+    Network::Callback done;
+  };
+
+  RelaysTest() {
+    for (NodeId node = 0; node < kNodes; ++node) {
+      options_.push_back(
+          {.self = {node, 100U + node}, .dead_path_ms = 0, .node_count = [] { return kNodes; }});
+      const auto call = [this, node](NodeId peer, std::string body, CallOptions options,
+                                     Network::Callback done) {
+        events_.emplace_back([=, this] { deliver(node, peer, body, options.charge, done); });
+      };
+      relays_.emplace_back(options_.back(), Relays::Links{call, [](NodeId) {}});
+    }
+  }
+
+  void deliver(NodeId from, NodeId to, const std::string& body, Charge charge,
+               const Network::Callback& done) {
+    if (cut_.contains(std::minmax(from, to)))
+      return done({.error = Error(Fault::kUnreachable, "silence"), .outage = Outage::kSilence});
+    if (charge.job != 0) hops_.push_back(charge);
+    const auto request = std::make_shared<Request>();
+    request->from = options_[from].self;
+    request->charge = charge;
+    request->body = body;
+    request->replier = options_[to].self;
+    request->done = done;
+    if (!relays_[to].accept(request) || request->body == "hang") return;
+    if (request->body == "fail") return request->refuse({Fault::kDisk, "full"});
+    request->answer(
+        fmt::format("{} from {}/{}", request->body, request->from.node, request->from.incarnation));
+  }
+  void run() {
+    for (; !events_.empty(); events_.pop_front()) events_.front()();
+  }
+  std::shared_ptr<Reply> call(const std::string& body) {
+    hops_.clear();
+    const auto result = std::make_shared<Reply>();
+    relays_[0].call(1, body, {kCharge}, [result](Reply reply) { *result = std::move(reply); });
+    run();
+    return result;
+  }
+
+  std::deque<NetworkOptions> options_;
+  std::deque<Relays> relays_;
+  std::deque<std::function<void()>> events_;
+  std::set<std::pair<NodeId, NodeId>> cut_{{0, 1}, {1, 2}};
+  std::vector<Charge> hops_;
+};
+
+TEST_F(RelaysTest, ACallGoesRoundADeadLinkAndBothHopsAreCharged) {
+  EXPECT_TRUE(call("keys")->error);
+  ASSERT_EQ(relays_[0].relay_for(1), 3U);
+  const Reply reply = *call("keys");
+  EXPECT_EQ(reply.body, "keys from 0/100");
+  EXPECT_EQ(reply.from, (Peer{1, 101}));
+  EXPECT_TRUE(reply.relayed);
+  ASSERT_EQ(hops_.size(), 2U);
+  for (const Charge& hop : hops_) EXPECT_TRUE(hop.job == kCharge.job && hop.counter == kCharge.counter);
+  EXPECT_TRUE(!hops_[0].repeated && hops_[1].repeated);
+}
+
+TEST_F(RelaysTest, ThePeersOwnErrorKeepsTheRoute) {
+  call("keys");
+  const Reply reply = *call("fail");
+  EXPECT_EQ(reply.error.value_or(Error(Fault::kUsage, "")).fault(), Fault::kDisk);
+  EXPECT_EQ(relays_[0].relay_for(1), 3U);
+}
+
+TEST_F(RelaysTest, ARelayThatFailsIsReplaced) {
+  call("keys");
+  cut_ = {{0, 1}, {1, 3}};
+  const Reply failed = *call("keys");
+  EXPECT_EQ(failed.from.node, kNoNode);
+  EXPECT_EQ(failed.outage, Outage::kSilence);
+  EXPECT_EQ(relays_[0].relay_for(1), 2U);
+}
+
+TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
+  call("keys");
+  cut_.clear();
+  relays_[0].tick(0);
+  run();
+  EXPECT_FALSE(call("keys")->relayed);
+  EXPECT_EQ(hops_.size(), 1U);
+}
+
+TEST_F(RelaysTest, GivingAPeerUpEndsItsRelayedCalls) {
+  call("keys");
+  const std::shared_ptr<Reply> reply = call("hang");
+  EXPECT_FALSE(reply->error);
+  relays_[0].abandon(1);
+  EXPECT_TRUE(reply->error);
+}
+
+}  // namespace
+}  // namespace prefixsort
