@@ -362,6 +362,7 @@ components:
         done: {type: integer, description: "Of the phase, in the unit of `total`"}
         total: {type: integer}
         input_bytes: {type: integer, description: "While the job runs, once it is known"}
+        waiting_for: {type: string}
         stragglers: {type: array, items: {type: string}}
     Bytes:
       type: object

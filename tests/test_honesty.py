@@ -144,13 +144,15 @@ def test_receivers_report_what_a_dead_node_sent(cluster):
     (cluster.inputs / "keys").write_bytes(as_lines(random_keys(300_000)))
     victim = "n1" if cluster.leader() == "n0" else "n0"
     kernel = KernelCounts(cluster)
-    job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", "--detach").stdout.decode().strip()
+    # The bound on these keys may be too tight to redo the node's work, and then the job waits this long.
+    options = ["--patience", "10s", "--detach"]
+    job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", *options).stdout.decode().strip()
     wait_until(lambda: sent_by(kernel.read(), victim) > 4 << 20, "the node to send")
     cluster.kill(victim)
     cluster.run("job", "wait", job)
     report = report_of(cluster, job)
     assert next(node["sent"] for node in report["per_node"] if node["name"] == victim) > 3 << 20
-    assert report["crash_free"] or report["unknown"] == [victim]
+    assert report["crashed"] == report["unknown"] == [victim] and not report["crash_free"]
 
 
 def test_load_cuts_the_input_without_looking_at_keys(shared_cluster):

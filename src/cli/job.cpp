@@ -23,6 +23,8 @@ std::string describe_detail(const Json& job) {
   std::string detail = job["phase"];
   if (job["total"] > 0)
     detail += fmt::format(" {:.0f}%", 100 * job["done"].get<double>() / job["total"].get<double>());
+  if (job["waiting_for"] != "" && !detail.starts_with("waiting"))
+    detail += ", waiting for " + job["waiting_for"].get<std::string>();
   for (const Json& node : job["stragglers"]) detail += fmt::format(", {} is slow", node.get<std::string>());
   return detail;
 }

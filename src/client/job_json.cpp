@@ -163,6 +163,7 @@ Json job_json(const ClusterClient& client, const pb::JobView& job) {
                {"done", job.done()},
                {"total", job.total()},
 
+               {"waiting_for", job.waiting_for()},
                {"stragglers", Json::array()}});
   if (job.input_bytes() > 0) json["input_bytes"] = job.input_bytes();
   for (const NodeId node : job.stragglers()) json["stragglers"].push_back(client.node_name(node));

@@ -234,7 +234,15 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
   const uint64_t worst_bytes = (new_sources * PlanBudget::kSourceDebtBytes) + (new_slices * kSliceCostBytes);
   if (as_signed(waste_bytes + (waste_bytes / 4) + worst_bytes) <= free_bytes()) return true;
   rest_bytes += new_slices * kUsualSliceBytes;
-  return may_overdraw && as_signed(waste_bytes + rest_bytes) / 4 * 5 <= proven_bound_bytes() - spent_bytes_;
+  // Prepaid attempts can go a few at a time, each on what those before it have proven.
+  const int64_t left_bytes = proven_bound_bytes() - spent_bytes_ - (as_signed(waste_bytes) / 8 * 9);
+  const double scale =
+      finished_.weight > 0 ? static_cast<double>(raw_.weight) / static_cast<double>(finished_.weight) : 0;
+  const auto likely_prefix_sum = static_cast<int64_t>(0.8 * scale * static_cast<double>(prefix_sum_));
+  const int64_t unproven_bytes =
+      earnings_bytes(std::max<int64_t>(0, likely_prefix_sum - std::max(prefix_credit_, prefix_sum_)));
+  return may_overdraw && left_bytes >= as_signed(std::min(rest_bytes, 3 * usual_bytes(0))) &&
+         left_bytes + unproven_bytes >= as_signed(rest_bytes) / 4 * 5;
 }
 
 }  // namespace prefixsort

@@ -37,9 +37,9 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   if (look) watch_nodes();
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
-    count_votes();
+    holdups_.update(owners(), now_ms);
     find_straggler();
-    if (scheduler_) scheduler_->note_holdup(suspect_);
+    if (scheduler_) scheduler_->note_holdup(holdups_.suspect());
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
@@ -105,37 +105,29 @@ void JobMachine::weigh_absences() {
 
 std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
   std::set<NodeId> nodes = job_.crashed;
-  for (NodeId node = 0; at_verdict && node < job_.record.nodes(); ++node) {
+  for (NodeId node = 0; node < job_.record.nodes(); ++node) {
     const NodeView& view = job_.world.nodes.at(node);
-    if (view.started_ms > job_.submitted_ms || (!view.up && view.overdue && !view.drained))
+    if (view.started_ms > job_.submitted_ms || (at_verdict && !view.up && view.overdue && !view.drained))
       nodes.insert(node);
   }
   return nodes;
 }
 
-// The suspect is the origin that half of the owners wait on.
-void JobMachine::count_votes() {
-  const size_t nodes = scheduler_ ? job_.world.nodes.size() : 0;
-  std::map<NodeId, size_t> votes;
-  size_t voters = 0;
-  for (NodeId node = 0; node < nodes; ++node) {
-    if (!scheduler_->busy(node)) continue;
-    ++voters;
-    if (job_.world.up(job_.world.nodes[node].waiting_on)) ++votes[job_.world.nodes[node].waiting_on];
+std::vector<NodeId> JobMachine::owners() const {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; scheduler_ && node < job_.world.nodes.size(); ++node) {
+    if (scheduler_->busy(node)) nodes.push_back(node);
   }
-  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
-  const NodeId named =
-      most != votes.end() && most->second >= std::max<size_t>(2, voters / 2) ? most->first : kNoNode;
-  if (std::exchange(suspect_, named) != named) suspect_since_ms_ = job_.now_ms;
+  return nodes;
 }
 
 // One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
 void JobMachine::find_straggler() {
   const size_t nodes = job_.world.nodes.size();
   const auto& current = source_set();
-  const NodeId named = suspect_;
+  const NodeId named = holdups_.suspect();
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
-  if (named == kNoNode || job_.now_ms - suspect_since_ms_ < silence_limit_ms(nodes) * 3 / 4) return;
+  if (named == kNoNode || holdups_.suspected_ms() < silence_limit_ms(nodes) * 3 / 4) return;
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;
@@ -189,9 +181,38 @@ bool JobMachine::can_commit() const {
   });
 }
 
+// Nothing while the work is spread over the cluster.
+std::string JobMachine::describe_wait() const {
+  const auto names = [&](const auto& nodes) {
+    constexpr size_t kMostNames = 3;
+    std::string text;
+    size_t count = 0;
+    for (const NodeId node : nodes) {
+      if (++count <= kMostNames) text += (count == 1 ? "" : ", ") + job_.world.nodes[node].name;
+    }
+    return count > kMostNames ? fmt::format("{} and {} more", text, count - kMostNames) : text;
+  };
+  const auto few = [&](const auto& nodes) {
+    return !nodes.empty() && 4 * nodes.size() <= job_.world.nodes.size() + 1;
+  };
+  if (!waiting_for_.empty()) return waiting_for_;
+  if (!job_.awaited.empty())
+    return fmt::format("no word from {}, and the bound on sorting bytes cannot pay to redo its work",
+                       names(job_.awaited));
+  if (const std::set<NodeId> sorters = sourcing_.sorters(); few(sorters))
+    return "the sort on " + names(sorters);
+  if (holdups_.suspect() != kNoNode) return "keys from " + job_.world.nodes[holdups_.suspect()].name;
+  if (few(owners()) && !scheduler_->needs_source_set()) return "the last ranges, on " + names(owners());
+  return "";
+}
+
 void JobMachine::describe_progress(pb::JobView& view) const {
   const auto& current = source_set();
-  view.mutable_stragglers()->Assign(stragglers_.begin(), stragglers_.end());
+  std::set<NodeId> slow = sourcing_.sorters(true);
+  slow.insert(stragglers_.begin(), stragglers_.end());
+  for (const NodeId node : holdups_.slow_nodes()) slow.insert(node);
+  view.mutable_stragglers()->Assign(slow.begin(), slow.end());
+  view.set_waiting_for(describe_wait());
   if (current) view.set_input_bytes(current->input.totals().bytes());
   if (scheduler_ && current) {
     view.set_phase(scheduler_->all_safe() ? "committing" : "exchanging");
@@ -202,12 +223,7 @@ void JobMachine::describe_progress(pb::JobView& view) const {
     view.set_total(sourcing_.splits());
     view.set_done(sourcing_.splits_sorted());
   }
-  if (!job_.awaited.empty()) {
-    view.set_phase(
-        fmt::format("waiting: {} is silent, and the bound on sorting bytes cannot pay to redo its work",
-                    job_.world.nodes[*job_.awaited.begin()].name));
-  }
-  if (!waiting_for_.empty()) view.set_phase("waiting: " + waiting_for_);
+  if (!waiting_for_.empty() || !job_.awaited.empty()) view.set_phase("waiting: " + view.waiting_for());
 }
 
 }  // namespace prefixsort

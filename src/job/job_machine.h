@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "job/holdups.h"
 #include "job/scheduler.h"
 #include "job/sourcing.h"
 
@@ -58,7 +59,8 @@ class JobMachine {
 
  private:
   bool goes_ahead() const;
-  void count_votes();
+  std::vector<NodeId> owners() const;
+  std::string describe_wait() const;
   void watch_nodes();
   void weigh_absences();
   bool can_restart(size_t new_splits, bool replaceable);
@@ -79,8 +81,7 @@ class JobMachine {
   int64_t waiting_since_ms_ = 0;
   int64_t moved_ms_ = 0;  // when no link or lack of bytes last held up all ranges
   std::vector<NodeId> stragglers_;
-  NodeId suspect_ = kNoNode;
-  int64_t suspect_since_ms_ = 0;
+  Holdups holdups_{job_.world};
   int64_t next_poll_ms_ = 0;
 };
 

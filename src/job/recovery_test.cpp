@@ -56,6 +56,14 @@ class Recovery : public testing::Test {
     });
     commands_.clear();
   }
+  void run_for(int64_t ms) {
+    run_until([&, end_ms = time_.now_ms() + ms] { return time_.now_ms() > end_ms; });
+  }
+  pb::JobView progress() const {
+    pb::JobView view;
+    leader_->machine()->describe_progress(view);
+    return view;
+  }
   void run_to_commit() {
     run_until([&] { return catalog_.manifest.has_value(); });
   }
@@ -123,6 +131,29 @@ TEST_F(Recovery, AStragglerIsNoCrash) {
   EXPECT_TRUE(crashed_.empty());
 }
 
+TEST_F(Recovery, ASlowOriginIsNamedEvenIfNothingCanReplaceIt) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.3);
+  EXPECT_TRUE(progress().stragglers().empty());
+  EXPECT_EQ(progress().waiting_for(), "");
+  nodes_.alter(3).slow = true;
+  run_until([&] { return !progress().stragglers().empty(); });
+  EXPECT_EQ(progress().stragglers(0), 3U);
+  EXPECT_EQ(progress().waiting_for(), "keys from n3");
+}
+
+TEST_F(Recovery, SoIsANodeThatSeldomRuns) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.3);
+  for (int stop = 0; stop < 4; ++stop) {
+    nodes_.alter(3).paused = true;
+    run_for(5000);
+    if (stop > 0) EXPECT_EQ(std::ranges::count(progress().stragglers(), 3U), 1);
+    nodes_.alter(3).paused = false;
+    run_for(500);
+  }
+}
+
 TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
   ranges_ = 6 * kNodes;
   nodes_.leave_nothing_over();
@@ -148,18 +179,14 @@ class TightJob : public Recovery {
       return one.request.has_run_range() && !one.request.run_range().race();
     });
   }
-  void run_for(int64_t ms) {
-    run_until([&, end_ms = time_.now_ms() + ms] { return time_.now_ms() > end_ms; });
-  }
 };
 
 TEST_F(TightJob, WaitsForAPausedNodeAndRepeatsNothing) {
   begin(pb::INPUT_SHARED);
   nodes_.alter(3).paused = true;
   run_for(60'000);
-  pb::JobView view;
-  leader_->machine()->describe_progress(view);
-  EXPECT_TRUE(view.phase().starts_with("waiting: n3 is silent")) << view.phase();
+  const pb::JobView view = progress();
+  EXPECT_TRUE(view.phase().starts_with("waiting: no word from n3")) << view.phase();
   nodes_.alter(3).paused = false;
   run_to_commit();
   EXPECT_EQ(attempts_but_races(), ranges_);

@@ -168,6 +168,14 @@ void Sourcing::mark_overdue() {
   }
 }
 
+std::set<NodeId> Sourcing::sorters(bool overdue) const {
+  std::set<NodeId> nodes;
+  for (const auto& [task, sort] : sorts_) {
+    if (sort.overdue || !overdue) nodes.insert(sort.node);
+  }
+  return nodes;
+}
+
 void Sourcing::sync_sources() {
   if (job_.may_use_base) return;
   for (const auto& [source, metadata] : job_.files.sources) {

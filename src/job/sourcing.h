@@ -29,6 +29,8 @@ class Sourcing {
   bool can_do_without(NodeId node) const;
   // Whether the splits that are missing now could be.
   bool can_replace() const { return can_replace_; }
+  // The nodes that are sorting, or only those that are taking far longer than others did.
+  std::set<NodeId> sorters(bool overdue = false) const;
   size_t splits() const { return splits_.count(); }
   size_t splits_sorted() const { return splits_sorted_; }
 

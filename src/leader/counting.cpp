@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -130,6 +131,10 @@ void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, cons
   }
 }
 
+bool has_restarted(const pb::Report& report, NodeId node) {
+  return std::ranges::count(report.nodes(), node, &pb::NodeCounts::node) > 1;
+}
+
 uint64_t exchanged_bytes(const pb::Report& report) {
   uint64_t bytes = 0;
   for (const pb::NodeCounts& life : report.nodes()) {
@@ -157,7 +162,8 @@ void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
 }
 
 void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
-                    std::function<void(const std::vector<pb::Counts>&)> done) {
+                    std::function<void(const std::vector<pb::Counts>&)> done,
+                    const std::vector<NodeId>& absent) {
   struct Pending {
     Round counts;
     size_t left = 0;
@@ -169,15 +175,19 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
   get.set_job(job.id());
   get.set_job_over(job_over);
   *get.mutable_lost_nodes() = to_id_set(context.registry.lost_within(unix_ms() - job.submitted_unix_ms()));
-  context.registry.after_deletions(job.id(), [&context, round, request, charge] {
+  context.registry.after_deletions(job.id(), [&context, round, request, charge, absent] {
     std::vector<NodeId> nodes = context.registry.nodes_up();
     if (nodes.empty()) nodes.push_back(context.host.self);
     round->left = nodes.size();
-    for (const NodeId node : nodes) {
-      context.registry.call_with_retry(node, request, charge, [round](const Reply& reply) {
-        if (!reply.error) round->counts.add(parse<pb::Counts>(reply.body));
-        if (--round->left == 0) round->done(round->counts.take());
-      });
+    const auto take = [round](const Reply& reply) {
+      if (!reply.error) round->counts.add(parse<pb::Counts>(reply.body));
+      if (--round->left == 0) round->done(round->counts.take());
+    };
+    for (const NodeId node : nodes) context.registry.call_with_retry(node, request, charge, take);
+    for (const NodeId node : absent) {
+      if (std::ranges::binary_search(nodes, node)) continue;
+      ++round->left;
+      context.registry.call(node, request, charge, heartbeat_ms(context.registry.world().nodes.size()), take);
     }
   });
 }

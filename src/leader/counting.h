@@ -15,6 +15,8 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
 // known.
 void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, const World& world,
                   const pb::JobRecord& job);
+// Whether the report has more than one life of the node.
+bool has_restarted(const pb::Report& report, NodeId node);
 // What all nodes have sent and received for sorting and replication.
 uint64_t exchanged_bytes(const pb::Report& report);
 
@@ -23,8 +25,10 @@ uint64_t exchanged_bytes(const pb::Report& report);
 void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round);
 
 // Asks every node that is up what the job has cost it, once its files have been deleted as ordered.
+// Those in `absent` are tried too, briefly.
 void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
-                    std::function<void(const std::vector<pb::Counts>&)> done);
+                    std::function<void(const std::vector<pb::Counts>&)> done,
+                    const std::vector<NodeId>& absent = {});
 
 // Who pays for deleting the files of a job that has ended.
 Charge clearing_charge(const pb::JobRecord& job);

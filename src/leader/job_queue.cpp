@@ -321,8 +321,8 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   pb::JobView view;
   *view.mutable_record() = context_.records.job(job);
   if (const Open* open = find_open(job); open != nullptr && open->run && !open->run->over()) {
-    // The verdict is shown only with its full report.
-    view.mutable_record()->set_state(pb::JOB_RUNNING);
+    // The verdict is shown only with its full report. But whoever cancelled the job has been told.
+    if (view.record().state() != pb::JOB_CANCELLED) view.mutable_record()->set_state(pb::JOB_RUNNING);
     open->run->describe_progress(view);
     if (with_report) *view.mutable_report() = open->run->report();
     return view;
@@ -363,6 +363,9 @@ void JobQueue::answer_watchers(int64_t now_ms) {
     const bool waits = now.record().state() <= pb::JOB_RUNNING ||
                        (watcher.request.mirrored() && now.mirror_state() == pb::MIRROR_STATE_RUNNING);
     if (waits && now_ms < watcher.deadline_ms) return false;
+    const Open* open = find_open(watcher.request.job());
+    if (!waits && watcher.request.report() && open != nullptr && open->run && !open->run->over())
+      return false;
     watcher.call->answer(view(watcher.request.job(), watcher.request.report()).SerializeAsString());
     return true;
   });

@@ -389,20 +389,31 @@ void JobRun::count_finally(int64_t now_ms) {
   if (now_ms < next_count_ms_) return;
   next_count_ms_ = INT64_MAX;
   const Charge closing{record_.id(), Counter::kSort, true};
-  collect_counts(context_, record_, closing, true, [self = shared_from_this(), closing](const auto& round) {
-    const uint64_t before_bytes = exchanged_bytes(self->report_);
-    merge_counts(self->report_, round);
-    const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
-    const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
-                                      std::ranges::any_of(round, &pb::Counts::busy));
-    if (moving && steady_ms() < self->last_count_ms_) {
-      self->next_count_ms_ = steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
-      return;
-    }
-    name_unknown(self->report_, round, self->context_.registry.world(), self->record_);
-    store_report(self->context_, self->report_, closing);
-    self->phase_ = Phase::kOver;
-  });
+  collect_counts(context_, record_, closing, true,
+                 [self = shared_from_this(), closing](const auto& round) {
+                   const uint64_t before_bytes = exchanged_bytes(self->report_);
+                   merge_counts(self->report_, round);
+                   // A node that seemed absent may only have had no time to report back.
+                   for (const pb::Counts& counts : round) {
+                     const NodeId node = counts.own().node();
+                     const auto named = std::ranges::find(self->report_.crashed(), node);
+                     if (named != self->report_.crashed().end() && !has_restarted(self->report_, node) &&
+                         !self->machine_.crashed(false).contains(node)) {
+                       self->report_.mutable_crashed()->erase(named);
+                     }
+                   }
+                   const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
+                   const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
+                                                     std::ranges::any_of(round, &pb::Counts::busy));
+                   if (moving && steady_ms() < self->last_count_ms_) {
+                     self->next_count_ms_ = steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
+                     return;
+                   }
+                   name_unknown(self->report_, round, self->context_.registry.world(), self->record_);
+                   store_report(self->context_, self->report_, closing);
+                   self->phase_ = Phase::kOver;
+                 },
+                 {report_.crashed().begin(), report_.crashed().end()});
 }
 
 bool JobRun::waiting() const { return machine_.waiting(); }

@@ -1,0 +1,139 @@
+#include "job/job_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "exchange/slice_budget.h"
+#include "job/tally.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kNodes = 4;
+constexpr uint32_t kRanges = 12;
+constexpr uint64_t kPrefixSum = 400'000;  // of each range
+// The most that a self-funded attempt can cost.
+constexpr uint64_t kWorstBytes = (kPrefixSum / 8 * 15) + (kNodes * kSliceCostBytes);
+
+JobBudget budget_for(uint64_t prefix_credit, bool inherited = false) {
+  JobBudget budget(kNodes, inherited);
+  pb::Plan plan;
+  plan.mutable_weights()->Resize(kRanges, 1);
+  budget.set_plan(plan);
+  budget.set_sources({.sources = {1, 2, 3, 4},
+                      .front_coded_bytes = 10 * kRanges * kPrefixSum,
+                      .prefix_credit = prefix_credit},
+                     {kNodes, 3}, std::vector<uint32_t>(kRanges, kNodes));
+  return budget;
+}
+
+pb::Spending spent(uint64_t bytes) {
+  pb::Spending spending;
+  spending.set_sort_bytes(bytes);
+  spending.set_certain_bytes(bytes);
+  return spending;
+}
+
+pb::SegmentMetadata segment(uint32_t range, uint64_t sort_bytes) {
+  pb::SegmentMetadata metadata;
+  metadata.set_range(range);
+  metadata.set_prefix_sum(kPrefixSum);
+  metadata.set_sort_bytes(sort_bytes);
+  return metadata;
+}
+
+bool self_funded(const std::optional<pb::Funds>& funds) { return funds && !funds->prepaid(); }
+
+TEST(JobBudget, EachRangesFirstAttemptNeedsNothing) {
+  JobBudget budget = budget_for(0);
+  const int64_t before = budget.surplus_bytes();
+  for (uint32_t range = 0; range < kRanges; ++range) EXPECT_TRUE(self_funded(budget.reserve(range, range)));
+  EXPECT_EQ(budget.surplus_bytes(), before);
+}
+
+TEST(JobBudget, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
+  JobBudget budget = budget_for(0);
+  for (uint32_t range = 0; range < 3; ++range) ASSERT_TRUE(budget.reserve(range, range));
+  ASSERT_TRUE(budget.pay(budget.surplus_bytes() - 10'000));
+  budget.settle(0, spent(kPrefixSum));
+  EXPECT_FALSE(budget.reserve(10, 0));
+  EXPECT_TRUE(self_funded(budget.reserve(3, 3)));
+  budget.prove(segment(1, kPrefixSum / 2));
+  EXPECT_FALSE(budget.reserve(11, 0)) << "that range has yet to be settled";
+  budget.settle(1, spent(kPrefixSum / 2));
+  EXPECT_TRUE(self_funded(budget.reserve(12, 0)));
+}
+
+TEST(JobBudget, APrepaidAttemptLeavesTheRangesOwnCreditAloneOrEarnsIt) {
+  JobBudget budget = budget_for(0);
+  ASSERT_TRUE(budget.reserve_prepaid(1, 0, 50'000));
+  ASSERT_TRUE(budget.extend(1, 50'000));
+  EXPECT_FALSE(budget.extend(1, 10'000'000));
+  budget.settle(1, spent(100'000));
+  ASSERT_TRUE(budget.reserve_prepaid(2, 1, 50'000));
+  ASSERT_TRUE(budget.pay(budget.surplus_bytes()));
+  EXPECT_TRUE(self_funded(budget.reserve(3, 0)));
+  budget.settle(2, spent(50'000));
+  budget.prove(segment(1, 50'000));
+  EXPECT_GE(budget.surplus_bytes(), kPrefixSum / 8 * 15);
+}
+
+TEST(JobBudget, ThePrefixCreditCanBeSpentOnlyWhileNoAttemptIsSelfFunded) {
+  JobBudget budget = budget_for(kRanges * kPrefixSum);
+  ASSERT_TRUE(budget.reserve(1, 0));
+  EXPECT_FALSE(budget.pay(kRanges * kPrefixSum));
+  budget.settle(1, std::nullopt);
+  EXPECT_FALSE(budget.pay(kRanges * kPrefixSum)) << "its owner may still be at work";
+  budget.begin_audit();
+  budget.end_audit(1000, {});
+  EXPECT_TRUE(budget.pay(kRanges * kPrefixSum));
+  EXPECT_FALSE(self_funded(budget.reserve(2, 1)));
+}
+
+TEST(JobBudget, ANewLeaderEndsUpWithWhatTheOldOneHad) {
+  JobBudget old = budget_for(0);
+  ASSERT_TRUE(old.reserve(1, 0));
+  JobBudget next = budget_for(0, true);
+  EXPECT_FALSE(next.pay(1));
+  pb::RunningAttempt running;
+  running.set_attempt(1);
+  running.set_certain_bytes(300'000);
+  next.begin_audit();
+  EXPECT_EQ(next.end_audit(300'000, {running}), Ids{1});
+  for (JobBudget* budget : {&old, &next}) {
+    budget->settle(1, spent(500'000));
+    budget->prove(segment(0, 500'000));
+  }
+  EXPECT_EQ(next.surplus_bytes(), old.surplus_bytes());
+}
+
+// An adversary takes all that it is allowed, in any order, and fails attempts at their worst.
+TEST(JobBudget, NoOrderOfEventsPassesTheBound) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    JobBudget budget = budget_for(random() % (kRanges * kPrefixSum));
+    std::map<uint64_t, std::pair<uint32_t, uint64_t>> open;  // each attempt's range and cost
+    uint64_t sent_bytes = 0;
+    for (uint64_t step = 0; step < 300; ++step) {
+      const auto range = static_cast<uint32_t>(random() % kRanges);
+      if (const uint64_t bytes = random() % 50'000; step % 5 == 0 && budget.pay(bytes)) sent_bytes += bytes;
+      if (const std::optional<pb::Funds> funds = budget.reserve(step, range)) {
+        open[step] = {range,
+                      funds->prepaid() ? funds->allowance_bytes() : kWorstBytes / (1 + (random() % 3))};
+        sent_bytes += open[step].second;
+      }
+      while (!open.empty() && random() % 2 == 0) {
+        const auto ended =
+            open.extract(std::next(open.begin(), static_cast<ptrdiff_t>(random() % open.size())));
+        const auto [its_range, bytes] = ended.mapped();
+        if (random() % 2 == 0) budget.prove(segment(its_range, bytes));
+        budget.settle(ended.key(), spent(bytes));
+      }
+      ASSERT_LE(sent_bytes, sort_bound(kRanges * kPrefixSum, kNodes)) << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace prefixsort
