@@ -305,23 +305,24 @@ JobRun& JobQueue::run_of(const Call& call) {
   return *open->run;
 }
 
-pb::JobView JobQueue::cancel(uint64_t job) {
+void JobQueue::cancel(uint64_t job, const Call& call) {
   const Open* open = find_open(job);
   if (open != nullptr && open->run) {
     open->run->cancel();
   } else if (context_.records.job(job).state() <= pb::JOB_QUEUED) {
     end_unstarted(job, pb::JOB_CANCELLED, "the job was cancelled");
   }
-  pb::JobView result = view(job, false);
-  *result.mutable_record() = context_.records.job(job);
-  return result;
+  // An earlier verdict may be waiting for its report.
+  pb::WatchJob verdict;
+  verdict.set_job(job);
+  watchers_.push_back({verdict, call, INT64_MAX});
 }
 
 pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   pb::JobView view;
   *view.mutable_record() = context_.records.job(job);
   if (const Open* open = find_open(job); open != nullptr && open->run && !open->run->over()) {
-    // The verdict is shown only with its full report. But whoever cancelled the job has been told.
+    // The verdict is shown only with its full report. But whoever cancels a job need not wait for that.
     if (view.record().state() != pb::JOB_CANCELLED) view.mutable_record()->set_state(pb::JOB_RUNNING);
     open->run->describe_progress(view);
     if (with_report) *view.mutable_report() = open->run->report();

@@ -29,7 +29,7 @@ class JobQueue {
   void watch(const pb::WatchJob& request, const Call& call);
   // The running job that an owner's call is charged to.
   JobRun& run_of(const Call& call);
-  pb::JobView cancel(uint64_t job);
+  void cancel(uint64_t job, const Call& call);
   pb::JobList list();
 
  private:

@@ -120,7 +120,7 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
     case pb::Request::kAskFunds:
       return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
     case pb::Request::kCancelJob:
-      return answer([&] { return jobs_.cancel(request.cancel_job()); });
+      return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
     case pb::Request::kListJobs:
       return answer([&] { return jobs_.list(); });
     case pb::Request::kListTables:

@@ -181,7 +181,7 @@ void Network::State::tick() {
   if (stopping) return;
   const int64_t now_ms = steady_ms();
   for (const auto& connection : connections()) connection->watch(now_ms);
-  relays.tick(now_ms);
+  relays.tick();
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
   ticker.async_wait([this](boost::system::error_code /*error*/) { tick(); });

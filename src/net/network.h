@@ -90,7 +90,7 @@ class Network {
   Reply call(NodeId peer, std::string request, CallOptions options);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
-  // The node through which calls to the peer go while the link to it is dead, or kNoNode. Thread-safe.
+  // A node through which to call the peer while the link to it is dead, or kNoNode. Thread-safe.
   NodeId relay_for(NodeId peer) const;
 
   // The port that `serve` listens on, for when `listen` asked for port 0.

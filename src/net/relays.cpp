@@ -8,6 +8,7 @@
 
 #include "net/relays.h"
 
+#include <algorithm>
 #include <random>
 #include <utility>
 
@@ -47,37 +48,32 @@ void unwrap(Reply& reply) {
   }
 }
 
-bool got_through(const Reply& reply) { return reply.from.node != kNoNode; }
-
 }  // namespace
 
-NodeId Relays::relay_for(NodeId peer) const {
+NodeId Relays::relay_for(NodeId peer) {
   const std::lock_guard lock(mutex_);
-  const auto found = routes_.find(peer);
-  return found == routes_.end() ? kNoNode : found->second.relay;
-}
-
-void Relays::set_relay(NodeId peer, NodeId relay) {
-  const std::lock_guard lock(mutex_);
-  routes_[peer] = {.relay = relay, .used_ms = steady_ms(), .pinging = routes_[peer].pinging};
+  if (!relays_to(peer)) return kNoNode;
+  Route& route = routes_.at(peer);
+  return route.relays[++route.turn % route.relays.size()];
 }
 
 void Relays::call(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
-  const NodeId relay = options.relay.value_or(relay_for(peer));
+  const NodeId relay = options.relay ? *options.relay : relay_for(peer);
   if (relay == kNoNode) {
     return links_.call(peer, std::move(request), options, [this, peer, done = std::move(done)](Reply reply) {
       if (reply.outage == Outage::kSilence) search(peer);
       done(std::move(reply));
     });
   }
-  if (relay == relay_for(peer)) routes_.at(peer).used_ms = steady_ms();
   const std::pair name(peer, ++last_call_);
   open_[name] = std::move(done);
   const std::string envelope =
       envelop(request, Kind::kDeliver, options_.self.node, options_.self.incarnation);
   call_through(relay, peer, envelope, options, [=, this](Reply reply) {
-    if (!got_through(reply) && relay == relay_for(peer)) {
-      set_relay(peer, kNoNode);
+    if (reply.from.node == kNoNode) {
+      std::unique_lock lock(mutex_);
+      std::erase(routes_[peer].relays, relay);
+      lock.unlock();
       search(peer);
     }
     if (const auto call = open_.extract(name)) call.mapped()(std::move(reply));
@@ -101,31 +97,42 @@ void Relays::call_through(NodeId relay, NodeId peer, std::string_view envelope, 
 }
 
 void Relays::search(NodeId peer) {
-  constexpr int kCandidates = 3;
-  const size_t nodes = options_.node_count ? options_.node_count() : 0;
-  if (nodes < 3) return;
+  if (!options_.node_count) return;
   std::unique_lock lock(mutex_);
   Route& route = routes_[peer];
   lock.unlock();
-  route.used_ms = steady_ms();
-  if (route.relay != kNoNode || route.used_ms < route.next_search_ms) return;
+  if (!route.relays.empty() || steady_ms() < route.next_search_ms) return;
   // Most often the peer itself is gone, and every node is searching.
-  route.next_search_ms = route.used_ms + (options_.dead_path_ms / 2 << std::min(route.searches++, 3U));
-  size_t turn = std::random_device()() % nodes;
-  for (size_t tries = 0, asked = 0; tries < nodes && asked < kCandidates; ++tries) {
-    const auto relay = static_cast<NodeId>(++turn % nodes);
-    // Dead links come in runs, as behind one switch, so the candidates lie far apart.
-    if (relay == peer || relay == options_.self.node || relay_for(relay) != kNoNode) continue;
-    turn += nodes > 4 * kCandidates ? nodes / kCandidates : 0;
-    ++asked;
+  route.next_search_ms = steady_ms() + (options_.dead_path_ms / 2 << std::min(route.searches++, 3U));
+  ask_candidates(peer, 3);
+}
+
+void Relays::ask_candidates(NodeId peer, size_t count) {
+  std::vector<NodeId> candidates;
+  for (NodeId node = 0; node < options_.node_count(); ++node) {
+    if (node != peer && node != options_.self.node && !relays_to(node)) candidates.push_back(node);
+  }
+  std::ranges::shuffle(candidates, std::minstd_rand(std::random_device()()));
+  candidates.resize(std::min(count, candidates.size()));
+  for (const NodeId relay : candidates) {
     call_through(relay, peer, envelop({}, Kind::kPing), {{}, options_.dead_path_ms, Lane::kControl},
                  [=, this](const Reply& reply) {
-                   if (reply.error || relay_for(peer) != kNoNode) return;
-                   log("relaying", "calls to node {} go through node {}", peer, relay);
-                   set_relay(peer, relay);
-                   links_.stop_dialing(peer);
+                   if (!reply.error) add_relay(peer, relay);
                  });
   }
+}
+
+void Relays::add_relay(NodeId peer, NodeId relay) {
+  std::unique_lock lock(mutex_);
+  Route& route = routes_.at(peer);
+  if (std::ranges::count(route.relays, relay) == 0) route.relays.push_back(relay);
+  lock.unlock();
+  if (std::exchange(route.searches, 0) == 0) return;
+  route.next_search_ms = 0;
+  log("relaying", "the link to node {} is dead, so calls to it go through other nodes", peer);
+  links_.stop_dialing(peer);
+  // Every range needs every origin, so one overloaded relay would slow them all.
+  ask_candidates(peer, 12);
 }
 
 bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
@@ -163,19 +170,14 @@ void Relays::abandon(NodeId peer) {
   }
 }
 
-void Relays::tick(int64_t now_ms) {
-  constexpr int64_t kUnusedMs = 3'600'000;
+void Relays::tick() {
   for (auto& [peer, route] : routes_) {
-    if (route.relay == kNoNode || route.pinging) continue;
-    if (now_ms - route.used_ms > kUnusedMs) {
-      set_relay(peer, kNoNode);
-      continue;
-    }
-    route.pinging = true;
+    if (route.relays.empty() || std::exchange(route.pinging, true)) continue;
     links_.call(peer, envelop({}, Kind::kPing), enveloped({.lane = Lane::kControl}),
-                [this, peer = peer](const Reply& reply) {
-                  routes_.at(peer).pinging = false;
-                  if (!reply.error) set_relay(peer, kNoNode);
+                [this, &route = route](const Reply& reply) {
+                  route.pinging = false;
+                  const std::lock_guard lock(mutex_);
+                  if (!reply.error) route.relays.clear();
                 });
   }
 }

@@ -79,6 +79,12 @@ TEST_F(RelaysTest, ACallGoesRoundADeadLinkAndBothHopsAreCharged) {
   EXPECT_TRUE(!hops_[0].repeated && hops_[1].repeated);
 }
 
+TEST_F(RelaysTest, RelaysTakeTurns) {
+  cut_ = {{0, 1}};
+  call("keys");
+  EXPECT_EQ((std::set{relays_[0].relay_for(1), relays_[0].relay_for(1)}), (std::set<NodeId>{2, 3}));
+}
+
 TEST_F(RelaysTest, ThePeersOwnErrorKeepsTheRoute) {
   call("keys");
   const Reply reply = *call("fail");
@@ -98,7 +104,7 @@ TEST_F(RelaysTest, ARelayThatFailsIsReplaced) {
 TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
   call("keys");
   cut_.clear();
-  relays_[0].tick(0);
+  relays_[0].tick();
   run();
   EXPECT_FALSE(call("keys")->relayed);
   EXPECT_EQ(hops_.size(), 1U);
