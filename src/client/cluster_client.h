@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "catalog/cluster_watch.h"
+#include "client/pin.h"
 #include "client/read_budget.h"
 #include "protocol/calls.h"
 
@@ -24,6 +25,7 @@ class ClusterClient {
   // The cluster file as it is now: nodes may be added and drained during a long read or load.
   ClusterFile cluster() const { return *reread(); }
   Network& network() { return network_; }
+  PinRenewer& pins() { return pins_; }
   ReadBudget& read_budget() const { return *read_budget_; }
   // Whether the cluster file has the node. This host's copy may be out of date.
   bool knows(NodeId node) const { return node < listing(node)->nodes.size(); }
@@ -53,6 +55,7 @@ class ClusterClient {
   std::atomic<uint64_t> next_informant_;
   std::atomic<bool> ever_answered_ = false;
   Network network_;
+  PinRenewer pins_{*this};
 };
 
 }  // namespace prefixsort

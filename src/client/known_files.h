@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/pin.h"
+#include "client/cluster_client.h"
 #include "job/known_files.h"
 
 namespace prefixsort {

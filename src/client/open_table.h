@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 
+#include "client/cluster_client.h"
 #include "client/key_bounds.h"
-#include "client/pin.h"
 
 namespace prefixsort {
 

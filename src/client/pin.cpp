@@ -2,29 +2,46 @@
 
 #include <condition_variable>
 
+#include "client/cluster_client.h"
+
 namespace prefixsort {
 
 constexpr auto kRenewEvery = std::chrono::seconds(5);
 
-Pin::Pin(ClusterClient& client, uint64_t job)
-    : client_(client), job_(job), thread_([this](const std::stop_token& stop) { renew_until(stop); }) {}
+Pin::Pin(ClusterClient& client, uint64_t job) : lost_(client.pins().add(job)) {}
 
-void Pin::renew_until(const std::stop_token& stop) {
-  const auto stopped = [&] { return stop.stop_requested(); };
-  const AskOptions options{.check = [&] {
-    if (stopped()) fail(Fault::kCancelled, "the pin is released");
-  }};
-  pb::Request request;
-  request.set_pin(job_);
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job) {
+  const std::lock_guard lock(mutex_);
+  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  auto lost = pins_[job].lock();
+  if (!lost) pins_[job] = lost = std::make_shared<std::atomic<bool>>(false);
+  return lost;
+}
+
+void PinRenewer::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
   std::condition_variable_any alarm;
-  while (!lost_ && !alarm.wait_for(lock, stop, kRenewEvery, stopped)) {
-    try {
-      client_.ask(request, options);
-    } catch (const Error& error) {
-      lost_ = error.fault() == Fault::kMissing;
+  while (!alarm.wait_for(lock, stop, kRenewEvery, [&] { return stop.stop_requested(); })) {
+    std::erase_if(pins_, [](const auto& pin) { return pin.second.expired(); });
+    const auto pins = pins_;
+    lock.unlock();
+    for (const auto& [job, pin] : pins) {
+      if (const auto lost = pin.lock(); lost && !*lost) renew(job, *lost, stop);
     }
+    lock.lock();
+  }
+}
+
+void PinRenewer::renew(uint64_t job, std::atomic<bool>& lost, const std::stop_token& stop) {
+  const auto check = [&] {
+    if (stop.stop_requested()) fail(Fault::kCancelled, "the client is closing");
+  };
+  pb::Request request;
+  request.set_pin(job);
+  try {
+    client_.ask(request, {.check = check});
+  } catch (const Error& error) {
+    lost = error.fault() == Fault::kMissing;
   }
 }
 

@@ -1,27 +1,42 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <thread>
-
-#include "client/cluster_client.h"
 
 namespace prefixsort {
 
-// Keeps a table's version, or a load, from being deleted for as long as it lives. It has a thread of its
-// own, because its owner may be blocked on a pipe.
+class ClusterClient;
+
+// Keeps a table's version, or a load, from being deleted for as long as it lives.
 class Pin {
  public:
   Pin(ClusterClient& client, uint64_t job);
 
   // Whether the leader has said that what was pinned is gone.
-  bool is_lost() const { return lost_; }
+  bool is_lost() const { return *lost_; }
 
  private:
-  void renew_until(const std::stop_token& stop);
+  std::shared_ptr<const std::atomic<bool>> lost_;
+};
+
+// Renews all of a client's pins. It has a thread of its own, because their owners may be blocked on pipes.
+class PinRenewer {
+ public:
+  explicit PinRenewer(ClusterClient& client) : client_(client) {}
+
+  // Renews the job's pin while the result lives, and sets it if the pin is lost.
+  std::shared_ptr<const std::atomic<bool>> add(uint64_t job);
+
+ private:
+  void run(const std::stop_token& stop);
+  void renew(uint64_t job, std::atomic<bool>& lost, const std::stop_token& stop);
 
   ClusterClient& client_;
-  uint64_t job_;
-  std::atomic<bool> lost_ = false;
+  std::mutex mutex_;
+  std::map<uint64_t, std::weak_ptr<std::atomic<bool>>> pins_;
   std::jthread thread_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/pin.h"
+#include "client/cluster_client.h"
 #include "client/removal_lists.h"
 #include "input/line_reader.h"
 #include "load/placement.h"
