@@ -1,7 +1,6 @@
 #include "base/workers.h"
 
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <utility>
@@ -12,21 +11,6 @@ namespace {
 thread_local Workers* own_pool = nullptr;
 
 }  // namespace
-
-void set_time_slice(TimeSlice slice) {
-  constexpr uint64_t kShortNs = 100'000;
-  // The kernel's sched_attr, which glibc declares only from 2.41.
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t niceness;
-    uint32_t priority;
-    uint64_t slice_ns, deadline_ns, period_ns;
-  } attributes{};
-  ::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
-  attributes.slice_ns = slice == TimeSlice::kShort ? kShortNs : 0;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 Workers::~Workers() {
   {
@@ -66,7 +50,6 @@ void Workers::run() {
   // On Linux each thread has its own, and the process's id names its first thread.
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
                 ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
-  set_time_slice(slice_);
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
     wake_.wait(lock, [&] { return stopping_ || (!queue_.empty() && running_ < max_threads_); });

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <cstdint>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -10,19 +9,12 @@
 
 namespace prefixsort {
 
-// With short time slices, a thread that wakes gets its core at once, and not when a sorting thread's slice
-// ends. Its share of the core stays the same. Threads that it starts inherit the setting. Linux before 6.12
-// ignores it.
-enum class TimeSlice : uint8_t { kUsual, kShort };
-void set_time_slice(TimeSlice slice);
-
 // Runs work in order of arrival on a bounded number of threads. They start only when needed, since a
 // thousand nodes may share a machine. Work must not throw.
 class Workers {
  public:
   // Threads with a higher `niceness` get the cores only when the process's others do not want them.
   explicit Workers(unsigned max_threads, int niceness = 0) : max_threads_(max_threads), niceness_(niceness) {}
-  Workers(unsigned max_threads, TimeSlice slice) : max_threads_(max_threads), slice_(slice) {}
   ~Workers();  // drops what has not started, and waits for the rest
 
   void post(std::function<void()> work);
@@ -45,8 +37,7 @@ class Workers {
   void run();
 
   unsigned max_threads_;
-  int niceness_ = 0;
-  TimeSlice slice_ = TimeSlice::kUsual;
+  int niceness_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<std::function<void()>> queue_;

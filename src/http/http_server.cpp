@@ -8,7 +8,6 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/workers.h"
 #include "catalog/reloading.h"
 #include "http/http_error.h"
 #include "http/routes.h"
@@ -99,7 +98,6 @@ class HttpServer::Listener {
  private:
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "http");
-    set_time_slice(TimeSlice::kShort);
     while (!stop.stop_requested()) {
       const bool is_quiet = sessions_.empty() && gateway_.drop_idle_client();
       pollfd waiting{socket_.native_handle(), POLLIN, 0};

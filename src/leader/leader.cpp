@@ -2,7 +2,6 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/workers.h"
 #include "job/versions.h"
 #include "leader/table_views.h"
 
@@ -45,7 +44,6 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
 }
 
 void Leader::run() {
-  set_time_slice(TimeSlice::kShort);
   try {
     while (running_) {
       const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kTickMs));

@@ -7,7 +7,6 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/workers.h"
 #include "net/accepted_connection.h"
 #include "net/dialed_connection.h"
 #include "net/relays.h"
@@ -205,7 +204,6 @@ Network::Network(NetworkOptions options) : state_(std::make_unique<State>(std::m
   state_->post([state = state_.get()] { state->tick(); });
   state_->thread = std::thread([io = state_->context.io] {
     pthread_setname_np(pthread_self(), "network");
-    set_time_slice(TimeSlice::kShort);
     io->run();
   });
 }
