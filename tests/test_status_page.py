@@ -31,7 +31,7 @@ def browser(tmp_path):
     # Chromium refuses to start as root with its sandbox on.
     for flag in [*FLAGS, f"--user-data-dir={tmp_path / 'profile'}"] + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
-    with webdriver.Chrome(service=Service("chromedriver"), options=options) as driver:
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield driver
 
 
