@@ -44,19 +44,15 @@ class Node {
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
-  // A job's heavy work leaves the cores to look-ups and heartbeats: see journal/serving.md. Any node can own
-  // a range, but only this one can serve its slices, so ranges come last.
-  static constexpr int kJobNiceness = 5;
-  static constexpr int kRangeNiceness = 15;
-
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout.
-  Workers sorting_{1, kJobNiceness};
-  Workers ranges_{context_.limits.ranges_at_once, kRangeNiceness};
-  Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
-  Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
-  Workers training_{1, kJobNiceness};
-  Workers serving_{context_.limits.serving_threads, kJobNiceness};
+  Workers sorting_{1};
+  // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
+  Workers ranges_{context_.limits.ranges_at_once, 10};
+  Workers copies_{context_.limits.ranges_at_once};
+  Workers sampling_{kJobsAtOnce + 1};  // waits for its children's samples
+  Workers training_{1};
+  Workers serving_{context_.limits.serving_threads};
   Workers syncing_{3};  // needs the plan to unpack a recovery file
   Workers files_{context_.limits.serving_threads};
   Workers planning_{kJobsAtOnce};  // waits for its parent's plan
