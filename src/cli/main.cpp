@@ -29,6 +29,11 @@ int run(int argc, char** argv) {
   for (const Definition& one : definitions()) {
     if (!alone || is_named(one)) one.define(program);
   }
+  // CLI11 would take this word for the end of the command, and so leave a file out without a word.
+  for (int at = 1; at < argc && std::string_view(argv[at]) != "--"; ++at) {
+    if (std::string_view(argv[at]) == "++")
+      fail(Fault::kUsage, "write a file named ++ as ./++, and a value as --option=++");
+  }
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
