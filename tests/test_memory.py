@@ -120,7 +120,6 @@ def peak_after_three_jobs(make_cluster, threads):
 
 def test_threads_cost_next_to_no_memory(make_cluster):
     one, many = (peak_after_three_jobs(make_cluster, threads) for threads in [1, 32])
-    print(one >> 20, many >> 20)
     assert many <= min(LIMIT_BYTES, one + (8 << 20))
 
 
@@ -146,7 +145,6 @@ def test_huge_keys_are_read_over_http_during_three_jobs(make_cluster, name):
     with ThreadPoolExecutor(len(reads)) as readers:
         list(readers.map(read, *zip(*reads)))
     assert [job.returncode for job in jobs] == [0] * 3
-    print(highest_peak(cluster) >> 20)
     assert highest_peak(cluster) <= LIMIT_BYTES
 
 
@@ -163,5 +161,4 @@ def test_a_million_parts_are_listed_over_http(make_cluster, holder):
     assert [(part["part"], part["keys"]) for part in parts] == [(number, 1) for number in range(len(keys))]
     assert api.get("/v1/tables/t/parts/999999") == b"0999999\n"
     cluster.resume(*paused)
-    print(highest_peak(cluster) >> 20)
     assert highest_peak(cluster) <= LIMIT_BYTES

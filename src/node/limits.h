@@ -21,9 +21,13 @@ struct Limits {
     const uint64_t shared_bytes = cluster.memory_bytes - kFixedBytes;
     const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();
     sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
-    spill_bytes = shared_bytes / 4;
+    // The smallest nodes' sort takes more than its half, and their readers of long keys need room too.
+    constexpr uint64_t kReadersBytes = 4 << 20;
+    spill_bytes = std::min(shared_bytes / 4, shared_bytes - sort_bytes - (shared_bytes / 8) - kReadersBytes);
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
-    training_bytes = std::min<uint64_t>(shared_bytes / 64, 5 << 20);
+    constexpr uint64_t kTrainingBytesPerSampleByte = 40;  // on random bytes; text takes about ten
+    training_bytes = std::min<uint64_t>(sort_bytes / kTrainingBytesPerSampleByte, 5 << 20);
+    training_beside_sort_bytes = std::min(training_bytes, shared_bytes / 8 / kTrainingBytesPerSampleByte);
     sample_bytes = std::max<uint64_t>(5 << 20, shared_bytes / 32);
     merge_bytes = shared_bytes / 8 / ranges_at_once;
     long_key_bytes = merge_bytes / 12;
@@ -49,7 +53,8 @@ struct Limits {
   uint64_t sort_bytes;
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input
-  uint64_t training_bytes;  // training takes about ten times this
+  uint64_t training_bytes;  // the sample for a text model, if training can borrow the sort's memory
+  uint64_t training_beside_sort_bytes;
   uint64_t sample_bytes;
   uint64_t merge_bytes;  // for the current keys of one merge's inputs
   size_t long_key_bytes;

@@ -285,8 +285,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kTrainModels:
       answer_on(training_, call, [=, this] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
+        const std::unique_lock memory(context_.sort_memory, std::try_to_lock);
+        const Limits& limits = context_.limits;
         return train_models(context_.store.open_runs(source), request->train_models(),
-                            context_.limits.training_bytes);
+                            memory ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;
     default:

@@ -1,5 +1,7 @@
 #include "node/sorting.h"
 
+#include <malloc.h>
+
 #include <deque>
 #include <set>
 
@@ -81,6 +83,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     reading.take_digest = [&](const PieceDigest& piece) { add_digest(piece, digests); };
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes);
   std::unique_lock memory(node.sort_memory);
+  ::malloc_trim(0);  // the sort maps pages of its own, and so cannot use what others have freed
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
   std::mutex mutex;
   Store::WriteBacks write_backs;
