@@ -1,0 +1,30 @@
+# Three ways past `--memory 64M`
+
+Peaks are the highest `VmHWM` of any node, on a machine under other load. `tests/test_memory.py` has each case.
+
+## Threads
+
+73 MiB was reported for three jobs with `--threads 8`. Over twelve inputs I reached 56 MiB, but the same jobs took 40 MiB with one
+thread, although a node this small sorts on one thread either way. The difference was the allocator's arenas, one a
+thread: each keeps its own peak. With one arena for each 256 MiB, 32 threads take 40 MiB against one thread's 37. Before, it was
+55 against 39.
+
+## Keys of 1 MiB, read over HTTP during three jobs
+
+| Change, each on top of the last | Peaks, MiB |
+|---|---|
+| 0.3.0, with two readers | 64.6, 63.7 |
+| A read drops its batch before the next comes, fetches no batch ahead of a swollen one, and writes a long key without a copy; four look-ups besides | 67, 62 |
+| One arena | 51 to 70, over 64 in two runs of eight |
+| 4 MiB less for spill buffers on the smallest nodes | 53 to 71, over 64 in one run of six |
+| Training counted, and the heap trimmed before a sort | 47 to 59 in twelve runs |
+
+I blamed the readers for too long. A heap profile showed about 12 MiB for four of them, and 19.5 MB for training a text model on a
+sample of 406 KB. The budget assumed ten times the sample, which holds for text and not for random bytes, and it let one job
+train beside another's sort. Training now borrows the sort's memory, or else takes a sample that fits the unassigned eighth. A
+job alone trains after its sort, so it keeps its sample.
+
+## A million parts
+
+`GET /v1/tables/NAME` built a JSON tree of all parts: 797 MiB. It now streams them, 8,192 at a time, in 24 MiB. So does cutting a
+range again from its spread copy, and finding one part.
