@@ -408,6 +408,16 @@ def test_conditional_changes(api):
     api.call("DELETE", path, None, {"If-Match": first}, 412)
 
 
+def test_a_merge_is_conditional_too(api):
+    api.run_job("PUT", "/v1/tables/http-merged", b"a\nb\n")
+    path, condition = "/v1/tables/http-merged/merge?remove=a", {"If-Match": tag_of(api, "http-merged")}
+    job = api.call("POST", path, b"c\n", condition, 202)["job"]
+    assert api.get(f"/v1/jobs/{job}?wait=60s")["version"] == 2
+    assert api.get(f"/v1/jobs/{job}/report")["changed"] == {"added": 1, "removed": 1}
+    api.call("POST", path, b"d\n", condition, 412)
+    assert api.get("/v1/tables/http-merged/keys") == b"b\nc\n"
+
+
 def test_of_racing_conditional_writers_one_wins(api):
     def create(number):
         response = api.open("PUT", "/v1/tables/http-raced", b"%d\n" % number, {"If-None-Match": "*"})

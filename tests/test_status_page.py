@@ -31,7 +31,8 @@ def browser(tmp_path):
     # Chromium refuses to start as root with its sandbox on.
     for flag in [*FLAGS, f"--user-data-dir={tmp_path / 'profile'}"] + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    service = Service(shutil.which("chromedriver") or "chromedriver")
+    with webdriver.Chrome(service=service, options=options) as driver:
         yield driver
 
 
@@ -71,6 +72,10 @@ def test_the_page_shows_a_real_cluster(browser, cluster):
     assert markup in text_of(browser, "jobs") and count(browser, "img, b") == 0
     browser.find_element(By.LINK_TEXT, failed).click()
     wait_for_text(browser, "bytes", f"{failed}, failed")
+
+    cluster.run("merge", "urls", stdin=b"new\n")
+    browser.execute_script("location.hash = ''")
+    wait_for_text(browser, "bytes", "as version 2. Built on version 1: 1 key added and 0 removed. That took")
 
     victim = next(node for node in ["n3", "n2"] if node != cluster.leader())
     cluster.kill(victim)

@@ -45,7 +45,8 @@ class Node {
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
-  // wait for their own pool on other nodes, along a tree and with a timeout.
+  // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
+  // `sort_memory`, so whoever holds that waits for no pool above `files_`.
   Workers sorting_{1};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, 10};

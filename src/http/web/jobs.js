@@ -81,7 +81,7 @@ function changes({ base_version: base, changed, input_bytes: inputBytes, total_b
 function remarks(report) {
   const lines = [];
   if (report.state === "committed") {
-    lines.push(`${plural(report.keys, "key")} in ${plural(report.parts, "part")}, as version ${report.version ?? 1}.`,
+    lines.push(`${plural(report.keys, "key")} in ${plural(report.parts, "part")}, as version ${report.version || 1}.`,
       ...changes(report),
       `Their distinguishing prefixes add up to D = ${size(report.distinguishing_prefix_sum)}.`,
       `Sorting sent ${size(report.bytes.sort)}, and its bound is ${size(report.sort_bound)}.`);
