@@ -155,3 +155,10 @@ def test_lines_that_are_no_captures_and_patterns_that_run_away(api, shared_clust
     assert len(search(api, "cdx-odd", "url=example.org&output=text")) == len(rests)
     query = urlencode({"url": "example.org", "filter": "~rest:(a*)*(a*)*\\1b"})
     assert "too long" in api.get(f"/v1/tables/cdx-odd/cdx?{query}", status=400)["error"]
+
+
+@pytest.mark.parametrize(
+    "path", ["?" + "cfid=" * 3_000, "?" + "&sid=" * 3_000, "/(" * 7_000, "%25" + "25" * 7_000], ids=len
+)
+def test_long_and_repetitive_urls(api, path):
+    assert search(api, "cdx", urlencode({"url": "absent.org/" + path})) == []

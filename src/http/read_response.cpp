@@ -67,22 +67,26 @@ class BulkResponse final : public PieceWriter {
   void count_read(uint64_t /*bytes*/) override {}
 
   void run(const std::function<void(ReadResponse&)>& read) {
-    const bool is_head = call_.connection.request().method == "HEAD";
-    const Gateway::Slot turn = is_head ? call_.gateway.take_lookup_turn() : call_.gateway.take_turn();
     try {
+      // A HEAD ends at the first piece, so it is no more work than a look-up.
+      const Gateway::Slot turn = is_head() ? call_.gateway.take_lookup_turn() : call_.gateway.take_turn();
       read(*this);
     } catch (const NoBodyWanted&) {
-      // The head is all that is left to send.
+      if (is_long_) send({});
     }
     send_rest();
   }
 
  private:
+  bool is_head() const { return call_.connection.request().method == "HEAD"; }
+
   void take(std::string_view piece) override {
+    is_long_ = true;
+    if (is_head()) throw NoBodyWanted();
     send(piece);
-    if (call_.connection.request().method == "HEAD") throw NoBodyWanted();
   }
 
+  bool is_long_ = false;
   const ApiCall& call_;
 };
 
@@ -92,7 +96,8 @@ class LookupResponse final : public PieceWriter {
   explicit LookupResponse(const ApiCall& call) : PieceWriter(call.connection), gateway_(call.gateway) {}
 
   void count_read(uint64_t bytes) override {
-    if ((read_bytes_ += bytes) > kMostLookupBytes) throw TooLarge();
+    read_bytes_ += bytes;
+    if (read_bytes_ > kMostLookupBytes) throw TooLarge();
   }
 
   // False if it is too large. Nothing has been sent then.
