@@ -3,10 +3,9 @@
 #include <condition_variable>
 
 #include "client/cluster_client.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
-
-constexpr auto kRenewEvery = std::chrono::seconds(5);
 
 Pin::Pin(ClusterClient& client, uint64_t job) : lost_(client.pins().add(job)) {}
 
@@ -21,7 +20,8 @@ std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job) {
 void PinRenewer::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   std::condition_variable_any alarm;
-  while (!alarm.wait_for(lock, stop, kRenewEvery, [&] { return stop.stop_requested(); })) {
+  while (!alarm.wait_for(lock, stop, std::chrono::milliseconds(kPinRenewalMs),
+                         [&] { return stop.stop_requested(); })) {
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expired(); });
     const auto pins = pins_;
     lock.unlock();

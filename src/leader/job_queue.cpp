@@ -156,8 +156,7 @@ void JobQueue::advance(int64_t now_ms) {
   }
   inform_registry();
   for (const uint64_t job : std::set(loading_)) {
-    if (!tables_.pinned(job, now_ms))
-      end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
+    if (!tables_.pinned(job)) end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
 }
 
@@ -201,7 +200,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   check_expected_version(record, request.spec());
   context_.records.write(Records::Change().put_job(record), {job, Counter::kLoad});
   loading_.insert(job);
-  tables_.pin(job, steady_ms());
+  tables_.pin(job);
   return accepted(job);
 }
 

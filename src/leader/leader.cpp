@@ -24,7 +24,7 @@ LeaderContext open_context(LeaderHost host, std::unique_ptr<Catalog::Term> term,
 
 Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
     : context_(open_context(std::move(host), std::move(term), mailbox_)),
-      tables_(context_, steady_ms()),
+      tables_(context_),
       thread_([this] { run(); }) {}
 
 Leader::~Leader() { running_ = false; }
@@ -128,7 +128,7 @@ void Leader::serve(const pb::Request& request, const std::shared_ptr<Incoming>& 
     case pb::Request::kOpenTable:
       return answer([&] {
         pb::TableView view = view_table(context_, tables_, request.open_table());
-        tables_.pin(view.summary().job(), steady_ms());
+        tables_.pin(view.summary().job());
         return view;
       });
     case pb::Request::kPin:
@@ -161,7 +161,7 @@ pb::BaseFiles Leader::offer_base_files(const pb::JobSpec& spec) {
   if (std::optional<pb::InputFiles> files = tables_.reusable_files(base, spec)) {
     offer.set_job(base);
     *offer.mutable_files() = std::move(*files);
-    tables_.pin(base, steady_ms());
+    tables_.pin(base);
   }
   return offer;
 }
@@ -170,7 +170,7 @@ void Leader::pin(uint64_t job) {
   const pb::JobState state = context_.records.job(job).state();
   if (state == pb::JOB_QUEUED) return;
   if (state != pb::JOB_LOADING) tables_.repairer(job);
-  tables_.pin(job, steady_ms());
+  tables_.pin(job);
 }
 
 void Leader::write_once(uint64_t request, const std::function<Records::Change()>& make_change) {

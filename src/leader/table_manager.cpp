@@ -11,7 +11,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kPinMs = 30'000;
 // A node that is only restarting is not worth a round of copies.
 constexpr int64_t kRepairDelayMs = 1500;
 // Mirrors yield to jobs, but not for ever.
@@ -45,18 +44,13 @@ pb::Report abridged(pb::Report report) {
 }  // namespace
 
 // Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
-TableManager::TableManager(LeaderContext& context, int64_t now_ms) : context_(context) {
+TableManager::TableManager(LeaderContext& context) : context_(context) {
   for (const std::string_view kind : {"manifest", "chunks"}) {
-    for (const uint64_t job : context.records.jobs_with(kind)) pin(job, now_ms);
+    for (const uint64_t job : context.records.jobs_with(kind)) pin(job);
   }
   for (const auto& [job, record] : context.records.jobs()) {
-    if (record.state() == pb::JOB_LOADING) pin(job, now_ms);
+    if (record.state() == pb::JOB_LOADING) pin(job);
   }
-}
-
-bool TableManager::pinned(uint64_t job, int64_t now_ms) const {
-  const auto found = pinned_ms_.find(job);
-  return found != pinned_ms_.end() && now_ms - found->second < kPinMs;
 }
 
 TableManager::Kept& TableManager::kept(uint64_t job) {
@@ -84,7 +78,7 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {
-  std::erase_if(pinned_ms_, [&](const auto& pin) { return now_ms - pin.second >= kPinMs; });
+  pins_.age(now_ms);
   const bool settled =
       now_ms - context_.registry.last_loss_ms() >= kRepairDelayMs || context_.registry.complete();
   jobs_ = std::move(jobs);
@@ -105,7 +99,7 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
       tend(job, jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : RepairLevel::kReadable,
            now_ms);
   }
-  for (const auto& [job, at_ms] : pinned_ms_) {
+  for (const auto& [job, at_ms] : pins_.all()) {
     if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
   }
   if (now_ms < next_clearing_ms_) return;

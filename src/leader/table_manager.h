@@ -6,6 +6,7 @@
 
 #include "job/replica_repairer.h"
 #include "leader/context.h"
+#include "leader/pins.h"
 
 namespace prefixsort {
 
@@ -13,7 +14,7 @@ namespace prefixsort {
 // someone reads them, and clears away everything else that the catalogue says is dead.
 class TableManager {
  public:
-  TableManager(LeaderContext& context, int64_t now_ms);
+  explicit TableManager(LeaderContext& context);
 
   struct Jobs {
     std::set<uint64_t> open;     // not ended, or not yet reported
@@ -23,9 +24,9 @@ class TableManager {
   };
   void advance(int64_t now_ms, Jobs jobs);
 
-  void pin(uint64_t job, int64_t now_ms) { pinned_ms_[job] = now_ms; }
-  void unpin(uint64_t job) { pinned_ms_.erase(job); }
-  bool pinned(uint64_t job, int64_t now_ms) const;
+  void pin(uint64_t job) { pins_.renew(job); }
+  void unpin(uint64_t job) { pins_.release(job); }
+  bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
   ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
   bool has(uint64_t job) const { return kept_.contains(job); }
@@ -56,7 +57,7 @@ class TableManager {
 
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
-  std::map<uint64_t, int64_t> pinned_ms_;
+  Pins pins_;
   std::map<uint64_t, bool>
       was_mirrored_;               // of replaced tables, so that listing jobs need not read their reports
   bool may_drop_versions_ = true;  // a mirror has ended since the last look

@@ -24,6 +24,12 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
   return overdue_limit_ms(nodes) + 2400 + heartbeat_ms(nodes);
 }
 
+// A client renews its pin this often, and the pin lapses after this much time in which it could have.
+constexpr int64_t kPinRenewalMs = 5'000;
+constexpr int64_t kPinMs = 30'000;
+// A longer gap between two turns of the leader is a stall, in which it could not have heard anyone.
+constexpr int64_t kLeaderStallMs = 500;
+
 // How long a link may be dead before the work that needs it is moved, if that can be paid for. On a dead link
 // each call takes nearly the silence limit to fail.
 constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes) * 3 / 2; }
