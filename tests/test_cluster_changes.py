@@ -83,6 +83,19 @@ def test_a_local_cluster_has_racks_and_replaces_a_lost_member(make_cluster):
     assert tables(cluster) == ["t", "u"]
 
 
+def test_a_cluster_that_grows_gains_keepers_and_a_drain_moves_them(make_cluster):
+    cluster = make_cluster(nodes=3)
+    commit(cluster, "t")
+    cluster.nodes = 7
+    cluster.up()
+    assert len(roles(cluster)[0]) == 6
+    assert b"may be stopped" in cluster.run("cluster", "drain", "n0").stderr
+    keepers, members = roles(cluster)
+    assert (keepers, 0 in members) == ({1, 2, 3, 4, 5, 6}, False)
+    cluster.destroy("n0", "n1", "n2", "etcd-m1")
+    assert tables(cluster) == ["t"]
+
+
 def add_and_start(hosts, machine):
     hosts.run("cluster", "add", hosts.host(machine))
     hosts.start(machine)

@@ -15,6 +15,19 @@ size_t count_in_rack(const ClusterFile& cluster, std::span<const NodeId> nodes, 
   return std::ranges::count_if(nodes, [&](NodeId node) { return cluster.nodes[node].rack == rack; });
 }
 
+// False if no machine is free, or if the catalogue would no longer survive the loss of any rack.
+bool add_keeper(ClusterFile& cluster) {
+  std::vector<NodeId> keepers = cluster.keepers;
+  const std::optional<NodeId> next = next_machine(cluster, keepers);
+  if (!next) return false;
+  keepers.push_back(*next);
+  if (keepers.size() > kFewestGoodKeepers && fatal_rack(cluster, keepers) &&
+      !fatal_rack(cluster, cluster.keepers))
+    return false;
+  cluster.keepers = std::move(keepers);
+  return true;
+}
+
 }  // namespace
 
 std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster) {
@@ -77,12 +90,13 @@ std::vector<NodeId> etcd_nodes(const ClusterFile& cluster) {
   return nodes;
 }
 
+void top_up_keepers(ClusterFile& cluster) {
+  while (cluster.keepers.size() < kMostKeepers && add_keeper(cluster)) {
+  }
+}
+
 void even_out_keepers(ClusterFile& cluster) {
-  std::vector<NodeId>& keepers = cluster.keepers;
-  const std::optional<NodeId> next = keepers.size() % 2 == 1 ? next_machine(cluster, keepers) : std::nullopt;
-  if (!next) return;
-  keepers.push_back(*next);
-  if (keepers.size() > kFewestGoodKeepers && fatal_rack(cluster, keepers)) keepers.pop_back();
+  if (cluster.keepers.size() % 2 == 1) add_keeper(cluster);
 }
 
 }  // namespace prefixsort

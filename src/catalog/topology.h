@@ -24,6 +24,8 @@ std::optional<std::string> fatal_rack(const ClusterFile& cluster, std::span<cons
 // The first nodes of the machines with etcd members.
 std::vector<NodeId> etcd_nodes(const ClusterFile& cluster);
 
+// Gives a cluster that has grown as many keepers as a new one would get. None is taken away.
+void top_up_keepers(ClusterFile& cluster);
 // Adds a keeper if their number is odd and a machine is free. Two majorities of an even number share two
 // keepers, so one of them may go back in time.
 void even_out_keepers(ClusterFile& cluster);

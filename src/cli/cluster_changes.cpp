@@ -51,33 +51,6 @@ void define_add(CLI::App& parent) {
   });
 }
 
-void drain(const Path& path, const std::string& name, bool undo) {
-  const ClusterFile cluster =
-      report(edit_cluster(path, [&](ClusterFile& file) { set_drained(file, file.find_node(name), !undo); }));
-  if (undo) return;
-  const NodeId node = cluster.find_node(name);
-  await_drained(cluster, node,
-                [&](uint64_t files) { fmt::print(stderr, "{} still holds {} files\n", name, files); });
-  if (std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0) {
-    fmt::print(stderr,
-               "{0} is drained, but serves the catalogue: run `prefixsort cluster replace {0}` before you "
-               "stop it.\n",
-               name);
-  } else {
-    fmt::print(stderr, "{} is drained, and may be stopped.\n", name);
-  }
-}
-
-void define_drain(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("drain", "Move a node's data to the others, and wait for that");
-  const auto name = std::make_shared<std::string>();
-  command->add_option("name", *name, "The node")->required();
-  const CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data again");
-  command->callback([name, undo, load_cluster = add_cluster_option(*command)] {
-    drain(load_cluster().path, *name, undo->count() > 0);
-  });
-}
-
 void replace(const Path& path, const std::string& old_name, const std::string& new_name) {
   ClusterFile before;
   const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
@@ -95,6 +68,39 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
              names(etcd_nodes(cluster)));
   warn_of_fatal_rack(cluster);
+}
+
+void drain(const Path& path, const std::string& name, bool undo) {
+  const ClusterFile cluster =
+      report(edit_cluster(path, [&](ClusterFile& file) { set_drained(file, file.find_node(name), !undo); }));
+  if (undo) return;
+  const NodeId node = cluster.find_node(name);
+  await_drained(cluster, node,
+                [&](uint64_t files) { fmt::print(stderr, "{} still holds {} files\n", name, files); });
+  const bool serves_catalog =
+      std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
+  if (serves_catalog && !next_machine(cluster, cluster.keepers)) {
+    fmt::print(stderr,
+               "{0} is drained, but serves the catalogue: leave it running, or run `prefixsort cluster "
+               "replace {0}`.\n",
+               name);
+    return;
+  }
+  if (serves_catalog) {
+    fmt::print(stderr, "{} holds no file. Moving its part of the catalogue to another machine.\n", name);
+    replace(path, name, "");
+  }
+  fmt::print(stderr, "{} is drained, and may be stopped.\n", name);
+}
+
+void define_drain(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("drain", "Move a node's data to the others, and wait for that");
+  const auto name = std::make_shared<std::string>();
+  command->add_option("name", *name, "The node")->required();
+  const CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data again");
+  command->callback([name, undo, load_cluster = add_cluster_option(*command)] {
+    drain(load_cluster().path, *name, undo->count() > 0);
+  });
 }
 
 void define_replace(CLI::App& parent) {

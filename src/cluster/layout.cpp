@@ -140,6 +140,7 @@ ClusterFile update_local_cluster(const Path& path, const LocalRequest& request) 
   if (nodes > cluster.nodes.size()) grow_local_cluster(cluster, nodes, request.machines);
   const size_t racks = request.racks.value_or(count_racks(before));
   if (racks > 0 && (request.racks || nodes > before.nodes.size())) deal_to_racks(cluster, racks);
+  if (nodes > before.nodes.size()) top_up_keepers(cluster);
   if (cluster != before) cluster.save();
   return cluster;
 }
@@ -220,6 +221,7 @@ void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>&
   if (!cluster.tls && !HostPort::parse(cluster.nodes.back().address).is_loopback())
     fail(Fault::kUsage, "the other nodes are on loopback, where {} cannot reach them: make a new cluster",
          host.name);
+  top_up_keepers(cluster);
   cluster.check();
   issue_certificate(cluster, find_authority_key(cluster, authority_key));
 }
