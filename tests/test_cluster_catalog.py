@@ -159,7 +159,8 @@ def test_a_member_whose_files_are_damaged_rejoins_and_keeps_them(make_hosts, nam
     folder = hosts.folders(0)[1]
     (damaged,) = (folder / "member").glob(name)
     with damaged.open("r+b") as file:
-        for offset in [60] if "wal" in name else [20, 4096 + 20]:
+        # In the log's first entry, or in both of the database's meta pages.
+        for offset in [file.read(4096).index(b"https://")] if "wal" in name else [20, 4096 + 20]:
             file.seek(offset)
             file.write(b"\x01")
     hosts.start(0)

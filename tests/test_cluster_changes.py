@@ -226,7 +226,7 @@ def test_secrets_are_rotated_with_no_failed_read_and_the_old_ones_end(tmp_path):
         with repeating(lambda: read_with(new)):
             hosts.run("cluster", "rotate", "--finish")
             for machine in range(3):
-                wait_until(lambda: "etcd_restarting" in hosts.log(machine), "a restart", 60)  # noqa: B023
+                wait_until(lambda: not etcd_accepts(hosts, old, machine), "a restart", 60)  # noqa: B023
             hosts.await_healthy()
             commit(hosts, "u")
         for machine in range(3):
@@ -246,14 +246,14 @@ def test_a_leader_that_is_told_to_stop_hands_over(make_hosts, machines):
     hosts = make_hosts(machines)
     commit(hosts, "t")
     seconds = []
-    for _ in range(5):
-        leader = int(hosts.status()["leader"][1:])
-        start = time.monotonic()
-        hosts.processes[leader].terminate()
-        assert hosts.processes.pop(leader).wait() == -signal.SIGTERM
-        assert tables(hosts) == ["t"]
-        seconds.append(time.monotonic() - start)
-        hosts.start(leader)
-        hosts.await_healthy()
-    print(seconds)
+    with repeating(lambda: hosts.run("cat", "t")):
+        for _ in range(5):
+            leader = int(hosts.status()["leader"][1:])
+            start = time.monotonic()
+            hosts.processes[leader].terminate()
+            assert hosts.processes.pop(leader).wait() == -signal.SIGTERM
+            assert tables(hosts) == ["t"]
+            seconds.append(time.monotonic() - start)
+            hosts.start(leader)
+            hosts.await_healthy()
     assert sorted(seconds)[2] < 1, seconds

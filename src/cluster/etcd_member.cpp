@@ -168,8 +168,7 @@ class EtcdMember::Supervisor {
       if (const std::optional<int> status = etcd.poll()) return status;
       // A member that is being replaced serves on, until its successor removes it.
       if (!follow_file()) continue;
-      if (!has_served && setup_->serves()) {
-        setup_->mark_disk_as_own();
+      if (!has_served && setup_->serves() && setup_->mark_disk_as_own()) {
         has_served = has_ever_served_ = true;
         failed_starts_ = 0;
         beacon_.reset();

@@ -55,17 +55,23 @@ EtcdDisk inspect_etcd_disk(const Path& folder) {
   return read_file(mark) == mark_text(File::open(mark)) ? EtcdDisk::kOwn : EtcdDisk::kCopy;
 }
 
-void EtcdSetup::mark_disk_as_own() {
+bool EtcdSetup::mark_disk_as_own() {
   if (!exists(config().dir / kIdName)) {
-    claim_member_list(index_);
-    const Json status = etcd_.call_member(index_, "maintenance/status", Json::object(), kMembershipMs);
-    write_file(config().dir / kIdName, status.at("header").at("member_id").get<std::string>());
+    try {
+      claim_member_list(index_);
+      const Json status = etcd_.call_member(index_, "maintenance/status", Json::object(), kMembershipMs);
+      write_file(config().dir / kIdName, status.at("header").at("member_id").get<std::string>());
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreachable) throw;
+      return false;
+    }
   }
-  if (disk() == EtcdDisk::kOwn) return;
+  if (disk() == EtcdDisk::kOwn) return true;
   const Path draft = config().dir / "joined.draft";
   const File file = File::create(draft);
   file.write_at(0, mark_text(file));
   publish_file(draft, config().dir / kMarkName);
+  return true;
 }
 
 void EtcdSetup::set_disk_aside() const {

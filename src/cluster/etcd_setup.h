@@ -17,8 +17,8 @@ class EtcdSetup {
   EtcdSetup(const ClusterFile& cluster, size_t index);
 
   EtcdDisk disk() const { return inspect_etcd_disk(config().dir); }
-  // Call once the member has served from this disk.
-  void mark_disk_as_own();
+  // Call once the member has served from this disk. False if it has not answered just now.
+  bool mark_disk_as_own();
   // Makes room for a fresh start. etcd's files are renamed, never erased: see etcd_setup.cpp.
   void set_disk_aside() const;
 

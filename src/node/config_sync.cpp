@@ -19,7 +19,7 @@ void ConfigSync::step(NodeId leader) {
   const auto cluster = node_.cluster.get();
   const size_t nodes = cluster->nodes.size();
   const NodeId peer = leader != kNoNode ? leader : static_cast<NodeId>(random_id() % nodes);
-  if (cluster->local || peer == node_.self.node || steady_ms() < next_ms_) return;
+  if (peer == node_.self.node || steady_ms() < next_ms_) return;
   next_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
   const auto send = [&](pb::ConfigBundle offer) {
     pb::Request request;

@@ -20,7 +20,7 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                    [this](NodeId node) {
                      const auto now = cluster.get();
                      if (node >= now->nodes.size()) {
-                       fail(Fault::kUnreachable, "{} lacks a newer node; copy the cluster file here",
+                       fail(Fault::kUnreachable, "{} lacks a newer node; it fetches the new one shortly",
                             now->path.string());
                      }
                      return now->nodes[node].address;

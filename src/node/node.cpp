@@ -63,6 +63,9 @@ void Node::run() {
       membership_.follow_election();
     });
   });
+  std::jthread sharing;
+  if (!context_.cluster.get()->local)
+    sharing = std::jthread([&] { repeat(1s, [&] { config_sync_.step(membership_.leader()); }); });
   Scrubber scrubber(context_, catalog_);
   Compactor compactor(context_);
   repeat(1s, [&] {
@@ -73,7 +76,6 @@ void Node::run() {
     give_back_memory();
     compactor.step();
     scrubber.step();
-    config_sync_.step(membership_.leader());
   });
 }
 
