@@ -34,7 +34,8 @@ required, it writes the record only after the others have answered a call sent a
 
 Changing the rule in one write is wrong in both directions, since the write may reach one keeper only. Hence two writes, as in Raft's joint
 consensus. The same steps replace a keeper. `quorum_test.cpp` runs the rules in a model: 3,000 seeds each for 3 to 6 keepers, with
-restarts, partial writes, replacements and one keeper that keeps returning to any earlier state.
+restarts, partial writes, replacements and one keeper that keeps returning to any earlier state. It finds a lost write within 130 seeds
+if the overlap is one, if a restarted keeper is believed, or if a rule changes in one write.
 
 ## etcd
 

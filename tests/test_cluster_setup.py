@@ -163,6 +163,20 @@ def test_init_writes_whether_tls_is_on(tmp_path, hosts, tls):
     assert json.loads((tmp_path / "cluster.json").read_text())["tls"] is tls
 
 
+def test_a_file_of_release_0_3_0_opens_and_four_machines_gain_a_keeper(tmp_path):
+    run("cluster", "init", "--dir", tmp_path / "c", "--hosts", HOSTS + ",127.0.0.4")
+    file = tmp_path / "c" / "cluster.json"
+    old = json.loads(file.read_text()) | {"keepers": ["n0", "n1", "n2"]}
+    for entry in [old, *old["nodes"], *old["etcd"]]:
+        for newer in ("revision", "rack", "since_revision"):
+            entry.pop(newer, None)
+    file.write_text(json.dumps(old))
+    (tmp_path / "c.ca-key.pem").rename(file.parent / "secrets" / "ca-key.pem")
+    nodes = json.loads(run("cluster", "status", "--json", "--cluster", file).stdout)["nodes"]
+    assert [(node["keeper"], node["rack"]) for node in nodes] == [(True, None)] * 4
+    run("cluster", "add", "127.0.0.5", "--cluster", file)
+
+
 def test_secrets_are_private_and_never_replaced(file):
     secrets = file.parent / "secrets"
     assert {stat.S_IMODE(path.stat().st_mode) & 0o077 for path in [secrets, *secrets.iterdir()]} == {0}
