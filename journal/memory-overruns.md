@@ -4,7 +4,7 @@ Peaks are the highest `VmHWM` of any node, on a machine under other load. `tests
 
 ## Threads
 
-73 MiB was reported for three jobs with `--threads 8`. Over twelve inputs I reached 56 MiB, but the same jobs took 40 MiB with one
+73 MiB was reported for three jobs with `--threads 8`. In twelve trials I reached 56 MiB, but the same jobs took 40 MiB with one
 thread, although a node this small sorts on one thread either way. The difference was the allocator's arenas, one a
 thread: each keeps its own peak. With one arena for each 256 MiB, 32 threads take 40 MiB against one thread's 37. Before, it was
 55 against 39.

@@ -94,7 +94,7 @@ def as_thousand_nodes(api, job):
     cluster["nodes"] = [cluster["nodes"][at % 4] | name for at, name in enumerate(names)]
     report["per_node"] = [report["per_node"][at % 4] | name for at, name in enumerate(names)]
     tables["tables"][0]["at_risk"] = 3
-    report |= {"base_version": 6, "changed": {"added": 2000, "removed": 1000}}
+    report |= {"base_version": 6, "changed": {"added": 2000, "removed": 1000}, "files_reused": 40}
     report |= {"input_bytes": 1 << 30, "total_bytes": 1 << 25}
     ended = api.get(f"/v1/jobs/{job}")
     running = {"job": "1" * 12, "state": "running", "phase": "exchanging", "done": 2, "total": 5}
@@ -112,7 +112,7 @@ def test_trouble_stands_out_among_a_thousand_nodes(browser, shared_cluster):
     wait_for_text(browser, "headline", "998 of 1,000 nodes up")
     for words in ["Down: n399, n799", "Stragglers: n777", "one more lost machine"]:
         assert words in text_of(browser, "alerts")
-    for words in ["Built on version 6: 2,000 keys added and 1,000 removed", "96.8% less"]:
+    for words in ["Built on version 6: 2,000 keys added and 1,000 removed. 40 files needed", "96.8% less"]:
         assert words in text_of(browser, "bytes")
     assert "exchanging 40%" in text_of(browser, "jobs")
     assert count(browser, "#node-map i") == count(browser, ".columns > div") == 1000

@@ -70,9 +70,10 @@ function perNode(nodes) {
 }
 
 // Only the input's size is known of what a first night would have sent, so the saving is stated against that.
-function changes({ base_version: base, changed, input_bytes: inputBytes, total_bytes: sentBytes }) {
+function changes({ base_version: base, changed, files_reused: reused, input_bytes: inputBytes, total_bytes: sentBytes }) {
   if (!base || !changed) return [];
   const lines = [`Built on version ${base}: ${plural(changed.added, "key")} added and ${count(changed.removed)} removed.`];
+  if (reused > 0) lines.push(`${plural(reused, "file")} needed no sorting.`);
   if (sentBytes >= inputBytes) return lines;
   const percent = Math.floor((1000 * (inputBytes - sentBytes)) / inputBytes) / 10;
   return [...lines, `That took ${size(sentBytes)} on the wire, ${percent}% less than the input's ${size(inputBytes)}.`];
