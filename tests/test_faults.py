@@ -13,10 +13,10 @@ from faults.scenarios import SCENARIOS
 SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
 # The starts of names.
 CASES_BY_SUBJECT = {
-    "input": "input_unmatched input_drained input_wiped input_one_gone_local",
-    "versions": "versions_in_order versions_rollback versions_one_of",
+    "input": "input_",
+    "versions": "versions_",
     "catalogue": "catalogue_restored_in_place_all catalogue_rolled_back_all",
-    "bytes": "audit_cancelled audit_pause audit_reset audit_cut_off_follower",
+    "bytes": "audit_cancelled audit_restart_all audit_pause audit_reset audit_cut_off_follower",
 }
 
 

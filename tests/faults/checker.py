@@ -58,8 +58,7 @@ class Checker:
     def reports(self, job: str) -> list[Event]:
         """Those that the cluster gave after the verdict."""
         events = (event for event in self.about[job] if event["kind"] in ("submit", "report"))
-        unset = {"base_version": None, "changed": None}
-        return [unset | e["json"] for e in events if "json" in e and verdict_of(e) in VERDICTS]
+        return [event["json"] for event in events if "json" in event and verdict_of(event) in VERDICTS]
 
     def check(self) -> list[str]:
         checks = {

@@ -63,7 +63,7 @@ class Load:
     def run_any_job(self, table: str, dice: Random) -> None:
         recipe, kind = draw_recipe(dice, self.shapes, self.job_bytes), dice.choice(INPUT_KINDS)
         options, nodes = draw_options(dice, self.job_bytes), self.client.bed.nodes
-        fields: Event = {"verb": "submit"}
+        fields: Event = {"verb": "merge" if dice.random() < 0.2 else "submit"}
         options += ["--keep", dice.randrange(1, 4)] if dice.random() < 0.1 else []
         # The checker works out which of these may commit.
         doubt = dice.choice(("empty", "shrink", "version", "unmounted", *[""] * 16))
@@ -130,11 +130,10 @@ class Load:
             night, draw = Random(dice.random()), dice.random()
             options = draw_options(night, self.job_bytes) if night.random() < 0.2 else options
             extra, removed = draw_removals(night, recipe)
-            extra, removed = [], []
-            extra += night.choices(("", "--skip-cdx-header", "--from-scratch"), (14, 5, 0))[0].split()
+            extra += night.choices(("", "--skip-cdx-header", "--from-scratch"), (14, 5, 1))[0].split()
             if draw < 0.1:
                 self.client.rollback(NIGHTLY)
-            elif draw < 0.1:
+            elif draw < 0.3:
                 extra = [word for word in extra if word != "--from-scratch"]
                 more = (recipe[0], night.getrandbits(48), recipe[2] // 50)
                 self.run_job(
