@@ -96,7 +96,9 @@ def partner_of(bed: Testbed, client: Client, node: Node) -> int:
     """A machine that shares parts with the node's, and whose loss as well would leave most of etcd."""
     parts = [part["machines"] for part in client.ls("t")["json"]["parts"] if node.name in part["nodes"]]
     shared = Counter(int(machine[1:]) for machines in parts for machine in machines)
-    others = [machine for machine in bed.machines if machine != node.machine and 3 in (machine, node.machine)]
+    others = [
+        machine for machine in bed.machines if machine != node.machine and max(machine, node.machine) > 2
+    ]
     return max(others, key=shared.__getitem__)
 
 
@@ -370,3 +372,5 @@ for turn, way in enumerate(WAYS):
     for trouble in (power_loss_everywhere, cut_off, reset_connections):
         for moment, sign in (("commit", COMMIT), ("exchange", "/scratch/")):
             CASES[f"night_{moment}_{way}_{trouble.__name__}"] = struck_in_mid_night(way, trouble, sign)
+# Two machines are lost in these, which the catalogue outlives only among six.
+CLUSTERS = {name: (6, 6) for name in CASES if name.startswith("night_holder_down")}
