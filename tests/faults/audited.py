@@ -12,10 +12,13 @@ from .faults import (
     kill_node,
     power_loss,
     power_loss_everywhere,
+    recorded,
+    reset_connections,
     restart_all,
     strike,
 )
-from .network import LINK_MBIT
+from .inputs import make_keys
+from .network import LINK_MBIT, address
 from .record import Event, await_true
 from .scenarios import Scenario, expect, expect_table, follower
 from .testbed import Testbed
@@ -93,6 +96,24 @@ def cancelled(bed: Testbed, client: Client) -> None:
     expect(report["crash_free"] and not report["unknown"], "a cancelled job blames a node")
 
 
+def later_night(change: str, fault: Fault | None) -> Scenario:
+    def play(bed: Testbed, client: Client) -> None:
+        recipe = ("url", *KEYS[1:])
+        client.submit("t", recipe, "local", "--mirror", "before-commit")
+        audit = Audit(bed, client)
+        options: Event = {"changes": (change,), "removed": make_keys(recipe)[:1000]}
+        job = client.submit("t", recipe, "local", "--detach", **options)["job"]
+        if fault:
+            await_true(lambda: audit.wire.totals()[0] > KEYS[2] // 100, "the night to be under way", 0.005)
+            with strike(bed, fault, follower(bed), Random(1)):
+                time.sleep(3)
+        client.job("wait", job, "--mirrored")
+        expect(audit.close(job)["base_version"], "the night did not use its base")
+        expect_table(client, "t", job)
+
+    return play
+
+
 def held_up(fault: Fault, seconds: float, kind: str, at_leader: bool = False) -> Scenario:
     """No process ends, so the checker holds the job to the bound. Here it must also know all its bytes."""
 
@@ -104,6 +125,24 @@ def held_up(fault: Fault, seconds: float, kind: str, at_leader: bool = False) ->
         report = audit.close(job)
         expect(report["crash_free"], f"no process ended, yet it is not crash-free: {report['crashed']}")
         expect(not report["unknown"], f"no process ended, yet {report['unknown']} are unknown")
+        expect_table(client, "t", job)
+
+    return play
+
+
+def cut_from_a_third(at_leader: bool) -> Scenario:
+    """For the whole job, so its keys can cross only by way of other nodes."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        audit, node = Audit(bed, client), bed.leader() if at_leader else follower(bed)
+        far = [other.machine for other in bed.nodes if other not in (node, bed.leader())][-2:]
+        near, hosts = address(node.machine), f"{{ {', '.join(map(address, far))} }}"
+        rules = (f"ip saddr {near} ip daddr {hosts} drop", f"ip saddr {hosts} ip daddr {near} drop")
+        with recorded(bed, "cut_third", [node.machine, *far]), bed.network.filtering(*rules):
+            job = audit.start_job("local", 0)
+            expect(client.job("wait", job)["code"] == 0, "the job did not commit")
+        report = audit.close(job)
+        expect(report["crash_free"] and not report["unknown"], f"it blames {report['crashed']}")
         expect_table(client, "t", job)
 
     return play
@@ -138,9 +177,15 @@ CASES |= {
     for at_leader, kind in ((False, "shared"), (True, "local"))
 }
 CASES["audit_cut_pair"] = held_up(cut_pair, 25, "local")
+CASES |= {
+    "audit_cut_third_follower": cut_from_a_third(False),
+    "audit_cut_third_leader": cut_from_a_third(True),
+}
 CASES["audit_fill_disk"] = held_up(fill_disk, 2, "shared")
 CASES |= {
     f"audit_{f.__name__}": crashing(f) for f in (kill_node, power_loss, restart_all, power_loss_everywhere)
 }
 CASES["audit_kill_leader"] = crashing(kill_node, at_leader=True)
+CASES |= {f"audit_night_{change}": later_night(change, None) for change in ("appended", "moved")}
+CASES["audit_night_reset"] = later_night("rewritten", reset_connections)
 CLUSTERS = dict.fromkeys(CASES, (6, 6))

@@ -6,4 +6,7 @@ SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASE
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
-CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | later.CLUSTERS
+# These lose two machines at once, which the catalogue outlives by itself only among six.
+TWO_LOST = ("origin_destroyed", "origin_falls", "owner_vanishes", "lost_copies", "night_holder_down")
+CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
+CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS

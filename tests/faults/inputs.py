@@ -70,6 +70,11 @@ def stub(dice: Random, stems: list[bytes]) -> bytes:
     return noise(dice, 24)
 
 
+def tiny(dice: Random, stems: list[bytes]) -> bytes:
+    """No longer than a fingerprint."""
+    return noise(dice, 3)
+
+
 def padded(dice: Random, stems: list[bytes]) -> bytes:
     """Long, so that a thousand nodes get many ranges, yet quick to make, check and send."""
     return noise(dice, 40) + b"/index.html" * 90
@@ -89,7 +94,8 @@ def ordered(dice: Random, stems: list[bytes]) -> bytes:
 
 Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
-    f.__name__: f for f in (url, tail, twin, hot, page, cdx, repeat, lopsided, stub, padded, huge, ordered)
+    f.__name__: f
+    for f in (url, tail, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
 }
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 

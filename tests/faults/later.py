@@ -41,10 +41,18 @@ SHARES |= {"lumped": 0.6, "renewed": 1.1}
 class Chain:
     """One table, night after night. The checker holds each version to the plain multiset, and to its D."""
 
-    def __init__(self, client: Client, kind: str, *first: object, shape: str = "url", packed: bool = False):
+    def __init__(
+        self,
+        client: Client,
+        kind: str,
+        *first: object,
+        shape: str = "url",
+        size: int = SIZE,
+        packed: bool = False,
+    ):
         self.client = client
         self.kind = kind
-        self.recipe = (shape, 40, SIZE)
+        self.recipe = (shape, 40, size)
         self.changes: tuple[str, ...] = ("packed",) if packed else ()
         self.merges = 0
         self.job: str = self.start("unchanged", *first)["job"]
@@ -55,7 +63,7 @@ class Chain:
         changes: tuple[str, ...]
         if change == "merge":
             self.merges += 1
-            recipe, changes = (self.recipe[0], 40 + self.merges, SIZE // 50), ()
+            recipe, changes = (self.recipe[0], 40 + self.merges, self.recipe[2] // 50), ()
             fields |= {"verb": "merge"}
         else:
             self.changes += (change,)
@@ -171,6 +179,55 @@ def merges_and_rollbacks(kind: str) -> Scenario:
             await_no_files(bed)
 
     return play
+
+
+def hostile(shape: str, size: int = SIZE) -> Scenario:
+    """On keys that leave the bound little to spare, and with a holder paused every other night."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        chain = Chain(client, "local", shape=shape, size=size)
+        for turn, change in enumerate(("moved", "rewritten", "merge", "appended", "lumped", "renewed")):
+            chain.start(change, "--detach")
+            if turn % 2:
+                with strike(bed, pause_machine, follower(bed), Random(0)):
+                    time.sleep(5)
+            chain.report()
+            expect_table(client, "t", chain.job)
+
+    return play
+
+
+def most_is_removed(bed: Testbed, client: Client) -> None:
+    """D is taken after removals, so these jobs have little more than the nodes' allowances to spend."""
+    chain = Chain(client, "local", "--keep", 5, shape="tail")
+    keys = make_keys(chain.recipe)
+    for change in ("merge", "appended"):
+        chain.start(change, removed=keys[100:])
+        expect_table(client, "t", chain.job)
+        client.rollback("t")
+    client.submit("t", ("url", 61, SIZE), "local")
+    for verb in ("merge", "submit"):
+        client.submit(
+            "t", ("cdx", 62, SIZE), "local", "--remove-prefix", "com,host", "--allow-empty", verb=verb
+        )
+        client.cat("t")
+        client.rollback("t")
+
+
+def a_month(bed: Testbed, client: Client) -> None:
+    """Changes pile up beside the base and are folded into it, while the power fails every third night."""
+    chain, dice = Chain(client, "local", size=SIZE // 2), Random(0)
+    for night in range(30):
+        chain.start(dice.choice(("merge", "appended", "rewritten", "moved")))
+        if night % 3 == 2:
+            time.sleep(dice.uniform(0, 1))
+            with strike(bed, power_loss_everywhere, bed.leader(), dice):
+                client.await_everyone()
+        for version in client.versions("t")[-2:]:
+            client.cat("t", version=version)
+    await_repair(bed, client)
+    lose_power_and_machine(bed, client, 2, dice)
+    expect_table(client, "t", chain.job)
 
 
 def merges_queue(bed: Testbed, client: Client) -> None:
@@ -355,7 +412,9 @@ CASES: dict[str, Scenario] = {f"night_chain_{kind}": every_change(kind) for kind
 CASES["night_chain_gzip"] = every_change("local", packed=True)
 CASES |= {f"night_options_{shape}": options_vary(shape) for shape in ("url", "cdx", "hot")}
 CASES |= {f"night_merges_{kind}": merges_and_rollbacks(kind) for kind in INPUT_KINDS}
-CASES["night_merges_queue"] = merges_queue
+CASES |= {f"night_{play.__name__}": play for play in (merges_queue, most_is_removed, a_month)}
+CASES |= {f"night_hostile_{shape}": hostile(shape) for shape in ("tail", "stub", "twin", "huge", "ordered")}
+CASES |= {"night_hostile_tiny": hostile("tiny", 2 << 20), "night_hostile_wide": hostile("tail", 4 * SIZE)}
 CASES |= {
     f"night_holder_back_{f.__name__ if f else 'late'}": holder_missed_some_nights(f)
     for f in (None, *RESTORING)
@@ -372,5 +431,3 @@ for turn, way in enumerate(WAYS):
     for trouble in (power_loss_everywhere, cut_off, reset_connections):
         for moment, sign in (("commit", COMMIT), ("exchange", "/scratch/")):
             CASES[f"night_{moment}_{way}_{trouble.__name__}"] = struck_in_mid_night(way, trouble, sign)
-# Two machines are lost in these, which the catalogue outlives only among six.
-CLUSTERS = {name: (6, 6) for name in CASES if name.startswith("night_holder_down")}

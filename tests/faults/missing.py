@@ -72,7 +72,7 @@ def on_restart(
         verdict = client.job("wait", job)
         # The checker holds a job that commits to the files as they were at its start.
         if verdict["code"] != 0:
-            expect_refusal(verdict, files[0].with_suffix(".9") if change is one_more else files[0])
+            expect_refusal(verdict, files[0].parent, files[0].relative_to(bed.inputs))
         expect(verdict["code"] == 0 or change is not one_more, f"a new file failed it: {verdict['errors']}")
         expect_table(client, "t", good if verdict["code"] else job)
         client.job("report", job)

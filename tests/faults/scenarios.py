@@ -1,4 +1,4 @@
-"""Directed cases on four machines. The checker judges their records too, so every read is compared."""
+"""Directed cases, most on four machines. The checker judges their records too."""
 
 import contextlib
 import shutil
@@ -351,7 +351,7 @@ def scrub_finds_rot(bed: Testbed, client: Client) -> None:
 
 @scenario
 def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
-    """Each machine is destroyed in turn. The one without etcd is not even replaced."""
+    """Each machine is destroyed in turn. One without etcd is not even replaced."""
     jobs = {mode: client.submit(mode, FIRST, "local", "--mirror", mode)["job"] for mode in MIRROR_MODES}
     shutil.rmtree(client.folder_of(FIRST))
     for machine in (3, 0, 1):
@@ -474,6 +474,7 @@ def add_and_drain(bed: Testbed, client: Client) -> None:
     expect(bed.nodes[4].disk.files(), "the new node got no work")
     client.run("drain", "cluster", "drain", "n3")
     await_true(lambda: not bed.nodes[3].disk.files(), "the drained node to hold no file")
+    client.run("replace", "cluster", "replace", "n3")
     bed.destroy(3)
     bed.destroy(0)
     await_true(lambda: client.poll("ls"), "a leader")
