@@ -118,6 +118,7 @@ def every_change(kind: str, packed: bool = False) -> Scenario:
             report = chain.night(change)
             expect(report["base_version"] == report["version"] - 1, f"{change}: it did not use its base")
             if change in ("appended", "unchanged"):
+                expect(report["files_reused"], f"{change}: it recognised no file")
                 expect(report["bytes"]["load"] < SIZE / 20, f"{change}: the files were uploaded again")
         chain.night("renewed", share=1.3)  # the table is not the size that it was
         await_intact(client, "t")
