@@ -127,7 +127,7 @@ void JobMachine::find_straggler() {
   const auto& current = source_set();
   const NodeId named = holdups_.suspect();
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
-  if (named == kNoNode || holdups_.suspected_ms() < silence_limit_ms(nodes) * 3 / 4) return;
+  if (!holdups_.suspect_is_slow(silence_limit_ms(nodes) * 3 / 4)) return;
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;

@@ -248,12 +248,11 @@ class SimulatedNodes {
     if (task->ended) return;
     Node& node = nodes_[task->command.node];
     const NodeId target = task->command.target;
+    const bool awaits_target =
+        target != kNoNode && nodes_[target].paused && !task->command.request.has_run_range();
     if (!node.alive) {
       end(task, Fault::kUnreachable);
-    } else if (node.paused || (task->pulling == nullptr && target != kNoNode && nodes_[target].paused &&
-                               !task->command.request.has_run_range())) {
-      later(task, 50);
-    } else if (!fetch_heads(*task)) {
+    } else if (node.paused || awaits_target || !fetch_heads(*task)) {
       later(task, 50);
     } else if (node.tasks_to_fail > 0) {
       --node.tasks_to_fail;

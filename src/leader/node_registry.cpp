@@ -1,6 +1,7 @@
 #include "leader/node_registry.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/clock.h"
@@ -47,6 +48,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
   world_.nodes[peer.node].cut_from =
       heartbeat.cut_from() < members_.size() && heartbeat.has_cut_from() ? heartbeat.cut_from() : kNoNode;
+  world_.nodes[peer.node].sent_bytes = std::reduce(heartbeat.sent().begin(), heartbeat.sent().end());
   world_.nodes[peer.node].serving_wait_ms = heartbeat.serving_wait_ms();
   // A running task's changes are fetched when it ends, and charged to its job.
   const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;

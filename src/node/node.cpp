@@ -132,7 +132,7 @@ void Node::receive(Call call) {
     if (!call) return;
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     if (!route_peer_request(call, request) && !route_command(call, request) &&
-        !route_client_request(call, request)) {
+        !route_attempt_command(call, request) && !route_client_request(call, request)) {
       membership_.deliver(std::move(*request), call);
     }
   } catch (const Error& error) {
@@ -234,6 +234,41 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kSyncSource:
       answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });
       return true;
+    case pb::Request::kProtect:
+      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
+        return protect_range(context_, charge, request->protect(), *task);
+      });
+      return true;
+    case pb::Request::kCopyFile:
+      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
+        return copy_stored_file(context_, charge, request->copy_file(), *task);
+      });
+      return true;
+    case pb::Request::kRebuild:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
+        return rebuild_segment(context_, charge, request->rebuild(), *task);
+      });
+      return true;
+    case pb::Request::kDeleteFiles:
+      answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });
+      return true;
+    case pb::Request::kTrainModels:
+      answer_on(training_, call, [=, this] {
+        const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
+        const std::unique_lock memory(context_.sort_memory, std::try_to_lock);
+        const Limits& limits = context_.limits;
+        return train_models(context_.store.open_runs(source), request->train_models(),
+                            memory ? limits.training_bytes : limits.training_beside_sort_bytes);
+      });
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  const uint64_t job = call->charge.job;
+  switch (request->body_case()) {
     case pb::Request::kRunRange: {
       const auto task = context_.tasks.add(job, request->run_range().attempt());
       ranges_.post([=, this, attempt = context_.attempts.add(request->run_range(), task, call)] {
@@ -253,21 +288,6 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         return gather_range(context_, job, request->gather_range(), *task);
       });
       return true;
-    case pb::Request::kProtect:
-      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
-        return protect_range(context_, charge, request->protect(), *task);
-      });
-      return true;
-    case pb::Request::kCopyFile:
-      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
-        return copy_stored_file(context_, charge, request->copy_file(), *task);
-      });
-      return true;
-    case pb::Request::kRebuild:
-      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
-        return rebuild_segment(context_, charge, request->rebuild(), *task);
-      });
-      return true;
     case pb::Request::kCancel:
       answer(call, [&] { context_.tasks.cancel(job, request->cancel()); });
       return true;
@@ -279,18 +299,6 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));
         return counts;
-      });
-      return true;
-    case pb::Request::kDeleteFiles:
-      answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });
-      return true;
-    case pb::Request::kTrainModels:
-      answer_on(training_, call, [=, this] {
-        const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
-        const std::unique_lock memory(context_.sort_memory, std::try_to_lock);
-        const Limits& limits = context_.limits;
-        return train_models(context_.store.open_runs(source), request->train_models(),
-                            memory ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;
     default:

@@ -27,6 +27,8 @@ class Node {
   void check_epoch(uint64_t epoch, NodeId sender);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  // Starting, stopping and counting attempts.
+  bool route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_client_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   template <typename Work>
   void answer(const Call& call, const Work& work);
