@@ -163,6 +163,26 @@ def _drop_arrivals(match: str, testbed: Testbed, node: int) -> None:
     run(testbed.nodes[node].wrap(["nft", "-f", "-"]), rules)
 
 
+def _cut_third(leader: bool, case: Case) -> None:
+    """For the whole job, on each node's own files."""
+    victim = case.pick(leader)
+    status = case.product.ask("cluster", "status", "--json")
+    hosts = {member["machine"] for member in status["etcd"]}
+    others = [
+        case.testbed.nodes[index].address
+        for index, node in enumerate(status["nodes"])
+        if index != victim and node["name"] != status["leader"] and node["machine"] not in hosts
+    ]
+    third = ", ".join(others[: len(case.testbed.nodes) // 3])
+    _drop_arrivals(f"ip saddr {{ {third} }}", case.testbed, victim)
+    _no_fault_on_own_files(case)
+
+
+def _no_fault_on_own_files(case: Case) -> None:
+    case.submit(local=True)
+    case.wait_for_commit()
+
+
 def _cannot_be_dialled(case: Case) -> None:
     address = case.product.ask("cluster", "status", "--json")["nodes"][case.pick(leader=False)]["address"]
     _one_fault(partial(_drop_arrivals, f"tcp dport {address.rpartition(':')[2]}"), False, case)
@@ -262,6 +282,9 @@ CASES: dict[str, Callable[[Case], None]] = {
     "none": _no_fault,
     **{name: partial(_one_fault, fault, False) for name, fault in FAULTS.items()},
     **{f"{name}-leader": partial(_one_fault, fault, True) for name, fault in FAULTS.items()},
+    "none-local": _no_fault_on_own_files,
+    "cut-third": partial(_cut_third, False),
+    "cut-third-leader": partial(_cut_third, True),
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
     "only-copy-away": _only_copy_away,

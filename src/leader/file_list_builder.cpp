@@ -23,7 +23,8 @@ void FileListBuilder::collect(const Ids& sources, const NodeRegistry::Done& done
   const auto left = std::make_shared<size_t>(1);
   for (const uint64_t source : reads_files() ? sources : Ids()) {
     const auto found = held.find(source);
-    if (found == held.end()) digests_.reset();
+    // A paused node would hold the commit up for as long as a handshake may take.
+    if (found == held.end() || !context_.registry.world().up(origin_of(source))) digests_.reset();
     if (!digests_) break;
     collected_ += to_totals(found->second.input().totals());
     pb::Request request;
