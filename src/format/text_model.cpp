@@ -108,7 +108,8 @@ uint64_t TextModel::id() const { return checksum(stored_); }
 
 Fallback TextModel::fallback() const {
   if (tables_->chain) return Fallback::kChain;
-  return tables_->model.lexicon.has_copies ? Fallback::kZstd : Fallback::kHardlyFaster;
+  const text::Model& model = tables_->model;
+  return model.lexicon.has_copies && model.phrases.empty() ? Fallback::kZstd : Fallback::kNone;
 }
 
 }  // namespace prefixsort

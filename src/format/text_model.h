@@ -11,7 +11,7 @@ namespace prefixsort {
 enum class Fallback {
   kChain,
   kZstd,
-  kHardlyFaster,  // zstd, beside a model that need not look for copies
+  kNone,  // the bytes that zstd would add cost about as much CPU to send as it would save
 };
 
 // What a job's keys look like, learnt once from a sample and shared by all nodes, so that even small

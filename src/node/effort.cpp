@@ -21,11 +21,10 @@ bool CompressionEffort::has_queue() const {
 }
 
 bool CompressionEffort::take_turn(int64_t now_ms, Fallback fallback) {
+  if (fallback == Fallback::kNone) return true;
   const std::lock_guard lock(mutex_);
   if (now_ms - read_ms_ >= period_ms_) adjust(now_ms);
   if (has_queue()) return false;
-  // The bytes that zstd would add cost about as much CPU to send as it would save.
-  if (fallback == Fallback::kHardlyFaster) return true;
   owed_ += (fallback == Fallback::kChain ? beside_chain_ : beside_zstd_).get();
   if (owed_ < 1) return false;
   owed_ -= 1;

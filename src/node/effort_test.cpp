@@ -14,12 +14,11 @@ TEST(CompressionEffort, ALongQueueGetsNoTextModelUntilItIsGone) {
   EXPECT_TRUE(effort.take_turn(3));
 }
 
-TEST(CompressionEffort, OnlyAQueueStopsAModelThatIsAboutAsFastAsZstd) {
+TEST(CompressionEffort, NothingStopsAModelThatIsAboutAsFastAsZstd) {
   CompressionEffort effort(1000);
   EXPECT_FALSE(effort.take_turn(1, Fallback::kChain));
-  EXPECT_TRUE(effort.take_turn(1, Fallback::kHardlyFaster));
   effort.note_wait(3000);
-  EXPECT_FALSE(effort.take_turn(2, Fallback::kHardlyFaster));
+  EXPECT_TRUE(effort.take_turn(2, Fallback::kNone));
 }
 
 void follow(ModelShare& share, double idle_share, int periods) {
