@@ -74,6 +74,10 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
   double writing_s = 0;
   double wire_bytes = 0;
   double stored_bytes = 0;
+  double sort_bytes = 0;
+  double prefix_bytes = 0;
+  double calls = 0;
+  double rounds = 0;
   for (size_t range = 0; range <= plan.splitters.size(); ++range) {
     const Bounds bounds = Bounds::of_range(plan.splitters, range);
     TimedChannel channel(sources, budget,
@@ -86,19 +90,27 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     options.layout.set_part_bytes(256 << 20);
     SegmentWriter writer(File::create(folder / "segment"), options);
     pull.merge(writer);
-    writer.finish({});
+    prefix_bytes += static_cast<double>(writer.finish({}).prefix_sum());
     ordering_s += settled_s - start_s;
     writing_s += cpu_seconds() - channel.seconds - settled_s;
     origins_s += channel.seconds;
-    for (const TestChannel::Call& call : channel.calls) wire_bytes += static_cast<double>(call.wire_bytes);
+    for (const TestChannel::Call& call : channel.calls) {
+      wire_bytes += static_cast<double>(call.wire_bytes);
+      if (call.counter == Counter::kSort) sort_bytes += static_cast<double>(call.wire_bytes);
+    }
+    calls += static_cast<double>(channel.calls.size());
+    rounds += pull.tie_rounds();
     stored_bytes += static_cast<double>(std::filesystem::file_size(folder / "segment"));
     std::filesystem::remove(folder / "segment");
   }
   const double gigabytes = input_bytes / 1e9;
+  const auto ranges = static_cast<double>(plan.splitters.size() + 1);
   fmt::print(
-      "s/GB: origins {:.2f} + ordering {:.2f} + writing {:.2f} = {:.2f}; wire {:.3f} N, stored {:.3f} N\n",
+      "s/GB: origins {:.2f} + ordering {:.2f} + writing {:.2f} = {:.2f}; wire {:.4f} N, stored {:.3f} N; "
+      "sort {:.2f} D; {:.1f} calls a slice, {:.1f} tie rounds\n",
       origins_s / gigabytes, ordering_s / gigabytes, writing_s / gigabytes,
-      (origins_s + ordering_s + writing_s) / gigabytes, wire_bytes / input_bytes, stored_bytes / input_bytes);
+      (origins_s + ordering_s + writing_s) / gigabytes, wire_bytes / input_bytes, stored_bytes / input_bytes,
+      sort_bytes / prefix_bytes, calls / ranges / static_cast<double>(sources.size()), rounds / ranges);
 }
 
 }  // namespace

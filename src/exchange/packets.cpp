@@ -1,5 +1,6 @@
 #include "exchange/packets.h"
 
+#include "format/text_model.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -19,7 +20,23 @@ void unpack_stream(std::string_view packed, std::string& raw, const TextModel* m
   if (!packed.empty()) unpack(packed, kMaxStreamBytes, raw, model);
 }
 
+// A call costs the same CPU whatever it carries, so packets are sized by what is left of them.
+size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) {
+  constexpr uint64_t kWantedThousandths = 400;
+  if (model == nullptr || codec != Codec::kSmall) return packet_bytes;
+  const size_t bytes = packet_bytes * kWantedThousandths / std::max<uint64_t>(model->usual_thousandths(), 1);
+  return std::max(packet_bytes, std::min({bytes, 4 * packet_bytes, kMaxPacketBytes / 2}));
+}
+
 }  // namespace
+
+PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model)
+    : packets_(packets),
+      piece_bytes_(longest_piece_bytes(packet_bytes)),
+      packet_bytes_(unpacked_bytes(packet_bytes, codec, model)),
+      codec_(codec),
+      model_(model),
+      texts_(packet_bytes_ + 1024) {}
 
 std::string_view PacketWriter::folded(std::string_view key, size_t known) {
   folded_.clear();
@@ -61,14 +78,13 @@ void PacketWriter::flush() {
 }
 
 void PacketWriter::add_pieces(std::string_view packet) {
-  const size_t piece_bytes = longest_piece_bytes(packet_bytes_);
   std::string start;
-  if (packet.size() > piece_bytes) {
+  if (packet.size() > piece_bytes_) {
     append_varint(start, 0);
     append_varint(start, packet.size());
   }
   for (; !packet.empty(); start.clear()) {
-    const std::string_view piece = packet.substr(0, piece_bytes);
+    const std::string_view piece = packet.substr(0, piece_bytes_);
     std::ranges::copy(piece, std::ranges::copy(start, packets_.add_blank(start.size() + piece.size())).out);
     flushed_cost_bytes_ += call_cost_bytes(start.size() + piece.size());
     packet.remove_prefix(piece.size());

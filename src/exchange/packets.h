@@ -30,12 +30,8 @@ inline void append_piece(std::string_view key, size_t known, bool fold_cdx, std:
 // pieces, since many replies are in memory at once. The first piece starts with 0 and the packet's size.
 class PacketWriter {
  public:
-  PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model)
-      : packets_(packets),
-        packet_bytes_(packet_bytes),
-        codec_(codec),
-        model_(model),
-        texts_(packet_bytes + 1024) {}
+  // A packet holds `packet_bytes` before packing, or more of a text that its model packs very well.
+  PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec codec, const TextModel* model);
 
   // Where CPU is dearer than bytes: each packet gets the lightest codec with which the cost so far is paid.
   void pack_only_to_pay(std::function<bool(uint64_t)> is_paid) { is_paid_ = std::move(is_paid); }
@@ -67,6 +63,7 @@ class PacketWriter {
   void add_pieces(std::string_view packet);
 
   SpillBuffer& packets_;
+  size_t piece_bytes_;
   size_t packet_bytes_;
   Codec codec_;
   const TextModel* model_;

@@ -106,6 +106,8 @@ TextModel::~TextModel() = default;
 
 uint64_t TextModel::id() const { return checksum(stored_); }
 
+uint64_t TextModel::usual_thousandths() const { return tables_->usual_thousandths; }
+
 Fallback TextModel::fallback() const {
   if (tables_->chain) return Fallback::kChain;
   const text::Model& model = tables_->model;

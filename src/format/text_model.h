@@ -30,6 +30,7 @@ class TextModel {
   const std::string& stored() const { return stored_; }
   uint64_t id() const;  // the stored form's checksum
   Fallback fallback() const;
+  uint64_t usual_thousandths() const;  // of its size, that text like the sample packs to
 
   struct Tables;
   const Tables& tables() const { return *tables_; }
