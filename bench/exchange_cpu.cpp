@@ -32,13 +32,12 @@ class TimedChannel : public TestChannel {
   double seconds = 0;
 };
 
-// Of every `stride`th key.
-SourceRuns write_source(const SortedKeys& keys, size_t stride, const Path& folder) {
+SourceRuns write_source(const SortedKeys& keys, const Path& folder) {
   SourceRuns runs;
   std::mt19937_64 random(keys.size());
   std::vector<std::vector<std::string_view>> shares(kRuns);
-  for (size_t at = 0; at < keys.size(); at += stride) {
-    for (uint64_t left = keys[at].count; left > 0; --left) shares[random() % kRuns].push_back(keys[at].key);
+  for (const auto& entry : keys) {
+    for (uint64_t left = entry.count; left > 0; --left) shares[random() % kRuns].push_back(entry.key);
   }
   for (const auto& share : shares) {
     KeyFileWriter writer(File::create(folder / "run"), kSourceRunOptions);
@@ -50,7 +49,14 @@ SourceRuns write_source(const SortedKeys& keys, size_t stride, const Path& folde
   return runs;
 }
 
-Plan make_plan(const SortedKeys& keys, size_t ranges, const Path& folder, bool whole,
+// As large as one of so many origins, however many there are.
+SortedKeys share_of(const SortedKeys& keys, size_t origins) {
+  SortedKeys share;
+  std::ranges::sample(keys, std::back_inserter(share), std::ssize(keys) / origins, std::mt19937_64(origins));
+  return share;
+}
+
+Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, bool whole,
                std::string_view packing) {
   KeyList splitters;
   for (size_t range = 1; range < ranges; ++range) splitters.add(keys[keys.size() * range / ranges].key, 0);
@@ -60,7 +66,7 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const Path& folder, bool w
   pb::TrainModels training;
   training.set_wants_whole_keys(whole);
   training.set_max_bytes(packing == "cpu" ? 0 : 128 << 10);
-  *message.mutable_models() = train_models(write_source(keys, 16, folder), training, 5 << 20);
+  *message.mutable_models() = train_models(sample, training, 5 << 20);
   Plan plan(message);
   if (packing == "balanced") plan.packing.codec = Codec::kBalanced;
   return plan;
@@ -125,9 +131,9 @@ int main(int count, char** words) {
   const DealtKeys keys(words[1], std::stoul(words[2]));
   const Path folder = words[4];
   std::vector<SourceRuns> sources;
-  for (const SortedKeys& origin : keys.origins) sources.push_back(write_source(origin, 1, folder));
-  const Plan plan =
-      make_plan(keys.all, std::stoul(words[3]), folder, words[5] == std::string("whole"), words[6]);
+  for (const SortedKeys& origin : keys.origins) sources.push_back(write_source(origin, folder));
+  const Plan plan = make_plan(keys.all, std::stoul(words[3]), write_source(share_of(keys.all, 16), folder),
+                              words[5] == std::string("whole"), words[6]);
   for (int repeat = 0; repeat < 3; ++repeat)
     measure(sources, plan, folder, static_cast<double>(keys.text.size()));
 }

@@ -30,6 +30,7 @@ TEST(FoldedKeys, ArriveUnchangedAndInFewerBytes) {
     exchange.options.bounds = awkward_bounds(origins, seed);
     exchange.options.packing.codec = Codec::kNone;
     exchange.options.packing.whole_keys = seed % 8 < 4;
+    exchange.options.packing.long_heads = seed % 3 == 1;
     for (const bool fold_cdx : {false, true}) {
       exchange.options.packing.fold_cdx = fold_cdx;
       TestChannel channel = exchange.channel();
@@ -41,6 +42,61 @@ TEST(FoldedKeys, ArriveUnchangedAndInFewerBytes) {
     }
   }
   EXPECT_LT(sent_bytes[1], sent_bytes[0]);
+}
+
+// Each URL is captured `captures` times, on any origin. Its last `path_bytes` are random.
+Origins captured_urls(int captures, size_t path_bytes) {
+  std::mt19937_64 random(1);
+  Origins origins(4);
+  for (int line = 0; line < 8000;) {
+    std::string path = fmt::format("/a/long/way/down/{}/", random() % 100'000);
+    for (size_t left = path_bytes; left > 0; --left) path += static_cast<char>('a' + (random() % 26));
+    for (int left = captures; left > 0; --left, ++line) {
+      ++origins[random() % 4][fmt::format("org,example){0} {1} http://example.org{0} {2}", path,
+                                          20240101000000 + line, random_text(random, 200))];
+    }
+  }
+  return origins;
+}
+
+TEST(LongHeads, SettleRepeatedCapturesWithoutATie) {
+  const Origins origins = captured_urls(4, 20);
+  TestExchange exchange(origins, 1);
+  exchange.options.packet_bytes = 64 << 10;
+  exchange.options.packing = {.fold_cdx = true};
+  EXPECT_GT(exchange.pull().metadata.tie_rounds(), 0U);
+  exchange.options.packing.long_heads = true;
+  const auto pulled = exchange.pull();
+  EXPECT_EQ(pulled.metadata.tie_rounds(), 0U);
+  expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));
+}
+
+TEST(LongHeads, GiveWayToShortOnesIfTheSliceCannotPay) {
+  const Origins origins = captured_urls(1, 300);
+  TestExchange exchange(origins, 1);
+  exchange.options.packet_bytes = 64 << 10;
+  exchange.options.packing = {.fold_cdx = true, .long_heads = true};
+  TestChannel channel = exchange.channel();
+  const auto pulled = exchange.pull(channel);
+  expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));
+  uint64_t sort_bytes = 0;
+  for (const auto& call : channel.calls) sort_bytes += call.counter == Counter::kSort ? call.wire_bytes : 0;
+  EXPECT_LE(sort_bytes, 2 * pulled.metadata.prefix_sum());
+}
+
+TEST(LongHeads, TrainingChoosesThemIfUrlsRepeatOrTheyAreWantedButOnlyIfAffordable) {
+  const TestExchange exchange({captured_urls(4, 20)[0], captured_urls(1, 20)[0], captured_urls(1, 300)[0]},
+                              1);
+  pb::TrainModels request;
+  request.set_max_bytes(4 << 10);
+  const auto are_long = [&](size_t source) {
+    return train_models(exchange.sources[source], request, 1 << 20).long_heads();
+  };
+  EXPECT_TRUE(are_long(0));
+  EXPECT_FALSE(are_long(1));
+  request.set_wants_whole_keys(true);
+  EXPECT_TRUE(are_long(1));
+  EXPECT_FALSE(are_long(2));
 }
 
 TEST(FoldedKeys, RecoveryFilesArriveUnchanged) {

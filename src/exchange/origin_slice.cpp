@@ -57,6 +57,17 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
 void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   whole_keys_ = last_step_ = packing_.whole_keys && try_whole_keys(runs, bounds);
   if (whole_keys_) return;
+  if (packing_.long_heads) {
+    write_heads(runs, bounds, true);
+    if (local_ || slice_budget_.covers(spent_bytes_)) return;
+    slice_budget_ = {};
+    unsent_.clear();
+  }
+  write_heads(runs, bounds, false);
+}
+
+// Long heads, like whole keys, are packed first and held to the budget afterwards.
+void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads) {
   PacketWriter out = start_reply(packing_.heads.get());
   SliceCursor cursor(runs, bounds);
   HeadWish wishes;
@@ -65,15 +76,17 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
     const Entry entry = cursor.entry();
     // Folding needs the whole key.
-    Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx ? 0 : known};
+    Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx || long_heads ? 0 : known};
     key.text = unsent_.texts.add_bytes(entry.key.substr(key.start));
     more = cursor.next();
     const size_t next_lcp = more ? cursor.entry().lcp : 0;
     key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));
     const size_t wish =
         packing_.fast_network ? kFastWishBytes : wishes.next(key.proven - std::min(key.proven, known));
-    const std::string_view head = key.rest().substr(
-        0, slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes()));
+    size_t head_bytes =
+        slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes());
+    if (long_heads) head_bytes = std::max(known + head_bytes, capture_name_bytes(key.text)) - known;
+    const std::string_view head = key.rest().substr(0, head_bytes);
     key.sent += head.size();
     out.add_number(std::exchange(known, next_lcp));
     out.add_text(head);
@@ -82,7 +95,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   }
   unsent_.seal();
   out.finish();
-  spent_bytes_ += out.cost_bytes();
+  spent_bytes_ = out.cost_bytes();
 }
 
 void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
@@ -131,8 +144,12 @@ void OriginSlice::extend_heads() {
     const uint64_t index = keys.index();
     const Unsent key = keys.more() ? keys.next() : Unsent{};
     if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
-    const size_t growth = slice_budget_.next_head(key.rest(), key.sent, key.proven, asks_left--,
-                                                  spent_bytes_ + out.cost_bytes());
+    // A CDX line's timestamp settles nearly all ties, and a head that went on would spoil the folding.
+    const size_t name_bytes = packing_.fold_cdx ? capture_name_bytes(key.text) : 0;
+    const size_t useful_bytes =
+        name_bytes > key.sent ? std::max(name_bytes - key.sent, least_growth_bytes(key.sent)) : SIZE_MAX;
+    const size_t growth = slice_budget_.next_head(key.rest().substr(0, useful_bytes), key.sent, key.proven,
+                                                  asks_left--, spent_bytes_ + out.cost_bytes());
     out.add_text(key.rest().substr(0, growth));
     out.end_record(growth == key.rest().size());
     Grown{index, key.sent + growth, key.sent + 1}.write(grown);

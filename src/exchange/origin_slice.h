@@ -55,6 +55,7 @@ class OriginSlice {
 
  private:
   bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds);
+  void write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads);
   void extend_heads();
   void send_tails();
   void answer_about_fingerprints();

@@ -32,6 +32,7 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secr
   packing.fast_network = message.optimize_cpu();
   packing.whole_keys = message.models().whole_keys();
   packing.fold_cdx = message.models().fold_cdx();
+  packing.long_heads = message.models().long_heads();
   if (packing.fast_network) packing.codec = Codec::kNone;
   packing.heads = load_model(message.models().heads());
   // A model of whole keys knows their tails too.

@@ -29,6 +29,7 @@ struct Packing {
   bool fast_network = false;  // CPU is dearer than bytes
   bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
   bool fold_cdx = false;      // tails and whole keys go folded
+  bool long_heads = false;    // a CDX line's first head takes in its timestamp, if its slice can pay for that
 
   Fallback fallback() const { return tails ? tails->fallback() : Fallback::kZstd; }
 };

@@ -82,10 +82,14 @@ class SliceBudget {
   // key's distinguishing prefix within the slice.
   size_t first_head(std::string_view unsent, size_t known, uint64_t count, size_t proven, size_t wish,
                     uint64_t spent) {
-    // Half a byte for each proven one is held back: for the planner, the first tie and its framing.
-    earned_ += proven * std::min(count, kCountLimit) * 3 / 2;
+    earn_first_head(count, proven);
     const size_t least = std::max(known + 1, proven + kFirstStepBytes) - known;
     return extend(unsent, least, wish, surplus(least, spent));
+  }
+
+  // Half a byte for each proven one is held back: for the planner, the first tie and its framing.
+  void earn_first_head(uint64_t count, size_t proven) {
+    earned_ += proven * std::min(count, kCountLimit) * 3 / 2;
   }
 
   // More of a head that is tied at `sent` bytes, which proves one byte more than that. Each cut costs

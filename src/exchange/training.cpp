@@ -56,6 +56,34 @@ bool is_worth_folding(const SourceRuns& runs) {
   return folded.size() * 50 < plain_bytes * 49;
 }
 
+// Captures of one URL tie until their timestamps, round after round, unless their first heads take those in.
+// That doubles the sorting bytes of other CDX lines. So unless fewer rounds are `wanted`, many URLs must
+// repeat.
+bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
+  constexpr uint64_t kPlaces = 16;
+  constexpr uint64_t kPlaceKeys = 64;
+  constexpr size_t kTimestampBytes = 15;
+  SliceBudget slice_budget;
+  uint64_t keys = 0;
+  uint64_t repeats = 0;
+  std::string heads;
+  const KeyFile& run = **std::ranges::max_element(runs, {}, &KeyFile::blocks);
+  for (uint64_t place = 0; place < kPlaces; ++place) {
+    SliceCursor cursor(runs, {run.first_key(place * run.blocks() / kPlaces)});
+    for_each_with_prefix(cursor, [&](const Entry& entry, size_t prefix) {
+      const std::string_view name = entry.key.substr(0, capture_name_bytes(entry.key.substr(0, 4 << 10)));
+      slice_budget.earn_first_head(entry.count, prefix);
+      repeats += !name.empty() && prefix + kTimestampBytes > name.size() ? 1 : 0;
+      heads.append(name.substr(std::min<size_t>(entry.lcp, name.size()))) += '\n';
+      return ++keys % kPlaceKeys != 0;
+    });
+  }
+  std::string packed;
+  pack(heads, Codec::kBalanced, packed);
+  // A model sends about two thirds of what zstd does.
+  return (wanted || 8 * repeats > keys) && slice_budget.covers(packed.size() * 3 / 4);
+}
+
 }  // namespace
 
 pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
@@ -65,6 +93,8 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
                         (!only_heads && should_keys_go_whole(runs, request.wants_whole_keys())));
   if (request.max_bytes() == 0) return models;
   models.set_fold_cdx(is_worth_folding(runs));
+  models.set_long_heads(models.fold_cdx() && !models.whole_keys() &&
+                        should_heads_be_long(runs, request.wants_whole_keys()));
 
   // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
   uint64_t blocks = 0;
@@ -86,13 +116,14 @@ pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, 
     const size_t before_bytes = heads.size() + tails.size();
     const size_t size = entry.key.size();
     const size_t wanted = prefix + SliceBudget::kFirstStepBytes + wishes.next(prefix - entry.lcp);
-    const size_t head = models.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
+    size_t head = models.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
+    if (models.long_heads()) head = std::max(head, capture_name_bytes(entry.key));
     const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
       append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
     };
     add(entry.lcp, head, models.fold_cdx() && models.whole_keys(), heads);
     // The tails' model also packs what tied heads grow by, which is only a part of a long tail.
-    const bool grows = size - head > kLongTailBytes && long_tails++ % 4 == 0;
+    const bool grows = !models.long_heads() && size - head > kLongTailBytes && long_tails++ % 4 == 0;
     const size_t grown = grows ? end_of_word(entry.key, head + kGrowthBytes, size) : head;
     if (head < grown) add(head, grown, false, tails);
     if (grown < size) add(grown, size, models.fold_cdx(), tails);

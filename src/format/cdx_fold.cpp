@@ -61,7 +61,7 @@ size_t find_host(std::string_view key, const Line& line, std::string_view host) 
 
 }  // namespace
 
-bool is_cdx_line(std::string_view key) { return parse(key).has_value(); }
+size_t capture_name_bytes(std::string_view key) { return parse(key).value_or(Line{}).after_timestamp; }
 
 void append_folded(std::string_view key, size_t known, std::string& out) {
   const std::optional<Line> line = parse(key);

@@ -11,7 +11,9 @@
 
 namespace prefixsort {
 
-bool is_cdx_line(std::string_view key);
+// How long the line's SURT and timestamp are, with a space after each. 0 if it is no such line.
+size_t capture_name_bytes(std::string_view key);
+inline bool is_cdx_line(std::string_view key) { return capture_name_bytes(key) > 0; }
 
 // Appends `key` from byte `known` on to `out`, folded if it is such a line. Adds no LF, and makes the text
 // longer by 1 byte at most.
