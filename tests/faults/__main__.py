@@ -68,7 +68,7 @@ def run_trial(name: str, options: Event) -> Event:
 
 def main() -> int:
     options = vars(parse())
-    names = [name for group in options.pop("runs") for name in group]
+    names = list(dict.fromkeys(name for group in options.pop("runs") for name in group))
     out = Path(options["out"] or tempfile.mkdtemp(prefix="prefixsort-faults-")).resolve()
     out.mkdir(parents=True, exist_ok=True)
     options["out"] = str(out)
