@@ -90,23 +90,27 @@ class Chain:
         self.start(change, *options, **fields)
         sent, limit = self.bytes_in_all(), (share or SHARES[change]) * self.first_bytes
         expect_table(self.client, "t", self.job)
-        expect(
+        self.expect_saving(
             sent <= limit,
             f"night {self.changes} {options} sent {sent} bytes, and the first {self.first_bytes}",
         )
         return self.report()
 
+    def expect_saving(self, condition: object, what: str) -> None:
+        """A miss fails the case, but the case goes on, so that the keys are still checked."""
+        if not condition:
+            self.client.bed.record.add("broken", promise="saving", what=what)
+
     def expect_it_used_the_base(self) -> None:
-        expect(self.report()["base_version"], "the night did not use its base")
+        self.expect_saving(self.report()["base_version"], "the night did not use its base")
 
 
 def partner_of(bed: Testbed, client: Client, node: Node) -> int:
     """A machine that shares parts with the node's, and whose loss as well would leave most of etcd."""
     parts = [part["machines"] for part in client.ls("t")["json"]["parts"] if node.name in part["nodes"]]
     shared = Counter(int(machine[1:]) for machines in parts for machine in machines)
-    others = [
-        machine for machine in bed.machines if machine != node.machine and max(machine, node.machine) > 2
-    ]
+    others = [machine for machine in bed.machines if machine != node.machine]
+    others = [machine for machine in others if not (bed.has_etcd(machine) and bed.has_etcd(node.machine))]
     return max(others, key=shared.__getitem__)
 
 
@@ -118,8 +122,10 @@ def every_change(kind: str, packed: bool = False) -> Scenario:
             report = chain.night(change)
             expect(report["base_version"] == report["version"] - 1, f"{change}: it did not use its base")
             if change in ("appended", "unchanged"):
-                expect(report["files_reused"], f"{change}: it recognised no file")
-                expect(report["bytes"]["load"] < SIZE / 20, f"{change}: the files were uploaded again")
+                chain.expect_saving(report["files_reused"], f"{change}: it recognised no file")
+                chain.expect_saving(
+                    report["bytes"]["load"] < SIZE / 20, f"{change}: the files were uploaded again"
+                )
         chain.night("renewed", share=1.3)  # the table is not the size that it was
         await_intact(client, "t")
 

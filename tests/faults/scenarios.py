@@ -50,7 +50,8 @@ def scenario(play: Scenario) -> Scenario:
 
 def follower(bed: Testbed) -> Node:
     """Neither the leader nor, if that can be had, a host of etcd."""
-    return bed.nodes[2] if bed.leader() is bed.nodes[3] else bed.nodes[3]
+    others = [node for node in (bed.nodes[3], bed.nodes[2], *bed.nodes) if node is not bed.leader()]
+    return min(others, key=lambda node: bed.has_etcd(node.machine))
 
 
 def expect_table(client: Client, table: str, job: str) -> None:

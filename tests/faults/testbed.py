@@ -70,6 +70,9 @@ class Testbed:
     def on(self, *machines: int) -> list[Node]:
         return [node for node in self.nodes if node.machine in machines]
 
+    def has_etcd(self, machine: int) -> bool:
+        return any(node.etcd_folder for node in self.on(machine))
+
     def follow_cluster_file(self) -> None:
         cluster = json.loads(self.file.read_text())
         etcd = {member["machine"]: self.file.parent / member["dir"] for member in cluster["etcd"]}
