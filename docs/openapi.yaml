@@ -407,7 +407,7 @@ components:
               bytes: {$ref: "#/components/schemas/Bytes"}
     Stored:
       type: object
-      required: [name, job, keys, bytes, stored_bytes, committed_unix_ms, at_risk, unreadable]
+      required: [name, job, keys, bytes, stored_bytes, committed_unix_ms, rack_safe, at_risk, unreadable]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         job: {$ref: "#/components/schemas/JobId"}
@@ -416,6 +416,7 @@ components:
         bytes: {type: integer, description: Each key with one LF}
         stored_bytes: {type: integer}
         committed_unix_ms: {type: integer}
+        rack_safe: {type: [boolean, "null"], description: Whether all of it has copies in two racks now; null with under two racks}
         at_risk: {type: integer, description: Ranges or chunks that would not survive one more lost machine}
         unreadable: {type: integer, description: Ranges or chunks that cannot be read now}
     Part:

@@ -175,6 +175,11 @@ class Hosts:
     def run(self, *words, **options):
         return run(*words, env=self.env, **options)
 
+    spawn = Cluster.start
+
+    def pause(self, machine):
+        os.killpg(self.processes[machine].pid, signal.SIGSTOP)
+
     def status(self):
         return json.loads(self.run("cluster", "status", "--json").stdout)
 

@@ -67,9 +67,12 @@ class ClusterClient::LeaderCall {
     request.mutable_find_leader();
     // Each informant costs a handshake, and one is nearly always enough.
     const bool is_first = next_search_ms_ == 0;
-    const size_t nodes = (is_first ? client_.cluster_.get() : client_.reread())->nodes.size();
+    const auto cluster = is_first ? client_.cluster_.get() : client_.reread();
     for (size_t asked = 0; asked < (is_first ? 1 : kInformants); ++asked) {
-      const auto node = static_cast<NodeId>(client_.next_informant_++ % nodes);
+      // Keepers are the first to know of a new leader, and are easy to find among many nodes that are down.
+      const bool asks_keeper = asked == kInformants - 1 && is_watched(cluster->nodes.size());
+      const auto node = asks_keeper ? cluster->keepers[random_id() % cluster->keepers.size()]
+                                    : static_cast<NodeId>(client_.next_informant_++ % cluster->nodes.size());
       calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
     }
     const int64_t pause_ms = is_first ? kFirstSearchMs : kSearchEveryMs;

@@ -7,11 +7,12 @@
 #include "client/pin.h"
 #include "client/read_budget.h"
 #include "protocol/calls.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 
 struct AskOptions {
-  int64_t patience_ms = 30'000;         // outlasts a change of leader
+  int64_t patience_ms = kClientPatienceMs;  // outlasts a change of leader
   int64_t hold_ms = 0;                  // how long a healthy leader may keep the request before it answers
   std::function<void()> check = [] {};  // called while waiting, and may throw to stop
 };

@@ -22,6 +22,7 @@ Json stored_json(const pb::TableSummary& summary) {
           {"bytes", summary.totals().bytes()},
           {"stored_bytes", summary.stored_bytes()},
           {"committed_unix_ms", summary.committed_unix_ms()},
+          {"rack_safe", summary.has_rack_safe() ? Json(summary.rack_safe()) : Json()},
           {"at_risk", summary.ranges_at_risk()},
           {"unreadable", summary.ranges_unreadable()}};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/copy_sets.h"
 #include "client/jobs.h"
 #include "client/known_files.h"
 #include "client/status.h"
@@ -43,7 +44,8 @@ Placement place_on(const ClusterClient& client, const std::vector<NodeId>& targe
   const auto are_apart = [&client](NodeId a, NodeId b) {
     return client.machine_name(a) != client.machine_name(b);
   };
-  return {targets, targets, are_apart, random_id()};
+  return {targets, targets, are_apart, random_id(),
+          std::bind_front(&CopySets::apart, CopySets(client.cluster()))};
 }
 
 uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec) {
@@ -53,13 +55,20 @@ uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec
   return client.ask<pb::Accepted>(request).job();
 }
 
-// The next few nodes after this one that are on other machines.
-void add_partners(const ClusterFile& cluster, const std::vector<NodeId>& nodes, NodeId origin,
-                  pb::LoadLocal& load) {
-  const auto first = static_cast<size_t>(std::ranges::upper_bound(nodes, origin) - nodes.begin());
-  for (size_t step = 0; step < nodes.size() && load.partners_size() < kPartnersPerNode; ++step) {
-    const NodeId other = nodes[(first + step) % nodes.size()];
-    if (cluster.nodes[other].machine != cluster.nodes[origin].machine) load.add_partners(other);
+// A few nodes opposite this one that are apart from it, or failing that on other machines.
+void add_partners(const ClusterFile& cluster, const CopySets& copy_sets, const std::vector<NodeId>& nodes,
+                  NodeId origin, pb::LoadLocal& load) {
+  const auto first =
+      static_cast<size_t>(std::ranges::lower_bound(nodes, origin) - nodes.begin()) + (nodes.size() / 2);
+  for (const bool apart : {true, false}) {
+    for (size_t step = 0; step < nodes.size() && load.partners_size() < kPartnersPerNode; ++step) {
+      const NodeId other = nodes[(first + step) % nodes.size()];
+      if (cluster.nodes[other].machine != cluster.nodes[origin].machine &&
+          copy_sets.apart(origin, other) == apart)
+        load.add_partners(other);
+    }
+    // With just one, a partner that fails would fail the load.
+    if (load.partners_size() > 1) return;
   }
 }
 
@@ -167,6 +176,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
          "--nodes",
          cluster.nodes[node].name);
   }
+  const CopySets copy_sets(cluster);
   Liveness liveness(client_.network(), nodes);
   Calls calls(client_.network(), [&] {
     check();
@@ -176,7 +186,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
     pb::Request request;
     request.mutable_load_local()->set_job(job_);
     request.mutable_load_local()->mutable_patterns()->Assign(patterns.begin(), patterns.end());
-    add_partners(cluster, targets_, node, *request.mutable_load_local());
+    add_partners(cluster, copy_sets, targets_, node, *request.mutable_load_local());
     calls.start(node, node, request, {{job_, Counter::kLoad}});
   }
   std::map<NodeId, pb::Loaded> loads;

@@ -1,18 +1,16 @@
 #include "job/node_picker.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace prefixsort {
-namespace {
-
-constexpr uint32_t kGroupMachines = 4;
-
-}  // namespace
 
 void NodePicker::update(int64_t now_ms) {
   now_ms_ = now_ms;
-  if (standing_.size() != world_.nodes.size()) form_groups();
+  // Each node's turn starts opposite it, so that the first round of targets is spread over all nodes.
+  while (standing_.size() < world_.nodes.size())
+    standing_.push_back({.turn = standing_.size() + ((world_.nodes.size() - 1) / 2)});
 }
 
 // A node that was lost for being slow comes back as soon as it is left alone, and would then hold up the last
@@ -28,17 +26,6 @@ void NodePicker::distrust_absent_nodes() {
   }
   if (7 * away <= others) return;
   for (Standing& standing : standing_) standing.was_away = false;
-}
-
-void NodePicker::form_groups() {
-  standing_.resize(world_.nodes.size());
-  const uint32_t machines = std::ranges::max(world_.nodes, {}, &NodeView::machine).machine + 1;
-  groups_.assign(std::max(1U, machines / kGroupMachines) + 1, {});
-  for (NodeId node = 0; node < world_.nodes.size(); ++node) {
-    groups_[std::min<size_t>(world_.machine(node) / kGroupMachines, groups_.size() - 2)].push_back(node);
-    groups_.back().push_back(node);  // the last group is everyone
-    standing_[node].turn = node;
-  }
 }
 
 void NodePicker::note_failure(NodeId node) {
@@ -69,27 +56,30 @@ bool NodePicker::reaches_all(NodeId from) const {
 }
 
 template <typename Nodes>
-NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, size_t& turn) const {
+NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, bool apart) {
   for (size_t tries = 0; tries < nodes.size(); ++tries) {
-    const NodeId node = nodes[++turn % nodes.size()];
-    if (usable(node) && world_.machine(node) != world_.machine(from) && reaches(from, node)) return node;
+    const NodeId node = nodes[static_cast<NodeId>(++standing_[from].turn % nodes.size())];
+    if (usable(node) && world_.machine(node) != world_.machine(from) && reaches(from, node) &&
+        (!apart || world_.copy_sets.apart(from, node)))
+      return node;
   }
   return kNoNode;
 }
 
 NodeId NodePicker::recovery_target(NodeId from) {
-  const NodeId target = next_of(groups_.back(), from, standing_[from].turn);
-  if (target != kNoNode) return target;
+  const auto everyone = std::views::iota(NodeId{0}, static_cast<NodeId>(standing_.size()));
+  for (const bool apart : {true, false}) {
+    if (const NodeId target = next_of(everyone, from, apart); target != kNoNode) return target;
+  }
   // A slow node is better than none.
-  const auto found = std::ranges::find_if(groups_.back(), [&](NodeId node) {
+  const auto found = std::ranges::find_if(everyone, [&](NodeId node) {
     return world_.keeps(node) && rested(node) && world_.machine(node) != world_.machine(from);
   });
-  return found == groups_.back().end() ? kNoNode : *found;
+  return found == everyone.end() ? kNoNode : *found;
 }
 
 NodeId NodePicker::mirror_target(NodeId from) {
-  const auto& group = groups_[std::min<size_t>(world_.machine(from) / kGroupMachines, groups_.size() - 2)];
-  const NodeId target = next_of(group, from, standing_[from].turn);
+  const NodeId target = next_of(world_.copy_sets.partners(from), from, true);
   return target != kNoNode ? target : recovery_target(from);
 }
 

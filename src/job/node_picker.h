@@ -33,10 +33,10 @@ class NodePicker {
   void note_slow(NodeId node) { standing_[node].slow = true; }
 
   // Both return a node on another machine than `from`, or kNoNode.
+  // It is apart from it too (catalog/copy_sets.h), unless no such node is usable.
   // Recovery files go all over the cluster, so that a lost machine's ranges are rebuilt in parallel.
   NodeId recovery_target(NodeId from);
-  // Mirrors stay within groups of about four machines: few pairs then share data, yet three machines
-  // share the repair of the fourth.
+  // Mirrors go to the node's partners.
   NodeId mirror_target(NodeId from);
 
  private:
@@ -46,18 +46,16 @@ class NodePicker {
     bool slow = false;
     bool was_away = false;
     size_t turn = 0;
-    std::map<NodeId, int64_t> cut_until_ms;  // by peer
+    std::map<NodeId, int64_t> cut_until_ms{};  // by peer
     unsigned cuts = 0;
   };
-  void form_groups();
   template <typename Nodes>
-  NodeId next_of(const Nodes& nodes, NodeId from, size_t& turn) const;
+  NodeId next_of(const Nodes& nodes, NodeId from, bool apart);
 
   const World& world_;
   int64_t now_ms_ = 0;
   uint64_t seen_version_ = 0;
   std::vector<Standing> standing_;
-  std::vector<std::vector<NodeId>> groups_;
 };
 
 }  // namespace prefixsort

@@ -27,6 +27,13 @@ pb::FileName ReplicaRepairer::name_of(size_t item) const {
              : file_name(subject_.record.id(), pb::KIND_CHUNK, subject_.dataset.chunks(at).id());
 }
 
+const std::vector<NodeId>& ReplicaRepairer::holders(size_t item) const {
+  static const std::vector<NodeId> none;
+  if (subject_.record.has_spec()) return subject_.holders(item);
+  const auto found = files_.chunks.find(name_of(item).id());
+  return found == files_.chunks.end() ? none : found->second;
+}
+
 Assessment ReplicaRepairer::assess(size_t item) {
   const pb::FileName name = name_of(item);
   if (name.kind() == pb::KIND_SEGMENT) {
@@ -35,8 +42,7 @@ Assessment ReplicaRepairer::assess(size_t item) {
     return subject_.range(item).job() != 0 ? assess_copies(world_, subject_.holders(item))
                                            : judge_.assess(name.id());
   }
-  const auto found = files_.chunks.find(name.id());
-  return found == files_.chunks.end() ? Assessment() : assess_copies(world_, found->second);
+  return assess_copies(world_, holders(item));
 }
 
 const ReplicaRepairer::Health& ReplicaRepairer::health() {
@@ -44,7 +50,11 @@ const ReplicaRepairer::Health& ReplicaRepairer::health() {
   if (std::exchange(judged_, now) == now) return health_;
   health_ = {};
   for (size_t item = 0; item < items(); ++item) {
-    const Safety safety = assess(item).safety;
+    const Assessment state = assess(item);
+    const Safety safety = state.safety;
+    const bool is_empty = safety == Safety::kMirrored && state.node == kNoNode;
+    const std::vector<NodeId> two = best_holders(world_, holders(item));
+    health_.not_apart += is_empty || (two.size() == 2 && world_.copy_sets.apart(two[0], two[1])) ? 0 : 1;
     health_.mirrored += safety == Safety::kMirrored ? 1 : 0;
     health_.at_risk += safety >= Safety::kExposed ? 1 : 0;
     health_.unreadable += safety == Safety::kLost ? 1 : 0;
@@ -78,7 +88,7 @@ void ReplicaRepairer::enqueue(size_t item) {
 // Copies that meet at one partner leave another's link idle. A partner with the recovery file needs fewer
 // keys, which counts for more among few origins.
 NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
-  constexpr int kDraws = 7;  // a group has up to six partners, and the first draw should differ next time
+  constexpr int kDraws = 7;  // a machine has up to six partners, and the first draw should differ next time
   constexpr size_t kFewSources = 8;
   const auto cost = [&](NodeId node) {
     if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return 2 * incoming_[node];
@@ -108,8 +118,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
   }
   const NodeId target = choose_partner(name, state.node);
   if (target == kNoNode) return std::nullopt;
-  return copy_command(name, state.node, target,
-                      name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror);
+  return copy_command(name, state.node, target, copy_counter(name));
 }
 
 std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel effort) {
@@ -177,16 +186,13 @@ void ReplicaRepairer::settle(const Outcome& outcome, int64_t now_ms) {
 
 // Of a safe item, the copies on drained nodes, and all but one on each of two machines.
 void ReplicaRepairer::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
-  const pb::FileName name = name_of(item);
-  std::set<uint32_t> kept;
-  for (const NodeId node :
-       name.kind() == pb::KIND_CHUNK ? files_.chunks.at(name.id()) : subject_.holders(item)) {
-    if (!world_.keeps(node) || kept.size() == 2 || !kept.insert(world_.machine(node)).second)
-      garbage.push_back({node, name});
+  const std::vector<NodeId> kept = best_holders(world_, holders(item));
+  for (const NodeId node : holders(item)) {
+    if (std::ranges::count(kept, node) == 0) garbage.push_back({node, name_of(item)});
   }
 }
 
-std::vector<PlacedFile> ReplicaRepairer::take_garbage() {
+std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& in_transit) {
   const Versions now(world_.version, subject_.files_version());
   if (!work_.empty() || std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;
@@ -201,6 +207,8 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage() {
       if (state.safety == Safety::kSpread) collect_surplus(item, garbage);
     } else if (state.node == kNoNode) {
       continue;
+    } else if (in_transit.contains(to_key(name_of(item)))) {
+      swept_ = {};
     } else {
       collect_surplus(item, garbage);
     }

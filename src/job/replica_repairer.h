@@ -21,6 +21,7 @@ class ReplicaRepairer {
   };
   struct Health {
     uint64_t mirrored = 0;
+    uint64_t not_apart = 0;  // that lack two copies that are apart: see catalog/copy_sets.h
     uint64_t at_risk = 0;
     uint64_t unreadable = 0;
   };
@@ -30,10 +31,15 @@ class ReplicaRepairer {
   std::vector<NodeCommand> advance(int64_t now_ms, RepairLevel effort);
   void settle(const Outcome& outcome, int64_t now_ms);
   // Files that can go at once, all together. Empty unless something has changed since the last call.
-  std::vector<PlacedFile> take_garbage();
+  // Those `in_transit` keep all their copies.
+  std::vector<PlacedFile> take_garbage(const std::set<FileKey>& in_transit = {});
 
   const Subject& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
+  // Whether it has nothing to do until something changes.
+  bool at_rest() const { return idle() && to_visit_.empty(); }
+  size_t items() const;
+  pb::FileName name_of(size_t item) const;
   Assessment assess(size_t item);
   const Health& health();
   bool mirrored() { return health().mirrored == items(); }
@@ -45,9 +51,8 @@ class ReplicaRepairer {
     bool rebuilds = false;
     NodeId target = kNoNode;
   };
-  size_t items() const;
   std::vector<NodeCommand> start_work(int64_t now_ms);
-  pb::FileName name_of(size_t item) const;
+  const std::vector<NodeId>& holders(size_t item) const;
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
   NodeId choose_partner(const pb::FileName& name, NodeId from);

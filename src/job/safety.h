@@ -52,8 +52,17 @@ class SafetyJudge {
 // How many machines, up to two, have a copy that counts.
 size_t machines_keeping(const World& world, const std::vector<NodeId>& holders);
 
+// The two of the holders that are best kept: apart if any are, and else the first on different machines.
+// Fewer if no two machines keep a copy.
+std::vector<NodeId> best_holders(const World& world, const std::vector<NodeId>& holders);
+
 // What whole copies alone say: mirrored, exposed or lost.
 Assessment assess_copies(const World& world, const std::vector<NodeId>& holders);
+
+// What a further copy of a committed file counts as.
+inline Counter copy_counter(const pb::FileName& name) {
+  return name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror;
+}
 
 // The commands that make a range safer. Their task is left to the caller.
 NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, Counter counter);

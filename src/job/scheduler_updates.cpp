@@ -20,12 +20,13 @@ bool Scheduler::holds_base(uint32_t number, NodeId node) const {
 NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
   const std::optional<Base::Overlap>& base = ranges_[number].base;
   if (!base || !job_.base) return kNoNode;
+  NodeId best = kNoNode;
   for (const NodeId node : job_.base->version.holders(base->range)) {
     if (job_.world.keeps(node) && job_.world.machine(node) != job_.world.machine(owner) &&
-        job_.picker.rested(node))
-      return node;
+        job_.picker.rested(node) && !job_.world.copy_sets.apart(owner, best))
+      best = node;
   }
-  return kNoNode;
+  return best;
 }
 
 // Then the base's own copies make the range safe, and the empty delta needs none.

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <numeric>
 
+#include "catalog/cluster_file.h"
 #include "exchange/sampling.h"
 #include "job/job_machine.h"
 #include "job/replica_repairer.h"
@@ -66,8 +67,13 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     tick(0);
   }
   void follow_drains() {
-    for (NodeId node = 0; node < nodes_.size(); ++node)
+    ClusterFile cluster;
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
       world_.nodes[node].drained = catalog_.drained.contains(node);
+      cluster.nodes.push_back(
+          {.machine = std::to_string(nodes_.machine_of(node)), .drained = world_.nodes[node].drained});
+    }
+    world_.copy_sets = CopySets(cluster);
     ++world_.version;
   }
 

@@ -154,7 +154,9 @@ class SimulatedNodes {
     } else if (request.has_audit()) {
       outcome.audit = audit(command.node, request.audit());
     } else {
-      const auto found = std::ranges::find(node.tasks, request.await_range(), &Task::id);
+      const auto found = std::ranges::find_if(node.tasks, [&](const Shared& task) {
+        return task->command.request.run_range().attempt() == request.await_range();
+      });
       if (found != node.tasks.end()) {
         (*found)->suspended = false;
         (*found)->done = done;

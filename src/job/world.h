@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "catalog/copy_sets.h"
 #include "net/meter.h"
 #include "protocol/messages.pb.h"
 
@@ -33,6 +34,7 @@ struct NodeView {
 struct World {
   std::vector<NodeView> nodes;
   uint64_t version = 1;
+  CopySets copy_sets{};
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }

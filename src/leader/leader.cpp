@@ -8,8 +8,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kTickMs = 50;
-
 LeaderContext open_context(LeaderHost host, std::unique_ptr<Catalog::Term> term,
                            std::shared_ptr<Mailbox> mailbox) {
   const uint64_t epoch = term->epoch();
@@ -37,6 +35,11 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
     });
     return;
   }
+  if (request.has_suspect()) {
+    call->answer({});
+    mailbox_->post([this, node = request.suspect()] { context_.registry.suspect(node, steady_ms()); });
+    return;
+  }
   // If the term ends first, the client must look for the next leader.
   const std::shared_ptr<Incoming> guarded(
       call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
@@ -46,7 +49,7 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
 void Leader::run() {
   try {
     while (running_) {
-      const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kTickMs));
+      const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kLeaderTickMs));
       if (const auto cluster = context_.host.cluster.get(); cluster != cluster_)
         context_.registry.follow(*(cluster_ = cluster));
       for (const Mailbox::Event& event : events) {
@@ -70,7 +73,7 @@ void Leader::check_term() {
 
 void Leader::turn(int64_t now_ms) {
   if (now_ms >= next_expiry_ms_) {
-    next_expiry_ms_ = now_ms + kTickMs;
+    next_expiry_ms_ = now_ms + kLeaderTickMs;
     context_.registry.expire(now_ms);
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
     if (context_.registry.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");

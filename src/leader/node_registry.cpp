@@ -32,6 +32,7 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
     view.machine = machines.try_emplace(config.machine, machines.size()).first->second;
     view.drained = config.drained;
   }
+  world_.copy_sets = CopySets(cluster);
   ++world_.version;
 }
 
@@ -44,6 +45,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
     lose(peer.node, "it has restarted");
   }
   member.heard_ms = at_ms;
+  if (member.suspected_ms <= at_ms) member.suspected_ms.reset();
   member.heartbeat = heartbeat;
   world_.nodes[peer.node].waiting_on = heartbeat.waiting_on();
   world_.nodes[peer.node].cut_from =
@@ -59,19 +61,58 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   }
 }
 
+void NodeRegistry::summon(NodeId node) {
+  pb::Request request;
+  request.mutable_summon();
+  call(node, std::move(request), {}, kSummonsMs, [](const Reply&) {});
+}
+
+void NodeRegistry::suspect(NodeId node, int64_t now_ms) {
+  if (!world_.up(node) || members_[node].suspected_ms) return;
+  members_[node].suspected_ms = now_ms;
+  summon(node);
+}
+
+// Calls the roll, and stands in for watchers that are down.
+void NodeRegistry::watch(int64_t now_ms) {
+  const size_t nodes = members_.size();
+  size_t left = kSummonsPerTick;
+  for (; left > 0 && next_in_roll_call_ < nodes; ++next_in_roll_call_, --left) {
+    if (members_[next_in_roll_call_].incarnation == 0) summon(next_in_roll_call_);
+    gathering_ms_ = now_ms;
+  }
+  for (NodeId node = 0; node < nodes; ++node) {
+    const Member& member = members_[node];
+    if (!world_.up(node) && member.asking) gathering_ms_ = now_ms;
+    bool is_left_alone =
+        world_.up(node) && !member.suspected_ms && now_ms - member.heard_ms > kUnwatchedGapMs;
+    for (size_t at = 0; at < kWatchers && is_left_alone; ++at)
+      is_left_alone = !world_.up(static_cast<NodeId>((node + nodes - watch_stride(nodes, at)) % nodes));
+    if (!is_left_alone || left == 0 || !assembled_) continue;
+    suspect(node, now_ms);
+    --left;
+  }
+  assembled_ = assembled_ || now_ms - gathering_ms_ > kSummonsMs;
+}
+
 void NodeRegistry::expire(int64_t now_ms) {
   // While this thread was stalled it could not have heard anyone.
-  const int64_t stalled_ms = std::max<int64_t>(0, now_ms - std::exchange(expired_ms_, now_ms) - 500);
+  const int64_t stalled_ms =
+      std::max<int64_t>(0, now_ms - std::exchange(expired_ms_, now_ms) - kLeaderStallMs);
   const int64_t limit_ms = silence_limit_ms(members_.size());
   std::set<uint32_t> absent_machines;
   for (NodeId node = 0; node < members_.size(); ++node) {
     Member& member = members_[node];
     member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
-    if (now_ms - member.heard_ms > limit_ms) lose(node, "it is silent");
-    world_.nodes[node].overdue = now_ms - member.heard_ms > overdue_limit_ms(members_.size());
+    if (member.suspected_ms) member.suspected_ms = std::min(now_ms, *member.suspected_ms + stalled_ms);
+    const int64_t summoned_ms = now_ms - member.suspected_ms.value_or(now_ms);
+    if (now_ms - member.heard_ms > limit_ms || summoned_ms > kSummonsMs) lose(node, "it is silent");
+    world_.nodes[node].overdue =
+        now_ms - member.heard_ms > overdue_limit_ms(members_.size()) || summoned_ms > kSummonsMs / 2;
     if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }
+  if (is_watched(members_.size())) watch(now_ms);
   if (now_ms >= next_announcement_ms_) announce_losses();
   // One absent machine is to be expected: it is why there is a new leader.
   const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;

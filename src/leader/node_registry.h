@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "catalog/cluster_file.h"
+#include "job/file_index.h"
 #include "job/world.h"
-#include "leader/file_index.h"
 #include "leader/mailbox.h"
 #include "protocol/rpc.h"
 
@@ -24,6 +24,8 @@ class NodeRegistry {
 
   void follow(const ClusterFile& cluster);
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
+  // The node must send a heartbeat at once, or be lost.
+  void suspect(NodeId node, int64_t now_ms);
   void expire(int64_t now_ms);
   bool hears_no_other_machine(int64_t now_ms) const;
   // Whether half of the nodes have missed some heartbeats just now.
@@ -75,8 +77,9 @@ class NodeRegistry {
     uint64_t incarnation = 0;
     uint64_t generation = 0;  // rises at each loss, to void the answers of before
     int64_t heard_ms = 0;
-    int64_t overdue_ms = 0;  // when it last was
-    int64_t started_ms = 0;  // at the latest
+    std::optional<int64_t> suspected_ms;  // and not heard since
+    int64_t overdue_ms = 0;               // when it last was
+    int64_t started_ms = 0;               // at the latest
     int64_t asked_ms = 0;
     pb::Heartbeat heartbeat;
     uint64_t version = 0;
@@ -93,6 +96,8 @@ class NodeRegistry {
     std::vector<Done> waiting;
   };
 
+  void summon(NodeId node);
+  void watch(int64_t now_ms);
   void ask_inventory(NodeId node);
   void take_inventory(NodeId node, pb::Inventory inventory);
   // False if the node must be asked after all.
@@ -110,6 +115,8 @@ class NodeRegistry {
   FileIndex file_index_;
   int64_t elected_ms_;
   int64_t expired_ms_;
+  NodeId next_in_roll_call_ = 0;
+  int64_t gathering_ms_ = 0;  // when the roll call, or a node's first report, was last under way
   bool assembled_ = false;
   bool complete_ = false;
   std::map<uint64_t, Deletions> deletions_;                   // by job

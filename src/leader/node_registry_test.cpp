@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "net/test_nodes.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -184,6 +185,16 @@ TEST_F(NodeRegistryTest, CallingOffACopyCountsAsTheCopyDoes) {
   ASSERT_TRUE(soon([&] { return charges_.contains(pb::Request::kCancel); }));
   EXPECT_EQ(charges_[pb::Request::kCancel].job, 7U);
   EXPECT_EQ(charges_[pb::Request::kCancel].counter, Counter::kMirror);
+}
+
+TEST_F(NodeRegistryTest, ASuspectIsLostOnlyIfItIgnoresItsSummons) {
+  pass(200, {0, 1, 2, 3});
+  for (const NodeId node : {1, 2}) registry_->suspect(node, now_ms_);
+  EXPECT_TRUE(soon([&] { return charges_.contains(pb::Request::kSummon); }));
+  pass(100, {0, 1, 3});
+  pass(kSummonsMs + 100, {0, 3});
+  EXPECT_TRUE(registry_->world().up(1));
+  EXPECT_FALSE(registry_->world().up(2));
 }
 
 }  // namespace

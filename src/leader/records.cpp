@@ -100,6 +100,7 @@ uint64_t Records::write(const Change& change, Charge charge) {
 }
 
 void Records::amend(const Change& change) {
+  ++version_;
   for (const auto& [key, value] : change.values_) apply(key, value);
 }
 

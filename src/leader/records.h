@@ -51,6 +51,8 @@ class Records {
   // Changes only this leader's copy.
   void amend(const Change& change);
 
+  // Rises with each change.
+  uint64_t version() const { return version_; }
   const std::map<uint64_t, pb::JobRecord>& jobs() const { return jobs_; }
   const pb::JobRecord& job(uint64_t id) const;  // throws kMissing
   const std::map<std::string, pb::Table>& tables() const { return tables_; }
@@ -74,6 +76,7 @@ class Records {
 
   std::unique_ptr<Catalog::Term> term_;
   bool in_doubt_ = false;
+  uint64_t version_ = 1;
   std::map<uint64_t, pb::JobRecord> jobs_;
   std::map<std::string, pb::Table> tables_;
   std::map<std::string, uint64_t> datasets_;

@@ -11,10 +11,6 @@
 namespace prefixsort {
 namespace {
 
-// A node that is only restarting is not worth a round of copies.
-constexpr int64_t kRepairDelayMs = 1500;
-// Mirrors yield to jobs, but not for ever.
-constexpr int64_t kMirrorYieldMs = 600'000;
 constexpr size_t kReportsKept = 256;
 
 using RepairLevel = ReplicaRepairer::RepairLevel;
@@ -44,7 +40,9 @@ pb::Report abridged(pb::Report report) {
 }  // namespace
 
 // Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
-TableManager::TableManager(LeaderContext& context) : context_(context) {
+TableManager::TableManager(LeaderContext& context)
+    : context_(context),
+      rebalancer_(std::make_shared<Rebalancer>(context.registry.world(), context.registry.file_index())) {
   for (const std::string_view kind : {"manifest", "chunks"}) {
     for (const uint64_t job : context.records.jobs_with(kind)) pin(job);
   }
@@ -78,10 +76,23 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {
-  pins_.age(now_ms);
   const bool settled =
       now_ms - context_.registry.last_loss_ms() >= kRepairDelayMs || context_.registry.complete();
+  const uint64_t world_version = context_.registry.world().version;
+  if (std::get<0>(seen_) != world_version) disturbed_ms_ = now_ms;
+  const Inputs inputs(world_version, context_.registry.file_index().version(), context_.records.version(),
+                      settled);
+  has_work_ |= pins_.age(now_ms);
+  has_work_ |= std::exchange(seen_, inputs) != inputs || jobs_ != jobs;
   jobs_ = std::move(jobs);
+  // A mirror stops yielding to jobs by the clock alone.
+  if (std::exchange(has_work_, false) || now_ms - tended_ms_ > kYieldToJobsMs / 60) tend_all(now_ms, settled);
+  rebalance(now_ms, settled);
+}
+
+void TableManager::tend_all(int64_t now_ms, bool settled) {
+  tended_ms_ = now_ms;
+  is_repairing_ = false;
   if (std::exchange(may_drop_versions_, false)) drop_old_versions();
   const RepairLevel most = settled ? RepairLevel::kFull : RepairLevel::kReadable;
   std::set<uint64_t> needed = jobs_.open;
@@ -102,9 +113,52 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
   for (const auto& [job, at_ms] : pins_.all()) {
     if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
   }
-  if (now_ms < next_clearing_ms_) return;
+  if (now_ms < next_clearing_ms_) {
+    has_work_ = true;
+    return;
+  }
   next_clearing_ms_ = now_ms + 250;
   clear_away(needed);
+}
+
+// A move of any version counts towards the current one's job.
+LiveFiles TableManager::live_files() {
+  LiveFiles live;
+  const auto add = [&](uint64_t job, uint64_t payer) {
+    const ReplicaRepairer& version = repairer(job);
+    for (size_t item = 0; item < version.items(); ++item) live[to_key(version.name_of(item))] = payer;
+  };
+  for (const auto& [name, table] : context_.records.tables()) {
+    for (const pb::Table::Version& version : table.versions())
+      add(version.job(), current_version(table).job());
+  }
+  for (const auto& [name, job] : context_.records.datasets()) add(job, job);
+  return live;
+}
+
+void TableManager::rebalance(int64_t now_ms, bool settled) {
+  if (is_repairing_ || !settled) disturbed_ms_ = now_ms;
+  if (!jobs_.open.empty()) last_job_ms_ = now_ms;
+  const bool has_jobs = now_ms - last_job_ms_ < kMoveDelayMs;
+  if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
+  const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < kYieldToJobsMs;
+  const Rebalancer::Chance chance{
+      .may_start = !yields && now_ms - disturbed_ms_ >= kMoveDelayMs && !recording_,
+      .live_files = [this] { return live_files(); },
+      .is_in_use =
+          [this](uint64_t job) { return jobs_.read.contains(job) || jobs_.open.contains(job) || !has(job); }};
+  Rebalancer::Orders orders = rebalancer_->advance(now_ms, chance);
+  for (auto& [job, command] : orders.copies) {
+    kept(job).recount_due = true;
+    context_.registry.run(
+        job, std::move(command), [] {},
+        [rebalancer = std::weak_ptr(rebalancer_)](const Outcome& outcome) {
+          if (outcome.error) log("move_failed", "{}", outcome.error->what());
+          if (const auto alive = rebalancer.lock()) alive->settle(outcome, steady_ms());
+        });
+  }
+  for (const auto& [job, files] : orders.deletions)
+    context_.registry.remove(files, clearing_charge(context_.records.job(job)));
 }
 
 // The current version has the links first. An older one waits while a later one is being repaired, and its
@@ -114,7 +168,7 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
     const uint64_t job = version.job();
     if (jobs_.open.contains(job)) continue;
     const bool yields =
-        jobs_.running && unix_ms() - context_.records.job(job).ended_unix_ms() < kMirrorYieldMs;
+        jobs_.running && unix_ms() - context_.records.job(job).ended_unix_ms() < kYieldToJobsMs;
     const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
     // An update commits only once its base is on two machines.
     tend(job, jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level,
@@ -175,14 +229,20 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
           if (const auto alive = repairer.lock()) alive->settle(outcome, steady_ms());
         });
   }
+  has_work_ |= !entry.repairer->at_rest();
+  is_repairing_ |= !entry.repairer->idle();
   if (!entry.repairer->idle()) return;
-  context_.registry.remove(entry.repairer->take_garbage(), clearing_charge(context_.records.job(job)));
+  context_.registry.remove(entry.repairer->take_garbage(rebalancer_->in_transit()),
+                           clearing_charge(context_.records.job(job)));
   const bool newly_mirrored = !entry.mirror_recorded && entry.repairer->mirrored();
-  if (recording_ || !(newly_mirrored || entry.recount_due)) return;
+  if (!newly_mirrored && !entry.recount_due) return;
+  has_work_ = true;
+  if (recording_ || !(newly_mirrored || rebalancer_->at_rest())) return;
   recording_ = true;
-  entry.recount_due = false;
+  entry.recount_due = !rebalancer_->at_rest();
   recount(job, newly_mirrored, [this, job, newly_mirrored] {
     recording_ = false;
+    has_work_ = true;
     if (has(job)) kept(job).mirror_recorded |= newly_mirrored;
     may_drop_versions_ |= newly_mirrored;
   });
@@ -192,7 +252,7 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
   const pb::JobRecord& record = context_.records.job(job);
   const int64_t age_ms = std::max<int64_t>(1, unix_ms() - record.submitted_unix_ms());
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
-  const bool job_over = kept(job).repairer->idle();
+  const bool job_over = kept(job).repairer->idle() && rebalancer_->at_rest();
   const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};
   collect_counts(context_, record, charge, job_over, [=, this, done = std::move(done)](const auto& round) {
     if (auto report = context_.records.get<pb::Report>("report", job)) {

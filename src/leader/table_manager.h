@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "job/rebalancer.h"
 #include "job/replica_repairer.h"
 #include "leader/context.h"
 #include "leader/pins.h"
@@ -21,11 +22,15 @@ class TableManager {
     std::set<uint64_t> read;     // the datasets and versions that those read
     std::set<uint64_t> updated;  // the versions that they update in place
     bool running = false;
+    bool operator==(const Jobs&) const = default;
   };
   void advance(int64_t now_ms, Jobs jobs);
 
   void pin(uint64_t job) { pins_.renew(job); }
-  void unpin(uint64_t job) { pins_.release(job); }
+  void unpin(uint64_t job) {
+    pins_.release(job);
+    has_work_ = true;
+  }
   bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
   ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
@@ -51,6 +56,9 @@ class TableManager {
   Kept& kept(uint64_t job);
   void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
+  void tend_all(int64_t now_ms, bool settled);
+  void rebalance(int64_t now_ms, bool settled);
+  LiveFiles live_files();
   void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
   void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
@@ -62,6 +70,16 @@ class TableManager {
       was_mirrored_;               // of replaced tables, so that listing jobs need not read their reports
   bool may_drop_versions_ = true;  // a mirror has ended since the last look
   Jobs jobs_;
+  // Tables are gone through only while they have work, or when something has changed.
+  using Inputs = std::tuple<uint64_t, uint64_t, uint64_t, bool>;
+  Inputs seen_;
+  bool has_work_ = true;
+  bool is_repairing_ = false;
+  int64_t tended_ms_ = 0;
+  std::shared_ptr<Rebalancer> rebalancer_;
+  int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving
+  int64_t last_job_ms_ = 0;
+  int64_t last_without_jobs_ms_ = 0;
   Ids live_versions_;
   std::set<FileKey> shared_segments_;   // that those have taken over from earlier jobs
   std::map<uint64_t, uint64_t> swept_;  // for each dead job that has files, their version when last looked at

@@ -28,6 +28,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   summary.set_job(subject.record.id());
   *summary.mutable_totals() = to_message(subject.totals());
   summary.set_mirrored(repairer.mirrored());
+  if (context.registry.world().copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
   summary.set_ranges_at_risk(repairer.health().at_risk);
   summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());

@@ -1,5 +1,7 @@
 #include "load/placement.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace prefixsort {
@@ -7,13 +9,15 @@ namespace prefixsort {
 constexpr int64_t kAvoidMs = 60'000;
 
 Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart,
-                     uint64_t seed)
+                     uint64_t seed, AreApart are_far_apart)
     : holders_(std::move(holders)),
       partners_(std::move(partners)),
       are_apart_(std::move(are_apart)),
+      are_far_apart_(std::move(are_far_apart)),
       holder_turn_(seed % holders_.size()) {
-  // Each holder starts just after itself, so one round of chunks gives every node one second copy.
-  for (size_t at = 0; at < holders_.size(); ++at) partner_turns_[holders_[at]] = at + 1;
+  // Each holder starts opposite itself, so one round of chunks gives every node one second copy.
+  for (size_t at = 0; at < holders_.size(); ++at)
+    partner_turns_[holders_[at]] = at + ((holders_.size() + 1) / 2);
 }
 
 Placement::Slot Placement::next_slot(int64_t now_ms) {
@@ -25,6 +29,11 @@ Placement::Slot Placement::next_slot(int64_t now_ms) {
 NodeId Placement::next_partner(NodeId holder, int64_t now_ms) {
   const std::lock_guard lock(mutex_);
   const auto is_apart = [&](NodeId node) { return are_apart_(holder, node); };
+  const auto is_best = [&](NodeId node) {
+    return is_apart(node) && are_far_apart_(holder, node) && avoid_until_ms_[node] <= now_ms;
+  };
+  if (std::ranges::any_of(partners_, is_best))
+    return choose(partners_, partner_turns_[holder], is_best, now_ms);
   return choose(partners_, partner_turns_[holder], is_apart, now_ms);
 }
 

@@ -12,10 +12,12 @@ namespace prefixsort {
 // Chooses the two nodes of each chunk, in turn, and steers around nodes that have just failed. Thread-safe.
 class Placement {
  public:
-  using AreApart = std::function<bool(NodeId, NodeId)>;  // on different machines
+  using AreApart = std::function<bool(NodeId, NodeId)>;
 
-  // Every holder needs some partner that is apart from it.
-  Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart, uint64_t seed);
+  // Every holder needs some partner that `are_apart` allows. Those that are also far apart come first.
+  Placement(
+      std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart, uint64_t seed,
+      AreApart are_far_apart = [](NodeId, NodeId) { return true; });
 
   struct Slot {
     NodeId holder = kNoNode;
@@ -34,6 +36,7 @@ class Placement {
   std::vector<NodeId> holders_;
   std::vector<NodeId> partners_;
   AreApart are_apart_;
+  AreApart are_far_apart_;
   uint64_t holder_turn_;
   std::map<NodeId, uint64_t> partner_turns_;
   std::map<NodeId, uint32_t> chunk_counts_;

@@ -36,6 +36,7 @@ bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draf
   constexpr double kMostShare = 0.8;  // or it is not worth its slower reads
   NodeContext& node = order.node;
   if (info.name().kind() != pb::KIND_SEGMENT || info.tight() || do_pages_save_more(node)) return false;
+  if (order.command.keep_form()) return false;
   const auto trained = node.copy_models.get(info.name());
   if (!trained || !trained->model) return false;
   // Copies that share one core would all be ready at once, and leave the link idle until then.

@@ -31,9 +31,23 @@ std::optional<NodeId> ask_a_keeper(Network& network, const ClusterFile& cluster,
 
 }  // namespace
 
+// The size of cluster whose timing this node keeps towards the leader.
+size_t Membership::pace(const ClusterFile& cluster) const {
+  const bool is_keeper = std::ranges::count(cluster.keepers, node_.self.node) > 0;
+  return is_keeper ? keeper_pace(cluster.nodes.size()) : cluster.nodes.size();
+}
+
+// A node that leads finds out from its own lease whether it still does.
+void Membership::note_summons(NodeId from) {
+  if (leader_ == node_.self.node && from != node_.self.node) return;
+  if (leader_.exchange(from) != from) answered_ms_ = steady_ms();
+  departed_ = kNoNode;
+  next_heartbeat_ms_ = 0;
+}
+
 void Membership::send_heartbeat() {
   const NodeId leader = leader_;
-  const size_t nodes = node_.cluster.get()->nodes.size();
+  const size_t nodes = pace(*node_.cluster.get());
   if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
   next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
 
@@ -64,12 +78,12 @@ void Membership::follow_election() {
   const std::lock_guard electing(election_mutex_);
   if (stopping_) return;
   const auto cluster = node_.cluster.get();
-  const int64_t period_ms = heartbeat_ms(cluster->nodes.size());
+  const int64_t period_ms = heartbeat_ms(pace(*cluster));
   if (own_leader_ && own_leader_->running()) return;
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
-  const int64_t trust_ms = 1000 + heartbeat_gap_ms(cluster->nodes.size()) + period_ms;
+  const int64_t trust_ms = 1000 + heartbeat_gap_ms(pace(*cluster)) + period_ms;
   const bool is_trusted = steady_ms() - answered_ms_ < trust_ms && leader_ != departed_;
   if (is_trusted || steady_ms() < next_election_ms_) return;
   next_election_ms_ =
@@ -85,7 +99,7 @@ void Membership::follow_election() {
     const std::optional<Catalog::Leader> found = catalog_.leader();
     NodeId leader = found ? found->node : kNoNode;
     if (!std::exchange(vacant_, !found)) vacant_since_ms_ = steady_ms();
-    if (!found && may_campaign(*cluster) && campaign(silence_limit_ms(cluster->nodes.size()) / 2))
+    if (!found && may_campaign(*cluster) && campaign(silence_limit_ms(pace(*cluster)) / 2))
       leader = node_.self.node;
     if (leader_.exchange(leader) != leader) next_heartbeat_ms_ = 0;
     if (leader != kNoNode) departed_ = kNoNode;
@@ -103,7 +117,7 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
   return !self.drained && steady_ms() >= next_campaign_ms_ &&
-         (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(cluster.nodes.size()));
+         (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 
 bool Membership::campaign(int64_t silence_ms) {

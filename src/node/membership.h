@@ -23,11 +23,14 @@ class Membership {
   void hand_over();
   void note_hand_over(NodeId from, const pb::HandOver& news);
 
+  void note_summons(NodeId from);
+
   NodeId leader() const { return leader_; }
   // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
 
  private:
+  size_t pace(const ClusterFile& cluster) const;
   bool may_campaign(const ClusterFile& cluster) const;
   bool campaign(int64_t silence_ms);
   size_t tell_all(const pb::HandOver& news);

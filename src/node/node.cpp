@@ -55,8 +55,13 @@ Node::Node(const ClusterFile& cluster, NodeId id)
 void Node::run() {
   using namespace std::chrono_literals;
   log("started", "{} is serving", context_.name);
-  const auto tick = std::chrono::milliseconds(heartbeat_ms(context_.cluster.get()->nodes.size()) / 8);
-  const std::jthread heartbeats([&] { repeat(tick, [&] { membership_.send_heartbeat(); }); });
+  const auto tick = std::chrono::milliseconds(tick_ms(context_.cluster.get()->nodes.size()));
+  const std::jthread heartbeats([&] {
+    repeat(tick, [&] {
+      membership_.send_heartbeat();
+      watcher_.step(membership_.leader());
+    });
+  });
   const std::jthread elections([&] {
     repeat(tick, [&] {
       context_.cluster.poll();
@@ -185,6 +190,9 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       return true;
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
+      return true;
+    case pb::Request::kSummon:
+      answer(call, [&] { membership_.note_summons(call->from.node); });
       return true;
     case pb::Request::kCatalog:
       answer_on(records_, call, [=, this] { return catalog_.serve_peer(request->catalog()); });

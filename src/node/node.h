@@ -6,6 +6,7 @@
 #include "node/membership.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
+#include "node/watcher.h"
 
 namespace prefixsort {
 
@@ -39,6 +40,7 @@ class Node {
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
   Membership membership_{context_, catalog_};
+  Watcher watcher_{context_};
   ConfigSync config_sync_{context_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};

@@ -3,7 +3,13 @@
 #include <algorithm>
 #include <cstdint>
 
+// The durations that nodes, the leader and clients must agree on. timing_test.cpp asserts their order for
+// every size of cluster.
 namespace prefixsort {
+
+constexpr int64_t kLeaderTickMs = 50;
+// How long a client waits for a leader to answer.
+constexpr int64_t kClientPatienceMs = 30'000;
 
 // The unit of a cluster's waits: time enough for the leader to hear once from every node.
 constexpr int64_t heartbeat_ms(size_t nodes) {
@@ -24,11 +30,44 @@ constexpr int64_t silence_limit_ms(size_t nodes) {
   return overdue_limit_ms(nodes) + 2400 + heartbeat_ms(nodes);
 }
 
+// How often a node looks whether a heartbeat, a probe or an election is due.
+constexpr int64_t tick_ms(size_t nodes) { return std::min<int64_t>(heartbeat_ms(nodes) / 8, 250); }
+
+// In a larger cluster the silence limit would pass five seconds, so nodes watch each other. A watcher that
+// gets no answer tells the leader. That summons a heartbeat, and declares the node lost if none comes.
+constexpr bool is_watched(size_t nodes) { return nodes > 200; }
+constexpr size_t kWatchers = 2;
+// How far down the list, and round, a node's wards are.
+constexpr size_t watch_stride(size_t nodes, size_t watcher) {
+  return (watcher + 1) * nodes / (kWatchers + 1);
+}
+constexpr int64_t kWatchGapMs = 750;
+constexpr int64_t kWatchTimeoutMs = 1000;
+constexpr int64_t kSummonsMs = 2800;
+// The leader itself summons a node whose watchers are down, after this much silence.
+constexpr int64_t kUnwatchedGapMs = 2000;
+// A new leader summons every node, at this pace.
+constexpr size_t kSummonsPerTick = 25;
+constexpr int64_t roll_call_ms(size_t nodes) {
+  return static_cast<int64_t>((nodes / kSummonsPerTick) + 1) * kLeaderTickMs;
+}
+// The keepers watch the leader: they send heartbeats and hold elections as in a cluster of this size.
+constexpr size_t keeper_pace(size_t nodes) { return is_watched(nodes) ? 1 : nodes; }
+
 // A client renews its pin this often, and the pin lapses after this much time in which it could have.
 constexpr int64_t kPinRenewalMs = 5'000;
 constexpr int64_t kPinMs = 30'000;
 // A longer gap between two turns of the leader is a stall, in which it could not have heard anyone.
 constexpr int64_t kLeaderStallMs = 500;
+
+// A node that is only restarting is not worth a round of copies.
+constexpr int64_t kRepairDelayMs = 1500;
+// Mirrors and moves yield to jobs, but not for ever.
+constexpr int64_t kYieldToJobsMs = 600'000;
+// Copies move only after this long without other work, by when nodes have listed what that left behind.
+constexpr int64_t kMoveDelayMs = 2000;
+// Until a node that a move has failed to reach is tried again. It doubles each time.
+constexpr int64_t kMoveRetryMs = 5000;
 
 // How long a link may be dead before the work that needs it is moved, if that can be paid for. On a dead link
 // each call takes nearly the silence limit to fail.

@@ -1,0 +1,59 @@
+#include "job/file_index.h"
+
+#include <utility>
+
+namespace prefixsort {
+
+void FileIndex::add(NodeId node, const pb::FileInfo& info) {
+  OnNode& held = nodes_[node];
+  JobFiles& files = jobs_[info.name().job()];
+  const Entry entry{info.bytes(), info.segment().parent().job(), info.segment().parent().id()};
+  const uint64_t growth = info.bytes() - std::exchange(held.files[to_key(info.name())], entry).bytes;
+  ++version_;
+  held.bytes += growth;
+  files.stored_bytes += growth;
+  files.add(node, info);
+}
+
+void FileIndex::remove(NodeId node, const pb::FileName& name) {
+  OnNode& held = nodes_[node];
+  const auto entry = held.files.extract(to_key(name));
+  if (!entry) return;
+  ++version_;
+  JobFiles& files = jobs_[name.job()];
+  held.bytes -= entry.mapped().bytes;
+  files.stored_bytes -= entry.mapped().bytes;
+  files.remove(node, name);
+}
+
+void FileIndex::clear(NodeId node) {
+  for (const auto& files = nodes_[node].files; !files.empty();) remove(node, to_name(files.begin()->first));
+}
+
+const FileIndex::OnNode& FileIndex::on(NodeId node) const {
+  static const OnNode nothing;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? nothing : found->second;
+}
+
+std::vector<NodeId> FileIndex::holders(const pb::FileName& name) const {
+  const auto job = jobs_.find(name.job());
+  if (job == jobs_.end()) return {};
+  const JobFiles& files = job->second;
+  if (name.kind() == pb::KIND_CHUNK)
+    return files.chunks.contains(name.id()) ? files.chunks.at(name.id()) : std::vector<NodeId>();
+  return files.attempts.contains(name.id()) ? files.attempts.at(name.id()).copies : std::vector<NodeId>();
+}
+
+FileIndex::Files::const_iterator FileIndex::parent_of(const Files& files, const FileKey& file) {
+  const Entry& delta = files.at(file);
+  const auto segment = files.find({delta.parent_job, pb::KIND_SEGMENT, delta.parent_id, 0});
+  return segment != files.end() ? segment
+                                : files.find({delta.parent_job, pb::KIND_LAYER, delta.parent_id, 0});
+}
+
+void FileIndex::forget_if_empty(uint64_t job) {
+  if (jobs_[job].empty()) jobs_.erase(job);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "job/job_files.h"
+
+namespace prefixsort {
+
+// What every node holds, by node and by job. The catalogue records no locations: they come from here.
+class FileIndex {
+ public:
+  struct Entry {
+    uint64_t bytes = 0;
+    uint64_t parent_job = 0;  // if this copy is a delta
+    uint64_t parent_id = 0;
+  };
+  using Files = std::map<FileKey, Entry>;
+
+  void add(NodeId node, const pb::FileInfo& info);
+  void remove(NodeId node, const pb::FileName& name);
+  void clear(NodeId node);
+
+  // The reference stays valid until `forget_if_empty`.
+  JobFiles& of_job(uint64_t job) { return jobs_[job]; }
+  const std::map<uint64_t, JobFiles>& jobs() const { return jobs_; }
+  void forget_if_empty(uint64_t job);
+  const Files& files(NodeId node) const { return on(node).files; }
+  size_t files_on(NodeId node) const { return files(node).size(); }
+  uint64_t bytes_on(NodeId node) const { return on(node).bytes; }
+  // Of a segment or a chunk, up or not.
+  std::vector<NodeId> holders(const pb::FileName& name) const;
+  // The segment or layer that a delta among one node's `files` rests on, or their end.
+  static Files::const_iterator parent_of(const Files& files, const FileKey& file);
+  // Rises whenever a file comes or goes.
+  uint64_t version() const { return version_; }
+
+ private:
+  struct OnNode {
+    Files files;
+    uint64_t bytes = 0;
+  };
+  const OnNode& on(NodeId node) const;
+
+  uint64_t version_ = 1;
+  std::map<NodeId, OnNode> nodes_;
+  std::map<uint64_t, JobFiles> jobs_;
+};
+
+}  // namespace prefixsort
