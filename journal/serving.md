@@ -41,6 +41,17 @@ threads that serve look-ups" and "Try a job's work at a lower priority than look
 
 A look-up also started and joined a thread for its pin. One thread now renews all pins; the gain was within the noise.
 
+Taken last, alternately with 0.3.0 and three times each, at a load of 85. By then the job also packed its second copy tightly.
+
+| 99th percentile, ms | 0.3.0 | Now |
+|---|---|---|
+| Alone | 9.0, 10.8, 9.2 | 12.3, 9.0, 14.2 |
+| During a job | 28, 22, 20 | **151, 82, 44** |
+| Beside stalled downloads | all refused | 26.0, 10.4, 11.3 |
+
+So look-ups during a job have become slower, and the cause is not found. With only the changes to the server they were level with 0.3.0
+(20 against 22 ms). In look-ups of over 15 ms, a little over half of the time went to the question to the leader, and a pool for reads again changed little (46 against 52 ms).
+
 ## The CDX server
 
 pywb and wayback-cdx-server disagree on JSON (an object a line, or one array) and on a filter without a sign (contains,
