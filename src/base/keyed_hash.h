@@ -13,7 +13,7 @@ using Hash128 = __uint128_t;
 // two sums of them.
 class KeyedHash {
  public:
-  static constexpr size_t kSecretBytes = 48;  // the rest is for input/file_digest.h
+  static constexpr size_t kSecretBytes = 48;  // the first 16 are its key
 
   explicit KeyedHash(std::string_view secret);  // throws kCorrupt if it has the wrong size
   static std::string new_secret();

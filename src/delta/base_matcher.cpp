@@ -6,21 +6,22 @@
 
 namespace prefixsort {
 
-BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, const KeyedHash& hash,
+BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, KeyHasher& hasher,
                          Scratch& scratch)
-    : hash_(hash), scratch_(scratch), has_more_(has_any) {
-  std::vector<Hash128> hashes;
+    : hasher_(hasher), scratch_(scratch), has_more_(has_any) {
   std::vector<uint32_t> counts;
-  hashes.reserve(most_keys);
+  hasher.reserve(most_keys);
   counts.reserve(most_keys);
-  for (; has_more_ && hashes.size() < most_keys; has_more_ = base.next()) {
-    hashes.push_back(hash(base.entry().key));
+  for (; has_more_ && counts.size() < most_keys; has_more_ = base.next()) {
+    hasher.add(base.entry().key);
     counts.push_back(static_cast<uint32_t>(std::min<uint64_t>(base.entry().count, UINT32_MAX)));
   }
+  const std::vector<Hash128> hashes = hasher.take();
   HashOrder order(hashes);
   keys_.reserve(hashes.size());
   for (const uint32_t index : order.indexes) keys_.push_back({hashes[index], 0, index, counts[index]});
   starts_ = std::move(order.starts);
+  overclaimed_.resize(keys_.size());
   modulus_ = keys_.size() << kSpareFingerprintBits;
 }
 
@@ -30,11 +31,10 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   opening.set_most_keys(2 * keys_.size());
 }
 
-uint64_t BaseMatcher::find(const Claim& claim) const {
-  if (claim.fingerprint >= modulus_) fail(Fault::kCorrupt, "an origin sent a fingerprint that is too large");
+[[gnu::always_inline]] inline uint32_t BaseMatcher::find(const Claim& claim) const {
   const uint64_t bucket = claim.fingerprint >> kSpareFingerprintBits;
-  uint64_t found = kNone;
-  for (uint64_t at = starts_[bucket]; at < starts_[bucket + 1]; ++at) {
+  uint32_t found = kNone;
+  for (uint32_t at = starts_[bucket]; at < starts_[bucket + 1]; ++at) {
     const Hash128 hash = keys_[at].hash;
     if (fingerprint_of(hash, modulus_) == claim.fingerprint &&
         more_of(hash, 0, claim.more_bytes) == claim.more)
@@ -43,7 +43,7 @@ uint64_t BaseMatcher::find(const Claim& claim) const {
   return found;
 }
 
-[[gnu::always_inline]] inline void BaseMatcher::rematch(Claim& claim, Slice& slice, uint64_t match) {
+[[gnu::always_inline]] inline void BaseMatcher::rematch(Claim& claim, Slice& slice, uint32_t match) {
   if (claim.match < kFetched) {
     keys_[claim.match].claims -= claim.count;
     slice.unexplained += keys_[claim.match].hash * claim.count;
@@ -51,6 +51,7 @@ uint64_t BaseMatcher::find(const Claim& claim) const {
   claim.match = match;
   if (match < kFetched) {
     keys_[match].claims += claim.count;
+    if (keys_[match].claims > keys_[match].count) overclaimed_[match] = true;
     slice.unexplained -= keys_[match].hash * claim.count;
   }
 }
@@ -95,9 +96,19 @@ void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
     if (first) slice.unexplained = to_hash(packet.bytes(sizeof(Hash128)));
     read_rice(packet, fingerprints);
     read_rice(packet, repeated);
+    if (std::ranges::any_of(fingerprints, [&](uint64_t one) { return one >= modulus_; }))
+      fail(Fault::kCorrupt, "an origin sent a fingerprint that is too large");
     auto next_repeated = repeated.begin();
     for (size_t at = 0; at < fingerprints.size(); ++at) {
-      Claim claim{.fingerprint = fingerprints[at], .count = 1, .match = kNone};
+      // A slice's keys lie far apart among those of all slices.
+      constexpr size_t kAhead = 12;
+      if (at + kAhead < fingerprints.size()) {
+        const BaseKey* const bucket =
+            keys_.data() + starts_[fingerprints[at + kAhead] >> kSpareFingerprintBits];
+        __builtin_prefetch(bucket);
+        __builtin_prefetch(reinterpret_cast<const char*>(bucket) + 64);
+      }
+      Claim claim{.count = 1, .fingerprint = static_cast<uint32_t>(fingerprints[at]), .match = kNone};
       if (next_repeated != repeated.end() && *next_repeated == at) {
         claim.count = packet.varint();
         ++next_repeated;
@@ -159,7 +170,7 @@ void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, co
     if (const unsigned hash_bytes = kHashBytes.at(round); hash_bytes > 0) {
       SliceStep more = ask(positions, hash_bytes, [&](const Claim& claim) {
         if (claim.match == kNone || claim.match == kSeveral) return claim.match == kSeveral;
-        return round > 0 || keys_[claim.match].claims > keys_[claim.match].count;
+        return round > 0 || overclaimed_[claim.match];
       });
       more.take = [&](size_t at, const SpillBuffer& reply) {
         take_hash_bytes(slices_[at], hash_bytes, reply);
@@ -172,8 +183,10 @@ void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, co
     keys.take = [&](size_t at, const SpillBuffer& reply) {
       Slice& slice = slices_[at];
       change_claims(slice, [&](Claim& claim) { rematch(claim, slice, kFetched); });
-      for (KeyRecordCursor key(take_keys(reply)); key.next();)
-        slice.unexplained -= hash_(key.entry().key) * key.entry().count;
+      std::vector<uint64_t> counts;
+      for (KeyRecordCursor key(take_keys(reply)); key.next(); counts.push_back(key.entry().count))
+        hasher_.add(key.entry().key);
+      slice.unexplained -= sum_of(hasher_.take(), counts);
     };
     run_step(channel, scratch_, keys);
     std::erase_if(positions, [&](size_t at) { return slices_[at].unexplained == 0; });

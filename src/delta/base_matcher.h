@@ -15,10 +15,11 @@ class BaseMatcher {
  public:
   // What it holds for each key of the base, at most.
   static constexpr uint64_t kBytesPerKey = 64;
+  static constexpr uint64_t kMostKeys = 1 << 24;
 
   // Takes up to `most_keys` entries from the cursor, which stands on the first of them. It is left standing
   // on the next, if `has_more`.
-  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, const KeyedHash& hash, Scratch& scratch);
+  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, KeyHasher& hasher, Scratch& scratch);
 
   bool has_more() const { return has_more_; }
   // Fills in the terms of the request that opens a slice.
@@ -40,15 +41,15 @@ class BaseMatcher {
   };
   // What is known of one of an origin's keys.
   struct Claim {
-    uint64_t fingerprint = 0;
     uint64_t count = 0;
     uint64_t more = 0;  // of its hash
-    uint64_t more_bytes = 0;
-    uint64_t match = 0;  // a position in `keys_`, or one of the three below
+    uint32_t fingerprint = 0;
+    uint32_t match : 28 = 0;  // a position in `keys_`, or one of the three below
+    uint32_t more_bytes : 4 = 0;
   };
-  static constexpr uint64_t kNone = UINT32_MAX;
-  static constexpr uint64_t kSeveral = kNone - 1;
-  static constexpr uint64_t kFetched = kNone - 2;
+  static constexpr uint32_t kNone = (1 << 28) - 1;
+  static constexpr uint32_t kSeveral = kNone - 1;
+  static constexpr uint32_t kFetched = kNone - 2;
   struct Slice {
     explicit Slice(Scratch& scratch) : claims(scratch), asks(scratch) {}
 
@@ -57,8 +58,8 @@ class BaseMatcher {
     Hash128 unexplained = 0;  // its digest, less all keys that are matched or fetched
   };
 
-  void rematch(Claim& claim, Slice& slice, uint64_t match);
-  uint64_t find(const Claim& claim) const;
+  void rematch(Claim& claim, Slice& slice, uint32_t match);
+  uint32_t find(const Claim& claim) const;
   template <typename Visit>
   static void for_each_claim(const Slice& slice, Visit visit);
   template <typename Change>
@@ -68,10 +69,11 @@ class BaseMatcher {
   SliceStep ask(const std::vector<size_t>& positions, unsigned hash_bytes, Wanted wanted);
   void take_hash_bytes(Slice& slice, unsigned hash_bytes, const SpillBuffer& reply);
 
-  const KeyedHash& hash_;
+  KeyHasher& hasher_;
   Scratch& scratch_;
   std::vector<BaseKey> keys_;  // by fingerprint
   std::vector<uint32_t> starts_;
+  std::vector<bool> overclaimed_;  // by position: the key has had more claims than copies
   uint64_t modulus_ = 0;
   bool has_more_;
   std::deque<Slice> slices_;

@@ -30,18 +30,18 @@ void RangeUpdate::fetch_additions() {
 }
 
 // The base is matched in windows of the key space, each as large as memory allows.
-void RangeUpdate::compare(const KeyedHash& hash) {
-  constexpr uint64_t kMostWindowKeys = 1 << 24;
-  const uint64_t room =
-      std::clamp<uint64_t>(scratch_.budget().merge_bytes / BaseMatcher::kBytesPerKey, 1, kMostWindowKeys);
+void RangeUpdate::compare(std::string_view secret) {
+  const uint64_t room = std::clamp<uint64_t>(scratch_.budget().merge_bytes / BaseMatcher::kBytesPerKey, 1,
+                                             BaseMatcher::kMostKeys);
   const uint64_t distinct_keys = base_.metadata().distinct_keys();
   const uint64_t window_keys = 1 + (distinct_keys / (1 + (distinct_keys / room)));
   SpillBuffer& counts = counts_.emplace(scratch_);
+  KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);
   Bounds window = options_.bounds;
   for (bool first = true, more = base.next(); first || more; first = false) {
     options_.check();
-    BaseMatcher matcher(base, more, window_keys, hash, scratch_);
+    BaseMatcher matcher(base, more, window_keys, hasher, scratch_);
     more = matcher.has_more();
     window.to = more ? std::string(base.entry().key.substr(0, base.entry().lcp + 1)) : options_.bounds.to;
     pb::SliceRequest opening;

@@ -16,25 +16,29 @@ struct Place {
 }  // namespace
 
 bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer& reply) {
-  std::vector<Hash128> hashes;
+  KeyHasher hasher(terms.secret);
   std::vector<uint64_t> counts;
-  Hash128 digest = 0;
   while (keys.next()) {
-    if (hashes.size() == terms.most_keys) return false;
+    if (counts.size() == terms.most_keys) return false;
     const Entry& entry = keys.entry();
     KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(keys_);
-    digest += hashes.emplace_back(terms.hash(entry.key)) * counts.emplace_back(entry.count);
+    hasher.add(entry.key);
+    counts.push_back(entry.count);
   }
+  const std::vector<Hash128> hashes = hasher.take();
+  const Hash128 digest = sum_of(hashes, counts);
   keys_.seal();
   sent_bytes_.resize(hashes.size());
 
   // The digest shares the first packet with fingerprints, which saves a call.
   std::string packet = to_bytes(digest);
   std::vector<uint64_t> fingerprints;
+  fingerprints.reserve(std::min(hashes.size(), kPlacesPerPacket));
   std::vector<uint64_t> repeated;
   std::string repeats;
   const auto flush = [&] {
-    append_rice(std::exchange(fingerprints, {}), packet);
+    append_rice(fingerprints, packet);
+    fingerprints.clear();
     append_rice(std::exchange(repeated, {}), packet);
     reply.add_text(std::exchange(packet, {}) + std::exchange(repeats, {}));
   };

@@ -11,7 +11,7 @@ namespace prefixsort {
 class FingerprintedSlice {
  public:
   struct Terms {
-    const KeyedHash& hash;
+    std::string_view secret;
     uint64_t modulus = 0;
     uint64_t most_keys = 0;
   };

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <numeric>
 #include <span>
 #include <vector>
 
 #include "base/keyed_hash.h"
 #include "base/spill_buffer.h"
+#include "exchange/key_hasher.h"
 
 namespace prefixsort {
 
@@ -31,6 +33,11 @@ inline uint64_t fingerprint_of(Hash128 hash, uint64_t modulus) {
 // `count` bytes from byte `first` of the half of the hash that the fingerprint does not use.
 inline uint64_t more_of(Hash128 hash, unsigned first, unsigned count) {
   return static_cast<uint64_t>((hash >> (64 + (8 * first))) & ((Hash128{1} << (8 * count)) - 1));
+}
+
+// The digest of keys with these hashes and counts.
+inline Hash128 sum_of(std::span<const Hash128> hashes, std::span<const uint64_t> counts) {
+  return std::inner_product(hashes.begin(), hashes.end(), counts.begin(), Hash128{0});
 }
 
 // The indexes of some hashes by ascending fingerprint, whatever the modulus. It is a bucket sort.

@@ -1,6 +1,7 @@
 #include "node/compactor.h"
 
 #include "base/log.h"
+#include "mirror/tight_copy.h"
 
 namespace prefixsort {
 namespace {
@@ -23,8 +24,15 @@ bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
 void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
   const Draft whole(node.store.draft_path());
   File out = File::create(whole.path());
-  node.store.guard(name, [&] { flatten(node.store.open_segment(name), std::move(out), check); });
-  node.store.publish(whole.path(), name, true);
+  const std::shared_ptr<const TextModel> model = node.store.guard(name, [&] {
+    const Segment segment = node.store.open_segment(name);
+    flatten(segment, std::move(out), check);
+    return segment.bottom().is_tight() ? segment.bottom().model() : nullptr;
+  });
+  // A second copy stays small.
+  const Draft tight(node.store.draft_path());
+  if (model) write_tight_copy(KeyFile(File::open(whole.path())), *model, File::create(tight.path()), check);
+  node.store.publish((model ? tight : whole).path(), name, true);
 }
 
 void Compactor::step() {

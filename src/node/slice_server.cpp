@@ -41,8 +41,8 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
       case pb::SliceRequest::ALL_KEYS:
         return slice.open_keys(runs, bounds);
       case pb::SliceRequest::FINGERPRINTS:
-        return slice.open_fingerprints(
-            runs, bounds, {KeyedHash(loaded->plan.secret), request.modulus(), request.most_keys()});
+        return slice.open_fingerprints(runs, bounds,
+                                       {loaded->plan.secret, request.modulus(), request.most_keys()});
       default:
         return slice.open_heads(runs, bounds);
     }

@@ -72,6 +72,9 @@ Store::Store(const Path& folder, const std::string& node_name)
   for (const pb::FileName& name : names()) {
     if (name.kind() == pb::KIND_LAYER) drop_unused_layer(name);
   }
+  for (auto& [key, file] : files_) {
+    if (file.info.segment().has_parent()) file.info.set_tight(layers_of(file.info.name()).back().tight());
+  }
 }
 
 void Store::load_job(const Path& folder) {
@@ -138,13 +141,16 @@ std::vector<Path> Store::paths_of(const pb::FileInfo& info) const {
 }
 
 void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) {
-  const pb::FileInfo info = read_info(draft, name);
+  pb::FileInfo info = read_info(draft, name);
   File::open(draft).sync();
   const std::lock_guard lock(folders_mutex_);
   // This throws if it has been set aside or removed meanwhile.
   const pb::FileInfo replaced = replaces ? this->info(name) : pb::FileInfo();
-  if (info.segment().has_parent() && !find_parent(info))
-    fail(Fault::kMissing, "a delta's parent is not here");
+  if (info.segment().has_parent()) {
+    const std::optional<pb::FileName> parent = find_parent(info);
+    if (!parent) fail(Fault::kMissing, "a delta's parent is not here");
+    info.set_tight(this->info(*parent).tight());
+  }
   make_folder(folder_of(name.job()));
   move_file(draft, path_of(name));
   sync_folder(folder_of(name.job()));

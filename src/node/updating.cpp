@@ -34,7 +34,7 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   if (command.update().extends_base()) {
     update.fetch_additions();
   } else {
-    update.compare(KeyedHash(plan.secret));
+    update.compare(plan.secret);
   }
   const int64_t fetched_ms = steady_ms();
   pb::SegmentMetadata metadata;

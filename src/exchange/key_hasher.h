@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/keyed_hash.h"
+
+namespace prefixsort {
+
+// Gives keys 128-bit hashes under a secret. To whoever lacks the secret they are random, so no choice of keys
+// makes two hashes collide, nor two sums of them.
+//
+// It is built like VMAC: NH with 64-bit words, taken twice, shrinks a key to 256 bits that collide with a
+// chance of 2^-128, and AES turns those and the length into the hash, as a CBC-MAC of three blocks. That is
+// four times as fast as SipHash, if keys come in batches.
+class KeyHasher {
+ public:
+  explicit KeyHasher(std::string_view secret);  // as for KeyedHash
+  ~KeyHasher();
+  KeyHasher(const KeyHasher&) = delete;
+  KeyHasher& operator=(const KeyHasher&) = delete;
+
+  void add(std::string_view key);
+  // The hashes of all keys that were added since the last call.
+  std::vector<Hash128> take();
+  void reserve(size_t keys) { hashes_.reserve(keys); }
+
+ private:
+  static constexpr size_t kBatchKeys = 256;
+  static constexpr size_t kMostPaddedBytes = 4096;
+  struct Cipher;
+
+  void finish_batch();
+
+  KeyedHash long_keys_;
+  std::unique_ptr<Cipher> cipher_;
+  std::array<uint64_t, (kMostPaddedBytes / 8) + 2> pad_{};
+  std::array<std::array<Hash128, kBatchKeys>, 3> blocks_{};
+  size_t waiting_ = 0;
+  std::vector<Hash128> hashes_;
+};
+
+}  // namespace prefixsort
