@@ -20,7 +20,7 @@ class Segment {
   Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open);
 
   const KeyFile& top() const { return file_; }
-const KeyFile& bottom() const { return parent_ ? parent_->bottom() : file_; }
+  const KeyFile& bottom() const { return parent_ ? parent_->bottom() : file_; }
   const pb::SegmentMetadata& metadata() const { return metadata_; }
   const Segment* parent() const { return parent_.get(); }
   uint64_t keys() const { return parent_ ? metadata_.kept().keys() : file_.keys(); }

@@ -51,6 +51,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   Totals kept;
   Totals left_out;
   uint64_t added_keys = 0;
+  uint64_t anew_keys = 0;
   PrefixSum prefixes;
   for (size_t range = 0; range < winners.size(); ++range) {
     const pb::SegmentMetadata& metadata = files.attempts.at(winners[range]).metadata;
@@ -62,6 +63,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     kept += to_totals(metadata.kept());
     left_out += to_totals(metadata.change().left_out());
     added_keys += metadata.change().added_keys();
+    if (!metadata.has_parent()) anew_keys += metadata.kept().keys();
     if (metadata.distinct_keys() > 0) {
       prefixes.add(metadata);
     } else if (range > 0 && range < splitters.size()) {
@@ -90,7 +92,8 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   summary.set_removed_lines(summary.removed_lines() + left_out.keys);
   summary.set_removed_bytes(summary.removed_bytes() + left_out.bytes);
   // A range that was sorted anew does not know which of its keys the base had. In a merge, it had all that
-  // stay.
+  // stay, unless -u has dropped some, and then only a bound is known.
+  if (base.is_input && kept.keys < read.keys) added_keys = std::min(added_keys + anew_keys, input.keys);
   const uint64_t most_stayed = base.totals.keys - left_out.keys;
   report.set_added_keys(std::max(added_keys, kept.keys - std::min(kept.keys, most_stayed)));
   report.set_removed_keys(base.totals.keys + report.added_keys() - kept.keys);

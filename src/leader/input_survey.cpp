@@ -173,16 +173,21 @@ bool InputSurvey::start_digests(const Hooks& hooks) {
   return open_calls_ > 0;
 }
 
-// A failure leaves some file unknown, and the job then compares keys instead.
-void InputSurvey::digest(NodeId node, pb::SortSplits command, uint64_t offset, const Hooks& hooks) {
+// Shared files that a node fails to read are read here. After that they stay unknown, and the job compares
+// keys.
+void InputSurvey::digest(NodeId node, const pb::SortSplits& command, uint64_t offset, const Hooks& hooks) {
   pb::Request request;
-  *request.mutable_digest_splits() = std::move(command);
+  *request.mutable_digest_splits() = command;
   hooks.charge(request.ByteSizeLong());
   ++open_calls_;
   context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0, [=, this](const Reply& reply) {
     --open_calls_;
     hooks.charge(reply.body.size());
-    if (!reply.error) digests_->add(parse<pb::FileDigests>(reply.body), offset);
+    if (!reply.error) {
+      digests_->add(parse<pb::FileDigests>(reply.body), offset);
+    } else if (!local() && node != context_.host.self && hooks.pay(command.ByteSizeLong())) {
+      digest(context_.host.self, command, offset, hooks);
+    }
   });
 }
 

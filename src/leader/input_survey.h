@@ -39,7 +39,7 @@ class InputSurvey {
   void take(NodeId node, const Reply& reply);
   void check_matches();
   bool start_digests(const Hooks& hooks);
-  void digest(NodeId node, pb::SortSplits command, uint64_t offset, const Hooks& hooks);
+  void digest(NodeId node, const pb::SortSplits& command, uint64_t offset, const Hooks& hooks);
   void mark_known();
   void store();
 

@@ -59,7 +59,8 @@ struct NodeContext {
   GatheredRanges gathered;
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   PerJob<std::shared_ptr<const Removals>> removals;
-  PerJob<std::map<uint64_t, pb::FileDigests>> file_digests;  // by source
+  PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
+  PerJob<std::map<uint64_t, pb::FileDigests>> file_digests;   // by source
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
   std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner

@@ -90,6 +90,7 @@ void Node::end_job(uint64_t job) {
   context_.plans.forget(job);
   context_.gathered.forget(job);
   context_.removals.forget(job);
+  context_.unclosed_sessions.forget(job);
   context_.file_digests.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
@@ -217,6 +218,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.plans.forget_all_but(open_jobs);
           context_.gathered.forget_all_but(open_jobs);
           context_.removals.forget_all_but(open_jobs);
+          context_.unclosed_sessions.forget_all_but(open_jobs);
           context_.file_digests.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
         }

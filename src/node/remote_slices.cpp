@@ -36,9 +36,17 @@ RemoteSlices::~RemoteSlices() {
   for (size_t position = 0; position < origins_.size(); ++position) close(position);
 }
 
+// While a job runs, the next range's first call to that origin says so, which saves a quarter of an update's
+// calls. The job's end closes the rest.
 void RemoteSlices::close(size_t position) {
   Origin& origin = origins_[position];
   if (!std::exchange(origin.open, false)) return;
+  if (opening_.plan_epoch() != 0 && !local(position) && !turns_.contains(position)) {
+    const auto unclosed = node_.unclosed_sessions.of(job_);
+    const std::lock_guard lock(unclosed->mutex);
+    unclosed->value.emplace(peer(position), first_session_ + position);
+    return;
+  }
   pb::Request request;
   request.mutable_slice()->set_step(pb::SliceRequest::CLOSE);
   request.mutable_slice()->set_session(first_session_ + position);
@@ -58,6 +66,9 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   if (origin.turns == 0) {
     request.MergeFrom(opening_);
     request.set_source(source_set_[position]);
+    const auto unclosed = node_.unclosed_sessions.of(job_);
+    const std::lock_guard lock(unclosed->mutex);
+    while (const auto session = unclosed->value.extract(peer(position))) request.add_closes(session.mapped());
   }
   request.set_session(first_session_ + position);
   request.set_turn(origin.turns++);
@@ -72,7 +83,8 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
 
 bool RemoteSlices::call(size_t position, Request& turn) {
   Origin& origin = origins_[position];
-  turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong();
+  turn.need.request_bytes = turn.request.asks().size() + turn.request.bounds().ByteSizeLong() +
+                            (kMaxVarintBytes * turn.request.closes().size());
   turn.need.most_reply_bytes = origin.fragile ? kPieceBytes : 0;
   const NodeId relay = node_.network.relay_for(peer(position));
   turn.need.relayed = relay != kNoNode;

@@ -111,6 +111,10 @@ pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job
     close();
     return {};
   }
+  if (!request.closes().empty()) {
+    const std::lock_guard lock(mutex_);
+    for (const uint64_t finished : request.closes()) sessions_.erase({owner, finished});
+  }
   std::shared_ptr<Session> session = find(name, request, job);
   std::unique_lock session_lock(session->mutex);
   // The same request, from a connection that has failed since, was ahead of this one and ended the session.
