@@ -103,3 +103,20 @@ may only fit the rig, and the window was left alone. Links still carry about 90 
 - Starting the exchange before the sort ends. The links idle for the first 0.5 to 1.3 s.
 - Pacing each connection, to smooth the bursts that overflow a port.
 - Folding CDX lines in the mirror.
+
+## The rules that resulted
+
+A node works on three to eight ranges at once, or more with more threads. It asks for about 300 KB of packets at a
+time, or a dozen packets if they are large, and less on a thinner link, since more would overflow the queue in front of it. Calls that wait at a busy
+origin do not count. The next call goes to the origin that has fewest open, oldest range first. Serving slices gets the cores before owning ranges.
+Its first ranges start one after another, so that tails flow while later heads are made. With `--optimize cpu` it takes
+four ranges at once, and larger ones.
+Over all its connections, a process has at most a quarter of a second of its link's bytes under way, and two round trips.
+So a deep queue stays short, and leases and heartbeats get through. Writes of up to a packet never wait for this,
+and bytes for a slow or silent peer do not count.
+Replies and recovery files are packed with the job's text models while the node has CPU to spare. As it runs out, they get a
+*chain code*, a small automaton of prefix codes that is trained with the models, or zstd level 1 where that is tighter.
+So the same job can send more bytes on a faster link. A model that is about as fast as zstd gives way only while
+requests queue up at the origin.
+Models are sized to the job, and one with under 128 KiB of front-coded keys a node gets none. In a job with models,
+the URL that a CDX line repeats from its SURT travels as one byte.

@@ -19,7 +19,7 @@ With N keepers, W to confirm a write and R to elect, one old disk is harmless on
 | 5 | 4, 4 | 1 | Gives up the second failure that five machines survived |
 | 3 or 5 | Majorities, and two more rules | 1 or 2 | Chosen |
 
-The two rules are in [the manual](../docs/catalogue.md#why-it-is-safe): a keeper that has not restarted since a leader checked it is believed, and a
+The two rules are in [the last section](#why-it-is-safe): a keeper that has not restarted since a leader checked it is believed, and a
 bare majority is written into the catalogue as required. The first alone was dropped in [catalog.md](catalog.md), because with one machine
 destroyed a plain restart would stop the cluster for good. The second mends that.
 
@@ -49,3 +49,20 @@ writes nothing. A paused etcd does not answer, so it is left alone.
 
 etcd 3.6 renamed `--experimental-peer-skip-client-san-verification`, and 3.7 drops the old name, so the flag follows `etcd --version`. Neither Debian 12 and 13 nor
 the conda-forge packages at hand had 3.6, so only the choice of flag is tested for those.
+
+## Why it is safe
+
+A keeper cannot tell that its disk was rolled back. So a new leader must hear, from every set of keepers that could have
+confirmed a write, one that has forgotten nothing. Any of these ensures it:
+
+1. **Two of every such set answer.** At most one of the two is old. With four keepers, any two sets of three share two. With six,
+   any two sets of four do. So an even number needs nothing more, and covers a virtual machine restored with its memory too.
+2. **One answers that has not restarted** since a leader found it up to date. It reports its last write from memory.
+3. **All answer.**
+
+With three or five keepers, two majorities share only one, so the second rule carries a cluster through the loss of a machine.
+The leader then writes into the catalogue that every write needs *all* the keepers that are left. From then on the first
+rule holds for them, so they may restart. The record is taken out when an absent keeper has caught up.
+
+Each change of who is needed takes two writes. The first names the old rule and the new, and must satisfy both. So a leader that
+knows only the old rule always finds out about the new. Keepers are replaced in the same way, once the new one has been sent the catalogue.

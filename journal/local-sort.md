@@ -118,3 +118,63 @@ to 1.02 to 1.26 s (three runs each, alternately).
 The budget reserves for keys of 1 MiB in every buffer, since the next line may be one. Even so, such keys took
 a 48 MiB limit to 49 MiB, because the allocator kept freed buffers resident. Merges now trim the heap when keys
 are long, and the reserve is larger. The price is that ordinary keys use about two thirds of a 200 MiB limit.
+
+## Against DuckDB, GNU sort and ips4o (0.3.0)
+
+These were measured on an otherwise idle 32-core AMD EPYC virtual machine, on a shared host. Compare only within a row.
+
+    bench/sort_bench.py --duckdb PATH --scratch /dev/shm [--memory-mib N] FILE_OR_FOLDER...
+
+It runs the three sorters alternately, three times, pinned to 12 cores, and compares every output with GNU sort's.
+Input, output and scratch files were all memory-backed. Memory is 16 GiB unless stated. Seconds, as median (range):
+
+| Input | prefixsort | DuckDB 1.5.1 | GNU sort 9.1 |
+|---|---|---|---|
+| synthetic URLs, 2 GB, on a slower day | 1.68 (1.66-1.77) | 7.05 (6.84-7.48), 4.2x | 21.1 (20.8-21.5), 12.5x |
+| synthetic URLs, 2 GB in 190 MiB, 0.1.0 | 1.38 (1.36-1.38) | out of memory | 15.3 (15.0-15.3), 11.1x |
+| CDX lines, 2 GB, 0.1.0 | 1.19 (1.13-1.22) | 4.10 (3.90-4.25), 3.4x | 6.32 (6.30-6.39), 5.3x |
+| random tails, 2 GB, 0.1.0 | 1.09 (1.09-1.27) | 4.38 (4.17-4.40), 4.0x | 7.39 (7.39-7.58), 6.7x |
+| half one hot key, 2 GB, 0.1.0 | 0.872 (0.871-0.873) | 4.09 (4.09-4.36), 4.7x | 8.39 (8.34-8.73), 9.6x |
+| 64 shared prefixes of 4 KB, 2 GB, 0.1.0 | 0.762 (0.735-0.797) | 5.51 (5.50-5.73), 7.2x | 4.60 (4.55-4.80), 6.0x |
+| 100,000 prefixes of 4 KB, 2 GB, 0.1.0 | 1.04 (1.00-1.09) | 5.06 (5.01-5.09), 4.9x | 4.03 (3.95-4.12), 3.9x |
+| synthetic URLs, 125 MB, 0.2.0 | 0.135 (0.104-0.144) | 0.468 (0.457-0.522), 3.5x | 0.511 (0.483-0.604), 3.8x |
+| real URLs, shuffled, 45 MB, 0.1.0 | 0.051 (0.051-0.052) | 0.300 (0.278-0.302), 5.8x | 0.236 (0.225-0.258), 4.6x |
+| synthetic URLs, 10 MB, that day | 0.036 (0.021-0.043) | 0.219 (0.183-0.238), 6.1x | 0.087 (0.064-0.106), 2.4x |
+| synthetic URLs, 1 MB, that day | 0.0065 (0.0050-0.0098) | 0.067 (0.056-0.072), 10.3x | 0.0053 (0.0051-0.0069), 0.8x |
+| synthetic URLs, 60 KB, that day | 0.0042 (0.0035-0.0051) | 0.059 (0.053-0.068), 14.0x | 0.0022 (0.0018-0.0025), 0.5x |
+
+The goal of four times DuckDB on 2 GB of URLs is met. So is twice the best peer from 100 MB to ten times the
+memory, though only URLs were timed at those two ends. The goal of being level with GNU sort on small inputs is
+missed at 1 MB and below, by 1 to 2 ms. Rows marked 0.1.0 or 0.2.0 are of that release, and the last three had nine rounds.
+On a machine with a load of 75 to 100, writing to ext4, the lead over
+DuckDB on 2 GB of URLs was 3.6x.
+
+    build/local_sort_bench SCRATCH_FOLDER FILE...
+
+This times one core on lines already in memory, beside ips4o, which gives no LCPs. The goal, twice ips4o on URLs
+and behind it on nothing, is met. The last column is what a node does before it can send: read, sort, add up,
+front-code, pack with the fast codec and write, without the sync. MB/s, as median (range) of five:
+
+| Input, 125 MB | Sort with LCPs | ips4o | Ratio | Text to runs |
+|---|---|---|---|---|
+| synthetic URLs | 1,281 (1,277-1,290) | 525 (522-525) | 2.44 | 571 (467-587) |
+| CDX lines | 5,987 (5,885-6,053) | 2,087 (2,060-2,136) | 2.87 | 632 (625-644) |
+| random tails | 4,159 (4,122-4,179) | 1,622 (1,584-1,661) | 2.56 | 871 (818-881) |
+| half one hot key | 1,732 (1,714-1,748) | 881 (864-885) | 1.97 | 834 (803-839) |
+| 64 shared prefixes of 4 KB | 9,977 (9,716-10,029) | 2,199 (2,117-2,275) | 4.54 | 2,269 (2,023-2,273) |
+| 100,000 prefixes of 4 KB | 28,981 (28,215-29,181) | 16,098 (15,740-16,456) | 1.80 | 1,167 (1,054-1,170) |
+| real URLs, shuffled (45 MB) | 871 (864-876) | 352 (349-355) | 2.47 | 539 (537-544) |
+
+The real URLs are a selection from end-of-term/eot2024 (Apache-2.0).
+
+## The design that resulted
+
+1. Each thread reads a chunk of about 24 MiB, sorts it by cached 8-byte words with vector instructions
+   (AVX-512 or AVX2, chosen at run time), and front-codes it into a run: a [key file](../docs/formats.md) in memory,
+   or on disk once memory is full. A repeated line is held once, with a count.
+2. The first keys of the runs' blocks cut the key space into ranges of a few MiB. Each thread merges one
+   range at a time in an LCP loser tree, takes the next place in the output, and writes there.
+
+Input of under 16 MiB is sorted by one thread, with no runs. If there are too many runs for the memory, some are
+merged first. `-m` streams on one thread with no scratch space, unless it has more files than memory
+(3.25 MiB each) or descriptors allow.

@@ -28,3 +28,12 @@ job alone trains after its sort, so it keeps its sample.
 
 `GET /v1/tables/NAME` built a JSON tree of all parts: 797 MiB. It now streams them, 8,192 at a time, in 24 MiB. So does cutting a
 range again from its spread copy, and finding one part.
+
+## Long keys, and the leader
+
+Keys near the limit of 1 MiB stay within the budget too. A merge whose inputs' longest records outgrow its share runs
+in several passes, and a source merges its runs with long keys down to a few. Joining heads to tails and rebuilding hold one key for
+all slices. A packet that a long key has swollen crosses in pieces, and ranges with long keys take turns at writing.
+
+The leader also holds what it knows of every node and file. Where that may take a quarter of `--memory`, as among more
+than 512 nodes of 64 MiB, its node owns no ranges.

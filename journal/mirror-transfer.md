@@ -64,3 +64,17 @@ if the rate is over 7 MB/s, where a busy machine and a slow link look the same.
 
 With two copies a node, to partners in turn, links of 25 Mbit/s carried 18. Copies met at one partner, and both were often
 waiting for a seal or the leader. Three copies, each to the partner with the fewest coming in, carry 21 to 22.
+
+## Which copies are tight, and which repacked
+
+The mirror, repairs and `load` copy whole files between nodes. A segment's second copy is *tight*: the sender packs its keys with
+a text model trained on its own files of that job, and the target stores what it is sent. That halves the copy on the wire and
+on disk. It takes about three times the CPU to read, so readers go to the first copy while it answers promptly. A repair copies
+whichever is left, so a range that has lost its first copy has two tight ones.
+
+Other copies end up equal to the original: those of chunks, of segments that a model would shrink by less than a fifth, and of
+segments on up to seven nodes once their links have proved thin. Such a copy starts as stored. While the link is its
+limit, the sender *repacks* blocks with the same model, and leaves out keys that
+the target has in its own runs or in the range's recovery file. The target puts each block together again and packs it as the
+sender did, so the original's checksums prove every byte. What it cannot restore comes again as stored. Nothing is
+repacked above 25 MB/s for one copy, or while a job fills the cores.

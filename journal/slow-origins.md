@@ -51,3 +51,14 @@ sees no gap when the last segment of a reply is lost, and the origin's count com
 
 The last row shows what idle CPU buys. Without the model a node used 18% of its core where it had used 34%, and sent
 0.29 N where it had sent 0.22.
+
+## The rules for handing out ranges
+
+A range is asked only of sources whose first and last keys span it, so sorted input costs a slice or two a range.
+Ranges go out on demand, but a node takes no more than 1.3 times the mean (1.2 with few ranges), recovery files included, unless the others have
+taken none for a second or a fault has struck. With under three ranges a node, all are made equal. Ranges are never
+split again: one that is too large spills.
+
+Every range needs every origin, so the slowest origin sets the pace. A node that sorted late, or whose calls wait far
+longer than others' do, is therefore given no ranges until its queue has gone. Near the end, each node takes only
+its share of what is left, by the speed that it has shown.

@@ -11,7 +11,7 @@
 namespace prefixsort {
 
 // Which keepers must sync a write, and which must answer a new leader, so that a confirmed write survives
-// any one keeper going back in time. docs/catalogue.md gives the argument.
+// any one keeper going back in time. journal/going-back-in-time.md gives the argument.
 
 using NodeSet = std::set<NodeId>;
 using KeeperAnswers = std::map<NodeId, keeper::Answer>;
