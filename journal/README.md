@@ -1,0 +1,69 @@
+# Journal
+
+Each entry records a decision: the problem, the options that were measured, and why one won. Entries are not kept up to date; the
+[manual](../README.md#documentation) describes today's program. Older ones say *spare* for a recovery file, *tape* for a spill buffer, *lineup* for a source set,
+*fund*, *purse* and *ledger* for the job's, an attempt's and a slice's budget, and *custodian* for the replica repairer.
+
+## The exchange
+
+| Entry | Decision |
+|---|---|
+| [tails-and-copies](tails-and-copies.md) | The sorted runs stay as one copy, so each key crosses the network once before commit |
+| [finding-heads](finding-heads.md) | Owners ask for more of tied heads; no hashed prefix doubling |
+| [sampling](sampling.md) | Samples are spaced by front-coded bytes, not by keys or characters |
+| [wire-codec](wire-codec.md) | Keys are packed by a text model that is trained once a job |
+| [many-origins](many-origins.md) | How to pack the small slices of a thousand origins |
+| [before-the-exchange](before-the-exchange.md) | Shortening the time in which links wait for the sort and the plan |
+| [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
+| [deep-queues](deep-queues.md) | A process has at most a quarter of a second of its link's bytes under way |
+| [busy-cores](busy-cores.md) | Cheaper codecs take over when the cores are the limit |
+| [slow-origins](slow-origins.md) | A slow machine is relieved of ranges, since only it can serve its keys |
+| [stragglers](stragglers.md) | What a dead, paused or slow node costs a job, and how the job goes round it |
+| [repeated-work](repeated-work.md) | Work that is done again is paid for from the byte bound |
+| [network](network.md) | Who pays for a handshake, and TLS records of our own for small idle connections |
+
+## Later nights and copies
+
+| Entry | Decision |
+|---|---|
+| [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
+| [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
+| [mirror-transfer](mirror-transfer.md) | Second copies are packed with a text model |
+| [degraded-reads](degraded-reads.md) | Readers merge a lost range from the runs, and do not wait for its rebuild |
+
+## Input, sorting and reading
+
+| Entry | Decision |
+|---|---|
+| [input](input.md) | Each node lists files for itself, and checks input roots on the open file |
+| [input-formats](input-formats.md) | Files that are not lines of keys are refused, not converted |
+| [inflate](inflate.md) | gzip is unpacked by a decoder of our own, several files at once |
+| [local-sort](local-sort.md) | The sorter, its runs and its parallel merge, against DuckDB and GNU sort |
+| [local-sort-passes](local-sort-passes.md) | Eight ways to make the local sort cheaper; large gains must come from not sorting |
+| [client](client.md) | Even export files, loads that lose a node, and a thread for each HTTP connection |
+| [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
+| [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
+| [start-up](start-up.md) | What makes a new process start sooner |
+
+## The cluster
+
+| Entry | Decision |
+|---|---|
+| [catalog](catalog.md) | Keepers sync each write beside etcd, which can lose one |
+| [going-back-in-time](going-back-in-time.md) | Quorums that survive one restored machine, and why three machines must wait |
+| [changing-a-cluster](changing-a-cluster.md) | Replacing keepers, passing on the cluster file and rotating secrets while it runs |
+| [full-disks](full-disks.md) | Reserve files let `rm` work on full disks |
+| [memory-overruns](memory-overruns.md) | Three ways past `--memory`, and their fixes |
+
+## Testing and scale
+
+| Entry | Decision |
+|---|---|
+| [fault-testing](fault-testing.md) | Faults strike real processes, and a separate checker judges what clients saw; the runs of each release |
+| [limits](limits.md) | Trying to break the limits on size, skew, memory and bytes |
+| [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
+| [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
+| [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
+| [spark](spark.md) | How Spark was tuned to be a fair peer |
+| [building](building.md) | Which packages are installed, how the Debian package links, and the sanitizers |
+| [code-size](code-size.md) | The source's lines, constants and assertions, by release |
