@@ -170,6 +170,15 @@ TEST_F(RebalancerTest, RandomHeapsSettleBelowOneAndAHalfTimesTheMean) {
   expect_settled_and_apart();
 }
 
+TEST_F(RebalancerTest, AThousandNewNodesAmongTenThousandGetTheirShareInOnePlan) {
+  set_nodes(9000, 40);
+  fill_evenly(9000, 5);
+  set_nodes(10'000, 40);
+  const MovePlan plan = plan_moves(world_, index_, live_, {}, false);
+  EXPECT_GE(plan.moves.size(), 8000U);
+  EXPECT_LE(plan.moves.size(), 9000U);
+}
+
 TEST_F(RebalancerTest, AJobThatNeedsTheTableFindsItsCopiesWhereTheyWere) {
   set_nodes(8, 4);
   add_range(0, 1, kMiB, 3);

@@ -53,6 +53,21 @@ TEST(PlacementTest, EveryNodeGetsItsShareAndEveryPartnerOnAnotherMachine) {
   EXPECT_EQ(partners[3], (std::multiset<NodeId>{0, 1, 4, 5}));
 }
 
+TEST(PlacementTest, AFailedNodesMachineIsPassedOver) {
+  Placement placement = on_three_machines();
+  placement.report_failure(2, 0);
+  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_GE(placement.next_partner(0, 10), 4U);
+}
+
+TEST(PlacementTest, PartnersAreInAnotherRackWhileOneWorks) {
+  const std::vector<NodeId> nodes = {0, 1, 2, 3};
+  Placement placement(nodes, nodes, std::not_equal_to(), 0,
+                      [](NodeId a, NodeId b) { return a / 2 != b / 2; });
+  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_GE(placement.next_partner(0, 0), 2U);
+  for (const NodeId node : {2, 3}) placement.report_failure(node, 0);
+  EXPECT_EQ(placement.next_partner(0, 1), 1U);
+}
+
 TEST(PlacementTest, FailedNodesAreUsedOnlyIfNoOtherIsLeft) {
   Placement placement = on_three_machines();
   for (const NodeId node : {3, 2, 4}) placement.report_failure(node, node);

@@ -29,8 +29,15 @@ Placement::Slot Placement::next_slot(int64_t now_ms) {
 NodeId Placement::next_partner(NodeId holder, int64_t now_ms) {
   const std::lock_guard lock(mutex_);
   const auto is_apart = [&](NodeId node) { return are_apart_(holder, node); };
+  // A node that fails is likely to have taken its machine along.
+  std::vector<NodeId> failed;
+  for (const auto& [node, until_ms] : avoid_until_ms_) {
+    if (until_ms > now_ms) failed.push_back(node);
+  }
   const auto is_best = [&](NodeId node) {
-    return is_apart(node) && are_far_apart_(holder, node) && avoid_until_ms_[node] <= now_ms;
+    return is_apart(node) && are_far_apart_(holder, node) && std::ranges::all_of(failed, [&](NodeId other) {
+             return other != node && are_apart_(other, node);
+           });
   };
   if (std::ranges::any_of(partners_, is_best))
     return choose(partners_, partner_turns_[holder], is_best, now_ms);
