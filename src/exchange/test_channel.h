@@ -21,6 +21,8 @@ class TestChannel : public SliceChannel {
     Bounds bounds;
     Packing packing;
     size_t packet_bytes = 0;
+    pb::SliceRequest opening;  // for fingerprints
+    std::string secret;
   };
 
   TestChannel(const std::vector<SourceRuns>& sources, SpillBudget& budget, Options options)
@@ -40,6 +42,13 @@ class TestChannel : public SliceChannel {
     OriginSlice& origin = entry->second;
     if (fresh && call.request.step() == pb::SliceRequest::WHOLE) {
       origin.open_whole(sources_[call.position], options_.bounds);
+    } else if (fresh && call.request.step() == pb::SliceRequest::ALL_KEYS) {
+      origin.open_keys(sources_[call.position], options_.bounds);
+    } else if (fresh && call.request.step() == pb::SliceRequest::FINGERPRINTS) {
+      const pb::SliceRequest& terms = options_.opening;
+      origin.open_fingerprints(sources_[call.position],
+                               terms.has_bounds() ? Bounds::of_message(terms.bounds()) : options_.bounds,
+                               {options_.secret, terms.modulus(), terms.most_keys()});
     } else if (fresh) {
       origin.open_heads(sources_[call.position], options_.bounds);
     }

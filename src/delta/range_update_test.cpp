@@ -1,0 +1,210 @@
+#include <gtest/gtest.h>
+
+#include "delta/base_matcher.h"
+#include "delta/range_update.h"
+#include "exchange/key_hasher.h"
+#include "exchange/range_summary.h"
+#include "exchange/test_exchange.h"
+
+namespace prefixsort {
+namespace {
+
+const std::string kSecret(KeyedHash::kSecretBytes, 's');
+
+KeyCounts keys_of(const Segment& segment, const Bounds& bounds = {}) {
+  KeyCounts keys;
+  std::string last;
+  for (SegmentCursor cursor(segment, bounds); cursor.next(); last = cursor.entry().key) {
+    EXPECT_TRUE(keys.empty() || (last < cursor.entry().key &&
+                                 cursor.entry().lcp == naive_lcp(last, std::string(cursor.entry().key))));
+    keys[std::string(cursor.entry().key)] = cursor.entry().count;
+  }
+  return keys;
+}
+
+// One range, night after night. Each night's segment is named by its number.
+class Nights {
+ public:
+  struct Night {
+    Origins origins;
+    bool extends = false;
+    bool unique = false;
+    Bounds bounds;
+    uint64_t window_keys = 1 << 20;
+    std::function<void(const TestChannel::Call&, pb::SliceReply&)> change_reply;
+  };
+
+  explicit Nights(const KeyCounts& keys) {
+    KeyFileWriter file(File::create(files_.emplace_back(folder_.new_path())), {Codec::kFast, 512});
+    const Bounds all;
+    pb::Layout layout;
+    layout.set_part_bytes(uint64_t{1} << 50);
+    RangeSummary summary(file, all, layout);
+    for (const Entry& entry : entries_of(keys)) {
+      summary.add(entry);
+      file.add(entry);
+    }
+    pb::SegmentMetadata metadata;
+    summary.finish(metadata);
+    finish_segment(file, metadata);
+  }
+
+  Segment current() const {
+    return {file_name(1, pb::KIND_SEGMENT, files_.size() - 1),
+            [&](const pb::FileName& name) { return File::open(files_.at(name.id())); }};
+  }
+
+  // Returns the bytes on the wire.
+  uint64_t run(const Night& night, uint64_t seed = 1) {
+    TestExchange exchange(night.origins, seed);
+    exchange.budget.merge_bytes = night.window_keys * BaseMatcher::kBytesPerKey;
+    exchange.layout.set_unique(night.unique);
+    exchange.options.bounds = night.bounds;
+    exchange.options.secret = kSecret;
+    uint64_t bytes = 0;
+    const auto connect = [&](const pb::SliceRequest& opening) {
+      exchange.options.opening = opening;
+      auto channel = std::make_unique<TestChannel>(exchange.sources, exchange.budget, exchange.options);
+      channel->change_reply = [&](const TestChannel::Call& call, pb::SliceReply& reply) {
+        if (night.change_reply) night.change_reply(call, reply);
+        bytes += call.request.asks().size() + reply.packet().size();
+      };
+      return channel;
+    };
+    const Segment base = current();
+    RangeUpdate update(base, exchange.budget,
+                       {night.bounds, exchange.layout, exchange.options.packing, night.origins.size(), seed,
+                        connect, [] {}});
+    if (night.extends) {
+      update.fetch_additions();
+    } else {
+      update.compare(kSecret);
+    }
+    pb::SegmentMetadata metadata;
+    *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
+    const Path path = folder_.new_path();
+    update.write(File::create(path), nullptr, false, metadata);
+    files_.push_back(path);
+    return bytes;
+  }
+
+  void flatten_current() {
+    const Path path = folder_.new_path();
+    flatten(current(), File::create(path), [] {});
+    files_.back() = path;
+  }
+
+ private:
+  TestFolder folder_;
+  std::vector<Path> files_;
+};
+
+Origins deal(const KeyCounts& keys, std::mt19937_64& random) {
+  Origins origins(1 + (random() % 5));
+  for (const auto& [key, count] : keys) {
+    origins[random() % origins.size()][key] += count - (count / 2);
+    if (count > 1) origins[random() % origins.size()][key] += count / 2;
+  }
+  return origins;
+}
+
+void expect_every_way_to_read(const Segment& segment, const KeyCounts& keys, std::mt19937_64& random) {
+  ASSERT_TRUE(keys_of(segment) == keys);
+  EXPECT_EQ(segment.keys(), totals_of(keys).keys);
+  uint64_t ordinal = 0;
+  for (const auto& [key, count] : keys) {
+    if (random() % 64 == 0) {
+      EXPECT_EQ(SegmentCursor(segment, {key}).ordinal(), ordinal);
+      EXPECT_LE(SegmentCursor(segment, {segment.key_near(ordinal)}).ordinal(), ordinal);
+      const Bounds bounds{key.substr(0, key.size() / 2), key};
+      EXPECT_TRUE(keys_of(segment, bounds) == keys_within({keys}, bounds));
+    }
+    ordinal += count;
+  }
+}
+
+TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    KeyCounts keys = keys_within(awkward_origins(seed));
+    Nights nights(keys);
+    Bounds bounds;
+    for (int number = 0; number < 6; ++number) {
+      Nights::Night night{.extends = random() % 3 == 0, .unique = random() % 5 == 0};
+      KeyCounts input = keys_within(awkward_origins(seed + (random() % 3)));
+      std::erase_if(input, [&](const auto&) { return random() % 8 != 0; });
+      for (const auto& [key, count] : night.extends ? KeyCounts() : keys) {
+        if (const uint64_t stay = random() % 8 == 0 ? count / 2 : count; stay > 0) input[key] += stay;
+      }
+      // A range that is split keeps a part of its parent.
+      if (keys.size() > 4 && random() % 6 == 0)
+        bounds = {std::next(keys.begin())->first, keys.rbegin()->first};
+      night.bounds = bounds;
+      night.origins = deal(input, random);
+      night.window_keys = random() % 2 == 0 ? 50 : 1 << 20;
+      nights.run(night, random());
+
+      const KeyCounts read = keys_within({input, night.extends ? keys : KeyCounts()}, bounds);
+      keys = read;
+      for (auto& [key, count] : keys) count = night.unique ? 1 : count;
+      if (random() % 4 == 0) nights.flatten_current();
+      const Segment segment = nights.current();
+      expect_every_way_to_read(segment, keys, random);
+      EXPECT_EQ(to_totals(segment.metadata().read()), totals_of(read));
+      EXPECT_EQ(segment.metadata().prefix_sum(), prefix_sum(read, naive_prefixes(read)));
+    }
+  }
+}
+
+TEST(RangeUpdate, AKeyThatStaysCostsUnderTwoBytes) {
+  std::mt19937_64 random(1);
+  KeyCounts keys;
+  while (keys.size() < 40'000) keys[random_text(random, 100)] = 1;
+  Nights nights(keys);
+  EXPECT_LT(nights.run({.origins = deal(keys, random)}), 2 * keys.size());
+  EXPECT_EQ(nights.current().metadata().change().added_keys(), 0);
+}
+
+// Only one who knows the secret can do this.
+std::string find_collision(std::string_view key, unsigned more_bytes) {
+  constexpr uint64_t kModulus = 1 << kSpareFingerprintBits;
+  constexpr uint64_t kBatch = 1 << 12;
+  KeyHasher hasher(kSecret);
+  hasher.add(key);
+  const Hash128 wanted = hasher.take().front();
+  for (uint64_t first = 0;; first += kBatch) {
+    for (uint64_t at = 0; at < kBatch; ++at) hasher.add(std::to_string(first + at));
+    const std::vector<Hash128> hashes = hasher.take();
+    for (uint64_t at = 0; at < kBatch; ++at) {
+      if (fingerprint_of(hashes[at], kModulus) == fingerprint_of(wanted, kModulus) &&
+          more_of(hashes[at], 0, more_bytes) == more_of(wanted, 0, more_bytes))
+        return std::to_string(first + at);
+    }
+  }
+}
+
+TEST(RangeUpdate, AForcedCollisionCostsRoundsButNoKey) {
+  for (const unsigned more_bytes : {0, 1, 2}) {
+    const std::string twin = find_collision("old", more_bytes);
+    for (const Origins& origins :
+         {Origins{{{twin, 1}}}, Origins{{{twin, 1}, {"old", 1}}}, Origins{{{twin, 2}}, {{"old", 1}}}}) {
+      Nights nights({{"old", 1}});
+      nights.run({.origins = origins});
+      EXPECT_TRUE(keys_of(nights.current()) == keys_within(origins));
+    }
+  }
+}
+
+TEST(RangeUpdate, AWrongDigestFailsTheAttempt) {
+  const KeyCounts keys = {{"a", 1}, {"b", 2}};
+  Nights nights(keys);
+  const auto spoil = [](const TestChannel::Call& call, pb::SliceReply& reply) {
+    if (call.request.step() == pb::SliceRequest::FINGERPRINTS) reply.mutable_packet()->at(3) ^= 1;
+  };
+  EXPECT_THROW(nights.run({.origins = {keys}, .change_reply = spoil}), Error);
+}
+
+}  // namespace
+
+}  // namespace prefixsort

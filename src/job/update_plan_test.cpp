@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "exchange/plan.h"
+#include "job/update_plan.h"
+
+namespace prefixsort {
+namespace {
+
+// A base of 64 equal ranges on 8 nodes, and a night whose keys lie as `samples` says.
+class UpdatePlanTest : public testing::Test {
+ protected:
+  static constexpr size_t kRanges = 64;
+  static constexpr uint64_t kSamples = 40;
+  static constexpr uint64_t kRangeBytes = 1 << 20;
+
+  static std::string key(size_t range, size_t number = 0) {
+    return fmt::format("{:03}/{:05}", range, number);
+  }
+
+  std::optional<pb::Plan> plan(double new_share = 0.02) {
+    Base base;
+    KeyList sample;
+    for (size_t range = 0; range < kRanges; ++range) {
+      if (range > 0) base.version.splitters.add(key(range), 0);
+      pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
+      entry.set_parts(held[range] > 0 ? 1 : 0);
+      entry.mutable_kept()->set_keys(held[range]);
+      base.plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
+      for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
+    }
+    SourceSet sources;
+    sources.front_coded_bytes = sources.prefix_credit = sample.total_count() * kRangeBytes / kSamples;
+    sources.input.mutable_totals()->set_keys(sample.total_count());
+    sources.sources = {1, 2, 3, 4, 5, 6, 7, 8};
+    sources.extents.assign(8, {.first = "", .last = "z", .bytes = sources.front_coded_bytes / 8});
+    const ClusterShape cluster{.nodes = 8, .memory_bytes = 1 << 30};
+    return plan_update({base, sources, sample, false, new_share}, cluster, size_job(sources, cluster));
+  }
+
+  std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
+  std::vector<uint64_t> samples = held;
+};
+
+TEST_F(UpdatePlanTest, ASmallChangeKeepsEveryRange) {
+  samples[5] += 10;
+  const pb::Plan kept = plan().value_or(pb::Plan());
+  EXPECT_EQ(kept.weights_size(), kRanges);
+  EXPECT_EQ(to_ids(kept.updates()).size(), kRanges);
+}
+
+TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6)); }
+
+TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {
+  held[5] = samples[5] = 5 * kSamples;
+  const pb::Plan split = plan().value_or(pb::Plan());
+  EXPECT_GT(split.weights_size(), kRanges + 2);
+  EXPECT_EQ(to_ids(split.updates()).size(), split.weights_size());
+}
+
+TEST_F(UpdatePlanTest, AFloodedRangeIsCutUpAndSortedAnew) {
+  samples[5] = 10 * kSamples;
+  const pb::Plan cut = plan().value_or(pb::Plan());
+  EXPECT_GT(cut.weights_size(), kRanges + 4);
+  EXPECT_EQ(to_ids(cut.updates()).size(), kRanges - 1);
+}
+
+TEST_F(UpdatePlanTest, EmptyRangesJoinANeighbour) {
+  for (const size_t range : {0, 7, 8, 63}) held[range] = samples[range] = 0;
+  EXPECT_EQ(plan().value_or(pb::Plan()).weights_size(), kRanges - 4);
+}
+
+}  // namespace
+
+}  // namespace prefixsort
