@@ -3,7 +3,7 @@
 **The problem.** Promise 4 holds a crash-free job to 2 D + 256 KiB a node, and retries count as sorting bytes. A broken
 connection, a disk error or a slow link is no crash, yet each has work done again. Random 24-byte keys spend half of their
 bound with nothing repeated, and their tails are several times D, so a few repeated ranges pass it.
-[byte-bound.md](../docs/byte-bound.md#work-that-is-done-again) has the rules and prices of today.
+This is the design of 0.3.0. [no-escape.md](no-escape.md) replaced it.
 
 **How we knew.** The `no_crash_*` cases of the fault harness. On 0.2.0, 15 s of a garbled link among 26 nodes gave 22.5 MB
 of sorting bytes against a bound of 19.4, in one run of seven ([fault-testing.md](fault-testing.md)).

@@ -8,6 +8,7 @@
 namespace prefixsort {
 
 void Holdups::update(const std::vector<NodeId>& owners, int64_t now_ms) {
+  if (!owners.empty() && now_ms_ != 0 && suspect_ == kNoNode) unhindered_ms_ += now_ms - now_ms_;
   now_ms_ = now_ms;
   std::map<NodeId, size_t> votes;
   for (const NodeId owner : owners) {
@@ -23,7 +24,8 @@ void Holdups::update(const std::vector<NodeId>& owners, int64_t now_ms) {
   measure_speed();
 
   const size_t nodes = world_.nodes.size();
-  if (suspect_is_slow(overdue_limit_ms(nodes))) slow_ms_[suspect_] = now_ms;
+  if (suspect_is_slow(overdue_limit_ms(nodes)) || suspect_from_start(2 * silence_limit_ms(nodes)))
+    slow_ms_[suspect_] = now_ms;
   silent_.resize(nodes);
   for (NodeId node = 0; node < nodes; ++node) {
     const NodeView& view = world_.nodes[node];
@@ -56,8 +58,7 @@ bool Holdups::suspect_is_slow(int64_t for_ms) const {
   if (suspect_ == kNoNode || elapsed_ms < for_ms) return false;
   const uint64_t sent_bytes = world_.nodes[suspect_].sent_bytes;
   const uint64_t bytes_per_s = (sent_bytes - std::min(sent_bytes, suspect_sent_bytes_)) * 1000 / elapsed_ms;
-  // One that has been slow from the start has kept the others from showing their speed.
-  return 2 * bytes_per_s <= peak_bytes_per_s_ || elapsed_ms > 4 * for_ms;
+  return 3 * bytes_per_s <= peak_bytes_per_s_;
 }
 
 std::vector<NodeId> Holdups::slow_nodes() const {

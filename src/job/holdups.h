@@ -17,9 +17,13 @@ class Holdups {
 
   // The origin that half of the owners wait on, or kNoNode.
   NodeId suspect() const { return suspect_; }
-  // Whether it has been for that long, and has sent at under half the speed that the nodes have shown. On a
-  // thin link, a sound origin can be seconds behind.
+  // Whether it has been for that long, and has sent at under a third of the speed that the nodes have shown.
+  // On a thin link, a sound origin can be seconds behind.
   bool suspect_is_slow(int64_t for_ms) const;
+  // Whether it has been for that long, and the nodes never had a chance to show their speed.
+  bool suspect_from_start(int64_t for_ms) const {
+    return suspect_ != kNoNode && unhindered_ms_ < for_ms && now_ms_ - suspect_since_ms_ > for_ms;
+  }
   // Those that have lately been a slow suspect, or have missed heartbeats and come back.
   std::vector<NodeId> slow_nodes() const;
 
@@ -33,6 +37,7 @@ class Holdups {
   uint64_t suspect_sent_bytes_ = 0;   // by then
   std::vector<uint64_t> sent_bytes_;  // by node, at `measured_ms_`
   int64_t measured_ms_ = 0;
+  int64_t unhindered_ms_ = 0;          // for how long there have been owners, and no suspect
   uint64_t peak_bytes_per_s_ = 0;      // of the median node
   std::vector<bool> silent_;           // by node, since it was up
   std::map<NodeId, int64_t> slow_ms_;  // when each last was

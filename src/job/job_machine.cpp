@@ -127,7 +127,11 @@ void JobMachine::find_straggler() {
   const auto& current = source_set();
   const NodeId named = holdups_.suspect();
   if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
-  if (!holdups_.suspect_is_slow(silence_limit_ms(nodes) * 3 / 4)) return;
+  // In a job of many waves of ranges, the first is too short to show the nodes' speed, and cheap to stop.
+  const bool many_waves = scheduler_->splitters().size() > 4 * nodes * job_.range_slots;
+  const int64_t limit_ms = silence_limit_ms(nodes) * 3 / 4;
+  if (!holdups_.suspect_is_slow(limit_ms) && !(many_waves && holdups_.suspect_from_start(2 * limit_ms)))
+    return;
 
   // An origin with far more than its share is busy, not slow.
   uint64_t its_bytes = 0;
