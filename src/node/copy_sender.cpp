@@ -31,12 +31,22 @@ bool do_pages_save_more(NodeContext& node) {
   return node.cluster.get()->nodes.size() <= kFewNodes && node.copy_pace.is_link_the_limit();
 }
 
+// As a job with `--optimize cpu` writes them, which asks for CPU to be spared before bytes.
+bool is_hardly_packed(const KeyFile& segment) {
+  if (segment.blocks() == 0) return true;
+  std::string buffer;
+  const Codec codec = stored_codec_of(parts_of(segment.view_block(segment.blocks() / 2, buffer)).packed_body);
+  return codec == Codec::kNone || codec == Codec::kFast;
+}
+
 // Returns whether it has written a tight copy to the draft.
 bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draft) {
   constexpr double kMostShare = 0.8;  // or it is not worth its slower reads
   NodeContext& node = order.node;
   if (info.name().kind() != pb::KIND_SEGMENT || info.tight() || do_pages_save_more(node)) return false;
   if (order.command.keep_form()) return false;
+  const KeyFile segment(node.store.guard(info.name(), [&] { return node.store.open(info.name()); }));
+  if (is_hardly_packed(segment)) return false;
   const auto trained = node.copy_models.get(info.name());
   if (!trained || !trained->model) return false;
   // Copies that share one core would all be ready at once, and leave the link idle until then.
@@ -45,7 +55,6 @@ bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draf
   try {
     File out = File::create(draft.path());
     return node.store.guard(info.name(), [&] {
-      const KeyFile segment(node.store.open(info.name()));
       if (estimate_tight_share(segment, *trained->model) > kMostShare) return false;
       write_tight_copy(segment, *trained->model, std::move(out), order.check);
       return true;
