@@ -96,7 +96,8 @@ bool CopyCall::ask_another() {
 bool CopyCall::take(Calls::Finished& finished, const Accept& accept) {
   const auto holder = static_cast<NodeId>(finished.tag);
   const int64_t now_ms = steady_ms();
-  const size_t reply_bytes = finished.reply.body.size();
+  // The wait for a short reply, such as a range's last, is a round trip and says little of the rate.
+  const size_t reply_bytes = std::max<size_t>(finished.reply.body.size(), 256 << 10);
   try {
     if (finished.reply.error) throw Error(*finished.reply.error);
     accept(finished.reply.body);
@@ -107,7 +108,7 @@ bool CopyCall::take(Calls::Finished& finished, const Accept& accept) {
   // The losers of a hedge are charged too, a little more than they have cost so far.
   for (const auto& [node, since_ms] : asked_ms_) {
     const int64_t waited_ms = now_ms - since_ms + (node == holder ? 0 : kLeastHedgeMs);
-    table_.record_delay(node, static_cast<double>(waited_ms) / static_cast<double>(reply_bytes + 1));
+    table_.record_delay(node, static_cast<double>(waited_ms) / static_cast<double>(reply_bytes));
   }
   return true;
 }
