@@ -36,8 +36,11 @@ struct BitCounter {
 
 class Trainer {
  public:
-  Trainer(std::string_view sample, size_t most_bytes)
+  // `whole_bytes` is the sample's size before its phrases were replaced.
+  Trainer(std::string_view sample, size_t whole_bytes, size_t most_bytes)
       : most_bytes_(most_bytes),
+        kept_share_(static_cast<double>(sample.size()) /
+                    static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
         segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
     for (const Segment& segment : segments_) fields_ += segment.fields().size();
@@ -94,7 +97,7 @@ class Trainer {
           std::lround(counters[i].bits / counters[i].fields) + lexicon_.classes[i].index_bits;
   }
 
-  // Copies take a fifth of the time, so they must save a bit on 25 bytes.
+  // Copies take a fifth of the time, so they must save a bit on 25 bytes of the whole text.
   void decide_on_copies() {
     lexicon_.has_copies = true;
     size_t saved_bits = 0;
@@ -104,7 +107,7 @@ class Trainer {
       saved_bits += finder_.saved_bits();
       bytes += segment.size();
     }
-    lexicon_.has_copies = saved_bits * 25 > bytes;
+    lexicon_.has_copies = static_cast<double>(saved_bits * 25) * kept_share_ > static_cast<double>(bytes);
   }
 
   // Raises the price until they fit, or gives up.
@@ -130,6 +133,7 @@ class Trainer {
   }
 
   size_t most_bytes_;
+  double kept_share_;
   Lexicon lexicon_;
   std::vector<Segment> segments_;
   size_t fields_ = 0;
@@ -160,6 +164,7 @@ std::string train_model(std::string_view sample, size_t most_bytes) {
   const Phrases phrases = train_phrases(sample);
   std::string stored;
   phrases.store(stored);
+  const size_t whole_bytes = sample.size();
   std::string shortened;
   if (!phrases.empty()) {
     // Piece by piece, so that a stray control byte costs only its own.
@@ -172,8 +177,9 @@ std::string train_model(std::string_view sample, size_t most_bytes) {
     }
     sample = shortened;
   }
-  return stored +
-         std::make_unique<Trainer>(sample, std::max(most_bytes, 2 * stored.size()) - stored.size())->train();
+  return stored + std::make_unique<Trainer>(sample, whole_bytes,
+                                            std::max(most_bytes, 2 * stored.size()) - stored.size())
+                      ->train();
 }
 
 }  // namespace prefixsort::text
