@@ -46,7 +46,8 @@ class Lines {
   uint64_t count_added_on(size_t night) const {
     const NightKind& kind = recipe_.nights[night];
     const double share = kind.replaces ? 1 : kind.adds ? recipe_.add_share : 0;
-    return std::llround(share * static_cast<double>(keys_.bytes / keys_.shards) / mean_bytes_);
+    const uint64_t shard_bytes = keys_.bytes / keys_.shards;
+    return std::llround(share * static_cast<double>(shard_bytes) / mean_bytes_);
   }
 
   // Of the lines numbered from `begin` to `end` that night `born` added, those that are asked for.
