@@ -45,7 +45,9 @@ What reads a text model is now a stored format.
 - **Repacked pages were first removed altogether.** They leave out keys that the target has, which is half of them among four nodes. A fault
   case with keys that no model shrinks then sent 0.93 of the stored bytes, not 0.58. On four nodes at 25 Mbit/s, URLs took 0.144 N against 0.112; on
   eight, 0.148 against 0.146. So pages stay for such keys, and for up to seven nodes on thin links.
-- **Readers strayed to tight copies.** `cat` fell from 467 to 401 MB/s with the nodes' CPU counted. A range's short last reply made its node look slow for good.
+- **Readers strayed to tight copies.** `cat` fell from 467 to 401 MB/s with the nodes' CPU counted. A range's short last reply could make its node look slow for good, and
+  no longer counts so. That is not shown to be the whole cause: on a heavily loaded machine, where hedges also fire, decoding tight copies
+  was a fifth to a third of the nodes' time in `cat`, before and after. It has not been timed again on a quiet one.
 
 ## Smaller changes
 
