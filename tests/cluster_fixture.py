@@ -52,14 +52,16 @@ def is_gone(pid):
 class Cluster:
     """Processes are named "n0" for a node and "etcd-m0" for an etcd member. Nodes may read `inputs`."""
 
-    def __init__(self, folder, nodes=4, machines=None, memory="128M", threads=1, env=None, racks=None):
+    def __init__(
+        self, folder, nodes=4, machines=None, memory="128M", threads=1, env=None, racks=None, options=()
+    ):
         self.folder = Path(folder) / "cluster"
         self.inputs = Path(folder) / "inputs"
         self.inputs.mkdir(parents=True, exist_ok=True)
         self.file = self.folder / "cluster.json"
         self.nodes = nodes
         self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
-        self.options = ["--memory", memory, "--threads", threads, "--input-root", self.inputs]
+        self.options = ["--memory", memory, "--threads", threads, "--input-root", self.inputs, *options]
         self.options += ["--machines", machines] if machines else []
         self.options += ["--racks", racks] if racks else []
 

@@ -16,6 +16,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "s3/url.h"
 #include "catalog/host_port.h"
 #include "catalog/topology.h"
 
@@ -123,6 +124,10 @@ class Field {
     return (folder / text()).lexically_normal();
   }
 
+  Path root_from(const Path& folder) const {
+    return is_s3_url(text()) ? Path(S3Url::parse_folder(text()).text()) : path_from(folder);
+  }
+
  private:
   void require(bool holds, std::string_view kind) const {
     if (holds) return;
@@ -160,7 +165,10 @@ void read_fields(const Field& file, ClusterFile& cluster) {
                             member["dir"].path_from(folder), member["beacon_address"].text(),
                             member.number_or_zero("since_revision")});
   for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
-  for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.path_from(folder));
+  for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.root_from(folder));
+  if (file.has("output_roots")) {
+    for (const Field& root : file["output_roots"].items()) cluster.output_roots.push_back(root.root_from(folder));
+  }
   cluster.memory_bytes = file["memory_bytes"].whole_number();
   cluster.threads = static_cast<unsigned>(std::min<uint64_t>(file["threads"].whole_number(), UINT32_MAX));
   cluster.secrets = file["secrets"].path_from(folder);
@@ -226,6 +234,7 @@ void ClusterFile::save() {
                {"threads", threads},
                {"input_roots", Json::array()}};
   for (const Path& root : input_roots) json["input_roots"].push_back(root.string());
+  for (const Path& root : output_roots) json["output_roots"].push_back(root.string());
   for (const NodeId keeper : keepers) json["keepers"].push_back(nodes[keeper].name);
   // On real hosts a data folder stays where it is, wherever the file is copied to.
   const auto place = [&](const Path& dir) { return local ? shorten(folder, dir) : dir.string(); };

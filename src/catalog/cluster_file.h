@@ -43,7 +43,8 @@ struct ClusterFile {
   std::vector<NodeConfig> nodes;
   std::vector<EtcdConfig> etcd;
   std::vector<NodeId> keepers;  // the nodes that record the catalogue on their data disks
-  std::vector<Path> input_roots;
+  std::vector<Path> input_roots;  // folders, or s3:// URLs
+  std::vector<Path> output_roots;  // likewise, for exports
   uint64_t memory_bytes = uint64_t{1} << 30;
   unsigned threads = 1;
   Path secrets;      // the folder with the token and, for TLS, the certificates

@@ -40,7 +40,9 @@ void add_settings(CLI::App& command, NodeSettings& settings, const std::string& 
       ->check(CLI::Range(1, 1024));
   command
       .add_option("--input-root", settings.input_roots,
-                  "Nodes read only under these (default: the current folder)")
+                  "Nodes read only under these folders or s3:// prefixes (default: the current folder)")
+      ->type_name("DIR");
+  command.add_option("--output-root", settings.output_roots, "Nodes export only under these (default: none)")
       ->type_name("DIR");
 }
 

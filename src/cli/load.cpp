@@ -20,7 +20,7 @@ struct LoadOptions {
 
 void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& options) {
   check_name("dataset", options.name);
-  check_patterns(options.local);
+  check_patterns(options.local, true);
   const int64_t start_ms = steady_ms();
   ClientFiles files(options.files);
   ClusterClient client(load_cluster());

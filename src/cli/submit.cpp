@@ -12,6 +12,7 @@
 #include "client/job_json.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
+#include "input/path_list.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -118,8 +119,16 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
     inputs.push_back(option->type_name(kind == pb::INPUT_DATASET ? "NAME" : "GLOB"));
   };
   add("--dataset", pb::INPUT_DATASET, "Input stored earlier by `prefixsort load`");
-  add("--shared", pb::INPUT_SHARED, "Files that every node can read");
   add("--local", pb::INPUT_LOCAL, "Each node's own files; {node} stands for its name");
+  const auto take_list = [&request = options.request](const std::string& list) {
+    request.input_kind = pb::INPUT_SHARED;
+    request.inputs.push_back(kPathListMark + absolute_pattern(list));
+  };
+  CLI::Option* list = command.add_option_function<std::string>("--shared-list", take_list,
+      "A shared file or S3 object that lists such files, one a line");
+  for (CLI::Option* other : inputs) list->excludes(other);
+  list->trigger_on_parse()->type_name("FILE");
+  add("--shared", pb::INPUT_SHARED, "Files that every node can read, or s3://BUCKET/GLOB");
 }
 
 void define_job_command(CLI::App& command, bool merge) {

@@ -9,6 +9,7 @@
 #include "base/duration.h"
 #include "base/error.h"
 #include "base/size.h"
+#include "input/path_list.h"
 
 namespace prefixsort {
 namespace {
@@ -70,7 +71,7 @@ pb::JobSpec JobRequest::to_spec() const {
     if (inputs.size() != 1) fail(Fault::kUsage, "--dataset: give one dataset; `merge` can add another");
     check_name("dataset", inputs[0]);
   } else if (input_kind != pb::INPUT_UPLOAD) {
-    check_patterns(inputs);
+    check_patterns(inputs, input_kind == pb::INPUT_LOCAL);
   }
   if (!nodes.empty() && input_kind != pb::INPUT_LOCAL) fail(Fault::kUsage, "--nodes goes only with --local");
   constexpr size_t kMaxRequestIdBytes = 200;
@@ -102,22 +103,26 @@ pb::JobSpec JobRequest::to_spec() const {
   return spec;
 }
 
-void check_patterns(const std::vector<std::string>& patterns) {
+void check_patterns(const std::vector<std::string>& patterns, bool local) {
   size_t bytes = 0;
   for (const std::string& pattern : patterns) {
-    if (!pattern.starts_with('/')) fail(Fault::kUsage, "the pattern '{}' must be an absolute path", pattern);
+    const std::string place = pattern.substr(pattern.starts_with(kPathListMark) ? 1 : 0);
+    if (!place.starts_with('/') && !is_s3_url(place))
+      fail(Fault::kUsage, "the pattern '{}' must be an absolute path, or start with s3://", pattern);
+    if (local && is_s3_url(place) && place.find("{node}") == std::string::npos)
+      fail(Fault::kUsage, "--local would have every node read all of {}; use `submit --shared`", place);
     bytes += pattern.size();
   }
   // They are sent to every node, within the bound on sorting bytes.
   if (bytes > PATH_MAX)
-    fail(Fault::kUsage, "the patterns are longer than {} bytes in all; shorten them", PATH_MAX);
+    fail(Fault::kUsage, "the patterns are longer than {} bytes in all; shorten them, or use --shared-list", PATH_MAX);
 }
 
 std::string mirror_mode_name(pb::MirrorMode mode) { return std::string(kMirrorModeNames.at(mode)); }
 
 std::string absolute_pattern(const std::string& pattern) {
   if (pattern.empty()) fail(Fault::kUsage, "the pattern is empty; name some files, such as 'data/*.gz'");
-  return std::filesystem::absolute(pattern).string();
+  return is_s3_url(pattern) ? pattern : std::filesystem::absolute(pattern).string();
 }
 
 }  // namespace prefixsort

@@ -25,7 +25,7 @@ NewFiles find_new_files(ClusterClient& client, const pb::JobSpec& spec, const st
     pb::FileDigests digests;
     Crew().share(candidates->size(), threads, [&](size_t at) {
       const uint64_t position = (*candidates)[at];
-      const File file = File::open(paths[position]);
+      const InputFile file = File::open(paths[position]);
       const PieceDigest digest{position, file.size(), FileDigester(file, files.secret).finish()};
       const std::lock_guard lock(mutex);
       add_digest(digest, digests);

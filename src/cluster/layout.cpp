@@ -11,6 +11,7 @@
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
+#include "s3/url.h"
 #include "cluster/secrets.h"
 
 namespace prefixsort {
@@ -28,12 +29,17 @@ ClusterFile blank_cluster(const Path& folder) {
   return cluster;
 }
 
+void replace_roots(const std::vector<Path>& given, std::vector<Path>& roots) {
+  if (!given.empty()) roots.clear();
+  for (const Path& root : given)
+    roots.push_back(is_s3_url(root.native()) ? Path(S3Url::parse_folder(root.native()).text()) : absolute(root).lexically_normal());
+}
+
 void apply(const NodeSettings& settings, ClusterFile& cluster) {
   cluster.memory_bytes = settings.memory_bytes.value_or(cluster.memory_bytes);
   cluster.threads = settings.threads.value_or(cluster.threads);
-  if (!settings.input_roots.empty()) cluster.input_roots.clear();
-  for (const Path& root : settings.input_roots)
-    cluster.input_roots.push_back(absolute(root).lexically_normal());
+  replace_roots(settings.input_roots, cluster.input_roots);
+  replace_roots(settings.output_roots, cluster.output_roots);
 }
 
 unsigned count_cores() {
@@ -155,7 +161,7 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
   if (request.nodes && request.racks > request.machines.value_or(*request.nodes))
     fail(Fault::kUsage, "--racks cannot be more than the machines");
   for (const Path& root : request.settings.input_roots)
-    if (!is_directory(root))
+    if (!is_s3_url(root.native()) && !is_directory(root))
       fail(Fault::kUsage, "--input-root {} is not a folder: create it first", root.string());
   ClusterFile cluster =
       blank_cluster(weakly_canonical(absolute(request.folder) / "cluster.json").parent_path());

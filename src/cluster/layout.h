@@ -11,6 +11,7 @@ struct NodeSettings {
   std::optional<uint64_t> memory_bytes;
   std::optional<unsigned> threads;
   std::vector<Path> input_roots;
+  std::vector<Path> output_roots;
 };
 
 struct LocalRequest {

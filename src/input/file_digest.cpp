@@ -33,7 +33,7 @@ struct FileDigester::Mac {
   std::string key;
 };
 
-FileDigester::FileDigester(const File& file, std::string_view secret, uint64_t begin, uint64_t end)
+FileDigester::FileDigester(const InputFile& file, std::string_view secret, uint64_t begin, uint64_t end)
     : file_(file),
       hash_(secret),
       mac_(std::make_unique<Mac>()),
@@ -59,7 +59,7 @@ void FileDigester::read_up_to(uint64_t offset, const std::function<void()>& chec
   for (std::string bytes; next_ < offset; take(bytes)) {
     check();
     bytes.resize(std::min(4 * kBlockBytes, offset - next_));
-    file_.read_at(next_, bytes.data(), bytes.size());
+    file_.read_at(next_, bytes.data(), bytes.size(), offset);
   }
 }
 

@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "base/file.h"
 #include "base/keyed_hash.h"
+#include "input/input_file.h"
 
 namespace prefixsort {
 
@@ -14,7 +14,7 @@ namespace prefixsort {
 class FileDigester {
  public:
   // For the blocks that start in [begin, end) of a regular file, which must outlive it.
-  FileDigester(const File& file, std::string_view secret, uint64_t begin = 0, uint64_t end = UINT64_MAX);
+  FileDigester(const InputFile& file, std::string_view secret, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   ~FileDigester();
 
   // Saves it reading these bytes itself. Offsets ascend.
@@ -28,7 +28,7 @@ class FileDigester {
   void end_block();
 
   struct Mac;
-  const File& file_;
+  const InputFile& file_;
   KeyedHash hash_;
   std::unique_ptr<Mac> mac_;
   uint64_t next_;

@@ -19,7 +19,7 @@ TEST(FileDigest, PiecesAddUpAndEveryBlockCountsInItsPlace) {
   std::mt19937_64 random(1);
   std::string text((5 * kBlockBytes) + 77, '\0');
   for (char& byte : text) byte = static_cast<char>(random());
-  const File file = store(text);
+  const InputFile file = store(text);
   const Hash128 whole = FileDigester(file, secret).finish();
   for (const uint64_t cut :
        {size_t{0}, size_t{1}, kBlockBytes, kBlockBytes + 1, text.size() - 1, text.size()}) {

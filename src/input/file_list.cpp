@@ -1,4 +1,4 @@
-// A file in a list:  varint size of path | path | varint bytes | varint modified_ns
+// A file in a list:  varint size of path | path | varint bytes | varint modified_ns | varint size of etag | etag
 // Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
 
@@ -11,7 +11,7 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kMaxRecordBytes = PATH_MAX + 3 * kMaxVarintBytes;
+constexpr size_t kMaxRecordBytes = PATH_MAX + 4 * kMaxVarintBytes;  // a URL leaves room for its tag
 constexpr size_t kReadBytes = size_t{8} << 10;
 constexpr size_t kMaxRecentBytes = size_t{128} << 10;
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
@@ -23,6 +23,8 @@ void FileList::append(const ListedFile& file) {
   recent_ += file.path;
   append_varint(recent_, file.bytes);
   append_varint(recent_, file.modified_ns);
+  append_varint(recent_, file.etag.size());
+  recent_ += file.etag;
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
   spilled_.write_at(spilled_bytes_, recent_);
@@ -46,12 +48,13 @@ bool FileList::Reader::next() {
   file_.path = fields.sized();
   file_.bytes = fields.varint();
   file_.modified_ns = fields.varint();
+  file_.etag = fields.sized();
   used_bytes_ = buffer_.size() - fields.rest().size();
   return true;
 }
 
 void FileSorter::add(ListedFile file) {
-  batch_bytes_ += sizeof file + file.path.size();
+  batch_bytes_ += sizeof file + file.path.size() + file.etag.size();
   batch_.push_back(std::move(file));
   if (batch_bytes_ >= kMaxBatchBytes) write_run();
 }

@@ -12,7 +12,8 @@ namespace prefixsort {
 struct ListedFile {
   std::string path;
   uint64_t bytes = 0;
-  uint64_t modified_ns = 0;
+  uint64_t modified_ns = 0;  // of a file
+  std::string etag;  // of an object
 
   auto operator<=>(const ListedFile&) const = default;
 };

@@ -17,11 +17,12 @@ constexpr size_t kScanBytes = 4096;
 
 }  // namespace
 
-FileSource::FileSource(File file, std::function<void(uint64_t)> note_read)
+FileSource::FileSource(InputFile file, std::function<void(uint64_t)> note_read)
     : file_(std::move(file)), note_read_(std::move(note_read)) {
   struct stat status{};
   seekable_ = ::fstat(file_.descriptor(), &status) == 0 && S_ISREG(status.st_mode);
   if (seekable_) origin_ = static_cast<uint64_t>(::lseek(file_.descriptor(), 0, SEEK_CUR));
+  seekable_ = seekable_ || file_.is_object();
   head_ = peek(0, kHeadBytes);
   if (head_.size() < kHeadBytes) end_ = head_.size();
 }
@@ -39,7 +40,7 @@ size_t FileSource::read(char* out, size_t size) {
   if (position_ >= end_) return 0;
   size = std::min(size, end_ - position_);
   const size_t got =
-      position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size);
+      position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size, end_);
   if (watcher_) watcher_(position_, {out, got});
   position_ += got;
   if (got == 0) end_ = position_;
@@ -51,7 +52,7 @@ std::string FileSource::peek(uint64_t offset, size_t size) const {
   std::string bytes(size, '\0');
   size_t done = 0;
   while (done < size) {
-    const size_t got = read_once(offset + done, bytes.data() + done, size - done);
+    const size_t got = read_once(offset + done, bytes.data() + done, size - done, 0);
     if (got == 0) break;
     done += got;
   }
@@ -78,7 +79,12 @@ uint64_t FileSource::count_lines_before(uint64_t offset) const {
   return lines;
 }
 
-size_t FileSource::read_once(uint64_t offset, char* out, size_t size) const {
+size_t FileSource::read_once(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const {
+  if (file_.is_object()) {
+    size = std::min(size, file_.size() - std::min(offset, file_.size()));
+    if (size > 0) file_.read_at(offset, out, size, read_on_to);
+    return size;
+  }
   while (true) {
     const ssize_t got = seekable_
                             ? ::pread(file_.descriptor(), out, size, static_cast<off_t>(origin_ + offset))

@@ -5,19 +5,19 @@
 #include <string>
 #include <string_view>
 
-#include "base/file.h"
+#include "input/input_file.h"
 #include "input/source.h"
 
 namespace prefixsort {
 
-// The bytes of a user's file or pipe, read straight into the caller's buffer. Offsets count from where
+// The bytes of a user's file, pipe or object, read straight into the caller's buffer. Offsets count from where
 // the descriptor stood at first, since a script may have consumed some of its standard input.
 class FileSource final : public Source {
  public:
-  explicit FileSource(File file, std::function<void(uint64_t)> note_read = {});
+  explicit FileSource(InputFile file, std::function<void(uint64_t)> note_read = {});
 
   std::string name() const { return file_.path().string(); }
-  const File& file() const { return file_; }
+  const InputFile& file() const { return file_; }
   // Has `read` show its bytes, with their offset.
   void watch(std::function<void(uint64_t, std::string_view)> watcher) { watcher_ = std::move(watcher); }
   bool is_seekable() const { return seekable_; }
@@ -37,9 +37,9 @@ class FileSource final : public Source {
   uint64_t count_lines_before(uint64_t offset) const;
 
  private:
-  size_t read_once(uint64_t offset, char* out, size_t size) const;
+  size_t read_once(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const;
 
-  File file_;
+  InputFile file_;
   std::function<void(uint64_t)> note_read_;
   std::function<void(uint64_t, std::string_view)> watcher_;
   bool seekable_ = false;

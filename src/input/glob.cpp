@@ -5,23 +5,14 @@
 #include <fnmatch.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <memory>
-#include <span>
 
 #include "base/error.h"
 
 namespace prefixsort {
 namespace {
-
-using Steps = std::span<const std::string>;  // what is left of the pattern, split at slashes
-
-bool has_wildcard(std::string_view text) { return text.find_first_of("*?[\\") != std::string_view::npos; }
-
-// A name also matches itself, so that a working folder called "crawl [2]" needs no escapes.
-bool matches(const std::string& step, const char* name) {
-  return step == name || ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
-}
 
 bool is_absent(int number) { return number == ENOENT || number == ENOTDIR; }
 
@@ -29,7 +20,7 @@ class Walker {
  public:
   Walker(const Roots& roots, const GlobVisitor& visit) : roots_(roots), visit_(visit) {}
 
-  void walk(std::string path, Steps steps) const {
+  void walk(std::string path, GlobSteps steps) const {
     for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) path += "/" + steps[0];
     if (steps.empty()) return visit_file(path, false);
     if (steps[0] == "**") walk(path, steps.subspan(1));
@@ -37,7 +28,7 @@ class Walker {
   }
 
  private:
-  void walk_folder(const std::string& folder, Steps steps) const {
+  void walk_folder(const std::string& folder, GlobSteps steps) const {
     const std::string base = folder + "/";
     if (::access(base.c_str(), F_OK) != 0 && is_absent(errno)) return;
     const Roots::Place place = roots_.place_of(base);
@@ -46,7 +37,7 @@ class Walker {
     if (!entries) refuse_unreadable(base);
     while (const dirent* entry = next_entry(entries.get(), base)) {
       const std::string_view name = entry->d_name;
-      if (name == "." || name == ".." || !matches(steps[0], entry->d_name)) continue;
+      if (name == "." || name == ".." || !step_matches(steps[0], entry->d_name)) continue;
       const std::string path = base + entry->d_name;
       if (steps[0] == "**") {
         if (is_real_folder(*entry, path)) walk(path, steps);
@@ -92,7 +83,7 @@ class Walker {
 };
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
-void check_stem(const std::string& pattern, Steps steps, const Roots& roots) {
+void check_stem(const std::string& pattern, GlobSteps steps, const Roots& roots) {
   Path stem = "/";
   for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) stem /= steps[0];
   const Roots::Place place = roots.place_of(stem);
@@ -105,15 +96,31 @@ void check_stem(const std::string& pattern, Steps steps, const Roots& roots) {
 
 }  // namespace
 
+// A name also matches itself, so that a working folder called "crawl [2]" needs no escapes.
+bool step_matches(const std::string& step, const char* name) {
+  return step == name || ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
+}
+
+std::vector<std::string> split_path(const Path& path) {
+  std::vector<std::string> steps;
+  for (const Path& step : path.relative_path()) {
+    if (!step.empty() && step != ".") steps.push_back(step.string());
+  }
+  return steps;
+}
+
+std::vector<std::string> split_pattern(const std::string& pattern) {
+  std::vector<std::string> steps = split_path(pattern);
+  const auto repeats = std::ranges::unique(steps, [](const auto& a, const auto& b) { return a == "**" && b == "**"; });
+  steps.erase(repeats.begin(), repeats.end());
+  if (!steps.empty() && steps.back() == "**") steps.emplace_back("*");
+  return steps;
+}
+
 void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
   if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
-  std::vector<std::string> steps;
-  for (const Path& step : Path(pattern).relative_path()) {
-    const bool repeats_any_depth = step == "**" && !steps.empty() && steps.back() == "**";
-    if (!step.empty() && step != "." && !repeats_any_depth) steps.push_back(step.string());
-  }
-  if (!steps.empty() && steps.back() == "**") steps.emplace_back("*");
+  const std::vector<std::string> steps = split_pattern(pattern);
   check_stem(pattern, steps, roots);
   Walker(roots, visit).walk("", steps);
 }

@@ -3,11 +3,23 @@
 #include <sys/stat.h>
 
 #include <functional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "input/roots.h"
 
 namespace prefixsort {
+
+using GlobSteps = std::span<const std::string>;  // what is left of a pattern, split at slashes
+
+constexpr std::string_view kWildcards = "*?[\\";
+inline bool has_wildcard(std::string_view text) { return text.find_first_of(kWildcards) != std::string_view::npos; }
+bool step_matches(const std::string& step, const char* name);
+// Leaves out steps that lead nowhere.
+std::vector<std::string> split_path(const Path& path);
+// The same, but the last step is never `**`.
+std::vector<std::string> split_pattern(const std::string& pattern);
 
 using GlobVisitor = std::function<void(const std::string& path, const struct stat& status)>;
 

@@ -10,12 +10,13 @@
 #include "base/file.h"
 #include "base/keyed_hash.h"
 #include "input/compression.h"
+#include "input/input_file.h"
 
 namespace prefixsort {
 
 // The lines that start in [begin, end) of a plain file. All lines of a gzip or zstd file start at 0.
 struct InputPiece {
-  File file;  // may be a pipe; its path is the name used in messages
+  InputFile file;  // may be a pipe; its path is the name used in messages
   uint64_t begin = 0;
   uint64_t end = UINT64_MAX;
   bool is_chunk = false;  // of a dataset: zstd frames that we wrote, whose keys may look like any format

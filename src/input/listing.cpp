@@ -8,7 +8,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "input/file_list.h"
-#include "input/glob.h"
+#include "input/path_list.h"
 #include "input/roots.h"
 
 namespace prefixsort {
@@ -64,6 +64,7 @@ struct Listing::State {
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
   uint64_t changes = 0;
+  uint64_t newest_object_ns = 0;
   NameSketch sketch;
   std::string unmatched;
   Path scratch;
@@ -77,10 +78,11 @@ struct Listing::State {
     sketch.add(file);
     ++files;
     bytes += file.bytes;
-    fingerprint = checksum(fmt::format("{} {} {}", file.bytes, file.modified_ns, file.path), fingerprint);
+    fingerprint = checksum(fmt::format("{} {} {}{}", file.bytes, file.modified_ns, file.path, file.etag), fingerprint);
   }
 
-  File open_unchanged(const ListedFile& expected) const {
+  InputFile open_unchanged(const ListedFile& expected) const {
+    if (is_s3_url(expected.path)) return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
     File file = roots.open(expected.path);
     struct stat status{};
     if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);
@@ -140,18 +142,30 @@ class Listing::Cursor {
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
-                 const Path& scratch, uint64_t until_ns) {
+                 const Path& scratch, ListingCutoff cutoff) {
   auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
   state->scratch = scratch;
   FileSorter sorter(scratch);
   for (const std::string& pattern : patterns) {
     bool matched = false;
-    for_each_match(pattern, state->roots, [&](const std::string& path, const struct stat& status) {
+    const auto add_file = [&](const std::string& path, const struct stat& status) {
       matched = true;
-      if (to_ns(status.st_ctim) > until_ns) return;
+      if (to_ns(status.st_ctim) > cutoff.files_ns) return;
       sorter.add(listed(path, status));
       state->changes += checksum(path, to_ns(status.st_ctim));
-    });
+    };
+    const auto add_object = [&](const S3Object& object) {
+      matched = true;
+      if (object.modified_ns > cutoff.objects_ns) return;
+      sorter.add({.path = object.url.text(), .bytes = object.bytes, .etag = object.etag});
+      state->newest_object_ns = std::max(state->newest_object_ns, object.modified_ns);
+    };
+    if (pattern.starts_with(kPathListMark))
+      for_each_listed(pattern.substr(1), state->roots, add_file, add_object);
+    else if (is_s3_url(pattern))
+      for_each_object(pattern, state->roots, add_object);
+    else
+      for_each_match(pattern, state->roots, add_file);
     if (!matched) state->unmatched = pattern;
   }
   sorter.finish([&](const ListedFile& file) { state->append(file); });
@@ -162,6 +176,7 @@ uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
 uint64_t Listing::changes() const { return state_->changes; }
+uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
 const NameSketch& Listing::sketch() const { return state_->sketch; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 

@@ -11,20 +11,27 @@
 
 namespace prefixsort {
 
-// The regular files that some patterns match under the input roots. Nodes that see the same files get the
+// What was made or changed after these times is left out of a listing.
+struct ListingCutoff {
+  uint64_t files_ns = UINT64_MAX;    // by this node's clock
+  uint64_t objects_ns = UINT64_MAX;  // by their server's
+};
+
+// The regular files and S3 objects that some patterns match under the input roots. Nodes that see the same files get the
 // same listing, so a job's shares can be named by number and no file names cross the network.
 class Listing {
  public:
-  // Patterns are absolute. A match that is unreadable or leads outside the roots throws kBadInput;
+  // Patterns are absolute paths, URLs, or lists (see path_list.h). A match that is unreadable or leads outside the roots throws kBadInput;
   // no match at all does not. A million files take a few megabytes of memory at most: the rest goes to
-  // a nameless file in `scratch`. Files that were made or changed after `until_ns` are left out.
+  // a nameless file in `scratch`.
   Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch,
-          uint64_t until_ns = UINT64_MAX);
+          ListingCutoff cutoff = {});
 
   uint64_t files() const;
   uint64_t bytes() const;        // on disk
-  uint64_t fingerprint() const;  // of every name, size and modification time
+  uint64_t fingerprint() const;  // of every name, size, and modification time or ETag
   uint64_t changes() const;      // of every inode's time of change
+  uint64_t newest_object_ns() const;
   const NameSketch& sketch() const;
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing
@@ -37,7 +44,7 @@ class Listing {
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
   InputPieces shares(const std::vector<uint32_t>& numbers, uint32_t count) const;
-  // Throws kBadInput, naming the file, if one in these shares has changed since it was listed.
+  // Throws kBadInput, naming the file, if one in these shares has changed since it was listed. Objects need no such check: each read names their version.
   void check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const;
 
  private:

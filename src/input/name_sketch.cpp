@@ -22,7 +22,7 @@ std::string check_of(std::string_view rest) {
 NameSketch::NameSketch() : cells_(kCells * kRecordBytes, '\0') {}
 
 void NameSketch::add(const ListedFile& file) {
-  const uint64_t hash = checksum(file.path, checksum(bytes_of(file.bytes), file.modified_ns));
+  const uint64_t hash = checksum(file.path + file.etag, checksum(bytes_of(file.bytes), file.modified_ns));
   std::string rest(bytes_of(static_cast<uint32_t>(hash >> 32)));
   rest += file.path.size() <= kPathBytes ? file.path
                                          : "..." + file.path.substr(file.path.size() + 3 - kPathBytes);

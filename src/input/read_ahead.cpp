@@ -109,8 +109,10 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
       return false;
     }
     const auto span = std::make_shared<ByteSpan>();
-    span->file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
-    span->end = end_of(*piece);
+    if (!piece->file.is_object()) {  // which its connection reads ahead
+      span->file = File(::fcntl(piece->file.descriptor(), F_DUPFD_CLOEXEC, 0), piece->file.path());
+      span->end = end_of(*piece);
+    }
     span->dropped = span->read = span->asked = std::min(piece->begin, span->end);
     opened_.push_back({std::move(*piece), span});
     return true;

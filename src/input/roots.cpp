@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/error.h"
@@ -15,9 +16,11 @@ std::string with_slash(const Path& path) { return (path / "").string(); }
 
 }  // namespace
 
-Roots::Roots(const std::vector<Path>& roots) {
-  for (const Path& root : roots)
-    folders_.push_back(with_slash(std::filesystem::weakly_canonical(std::filesystem::absolute(root))));
+Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind) {
+  for (const Path& root : roots) {
+    folders_.push_back(is_s3_url(root.native()) ? S3Url::parse_folder(root.native()).text()
+        : with_slash(std::filesystem::weakly_canonical(std::filesystem::absolute(root))));
+  }
 }
 
 Roots::Place Roots::place_of(const Path& path) const {
@@ -52,11 +55,20 @@ File Roots::open(const Path& path) const {
   return {descriptor, path};
 }
 
+File Roots::open_named(const Path& path) const {
+  if (place_of(path) != Place::kInside) refuse(path);
+  return open(path);
+}
+
+void Roots::check(const S3Url& url) const {
+  const std::string text = S3Url::parse(url.text()).text();
+  if (std::ranges::none_of(folders_, [&](const std::string& root) { return text.starts_with(root); })) refuse(text);
+}
+
 void Roots::refuse(const Path& path) const {
   fail(Fault::kBadInput,
-       "{} leads outside the node's input roots ({}); move the files there, or add their folder with "
-       "--input-root",
-       path.string(), fmt::join(folders_, ", "));
+       "{0} leads outside the node's {1} roots ({2}); use a place under them, or add one with --{1}-root",
+       path.string(), kind_, folders_.empty() ? "there are none" : fmt::format("{}", fmt::join(folders_, ", ")));
 }
 
 void refuse_unreadable(const Path& path) {

@@ -5,26 +5,33 @@
 #include <vector>
 
 #include "base/file.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 
-// The folders under which a node may read. Paths are judged by where they lead, not by how they look.
+// The folders and S3 prefixes under which a node may read, or write. Paths are judged by where they lead, not by how they look.
 class Roots {
  public:
   enum class Place : uint8_t { kInside, kAbove, kOutside };  // above: a folder on the way to a root
 
-  explicit Roots(const std::vector<Path>& roots);
+  // `kind` is "input" or "output", for messages.
+  explicit Roots(const std::vector<Path>& roots, std::string_view kind = "input");
 
   // The path need not exist.
   Place place_of(const Path& path) const;
   // Opens a regular file inside the roots, even while links are being swapped, or throws kBadInput.
   File open(const Path& path) const;
+  // The same for a path that a user has given: the error does not tell what exists outside.
+  File open_named(const Path& path) const;
+  // Throws kBadInput unless it is inside.
+  void check(const S3Url& url) const;
   [[noreturn]] void refuse(const Path& path) const;
 
  private:
   Place place_of_real(const Path& real) const;
 
-  std::vector<std::string> folders_;  // without links, each ended by a slash
+  std::string kind_;
+  std::vector<std::string> folders_;  // URLs, or paths without links, each ended by a slash
 };
 
 // Throws kBadInput with the reason in errno.

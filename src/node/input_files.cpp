@@ -16,14 +16,14 @@ std::string shortened(std::string names) {
 
 }  // namespace
 
-Listing list_files(NodeContext& node, const Patterns& patterns, bool local, uint64_t until_ns) {
+Listing list_files(NodeContext& node, const Patterns& patterns, bool local, ListingCutoff cutoff) {
   constexpr std::string_view kMark = "{node}";
   std::vector<std::string> own(patterns.begin(), patterns.end());
   for (std::string& pattern : own) {
     for (size_t at = 0; local && (at = pattern.find(kMark, at)) != std::string::npos; at += node.name.size())
       pattern.replace(at, kMark.size(), node.name);
   }
-  return {own, node.cluster.get()->input_roots, node.store.scratch(), until_ns};
+  return {own, node.cluster.get()->input_roots, node.store.scratch(), cutoff};
 }
 
 pb::ListedInput list_input(NodeContext& node, const pb::ListInput& request) {
@@ -36,6 +36,7 @@ pb::ListedInput list_input(NodeContext& node, const pb::ListInput& request) {
   listing.set_files(files.files());
   listing.set_fingerprint(files.fingerprint());
   listing.set_changes(files.changes());
+  listing.set_newest_object_ns(files.newest_object_ns());
   listing.set_sketch(files.sketch().bytes());
   listing.set_names(shortened(files.describe()));
   listing.set_listed_ns(static_cast<uint64_t>(now.count()));
@@ -55,7 +56,7 @@ Listing list_fixed_input(NodeContext& node, const pb::SortSplits& command) {
   const Listing now = list_files(node, command.patterns(), local);
   if (is_as_fixed(now)) return now.without(to_ids(fixed.known()));
   // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
-  const Listing then = list_files(node, command.patterns(), local, fixed.listed_ns());
+  const Listing then = list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
   if (is_as_fixed(then)) return then.without(to_ids(fixed.known()));
   // A file that was rewritten under its old time shows only among those that are left out for being new.
   std::vector<std::string> changed = now.sketch().differences(fixed.sketch());

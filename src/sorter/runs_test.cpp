@@ -26,8 +26,9 @@ class RunsTest : public testing::Test {
   ~RunsTest() override { std::filesystem::remove_all(folder_); }
 
   Runs sort(const std::string& text) {
-    std::optional<InputPiece> piece = InputPiece{File::temporary(folder_)};
-    piece->file.write_at(0, text);
+    File file = File::temporary(folder_);
+    file.write_at(0, text);
+    std::optional<InputPiece> piece = InputPiece{std::move(file)};
     LineReader reader([&] { return std::exchange(piece, std::nullopt); });
     return write_runs(reader, options_);
   }
@@ -106,9 +107,9 @@ TEST_F(RunsTest, CompressedFilesMakeAsFewRunsAsPlainOnesAndAreNeverMerged) {
     options_.threads = threads;
     LineReader reader([&, left = copies]() mutable -> std::optional<InputPiece> {
       if (left-- == 0) return std::nullopt;
-      InputPiece piece{File::temporary(folder_)};
-      piece.file.write_at(0, packed);
-      return piece;
+      File file = File::temporary(folder_);
+      file.write_at(0, packed);
+      return InputPiece{std::move(file)};
     });
     const Runs runs = write_runs(reader, options_);
     EXPECT_EQ(made_, threads == 1 ? 6 : runs.paths.size());

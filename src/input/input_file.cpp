@@ -1,0 +1,31 @@
+#include "input/input_file.h"
+
+#include <algorithm>
+
+#include "input/compression.h"
+
+namespace prefixsort {
+
+InputFile::InputFile(const S3Object& object)
+    : file_(-1, object.url.text()), object_(std::make_unique<Object>(ObjectReader(object))) {}
+
+uint64_t InputFile::size() const { return object_ ? object_->reader.object().bytes : file_.size(); }
+
+void InputFile::read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const {
+  if (!object_) return file_.read_at(offset, out, size);
+  if (offset + size > kHeadBytes) return object_->reader.read(offset, out, size, read_on_to);
+  if (object_->head.empty()) {
+    std::string head(std::min<uint64_t>(kHeadBytes, this->size()), '\0');
+    object_->reader.read(0, head.data(), head.size(), 0);
+    object_->head = std::move(head);
+  }
+  object_->head.copy(out, size, offset);
+}
+
+std::string InputFile::read_at(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  read_at(offset, bytes.data(), size);
+  return bytes;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "s3/client.h"
+
+namespace prefixsort {
+
+// A user's file or pipe, or one version of an S3 object. An object is for one thread at a time.
+class InputFile {
+ public:
+  InputFile() = default;
+  InputFile(File file) : file_(std::move(file)) {}  // NOLINT(google-explicit-constructor)
+  explicit InputFile(const S3Object& object);
+
+  bool is_object() const { return object_ != nullptr; }
+  int descriptor() const { return file_.descriptor(); }  // negative for an object
+  const Path& path() const { return file_.path(); }
+  uint64_t size() const;
+
+  // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
+  void read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to = 0) const;
+  std::string read_at(uint64_t offset, size_t size) const;
+
+ private:
+  struct Object {
+    ObjectReader reader;
+    std::string head;  // several steps look at it
+  };
+
+  File file_;
+  std::unique_ptr<Object> object_;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,249 @@
+#include "s3/client.h"
+
+#include <atomic>
+#include <boost/property_tree/xml_parser.hpp>
+#include <charconv>
+#include <random>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+using Xml = boost::property_tree::ptree;
+
+constexpr unsigned kNotFound = 404;
+constexpr unsigned kPreconditionFailed = 412;
+
+// A server that has never answered is more likely a wrong address than an outage.
+constexpr int64_t kPatienceMs = 30'000;
+constexpr int64_t kFirstPatienceMs = 3'000;
+std::atomic<bool> ever_answered = false;
+
+// Empty unless the text is XML.
+Xml parse_xml(const std::string& text) {
+  Xml document;
+  std::istringstream stream(text);
+  try {
+    boost::property_tree::read_xml(stream, document, boost::property_tree::xml_parser::no_comments);
+  } catch (const boost::property_tree::ptree_error&) {
+    document.clear();
+  }
+  return document;
+}
+
+std::string text_of(const Xml& element, const char* path) { return element.get(path, ""); }
+
+// Repeats `attempt` while it throws kUnreachable, with pauses that grow and are spread at random.
+template <typename Attempt>
+auto with_retries(const S3Url& url, const Attempt& attempt) {
+  constexpr int64_t kMostPauseMs = 2'000;
+  std::optional<int64_t> first_failure_ms;
+  for (int64_t pause_ms = 20;; pause_ms = std::min(2 * pause_ms, kMostPauseMs)) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreachable) throw;
+      if (!first_failure_ms) first_failure_ms = steady_ms();
+      if (steady_ms() - *first_failure_ms > (ever_answered ? kPatienceMs : kFirstPatienceMs))
+        fail(Fault::kFailed, "cannot reach {} ({}); check the server, and the nodes' AWS_ENDPOINT_URL", url.text(),
+             error.what());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (pause_ms + 1)));
+  }
+}
+
+// Throws kUnreachable if another try may succeed.
+[[noreturn]] void refuse(const S3Request& request, const S3Call& call, const Xml& body) {
+  const unsigned status = call.status();
+  const std::string code = text_of(body, "Error.Code");
+  const std::string reason = code.empty() ? fmt::format("HTTP status {}", status)
+                                          : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
+  if (status >= 500 || status == 200 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout")
+    throw Error(Fault::kUnreachable, reason);
+  const S3Settings& settings = S3Settings::from_environment();
+  const std::string region = call.header("x-amz-bucket-region");
+  std::string advice = "check its name, and the nodes' AWS variables";
+  if (status == 403 && settings.access_key.empty()) advice = "start the nodes with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+  if (!region.empty() && region != settings.region) advice = "start the nodes with AWS_REGION=" + region;
+  fail(Fault::kBadInput, "cannot {} {} ({}); {}", request.method == "GET" || request.method == "HEAD" ? "read" : "write",
+       (request.url + (request.query.contains("prefix") ? request.query.at("prefix") : "")).text(), reason, advice);
+}
+
+struct Response {
+  bool succeeded = false;
+  std::string body;
+  std::string etag;
+  std::string length;
+  std::string modified;
+};
+
+// The status `tolerated` does not throw.
+Response send(const S3Request& request, unsigned tolerated = 0) {
+  return with_retries(request.url, [&] {
+    S3Call call(request);
+    ever_answered = true;
+    Response response{call.status() / 100 == 2, call.read_all(), call.header("etag"), call.header("content-length"),
+                      call.header("last-modified")};
+    // Completing an upload can fail after the status has been sent.
+    if (request.method == "POST" && parse_xml(response.body).count("Error") > 0) response.succeeded = false;
+    if (!response.succeeded && call.status() != tolerated) refuse(request, call, parse_xml(response.body));
+    return response;
+  });
+}
+
+[[noreturn]] void refuse_answer(const S3Url& url) {
+  fail(Fault::kBadInput, "the server of {} does not answer as S3 does; check the nodes' AWS_ENDPOINT_URL", url.text());
+}
+
+Xml ask(const S3Request& request, const char* root) {
+  const Xml document = parse_xml(send(request).body);
+  if (document.count(root) == 0) refuse_answer(request.url);
+  return document.get_child(root);
+}
+
+S3Object to_object(const S3Url& url, std::string_view bytes, const std::string& etag, const std::string& time,
+                   const char* time_format) {
+  S3Object object{url, 0, etag};
+  std::tm fields{};
+  if (std::from_chars(bytes.begin(), bytes.end(), object.bytes).ec != std::errc() || etag.empty() ||
+      ::strptime(time.c_str(), time_format, &fields) == nullptr)
+    refuse_answer(url);
+  if (!etag.ends_with('"')) object.etag = '"' + etag + '"';
+  object.modified_ns = static_cast<uint64_t>(::timegm(&fields)) * 1'000'000'000;
+  return object;
+}
+
+// XML cannot hold every key, so listings escape them as forms do.
+std::string unescape(std::string_view text) {
+  std::string plain;
+  for (size_t at = 0; at < text.size(); ++at) {
+    auto byte = static_cast<uint8_t>(text[at] == '+' ? ' ' : text[at]);
+    if (text[at] == '%' && at + 2 < text.size()) {
+      std::from_chars(text.begin() + at + 1, text.begin() + at + 3, byte, 16);
+      at += 2;
+    }
+    plain += static_cast<char>(byte);
+  }
+  return plain;
+}
+
+S3Page to_page(const std::string& bucket, const Xml& listing) {
+  const bool escaped = text_of(listing, "EncodingType") == "url";
+  S3Page page;
+  for (const auto& [name, item] : listing) {
+    if (name != "Contents" && name != "CommonPrefixes") continue;
+    const std::string key = text_of(item, name == "Contents" ? "Key" : "Prefix");
+    const S3Url url{bucket, escaped ? unescape(key) : key};
+    if (name == "Contents")
+      page.objects.push_back(to_object(url, text_of(item, "Size"), text_of(item, "ETag"),
+                                       text_of(item, "LastModified"), "%Y-%m-%dT%H:%M:%S"));
+    else
+      page.folders.push_back(url);
+  }
+  return page;
+}
+
+}  // namespace
+
+void list_objects(const S3Url& prefix, const S3ListOptions& options,
+                  const std::function<bool(const S3Page&)>& take) {
+  S3Request request{"GET", {prefix.bucket}, {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
+  if (!options.recursive) request.query["delimiter"] = "/";
+  if (!options.start_after.empty()) request.query["start-after"] = options.start_after;
+  while (true) {
+    const Xml listing = ask(request, "ListBucketResult");
+    if (!take(to_page(prefix.bucket, listing)) || text_of(listing, "IsTruncated") != "true") return;
+    const std::string token = text_of(listing, "NextContinuationToken");
+    if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) refuse_answer(prefix);
+  }
+}
+
+std::optional<S3Object> find_object(const S3Url& url) {
+  const Response response = send({"HEAD", url}, kNotFound);
+  if (!response.succeeded) return std::nullopt;
+  return to_object(url, response.length, response.etag, response.modified, "%a, %d %b %Y %H:%M:%S");
+}
+
+std::optional<std::string> get_object(const S3Url& url) {
+  const Response response = send({"GET", url}, kNotFound);
+  return response.succeeded ? std::optional(response.body) : std::nullopt;
+}
+
+void put_object(const S3Url& url, const std::string& bytes) { send({"PUT", url, {}, {}, bytes}); }
+
+void put_object_if_absent(const S3Url& url, const std::string& bytes) {
+  send({"PUT", url, {}, {{"if-none-match", "*"}}, bytes}, kPreconditionFailed);
+}
+
+void delete_object(const S3Url& url) { send({"DELETE", url}, kNotFound); }
+
+void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
+  const uint64_t stop = offset + size;
+  invariant(stop <= object_.bytes, "a read lies within its object");
+  while (offset < stop) {
+    const size_t got = with_retries(object_.url, [&] {
+      if (!call_ || next_ != offset) open(offset, std::clamp(end, stop, object_.bytes));
+      std::unique_ptr<S3Call> call = std::move(call_);  // a failure drops it
+      const size_t some = call->read(out, std::min(stop, end_) - offset);
+      if (some == 0) throw Error(Fault::kUnreachable, "the answer ended early");
+      next_ += some;
+      if (next_ < end_) call_ = std::move(call);
+      return some;
+    });
+    offset += got;
+    out += got;
+  }
+}
+
+void ObjectReader::open(uint64_t offset, uint64_t end) {
+  call_.reset();
+  const std::string range = fmt::format("{}-{}", offset, end - 1);
+  const S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
+  auto call = std::make_unique<S3Call>(request);
+  const unsigned status = call->status();
+  const bool succeeded = status / 100 == 2;
+  // The tag is compared here too, since a server or cache may ignore If-Match.
+  if (status == kPreconditionFailed || status == kNotFound || status == 416 ||
+      (succeeded && call->header("etag") != object_.etag))
+    fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete", object_.url.text());
+  if (!succeeded) refuse(request, *call, parse_xml(call->read_all()));
+  if (status == 200 ? offset != 0 : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
+    refuse_answer(object_.url);
+  call_ = std::move(call);
+  next_ = offset;
+  end_ = end;
+}
+
+S3Upload S3Upload::start(const S3Url& url) {
+  return {url, text_of(ask({"POST", url, {{"uploads", ""}}}, "InitiateMultipartUploadResult"), "UploadId")};
+}
+
+std::vector<S3Upload> S3Upload::list(const S3Url& prefix) {
+  std::vector<S3Upload> uploads;
+  for (const auto& [name, item] :
+       ask({"GET", {prefix.bucket}, {{"uploads", ""}, {"prefix", prefix.key}}}, "ListMultipartUploadsResult")) {
+    if (name == "Upload") uploads.push_back({{prefix.bucket, text_of(item, "Key")}, text_of(item, "UploadId")});
+  }
+  return uploads;
+}
+
+void S3Upload::add_part(const File& bytes) {
+  const HttpFields query = {{"partNumber", std::to_string(etags.size() + 1)}, {"uploadId", id}};
+  etags.push_back(send({.method = "PUT", .url = url, .query = query, .body_file = &bytes}).etag);
+}
+
+bool S3Upload::complete() const {
+  std::string parts;
+  for (size_t at = 0; at < etags.size(); ++at)
+    parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", at + 1, etags[at]);
+  const std::string body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
+  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound).succeeded;
+}
+
+void S3Upload::abort() const { send({"DELETE", url, {{"uploadId", id}}}, kNotFound); }
+
+}  // namespace prefixsort

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "s3/call.h"
+
+// The few operations of S3 that input and export need. All are thread-safe, and are tried again for a while
+// if the server is busy or away; then they throw kFailed. A refusal throws kBadInput.
+namespace prefixsort {
+
+struct S3Object {
+  S3Url url;
+  uint64_t bytes = 0;
+  std::string etag;
+  uint64_t modified_ns = 0;  // in whole seconds, by the server's clock
+};
+
+// One page of a listing, in order of key.
+struct S3Page {
+  std::vector<S3Object> objects;
+  std::vector<S3Url> folders;
+};
+
+struct S3ListOptions {
+  bool recursive = true;  // or else keys with a slash after the prefix are given as folders
+  std::string start_after;
+};
+
+// Goes on while `take` returns true.
+void list_objects(const S3Url& prefix, const S3ListOptions& options,
+                  const std::function<bool(const S3Page&)>& take);
+std::optional<S3Object> find_object(const S3Url& url);
+// Of a small object.
+std::optional<std::string> get_object(const S3Url& url);
+void put_object(const S3Url& url, const std::string& bytes);
+// Leaves an object that exists as it is.
+void put_object_if_absent(const S3Url& url, const std::string& bytes);
+void delete_object(const S3Url& url);
+
+// Reads one version of an object. Once that is replaced or deleted, it throws kBadInput. Not thread-safe.
+class ObjectReader {
+ public:
+  explicit ObjectReader(S3Object object) : object_(std::move(object)) {}
+
+  const S3Object& object() const { return object_; }
+  // Reads exactly `size` bytes. Reads that follow on, up to `end`, share one request.
+  void read(uint64_t offset, char* out, size_t size, uint64_t end);
+
+ private:
+  void open(uint64_t offset, uint64_t end);
+
+  S3Object object_;
+  std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
+  uint64_t next_ = 0;
+  uint64_t end_ = 0;
+};
+
+// An upload in parts. Its object is invisible until it is completed, which any process can do.
+struct S3Upload {
+  S3Url url;
+  std::string id;
+  std::vector<std::string> etags;  // of the parts
+
+  static S3Upload start(const S3Url& url);
+  static std::vector<S3Upload> list(const S3Url& prefix);  // the first thousand that are open
+  void add_part(const File& bytes);
+  // False if the server has no such upload: it has been completed already, or has expired.
+  bool complete() const;
+  void abort() const;
+};
+
+}  // namespace prefixsort

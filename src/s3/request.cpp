@@ -1,0 +1,102 @@
+#include "s3/request.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+
+namespace prefixsort {
+namespace {
+
+using Digest = std::array<unsigned char, 32>;
+
+void require(bool success) {
+  if (!success) fail(Fault::kFailed, "OpenSSL cannot compute SHA-256");
+}
+
+std::string hex(const Digest& digest) { return fmt::format("{:02x}", fmt::join(digest, "")); }
+
+std::string hash_of_body(const S3Request& request) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  require(context && EVP_DigestInit(context.get(), EVP_sha256()) == 1);
+  request.for_each_body_piece(
+      [&](std::string_view piece) { require(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1); });
+  Digest digest{};
+  require(EVP_DigestFinal(context.get(), digest.data(), nullptr) == 1);
+  return hex(digest);
+}
+
+template <typename Key>
+Digest hmac(const Key& key, std::string_view text) {
+  Digest digest{};
+  require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+               reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(), nullptr) != nullptr);
+  return digest;
+}
+
+std::string escape(std::string_view text, bool keep_slashes) {
+  constexpr std::string_view kPlain = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+  std::string escaped;
+  for (const char byte : text) {
+    const bool plain = kPlain.find(byte) != std::string_view::npos || (keep_slashes && byte == '/');
+    escaped += plain ? std::string(1, byte) : fmt::format("%{:02X}", static_cast<uint8_t>(byte));
+  }
+  return escaped;
+}
+
+std::string path_of(const S3Request& request, const S3Endpoint& endpoint) {
+  return endpoint.path + "/" + escape(request.url.key, true);
+}
+
+std::string query_of(const S3Request& request) {
+  std::vector<std::string> pairs;
+  for (const auto& [name, value] : request.query) pairs.push_back(name + "=" + escape(value, false));
+  return fmt::format("{}", fmt::join(pairs, "&"));
+}
+
+}  // namespace
+
+void S3Request::for_each_body_piece(const std::function<void(std::string_view)>& take) const {
+  constexpr uint64_t kPieceBytes = 256 << 10;
+  if (body_file == nullptr) return take(body);
+  for (uint64_t at = 0, size = body_bytes(); at < size; at += kPieceBytes)
+    take(body_file->read_at(at, std::min(kPieceBytes, size - at)));
+}
+
+std::string S3Request::target(const S3Endpoint& endpoint) const {
+  return path_of(*this, endpoint) + (query.empty() ? "" : "?") + query_of(*this);
+}
+
+HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoint& endpoint,
+                                     std::time_t now) const {
+  HttpFields all = headers;
+  all["host"] = endpoint.authority;
+  if (settings.access_key.empty()) return all;
+  const std::string time = all["x-amz-date"] = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(now));
+  const std::string body_hash = all["x-amz-content-sha256"] = hash_of_body(*this);
+  if (!settings.session_token.empty()) all["x-amz-security-token"] = settings.session_token;
+  std::string lines;
+  std::vector<std::string> names;
+  for (const auto& [name, value] : all) {
+    lines += fmt::format("{}:{}\n", name, value);
+    names.push_back(name);
+  }
+  const std::string canonical = fmt::format("{}\n{}\n{}\n{}\n{}\n{}", method, path_of(*this, endpoint),
+                                            query_of(*this), lines, fmt::join(names, ";"), body_hash);
+  const std::string day = time.substr(0, time.find('T'));
+  const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, settings.region);
+  const Digest key = hmac(hmac(hmac(hmac("AWS4" + settings.secret_key, day), settings.region), "s3"), "aws4_request");
+  const Digest signature =
+      hmac(key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, hash_of_body({.body = canonical})));
+  all["authorization"] = fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}",
+                                     settings.access_key, scope, fmt::join(names, ";"), hex(signature));
+  return all;
+}
+
+}  // namespace prefixsort
