@@ -169,7 +169,7 @@ def test_file_names_are_taken_as_they_are(shared_cluster, tmp_path):
 
 def test_export_refuses_a_url(shared_cluster, tmp_path):
     shared_cluster.run("submit", tmp_path.name, stdin=TEXT)
-    for url in ["s3://bucket/x", "hdfs:///x", "file:///x"]:
+    for url in ["gs://bucket/x", "hdfs:///x", "file:///x"]:
         done = shared_cluster.run("export", tmp_path.name, url, cwd=tmp_path, check=False)
         assert done.returncode == 2 and url in done.stderr.decode()
     assert not list(tmp_path.iterdir())

@@ -16,9 +16,9 @@
 #include <set>
 
 #include "base/error.h"
-#include "s3/url.h"
 #include "catalog/host_port.h"
 #include "catalog/topology.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
@@ -167,7 +167,8 @@ void read_fields(const Field& file, ClusterFile& cluster) {
   for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
   for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.root_from(folder));
   if (file.has("output_roots")) {
-    for (const Field& root : file["output_roots"].items()) cluster.output_roots.push_back(root.root_from(folder));
+    for (const Field& root : file["output_roots"].items())
+      cluster.output_roots.push_back(root.root_from(folder));
   }
   cluster.memory_bytes = file["memory_bytes"].whole_number();
   cluster.threads = static_cast<unsigned>(std::min<uint64_t>(file["threads"].whole_number(), UINT32_MAX));

@@ -42,8 +42,8 @@ struct ClusterFile {
   uint64_t revision = 0;  // rises with each change that a command makes
   std::vector<NodeConfig> nodes;
   std::vector<EtcdConfig> etcd;
-  std::vector<NodeId> keepers;  // the nodes that record the catalogue on their data disks
-  std::vector<Path> input_roots;  // folders, or s3:// URLs
+  std::vector<NodeId> keepers;     // the nodes that record the catalogue on their data disks
+  std::vector<Path> input_roots;   // folders, or s3:// URLs
   std::vector<Path> output_roots;  // likewise, for exports
   uint64_t memory_bytes = uint64_t{1} << 30;
   unsigned threads = 1;

@@ -4,7 +4,8 @@
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "cli/terminal.h"
-#include "client/export_table.h"
+#include "client/shared_export.h"
+#include "export/draft_folder.h"
 
 namespace prefixsort {
 namespace {
@@ -16,6 +17,7 @@ struct ExportArguments {
   std::string dir;
   std::string format = "text";
   std::optional<uint64_t> parts;
+  bool shared = false;
 };
 
 std::map<std::string, ExportFormat> formats() {
@@ -33,18 +35,26 @@ void run_export(ClusterClient& client, const ExportArguments& arguments) {
   const auto progress = [&](uint64_t bytes) {
     bar.show("exporting", bytes, totals.bytes(), ProgressBar::Unit::kBytes);
   };
-  const uint64_t parts =
-      export_table(table, {arguments.dir, formats().at(arguments.format), arguments.parts, progress});
+  ExportOptions options{arguments.dir, formats().at(arguments.format), arguments.parts, progress};
+  const bool to_s3 = is_s3_url(arguments.dir);
+  if (arguments.shared && !to_s3) options.dir = resolve_target(options.dir);
+  const auto [parts, kept] =
+      arguments.shared || to_s3 ? export_on_nodes(table, options) : export_table(table, options);
   bar.clear();
-  tell("exported {} to {}: {} in {}, {}", arguments.table, arguments.dir, format_count(totals.keys(), "key"),
-       format_count(parts, "part"), format_duration(steady_ms() - start_ms));
+  tell("exported {} to {}: {} in {}{}, {}", arguments.table, arguments.dir,
+       format_count(totals.keys(), "key"), format_count(parts, "part"),
+       kept > 0 ? fmt::format(" ({} from an earlier try)", kept) : "",
+       format_duration(steady_ms() - start_ms));
 }
 
 void define_export(CLI::App& program) {
   auto arguments = std::make_shared<ExportArguments>();
   CLI::App& command = *program.add_subcommand("export", "Write a table to a folder of numbered files");
   command.add_option("table", arguments->table, "The table")->required()->type_name("TABLE");
-  command.add_option("dir", arguments->dir, "A new or empty folder")->required()->type_name("DIR");
+  command.add_option("dir", arguments->dir, "A new or empty folder, or s3://BUCKET/FOLDER")
+      ->required()
+      ->type_name("DIR");
+  command.add_flag("--shared", arguments->shared, "All nodes see DIR, so they write it; s3:// implies this");
   command.add_option("--format", arguments->format, "text, gzip, zstd or zipnum")
       ->check(CLI::IsMember(formats()).description(""))
       ->type_name("FORMAT")

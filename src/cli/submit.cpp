@@ -124,8 +124,8 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
     request.input_kind = pb::INPUT_SHARED;
     request.inputs.push_back(kPathListMark + absolute_pattern(list));
   };
-  CLI::Option* list = command.add_option_function<std::string>("--shared-list", take_list,
-      "A shared file or S3 object that lists such files, one a line");
+  CLI::Option* list = command.add_option_function<std::string>(
+      "--shared-list", take_list, "A shared file or S3 object that lists such files, one a line");
   for (CLI::Option* other : inputs) list->excludes(other);
   list->trigger_on_parse()->type_name("FILE");
   add("--shared", pb::INPUT_SHARED, "Files that every node can read, or s3://BUCKET/GLOB");

@@ -1,10 +1,8 @@
 #include "client/export_table.h"
 
 #include "client/descriptors.h"
-#include "client/even_parts.h"
 #include "client/table_cursor.h"
 #include "export/export_folder.h"
-#include "protocol/ids.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
@@ -13,6 +11,8 @@ namespace {
 constexpr uint64_t kProgressEveryBytes = 4 << 20;
 
 size_t export_threads() { return transfer_threads(32); }
+
+}  // namespace
 
 std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count) {
   const std::vector<Part> stored = read_parts(table);
@@ -23,7 +23,9 @@ std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count) 
   return parts;
 }
 
-Totals write_part(TableCursor& cursor, PartWriter& writer, const std::function<void(uint64_t)>& advance) {
+Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
+                  const std::function<void(uint64_t)>& advance) {
+  TableCursor cursor(table, {.slices = slices});
   Totals totals;
   uint64_t reported_bytes = 0;
   while (cursor.next()) {
@@ -38,9 +40,15 @@ Totals write_part(TableCursor& cursor, PartWriter& writer, const std::function<v
   return totals;
 }
 
-}  // namespace
+void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table) {
+  Totals totals;
+  for (const Totals& part : parts) totals += part;
+  if (totals != to_totals(table.totals()))
+    fail(Fault::kCorrupt, "the keys read do not add up to the table; run `prefixsort verify {}`",
+         table.name());
+}
 
-uint64_t export_table(OpenTable& table, const ExportOptions& options) {
+Exported export_table(OpenTable& table, const ExportOptions& options) {
   const std::vector<Slices> parts = plan_parts(table, options.parts);
   ExportFolder folder(options.dir, options.format, parts.size());
   std::vector<Totals> written(parts.size());
@@ -51,17 +59,11 @@ uint64_t export_table(OpenTable& table, const ExportOptions& options) {
     options.progress(done_bytes += bytes);
   };
   crew.share(parts.size(), export_threads(), [&](size_t number) {
-    TableCursor cursor(table, {.slices = parts[number]});
-    written[number] = write_part(cursor, *folder.open_part(number), advance);
+    written[number] = write_part(table, parts[number], *folder.open_part(number), advance);
   });
-  Totals totals;
-  for (const Totals& part : written) totals += part;
-  if (totals != to_totals(table.summary().totals())) {
-    fail(Fault::kCorrupt, "the keys read do not add up to the table; run `prefixsort verify {}`",
-         table.summary().name());
-  }
+  check_totals(written, table.summary());
   folder.publish();
-  return parts.size();
+  return {parts.size()};
 }
 
 }  // namespace prefixsort

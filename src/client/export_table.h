@@ -1,7 +1,8 @@
 #pragma once
 
-#include "client/open_table.h"
-#include "export/export_format.h"
+#include "client/even_parts.h"
+#include "export/part_writer.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 
@@ -13,7 +14,18 @@ struct ExportOptions {
   std::function<void(uint64_t)> progress = [](uint64_t) {};
 };
 
-// Writes a folder that appears whole, and only if its keys add up to the table. Returns the number of parts.
-uint64_t export_table(OpenTable& table, const ExportOptions& options);
+struct Exported {
+  uint64_t parts = 0;
+  uint64_t kept_parts = 0;  // of an earlier try
+};
+
+// Writes a folder of this client's that appears whole, and only if its keys add up to the table.
+Exported export_table(OpenTable& table, const ExportOptions& options);
+
+// Its steps, which an export on the nodes has too. `advance` gets the bytes read since it was last called.
+std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count);
+Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
+                  const std::function<void(uint64_t)>& advance);
+void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table);
 
 }  // namespace prefixsort

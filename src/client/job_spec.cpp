@@ -115,7 +115,8 @@ void check_patterns(const std::vector<std::string>& patterns, bool local) {
   }
   // They are sent to every node, within the bound on sorting bytes.
   if (bytes > PATH_MAX)
-    fail(Fault::kUsage, "the patterns are longer than {} bytes in all; shorten them, or use --shared-list", PATH_MAX);
+    fail(Fault::kUsage, "the patterns are longer than {} bytes in all; shorten them, or use --shared-list",
+         PATH_MAX);
 }
 
 std::string mirror_mode_name(pb::MirrorMode mode) { return std::string(kMirrorModeNames.at(mode)); }

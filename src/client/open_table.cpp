@@ -32,7 +32,10 @@ pb::Locate identify(const OpenTable& table, size_t range) {
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
                      std::optional<uint64_t> part)
-    : client_(client), view_(open(client, name, bounds, part)), pin_(client, view_.summary().job()) {}
+    : OpenTable(client, open(client, name, bounds, part)) {}
+
+OpenTable::OpenTable(ClusterClient& client, pb::TableView view)
+    : client_(client), view_(std::move(view)), pin_(client, view_.summary().job()) {}
 
 pb::RangeView OpenTable::range(size_t range) const {
   const std::lock_guard lock(mutex_);

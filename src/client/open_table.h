@@ -25,6 +25,8 @@ class OpenTable {
   OpenTable(ClusterClient& client, const std::string& name,
             const std::optional<KeyBounds>& bounds = KeyBounds{},
             std::optional<uint64_t> part = std::nullopt);
+  // Some ranges of a version that another client has opened.
+  OpenTable(ClusterClient& client, pb::TableView view);
 
   ClusterClient& client() const { return client_; }
   const pb::TableSummary& summary() const { return view_.summary(); }

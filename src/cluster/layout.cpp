@@ -11,8 +11,8 @@
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
-#include "s3/url.h"
 #include "cluster/secrets.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
@@ -32,7 +32,8 @@ ClusterFile blank_cluster(const Path& folder) {
 void replace_roots(const std::vector<Path>& given, std::vector<Path>& roots) {
   if (!given.empty()) roots.clear();
   for (const Path& root : given)
-    roots.push_back(is_s3_url(root.native()) ? Path(S3Url::parse_folder(root.native()).text()) : absolute(root).lexically_normal());
+    roots.push_back(is_s3_url(root.native()) ? Path(S3Url::parse_folder(root.native()).text())
+                                             : absolute(root).lexically_normal());
 }
 
 void apply(const NodeSettings& settings, ClusterFile& cluster) {

@@ -8,16 +8,12 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "export/file_output.h"
 
 namespace prefixsort {
 namespace {
 
 namespace fs = std::filesystem;
-
-[[noreturn]] void refuse_occupied(const Path& target) {
-  fail(Fault::kFailed, "{} exists and is not an empty folder; remove it, or export to another",
-       target.string());
-}
 
 [[noreturn]] void fail_to_create(const Path& path) {
   const int number = errno;
@@ -28,28 +24,6 @@ namespace fs = std::filesystem;
 bool is_url(std::string_view text) {
   const size_t end = text.find("://");
   return end != std::string_view::npos && end > 0 && text.find('/') > end;
-}
-
-Path resolve(const Path& target) {
-  if (target.empty()) fail(Fault::kUsage, "the folder to export to has no name");
-  if (is_url(target.native()))
-    fail(Fault::kUsage, "cannot export to {}: it is a URL. Export to a folder, and copy the files from there",
-         target.string());
-  const Path real = fs::weakly_canonical(fs::absolute(target));
-  return real.has_filename() ? real : real.parent_path();
-}
-
-// Finds out now, not after all the work, what would make the final rename fail or strand a shell.
-void check_replaceable(const Path& target) {
-  struct stat own{};
-  struct stat parent{};
-  if (::lstat(target.c_str(), &own) != 0) return;
-  if (!S_ISDIR(own.st_mode) || !fs::is_empty(target)) refuse_occupied(target);
-  const bool is_mount_point =
-      ::stat(target.parent_path().c_str(), &parent) == 0 && parent.st_dev != own.st_dev;
-  if (is_mount_point || fs::equivalent(target, "."))
-    fail(Fault::kFailed, "{} is a mount point or the current folder; export to a new folder inside it",
-         target.string());
 }
 
 File lock_draft(const Path& path) {
@@ -70,12 +44,48 @@ File lock_draft(const Path& path) {
 
 }  // namespace
 
-DraftFolder::DraftFolder(const Path& target) : target_(resolve(target)) {
+void refuse_occupied(const Path& target) {
+  fail(Fault::kFailed, "{} exists and is not an empty folder; remove it, or export to another",
+       target.string());
+}
+
+Path resolve_target(const Path& target) {
+  if (target.empty()) fail(Fault::kUsage, "the folder to export to has no name");
+  if (is_url(target.native()))
+    fail(Fault::kUsage,
+         "cannot export to {}: it is a URL. Export to s3://, or to a folder and copy the files from there",
+         target.string());
+  const Path real = fs::weakly_canonical(fs::absolute(target));
+  return real.has_filename() ? real : real.parent_path();
+}
+
+void check_replaceable(const Path& target) {
+  struct stat own{};
+  struct stat parent{};
+  if (::lstat(target.c_str(), &own) != 0) return;
+  if (!S_ISDIR(own.st_mode) || !fs::is_empty(target)) refuse_occupied(target);
+  const bool is_mount_point =
+      ::stat(target.parent_path().c_str(), &parent) == 0 && parent.st_dev != own.st_dev;
+  if (is_mount_point || fs::equivalent(target, "."))
+    fail(Fault::kFailed, "{} is a mount point or the current folder; export to a new folder inside it",
+         target.string());
+}
+
+void rename_into_place(const Path& draft, const Path& target) {
+  if (::rename(draft.c_str(), target.c_str()) != 0) {
+    if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOTDIR) refuse_occupied(target);
+    fail_to_create(target);
+  }
+  sync_folder(target.parent_path());
+}
+
+DraftFolder::DraftFolder(const Path& target) : target_(resolve_target(target)) {
   check_replaceable(target_);
   make_folder(target_.parent_path());
   draft_ =
       lock_draft(target_.parent_path() / fmt::format(".{}.prefixsort-draft", target_.filename().string()));
-  for (const fs::directory_entry& leftover : fs::directory_iterator(path())) fs::remove(leftover.path());
+  for (const fs::directory_entry& leftover : fs::directory_iterator(path())) fs::remove_all(leftover.path());
+  make_folder(notes());
   if (fs::exists(target_)) fs::permissions(path(), fs::status(target_).permissions());
 }
 
@@ -84,15 +94,21 @@ DraftFolder::~DraftFolder() {
   if (!published_) fs::remove_all(path(), ignored);
 }
 
+std::unique_ptr<Output> DraftFolder::create(const std::string& name) const {
+  return create_file_output(notes(), path() / name);
+}
+
+std::unique_ptr<Output> DraftFolder::create_note(const std::string& name) const {
+  return create_file_output(notes(), notes() / name);
+}
+
+InputFile DraftFolder::open_note(const std::string& name) const { return File::open(notes() / name); }
+
 void DraftFolder::publish() {
+  fs::remove_all(notes());
   draft_.sync();
-  // rename(2) replaces an empty folder and nothing else, so files that appeared meanwhile are safe.
-  if (::rename(path().c_str(), target_.c_str()) != 0) {
-    if (errno == ENOTEMPTY || errno == EEXIST || errno == ENOTDIR) refuse_occupied(target_);
-    fail_to_create(target_);
-  }
+  rename_into_place(path(), target_);
   published_ = true;
-  sync_folder(target_.parent_path());
 }
 
 }  // namespace prefixsort

@@ -14,11 +14,11 @@ std::unique_ptr<PartWriter> ExportFolder::open_part(uint64_t number) {
     const std::lock_guard lock(mutex_);
     finished_.erase(number);
   }
-  const Path path = draft_.path() / part_file_name(format_, number, parts_);
-  return std::make_unique<PartWriter>(path, format_, [this, number] {
-    const std::lock_guard lock(mutex_);
-    finished_.insert(number);
-  });
+  return std::make_unique<PartWriter>(draft_, format_, part_file_name(format_, number, parts_),
+                                      [this, number] {
+                                        const std::lock_guard lock(mutex_);
+                                        finished_.insert(number);
+                                      });
 }
 
 void ExportFolder::publish() {
@@ -26,7 +26,7 @@ void ExportFolder::publish() {
   if (finished_.size() != parts_)
     fail(Fault::kFailed, "only {} of {} parts were written, so nothing was exported", finished_.size(),
          parts_);
-  if (format_ == ExportFormat::kZipNum) write_zipnum_index(draft_.path(), parts_);
+  if (format_ == ExportFormat::kZipNum) write_zipnum_index(draft_, parts_);
   draft_.publish();
 }
 

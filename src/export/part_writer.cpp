@@ -9,9 +9,10 @@ constexpr size_t kMaxZipNumBlockBytes = size_t{32} << 20;
 
 }  // namespace
 
-PartWriter::PartWriter(const Path& path, ExportFormat format, std::function<void()> on_finish)
-    : file_(File::create(path, 0666)), pack_(make_block_packer(format)), on_finish_(std::move(on_finish)) {
-  if (format == ExportFormat::kZipNum) summary_.emplace(path);
+PartWriter::PartWriter(const ExportDraft& draft, ExportFormat format, const std::string& name,
+                       std::function<void()> on_finish)
+    : file_(draft.create(name)), pack_(make_block_packer(format)), on_finish_(std::move(on_finish)) {
+  if (format == ExportFormat::kZipNum) summary_.emplace(draft, name);
 }
 
 void PartWriter::add(std::string_view key, uint64_t count) {
@@ -27,14 +28,14 @@ void PartWriter::add(std::string_view key, uint64_t count) {
 void PartWriter::finish() {
   // gunzip and unzstd refuse a file of no bytes, so it gets an empty block. ZipNum has no such blocks.
   if (!block_.empty() || (file_bytes_ == 0 && !summary_)) write_block();
-  file_.sync();
+  file_->finish();
+  if (summary_) summary_->finish();
   on_finish_();
 }
 
 void PartWriter::write_block() {
   const std::string_view packed = pack_(block_);
-  file_.write_at(file_bytes_, packed);
-  file_.start_sync();
+  file_->write(packed);
   if (summary_) summary_->add_block(block_, file_bytes_, packed.size());
   file_bytes_ += packed.size();
   block_.clear();

@@ -6,7 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/file.h"
 #include "export/block_packer.h"
 #include "export/export_format.h"
 #include "export/zipnum.h"
@@ -16,17 +15,19 @@ namespace prefixsort {
 // Writes one exported file, block by block. Not thread-safe.
 class PartWriter {
  public:
-  PartWriter(const Path& path, ExportFormat format, std::function<void()> on_finish);
+  PartWriter(
+      const ExportDraft& draft, ExportFormat format, const std::string& name,
+      std::function<void()> on_finish = [] {});
 
   // Appends the key `count` times. A key that the format cannot hold throws kBadInput.
   void add(std::string_view key, uint64_t count);
-  // Writes what is left and syncs the file.
+  // Writes what is left and finishes the file.
   void finish();
 
  private:
   void write_block();
 
-  File file_;
+  std::unique_ptr<Output> file_;
   uint64_t file_bytes_ = 0;
   BlockPacker pack_;
   std::optional<ShardSummary> summary_;  // for ZipNum only

@@ -6,6 +6,7 @@
 #include "export/zipnum.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "export/export_format.h"
@@ -19,8 +20,6 @@ std::string_view first_column(std::string_view line) {
   const size_t first_space = line.find(' ');
   return first_space == std::string_view::npos ? line : line.substr(0, line.find(' ', first_space + 1));
 }
-
-Path rows_path(const Path& shard) { return shard.string() + ".rows"; }
 
 // Ends each row with the next block number. The text may start and stop within a row.
 std::string number_rows(std::string_view text, uint64_t& last_number) {
@@ -41,34 +40,30 @@ void check_zipnum_line(std::string_view line) {
          column.substr(0, 200));
 }
 
-ShardSummary::ShardSummary(const Path& shard)
-    : shard_name_(shard.filename()), rows_(File::create(rows_path(shard))) {}
+ShardSummary::ShardSummary(const ExportDraft& draft, const std::string& shard)
+    : shard_name_(shard), note_(draft.create_note(rows_name(shard))) {}
 
 void ShardSummary::add_block(std::string_view lines, uint64_t offset, uint64_t packed_bytes) {
-  const std::string row = fmt::format("{}\t{}\t{}\t{}\n", first_column(lines.substr(0, lines.find('\n'))),
-                                      shard_name_, offset, packed_bytes);
-  rows_.write_at(rows_bytes_, row);
-  rows_bytes_ += row.size();
+  rows_ += fmt::format("{}\t{}\t{}\t{}\n", first_column(lines.substr(0, lines.find('\n'))), shard_name_,
+                       offset, packed_bytes);
+  if (rows_.size() >= kCopyBytes) note_->write(std::exchange(rows_, {}));
 }
 
-void write_zipnum_index(const Path& folder, uint64_t shards) {
-  const File index = File::create(folder / "cluster.idx", 0666);
-  uint64_t index_bytes = 0;
+void ShardSummary::finish() { write_whole(note_, rows_); }
+
+void write_zipnum_index(const ExportDraft& draft, uint64_t shards) {
+  const std::unique_ptr<Output> index = draft.create(kZipNumIndex);
   uint64_t blocks = 0;
   std::string locations;
   for (uint64_t shard = 0; shard < shards; ++shard) {
     const std::string name = part_file_name(ExportFormat::kZipNum, shard, shards);
-    const File rows = File::open(rows_path(folder / name));
-    for (uint64_t at = 0, size = rows.size(); at < size; at += kCopyBytes) {
-      const std::string numbered = number_rows(rows.read_at(at, std::min(kCopyBytes, size - at)), blocks);
-      index.write_at(index_bytes, numbered);
-      index_bytes += numbered.size();
-    }
-    std::filesystem::remove(rows.path());
+    const InputFile rows = draft.open_note(rows_name(name));
+    for (uint64_t at = 0, size = rows.size(); at < size; at += kCopyBytes)
+      index->write(number_rows(rows.read_at(at, std::min(kCopyBytes, size - at)), blocks));
     locations += fmt::format("{0}\t{0}\n", name);
   }
-  index.sync();
-  write_file(folder / "cluster.loc", locations, 0666);
+  index->finish();
+  write_whole(draft.create(kZipNumLocations), locations);
 }
 
 }  // namespace prefixsort

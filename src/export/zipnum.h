@@ -4,30 +4,35 @@
 #include <string>
 #include <string_view>
 
-#include "base/file.h"
+#include "export/export_draft.h"
 
 namespace prefixsort {
 
 constexpr uint64_t kZipNumBlockLines = 3000;
+constexpr const char* kZipNumIndex = "cluster.idx";
+constexpr const char* kZipNumLocations = "cluster.loc";
+
+inline std::string rows_name(const std::string& shard) { return shard + ".rows"; }
 
 // Throws kBadInput if the line could not stand first in a block. Every line is held to this, so that
 // success does not depend on where blocks happen to start.
 void check_zipnum_line(std::string_view line);
 
-// One shard's rows of the summary. They wait in a file beside the shard, without their last column:
+// One shard's rows of the summary. They wait in a note, without their last column:
 // blocks are numbered across shards, which are written at the same time.
 class ShardSummary {
  public:
-  explicit ShardSummary(const Path& shard);
+  ShardSummary(const ExportDraft& draft, const std::string& shard);
   void add_block(std::string_view lines, uint64_t offset, uint64_t packed_bytes);
+  void finish();
 
  private:
   std::string shard_name_;
-  File rows_;
-  uint64_t rows_bytes_ = 0;
+  std::unique_ptr<Output> note_;
+  std::string rows_;  // not yet written
 };
 
-// Writes and syncs cluster.idx and cluster.loc, and removes the shards' waiting rows.
-void write_zipnum_index(const Path& folder, uint64_t shards);
+// Writes the index and the locations, from the shards' notes.
+void write_zipnum_index(const ExportDraft& draft, uint64_t shards);
 
 }  // namespace prefixsort

@@ -1,5 +1,5 @@
-// A file in a list:  varint size of path | path | varint bytes | varint modified_ns | varint size of etag | etag
-// Lists never outlive their process, so they carry no version.
+// A file in a list:  varint size of path | path | varint bytes | varint modified_ns | varint size of etag |
+// etag Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
 
 #include <algorithm>

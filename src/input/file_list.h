@@ -13,7 +13,7 @@ struct ListedFile {
   std::string path;
   uint64_t bytes = 0;
   uint64_t modified_ns = 0;  // of a file
-  std::string etag;  // of an object
+  std::string etag;          // of an object
 
   auto operator<=>(const ListedFile&) const = default;
 };

@@ -10,8 +10,8 @@
 
 namespace prefixsort {
 
-// The bytes of a user's file, pipe or object, read straight into the caller's buffer. Offsets count from where
-// the descriptor stood at first, since a script may have consumed some of its standard input.
+// The bytes of a user's file, pipe or object, read straight into the caller's buffer. Offsets count from
+// where the descriptor stood at first, since a script may have consumed some of its standard input.
 class FileSource final : public Source {
  public:
   explicit FileSource(InputFile file, std::function<void(uint64_t)> note_read = {});

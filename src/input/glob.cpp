@@ -111,7 +111,8 @@ std::vector<std::string> split_path(const Path& path) {
 
 std::vector<std::string> split_pattern(const std::string& pattern) {
   std::vector<std::string> steps = split_path(pattern);
-  const auto repeats = std::ranges::unique(steps, [](const auto& a, const auto& b) { return a == "**" && b == "**"; });
+  const auto repeats =
+      std::ranges::unique(steps, [](const auto& a, const auto& b) { return a == "**" && b == "**"; });
   steps.erase(repeats.begin(), repeats.end());
   if (!steps.empty() && steps.back() == "**") steps.emplace_back("*");
   return steps;

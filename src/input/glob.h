@@ -14,7 +14,9 @@ namespace prefixsort {
 using GlobSteps = std::span<const std::string>;  // what is left of a pattern, split at slashes
 
 constexpr std::string_view kWildcards = "*?[\\";
-inline bool has_wildcard(std::string_view text) { return text.find_first_of(kWildcards) != std::string_view::npos; }
+inline bool has_wildcard(std::string_view text) {
+  return text.find_first_of(kWildcards) != std::string_view::npos;
+}
 bool step_matches(const std::string& step, const char* name);
 // Leaves out steps that lead nowhere.
 std::vector<std::string> split_path(const Path& path);

@@ -78,11 +78,13 @@ struct Listing::State {
     sketch.add(file);
     ++files;
     bytes += file.bytes;
-    fingerprint = checksum(fmt::format("{} {} {}{}", file.bytes, file.modified_ns, file.path, file.etag), fingerprint);
+    fingerprint =
+        checksum(fmt::format("{} {} {}{}", file.bytes, file.modified_ns, file.path, file.etag), fingerprint);
   }
 
   InputFile open_unchanged(const ListedFile& expected) const {
-    if (is_s3_url(expected.path)) return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
+    if (is_s3_url(expected.path))
+      return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
     File file = roots.open(expected.path);
     struct stat status{};
     if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);

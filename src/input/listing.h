@@ -17,13 +17,13 @@ struct ListingCutoff {
   uint64_t objects_ns = UINT64_MAX;  // by their server's
 };
 
-// The regular files and S3 objects that some patterns match under the input roots. Nodes that see the same files get the
-// same listing, so a job's shares can be named by number and no file names cross the network.
+// The regular files and S3 objects that some patterns match under the input roots. Nodes that see the same
+// files get the same listing, so a job's shares can be named by number and no file names cross the network.
 class Listing {
  public:
-  // Patterns are absolute paths, URLs, or lists (see path_list.h). A match that is unreadable or leads outside the roots throws kBadInput;
-  // no match at all does not. A million files take a few megabytes of memory at most: the rest goes to
-  // a nameless file in `scratch`.
+  // Patterns are absolute paths, URLs, or lists (see path_list.h). A match that is unreadable or leads
+  // outside the roots throws kBadInput; no match at all does not. A million files take a few megabytes of
+  // memory at most: the rest goes to a nameless file in `scratch`.
   Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch,
           ListingCutoff cutoff = {});
 
@@ -44,7 +44,8 @@ class Listing {
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
   InputPieces shares(const std::vector<uint32_t>& numbers, uint32_t count) const;
-  // Throws kBadInput, naming the file, if one in these shares has changed since it was listed. Objects need no such check: each read names their version.
+  // Throws kBadInput, naming the file, if one in these shares has changed since it was listed. Objects need
+  // no such check: each read names their version.
   void check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const;
 
  private:

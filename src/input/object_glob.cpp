@@ -14,7 +14,8 @@ bool key_matches(GlobSteps steps, std::string_view key) {
   const bool matches = step_matches(steps[0], std::string(key.substr(0, slash)).c_str());
   if (steps[0] == "**" && key_matches(steps.subspan(1), key)) return true;
   if (slash == std::string_view::npos) return matches && steps.size() == 1;
-  return matches && steps.size() > 1 && key_matches(steps.subspan(steps[0] == "**" ? 0 : 1), key.substr(slash + 1));
+  return matches && steps.size() > 1 &&
+         key_matches(steps.subspan(steps[0] == "**" ? 0 : 1), key.substr(slash + 1));
 }
 
 // Lists one level at a time, so that it never lists a folder which cannot match.
@@ -29,13 +30,15 @@ void walk(S3Url folder, GlobSteps steps, const Roots& roots, const ObjectVisitor
   list_objects(folder + stem, {.recursive = steps[0] == "**"}, [&](const S3Page& page) {
     for (const S3Object& object : page.objects) {
       // A key that ends in a slash only marks a folder.
-      if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size()))) continue;
+      if (object.url.key.ends_with('/') || !key_matches(steps, object.url.key.substr(folder.key.size())))
+        continue;
       roots.check(object.url);
       visit(object);
     }
     for (const S3Url& inner : page.folders) {
       const std::string name = inner.key.substr(folder.key.size(), inner.key.size() - folder.key.size() - 1);
-      if (steps.size() > 1 && step_matches(steps[0], name.c_str())) walk(inner, steps.subspan(1), roots, visit);
+      if (steps.size() > 1 && step_matches(steps[0], name.c_str()))
+        walk(inner, steps.subspan(1), roots, visit);
     }
     return true;
   });
@@ -60,11 +63,13 @@ void find_by_listing(const S3Url& folder, std::set<std::string>& keys, const Obj
 void for_each_object(const std::string& pattern, const Roots& roots, const ObjectVisitor& visit) {
   const S3Url url = S3Url::parse(pattern);
   if (url.key.empty() || url.key.ends_with('/'))
-    fail(Fault::kBadInput, "{} is a folder; to read its objects, give the pattern '{}*'", pattern, url.text());
+    fail(Fault::kBadInput, "{} is a folder; to read its objects, give the pattern '{}*'", pattern,
+         url.text());
   walk({url.bucket}, split_pattern(url.key), roots, visit);
 }
 
-std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots, const ObjectVisitor& visit) {
+std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots,
+                                  const ObjectVisitor& visit) {
   // A listing gives a thousand objects for one request.
   constexpr size_t kFewestToList = 16;
   std::map<std::string, std::set<std::string>> folders;

@@ -10,6 +10,7 @@ using ObjectVisitor = std::function<void(const S3Object&)>;
 // As `for_each_match`, for a pattern that starts with s3://. Slashes in keys count as folders.
 void for_each_object(const std::string& pattern, const Roots& roots, const ObjectVisitor& visit);
 // Visits the objects with exactly these URLs, and returns one that is missing, or nothing.
-std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots, const ObjectVisitor& visit);
+std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots,
+                                  const ObjectVisitor& visit);
 
 }  // namespace prefixsort

@@ -18,7 +18,9 @@ constexpr uint64_t kWindowBytes = 8 << 20;
 InputFile open_list(const std::string& list, const Roots& roots) {
   if (!is_s3_url(list)) return roots.open_named(list);
   InputFile file;
-  if (!for_each_named_object({list}, roots, [&](const S3Object& object) { file = InputFile(object); }).empty())
+  if (!for_each_named_object({list}, roots, [&](const S3Object& object) {
+         file = InputFile(object);
+       }).empty())
     fail(Fault::kBadInput, "the list {} does not exist", list);
   return file;
 }

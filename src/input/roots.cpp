@@ -18,8 +18,9 @@ std::string with_slash(const Path& path) { return (path / "").string(); }
 
 Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind) {
   for (const Path& root : roots) {
-    folders_.push_back(is_s3_url(root.native()) ? S3Url::parse_folder(root.native()).text()
-        : with_slash(std::filesystem::weakly_canonical(std::filesystem::absolute(root))));
+    folders_.push_back(is_s3_url(root.native())
+                           ? S3Url::parse_folder(root.native()).text()
+                           : with_slash(std::filesystem::weakly_canonical(std::filesystem::absolute(root))));
   }
 }
 
@@ -62,13 +63,15 @@ File Roots::open_named(const Path& path) const {
 
 void Roots::check(const S3Url& url) const {
   const std::string text = S3Url::parse(url.text()).text();
-  if (std::ranges::none_of(folders_, [&](const std::string& root) { return text.starts_with(root); })) refuse(text);
+  if (std::ranges::none_of(folders_, [&](const std::string& root) { return text.starts_with(root); }))
+    refuse(text);
 }
 
 void Roots::refuse(const Path& path) const {
   fail(Fault::kBadInput,
        "{0} leads outside the node's {1} roots ({2}); use a place under them, or add one with --{1}-root",
-       path.string(), kind_, folders_.empty() ? "there are none" : fmt::format("{}", fmt::join(folders_, ", ")));
+       path.string(), kind_,
+       folders_.empty() ? "there are none" : fmt::format("{}", fmt::join(folders_, ", ")));
 }
 
 void refuse_unreadable(const Path& path) {

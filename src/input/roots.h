@@ -9,7 +9,8 @@
 
 namespace prefixsort {
 
-// The folders and S3 prefixes under which a node may read, or write. Paths are judged by where they lead, not by how they look.
+// The folders and S3 prefixes under which a node may read, or write. Paths are judged by where they lead, not
+// by how they look.
 class Roots {
  public:
   enum class Place : uint8_t { kInside, kAbove, kOutside };  // above: a folder on the way to a root

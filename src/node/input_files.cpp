@@ -56,7 +56,8 @@ Listing list_fixed_input(NodeContext& node, const pb::SortSplits& command) {
   const Listing now = list_files(node, command.patterns(), local);
   if (is_as_fixed(now)) return now.without(to_ids(fixed.known()));
   // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
-  const Listing then = list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
+  const Listing then =
+      list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
   if (is_as_fixed(then)) return then.without(to_ids(fixed.known()));
   // A file that was rewritten under its old time shows only among those that are left out for being new.
   std::vector<std::string> changed = now.sketch().differences(fixed.sketch());

@@ -341,6 +341,13 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
     case pb::Request::kCheckFile:
       answer_on(copies_, call, [=, this] { check_stored_file(context_, request->check_file()); });
       return true;
+    case pb::Request::kExportStep:
+      answer_on(exporting_, call, [=, this] {
+        return exporter_.run(request->export_step(), [&] {
+          if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
+        });
+      });
+      return true;
     case pb::Request::kLoadLocal:
       // It takes a sort's turn, and so its memory.
       answer_on(sorting_, call, [=, this] {

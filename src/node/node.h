@@ -1,8 +1,10 @@
 #pragma once
 
 #include "base/workers.h"
+#include "client/shared_export.h"
 #include "node/command_log.h"
 #include "node/config_sync.h"
+#include "node/exporter.h"
 #include "node/membership.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
@@ -45,12 +47,14 @@ class Node {
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
+  Exporter exporter_{context_};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
   // `sort_memory`, so whoever holds that waits for no pool above `files_`.
+  Workers exporting_{export_slots(*context_.cluster.get()), 15};  // jobs get the cores first
   Workers sorting_{1};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
   Workers ranges_{context_.limits.ranges_at_once, 10};

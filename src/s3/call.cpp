@@ -94,7 +94,8 @@ class Connection {
     } catch (const Error&) {
       const auto verdict = SSL_get_verify_result(session);
       if (verdict == X509_V_OK) throw;
-      fail(Fault::kBadInput, "the certificate of {} is not trusted ({}); give the nodes its authority in AWS_CA_BUNDLE",
+      fail(Fault::kBadInput,
+           "the certificate of {} is not trusted ({}); give the nodes its authority in AWS_CA_BUNDLE",
            authority_, X509_verify_cert_error_string(verdict));
     }
   }
@@ -164,7 +165,8 @@ S3Call::S3Call(const S3Request& request) : state_(std::make_unique<State>()) {
 }
 
 S3Call::~S3Call() {
-  if (state_->parser.is_done() && state_->parser.keep_alive()) pool().give_back(std::move(state_->connection));
+  if (state_->parser.is_done() && state_->parser.keep_alive())
+    pool().give_back(std::move(state_->connection));
 }
 
 unsigned S3Call::status() const { return state_->parser.get().result_int(); }

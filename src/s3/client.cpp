@@ -49,8 +49,8 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
       if (error.fault() != Fault::kUnreachable) throw;
       if (!first_failure_ms) first_failure_ms = steady_ms();
       if (steady_ms() - *first_failure_ms > (ever_answered ? kPatienceMs : kFirstPatienceMs))
-        fail(Fault::kFailed, "cannot reach {} ({}); check the server, and the nodes' AWS_ENDPOINT_URL", url.text(),
-             error.what());
+        fail(Fault::kFailed, "cannot reach {} ({}); check the server, and the nodes' AWS_ENDPOINT_URL",
+             url.text(), error.what());
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (pause_ms + 1)));
   }
@@ -62,15 +62,19 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
   const std::string code = text_of(body, "Error.Code");
   const std::string reason = code.empty() ? fmt::format("HTTP status {}", status)
                                           : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
-  if (status >= 500 || status == 200 || status == 408 || status == 409 || status == 429 || code == "RequestTimeout")
+  if (status >= 500 || status == 200 || status == 408 || status == 409 || status == 429 ||
+      code == "RequestTimeout")
     throw Error(Fault::kUnreachable, reason);
   const S3Settings& settings = S3Settings::from_environment();
   const std::string region = call.header("x-amz-bucket-region");
   std::string advice = "check its name, and the nodes' AWS variables";
-  if (status == 403 && settings.access_key.empty()) advice = "start the nodes with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+  if (status == 403 && settings.access_key.empty())
+    advice = "start the nodes with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
   if (!region.empty() && region != settings.region) advice = "start the nodes with AWS_REGION=" + region;
-  fail(Fault::kBadInput, "cannot {} {} ({}); {}", request.method == "GET" || request.method == "HEAD" ? "read" : "write",
-       (request.url + (request.query.contains("prefix") ? request.query.at("prefix") : "")).text(), reason, advice);
+  fail(Fault::kBadInput, "cannot {} {} ({}); {}",
+       request.method == "GET" || request.method == "HEAD" ? "read" : "write",
+       (request.url + (request.query.contains("prefix") ? request.query.at("prefix") : "")).text(), reason,
+       advice);
 }
 
 struct Response {
@@ -86,8 +90,8 @@ Response send(const S3Request& request, unsigned tolerated = 0) {
   return with_retries(request.url, [&] {
     S3Call call(request);
     ever_answered = true;
-    Response response{call.status() / 100 == 2, call.read_all(), call.header("etag"), call.header("content-length"),
-                      call.header("last-modified")};
+    Response response{call.status() / 100 == 2, call.read_all(), call.header("etag"),
+                      call.header("content-length"), call.header("last-modified")};
     // Completing an upload can fail after the status has been sent.
     if (request.method == "POST" && parse_xml(response.body).count("Error") > 0) response.succeeded = false;
     if (!response.succeeded && call.status() != tolerated) refuse(request, call, parse_xml(response.body));
@@ -96,7 +100,8 @@ Response send(const S3Request& request, unsigned tolerated = 0) {
 }
 
 [[noreturn]] void refuse_answer(const S3Url& url) {
-  fail(Fault::kBadInput, "the server of {} does not answer as S3 does; check the nodes' AWS_ENDPOINT_URL", url.text());
+  fail(Fault::kBadInput, "the server of {} does not answer as S3 does; check the nodes' AWS_ENDPOINT_URL",
+       url.text());
 }
 
 Xml ask(const S3Request& request, const char* root) {
@@ -151,14 +156,16 @@ S3Page to_page(const std::string& bucket, const Xml& listing) {
 
 void list_objects(const S3Url& prefix, const S3ListOptions& options,
                   const std::function<bool(const S3Page&)>& take) {
-  S3Request request{"GET", {prefix.bucket}, {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
+  S3Request request{
+      "GET", {prefix.bucket}, {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
   if (!options.recursive) request.query["delimiter"] = "/";
   if (!options.start_after.empty()) request.query["start-after"] = options.start_after;
   while (true) {
     const Xml listing = ask(request, "ListBucketResult");
     if (!take(to_page(prefix.bucket, listing)) || text_of(listing, "IsTruncated") != "true") return;
     const std::string token = text_of(listing, "NextContinuationToken");
-    if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) refuse_answer(prefix);
+    if (token.empty() || std::exchange(request.query["continuation-token"], token) == token)
+      refuse_answer(prefix);
   }
 }
 
@@ -174,6 +181,10 @@ std::optional<std::string> get_object(const S3Url& url) {
 }
 
 void put_object(const S3Url& url, const std::string& bytes) { send({"PUT", url, {}, {}, bytes}); }
+
+void put_object(const S3Url& url, const File& bytes) {
+  send({.method = "PUT", .url = url, .body_file = &bytes});
+}
 
 void put_object_if_absent(const S3Url& url, const std::string& bytes) {
   send({"PUT", url, {}, {{"if-none-match", "*"}}, bytes}, kPreconditionFailed);
@@ -209,9 +220,11 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   // The tag is compared here too, since a server or cache may ignore If-Match.
   if (status == kPreconditionFailed || status == kNotFound || status == 416 ||
       (succeeded && call->header("etag") != object_.etag))
-    fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete", object_.url.text());
+    fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete",
+         object_.url.text());
   if (!succeeded) refuse(request, *call, parse_xml(call->read_all()));
-  if (status == 200 ? offset != 0 : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
+  if (status == 200 ? offset != 0
+                    : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
   call_ = std::move(call);
   next_ = offset;
@@ -224,9 +237,10 @@ S3Upload S3Upload::start(const S3Url& url) {
 
 std::vector<S3Upload> S3Upload::list(const S3Url& prefix) {
   std::vector<S3Upload> uploads;
-  for (const auto& [name, item] :
-       ask({"GET", {prefix.bucket}, {{"uploads", ""}, {"prefix", prefix.key}}}, "ListMultipartUploadsResult")) {
-    if (name == "Upload") uploads.push_back({{prefix.bucket, text_of(item, "Key")}, text_of(item, "UploadId")});
+  for (const auto& [name, item] : ask({"GET", {prefix.bucket}, {{"uploads", ""}, {"prefix", prefix.key}}},
+                                      "ListMultipartUploadsResult")) {
+    if (name == "Upload")
+      uploads.push_back({{prefix.bucket, text_of(item, "Key")}, text_of(item, "UploadId")});
   }
   return uploads;
 }
@@ -236,12 +250,17 @@ void S3Upload::add_part(const File& bytes) {
   etags.push_back(send({.method = "PUT", .url = url, .query = query, .body_file = &bytes}).etag);
 }
 
+bool S3Upload::is_open() const {
+  return send({"GET", url, {{"max-parts", "1"}, {"uploadId", id}}}, kNotFound).succeeded;
+}
+
 bool S3Upload::complete() const {
   std::string parts;
   for (size_t at = 0; at < etags.size(); ++at)
     parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", at + 1, etags[at]);
   const std::string body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
-  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound).succeeded;
+  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound)
+      .succeeded;
 }
 
 void S3Upload::abort() const { send({"DELETE", url, {{"uploadId", id}}}, kNotFound); }

@@ -34,6 +34,7 @@ std::optional<S3Object> find_object(const S3Url& url);
 // Of a small object.
 std::optional<std::string> get_object(const S3Url& url);
 void put_object(const S3Url& url, const std::string& bytes);
+void put_object(const S3Url& url, const File& bytes);
 // Leaves an object that exists as it is.
 void put_object_if_absent(const S3Url& url, const std::string& bytes);
 void delete_object(const S3Url& url);
@@ -65,7 +66,8 @@ struct S3Upload {
   static S3Upload start(const S3Url& url);
   static std::vector<S3Upload> list(const S3Url& prefix);  // the first thousand that are open
   void add_part(const File& bytes);
-  // False if the server has no such upload: it has been completed already, or has expired.
+  // These are false if the server has no such upload: it has been completed already, or has expired.
+  bool is_open() const;
   bool complete() const;
   void abort() const;
 };

@@ -25,8 +25,9 @@ std::string hex(const Digest& digest) { return fmt::format("{:02x}", fmt::join(d
 std::string hash_of_body(const S3Request& request) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   require(context && EVP_DigestInit(context.get(), EVP_sha256()) == 1);
-  request.for_each_body_piece(
-      [&](std::string_view piece) { require(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1); });
+  request.for_each_body_piece([&](std::string_view piece) {
+    require(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1);
+  });
   Digest digest{};
   require(EVP_DigestFinal(context.get(), digest.data(), nullptr) == 1);
   return hex(digest);
@@ -36,7 +37,8 @@ template <typename Key>
 Digest hmac(const Key& key, std::string_view text) {
   Digest digest{};
   require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-               reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(), nullptr) != nullptr);
+               reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
+               nullptr) != nullptr);
   return digest;
 }
 
@@ -91,7 +93,8 @@ HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoin
                                             query_of(*this), lines, fmt::join(names, ";"), body_hash);
   const std::string day = time.substr(0, time.find('T'));
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, settings.region);
-  const Digest key = hmac(hmac(hmac(hmac("AWS4" + settings.secret_key, day), settings.region), "s3"), "aws4_request");
+  const Digest key =
+      hmac(hmac(hmac(hmac("AWS4" + settings.secret_key, day), settings.region), "s3"), "aws4_request");
   const Digest signature =
       hmac(key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, hash_of_body({.body = canonical})));
   all["authorization"] = fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}",

@@ -13,8 +13,9 @@ S3Settings settings_of(HttpFields variables) {
 
 // The example "GET Object" of the S3 reference, under "Signature Calculations for the Authorization Header".
 TEST(S3RequestTest, SignsAsTheReferenceDoes) {
-  const S3Settings settings = settings_of({{"AWS_ACCESS_KEY_ID", "AKIAIOSFODNN7EXAMPLE"},
-                                           {"AWS_SECRET_ACCESS_KEY", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}});
+  const S3Settings settings =
+      settings_of({{"AWS_ACCESS_KEY_ID", "AKIAIOSFODNN7EXAMPLE"},
+                   {"AWS_SECRET_ACCESS_KEY", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}});
   const S3Request request{"GET", {"examplebucket", "test.txt"}, {}, {{"range", "bytes=0-9"}}};
   const HttpFields headers =
       request.signed_headers(settings, {.authority = "examplebucket.s3.amazonaws.com"}, 1'369'353'600);

@@ -34,13 +34,15 @@ const S3Settings& S3Settings::from_environment() {
 S3Endpoint S3Settings::endpoint_of(const std::string& bucket) const {
   if (endpoint.empty()) {
     // AWS's certificate does not cover a host name that a bucket's dots make longer.
-    const bool in_host = bucket.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+    const bool in_host =
+        bucket.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
     const std::string host = fmt::format("{}s3.{}.amazonaws.com{}", in_host ? bucket + "." : "", region,
                                          region.starts_with("cn-") ? ".cn" : "");
     return {true, host, "443", host, in_host ? "" : "/" + bucket};
   }
   const bool tls = endpoint.starts_with("https://");
-  std::string authority = tls || endpoint.starts_with("http://") ? endpoint.substr(endpoint.find("//") + 2) : "";
+  std::string authority =
+      tls || endpoint.starts_with("http://") ? endpoint.substr(endpoint.find("//") + 2) : "";
   if (authority.ends_with('/')) authority.pop_back();
   if (authority.empty() || authority.find_first_of("/@?# ") != std::string::npos)
     fail(Fault::kBadInput, "the node's AWS_ENDPOINT_URL must look like https://HOST or http://HOST:PORT");

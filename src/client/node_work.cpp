@@ -1,0 +1,106 @@
+#include "client/node_work.h"
+
+#include "client/status.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr int64_t kLookEveryMs = 1'000;
+constexpr int64_t kRestMs = 3'000;  // for a node that did not answer, so that others get its tasks
+constexpr int64_t kPatienceMs = 60'000;
+constexpr unsigned kLeastTries = 4;
+
+}  // namespace
+
+NodeWork::NodeWork(ClusterClient& client, unsigned slots_per_node)
+    : client_(client), slots_(slots_per_node), workers_(client.cluster().nodes.size()) {}
+
+void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take) {
+  failures_.clear();
+  for (Worker& worker : workers_) worker.own.clear();
+  for (const auto& [task, node] : tasks) {
+    waiting_.insert(task);
+    if (node < workers_.size()) workers_[node].own.push_back(task);
+  }
+  last_busy_ms_ = steady_ms();
+  Calls calls(client_.network(), [] {});
+  for (size_t left = tasks.size(); left > 0;) {
+    if (steady_ms() >= next_look_ms_) look_at_nodes();
+    hand_out(calls, make);
+    const std::optional<Calls::Finished> finished = calls.next_within(kLookEveryMs);
+    if (!finished) continue;
+    const auto [node, task] = calls_made_[finished->tag];
+    // A call that was given up may yet end, in any way.
+    if (workers_[node].running.erase(finished->tag) == 0) continue;
+    const Reply& reply = finished->reply;
+    if (reply.error) {
+      if (reply.error->fault() != Fault::kUnreachable) throw Error(*reply.error);
+      workers_[node].rest_until_ms = steady_ms() + kRestMs;
+      take_back(task, reply.error->what());
+      continue;
+    }
+    --left;
+    take(reply.body);
+  }
+}
+
+std::string NodeWork::run_one(const pb::Request& request) {
+  std::string reply;
+  run({{0, kNoNode}}, [&](uint64_t) { return request; }, [&](const std::string& body) { reply = body; });
+  return reply;
+}
+
+// While there is no leader to ask, the nodes go on.
+void NodeWork::look_at_nodes() {
+  try {
+    const pb::StatusReply status = fetch_status(client_, {.patience_ms = kLookEveryMs});
+    for (NodeId node = 0; node < workers_.size(); ++node) {
+      Worker& worker = workers_[node];
+      worker.up =
+          node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
+      if (worker.up) continue;
+      for (const uint64_t tag : std::exchange(worker.running, {}))
+        take_back(calls_made_[tag].second, fmt::format("node {} is down", client_.node_name(node)));
+    }
+    last_status_ms_ = steady_ms();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable || steady_ms() - last_status_ms_ > kPatienceMs) throw;
+  }
+  next_look_ms_ = steady_ms() + kLookEveryMs;
+}
+
+// Nodes take their own tasks first. Then the least busy take the others.
+void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
+  const int64_t now_ms = steady_ms();
+  const auto has_room = [&](const Worker& worker, unsigned slots) {
+    return worker.up && worker.rest_until_ms <= now_ms && worker.running.size() < slots;
+  };
+  const auto start = [&](NodeId node, uint64_t task) {
+    if (waiting_.erase(task) == 0) return;
+    workers_[node].running.insert(calls_made_.size());
+    calls.start(calls_made_.size(), node, make(task), {});
+    calls_made_.emplace_back(node, task);
+  };
+  for (NodeId node = 0; node < workers_.size(); ++node) {
+    for (auto& own = workers_[node].own; !own.empty() && has_room(workers_[node], slots_); own.pop_back())
+      start(node, own.back());
+  }
+  for (unsigned slots = 1; slots <= slots_; ++slots) {
+    for (NodeId node = 0; node < workers_.size() && !waiting_.empty(); ++node) {
+      if (has_room(workers_[node], slots)) start(node, *waiting_.begin());
+    }
+  }
+  if (std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.running.empty(); }))
+    last_busy_ms_ = now_ms;
+  if (now_ms - last_busy_ms_ > kPatienceMs)
+    fail(Fault::kUnreachable, "no node is up; see `prefixsort cluster status`");
+}
+
+void NodeWork::take_back(uint64_t task, const std::string& reason) {
+  Failures& failures = failures_.try_emplace(task, Failures{0, steady_ms()}).first->second;
+  if (++failures.count >= kLeastTries && steady_ms() - failures.first_ms > kPatienceMs)
+    throw Error(Fault::kUnreachable, reason);
+  waiting_.insert(task);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/clock.h"
+#include "client/cluster_client.h"
+
+namespace prefixsort {
+
+// Shares out requests that any node can carry out, and that do no harm if two nodes do. Those of a node that
+// dies or falls silent go to another. Any other error is thrown.
+class NodeWork {
+ public:
+  using MakeRequest = std::function<pb::Request(uint64_t task)>;
+  using TakeReply = std::function<void(const std::string& body)>;
+
+  NodeWork(ClusterClient& client, unsigned slots_per_node);
+
+  // Each task comes with the node that is best placed for it, or kNoNode. `take` gets one reply for each.
+  void run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take);
+  std::string run_one(const pb::Request& request);
+
+ private:
+  struct Worker {
+    bool up = false;
+    int64_t rest_until_ms = 0;
+    std::set<uint64_t> running;  // tags of calls
+    std::vector<uint64_t> own;   // tasks that it is best placed for
+  };
+  struct Failures {
+    unsigned count = 0;
+    int64_t first_ms = 0;
+  };
+
+  void look_at_nodes();
+  void hand_out(Calls& calls, const MakeRequest& make);
+  void take_back(uint64_t task, const std::string& reason);
+
+  ClusterClient& client_;
+  unsigned slots_;
+  std::vector<Worker> workers_;  // by node
+  std::set<uint64_t> waiting_;
+  std::map<uint64_t, Failures> failures_;
+  std::vector<std::pair<NodeId, uint64_t>> calls_made_;  // node and task, by tag
+  int64_t next_look_ms_ = 0;
+  int64_t last_status_ms_ = steady_ms();
+  int64_t last_busy_ms_ = 0;
+};
+
+}  // namespace prefixsort

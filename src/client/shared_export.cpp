@@ -1,0 +1,80 @@
+#include "client/shared_export.h"
+
+#include "base/checksum.h"
+#include "client/node_work.h"
+#include "protocol/ids.h"
+
+namespace prefixsort {
+namespace {
+
+// It is the same exactly if the files would be.
+uint64_t id_of(const OpenTable& table, ExportFormat format, const std::vector<Slices>& parts) {
+  uint64_t id = checksum(fmt::format("{} {}", table.summary().totals().digest(), static_cast<int>(format)),
+                         table.summary().job());
+  for (const Slices& slices : parts) {
+    id = checksum("part", id);
+    for (const OrdinalSpan& slice : slices)
+      id = checksum(fmt::format("{} {} {}", slice.range, slice.begin, slice.end), id);
+  }
+  return id;
+}
+
+pb::ExportStep::Part describe_part(const OpenTable& table, uint64_t number, const Slices& slices) {
+  pb::ExportStep::Part part;
+  part.set_number(number);
+  *part.mutable_table()->mutable_summary() = table.summary();
+  *part.mutable_table()->mutable_layout() = table.layout();
+  for (const OrdinalSpan& slice : slices) {
+    *part.mutable_table()->add_ranges() = table.range(slice.range);
+    pb::ExportStep::Span& span = *part.add_spans();
+    span.set_begin(slice.begin);
+    span.set_end(slice.end);
+  }
+  return part;
+}
+
+NodeId first_holder(const OpenTable& table, const Slices& slices) {
+  if (slices.empty()) return kNoNode;
+  const pb::RangeView range = table.range(slices.front().range);
+  return range.holders().empty() ? kNoNode : range.holders(0);
+}
+
+}  // namespace
+
+Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
+  const std::vector<Slices> parts = plan_parts(table, options.parts);
+  pb::Request common;
+  common.mutable_export_step()->set_target(options.dir);
+  common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
+  common.mutable_export_step()->set_parts(parts.size());
+  common.mutable_export_step()->set_id(id_of(table, options.format, parts));
+  NodeWork work(table.client(), export_slots(table.client().cluster()));
+
+  pb::Request begin = common;
+  begin.mutable_export_step()->mutable_begin();
+  const Ids kept = to_ids(parse<pb::IdSet>(work.run_one(begin)));
+  std::map<uint64_t, NodeId> left;
+  for (uint64_t number = 0; number < parts.size(); ++number) {
+    if (!std::ranges::binary_search(kept, number)) left[number] = first_holder(table, parts[number]);
+  }
+  const auto write_request = [&](uint64_t number) {
+    pb::Request request = common;
+    *request.mutable_export_step()->mutable_part() = describe_part(table, number, parts[number]);
+    return request;
+  };
+  uint64_t done = kept.size();
+  pb::Request publish = common;
+  *publish.mutable_export_step()->mutable_publish() = table.summary();
+  try {
+    work.run(left, write_request, [&](const std::string&) {
+      options.progress(table.summary().totals().bytes() / parts.size() * ++done);
+    });
+    work.run_one(publish);
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kBadInput) throw;
+    fail(error.fault(), "{}. The same command resumes the export", error.what());
+  }
+  return {parts.size(), kept.size()};
+}
+
+}  // namespace prefixsort

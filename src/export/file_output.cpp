@@ -1,0 +1,41 @@
+#include "export/file_output.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+namespace prefixsort {
+namespace {
+
+class FileOutput final : public Output {
+ public:
+  FileOutput(const Path& temporary, Path path)
+      : file_(File::create(temporary, 0666)), path_(std::move(path)) {}
+  ~FileOutput() override {
+    std::error_code renamed_already;
+    std::filesystem::remove(file_.path(), renamed_already);
+  }
+
+  void write(std::string_view bytes) override {
+    file_.write_at(bytes_, bytes);
+    file_.start_sync();
+    bytes_ += bytes.size();
+  }
+
+  void finish() override { publish_file(file_.path(), path_); }
+
+ private:
+  File file_;
+  Path path_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Output> create_file_output(const Path& folder, const Path& path) {
+  std::random_device dice;
+  return std::make_unique<FileOutput>(
+      folder / fmt::format("{}.{:x}{:x}", path.filename().string(), dice(), dice()), path);
+}
+
+}  // namespace prefixsort

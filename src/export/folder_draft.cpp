@@ -1,0 +1,84 @@
+// .TARGET.prefixsort-drafts/ID/
+//   files/     becomes the target in one rename
+//   notes/
+//   partial/   what is being written
+#include "base/error.h"
+#include "export/draft_folder.h"
+#include "export/file_output.h"
+#include "export/shared_draft.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+class FolderDraft final : public SharedDraft {
+ public:
+  FolderDraft(const Path& target, std::string id, const Roots& roots)
+      : target_(resolve_target(target)),
+        id_(std::move(id)),
+        folder_(target_.parent_path() / drafts_name(target_.filename().native()) / id_) {
+    for (const Path& path : {target_, files(), notes(), partial()}) {
+      if (roots.place_of(path) != Roots::Place::kInside) roots.refuse(target);
+    }
+  }
+
+  std::unique_ptr<Output> create(const std::string& name) const override { return create_at(files() / name); }
+  std::unique_ptr<Output> create_note(const std::string& name) const override {
+    return create_at(notes() / name);
+  }
+  InputFile open_note(const std::string& name) const override { return File::open(notes() / name); }
+
+  std::set<std::string> begin() const override {
+    check_replaceable(target_);
+    make_folder(partial());
+    std::set<std::string> names;
+    for (const Path& folder : {files(), notes()}) {
+      make_folder(folder);
+      for (const fs::directory_entry& entry : fs::directory_iterator(folder))
+        names.insert(entry.path().filename());
+    }
+    return names;
+  }
+
+  void publish(const std::vector<std::string>& names) const override {
+    write_whole(create(kIdFile), id_);
+    for (const std::string& name : names) {
+      if (!fs::exists(files() / name)) fail(Fault::kFailed, "{} has disappeared", (files() / name).string());
+    }
+    if (fs::exists(target_)) fs::permissions(files(), fs::status(target_).permissions());
+    rename_into_place(files(), target_);
+  }
+
+  bool is_published() const override {
+    return !fs::exists(files()) && fs::exists(target_ / kIdFile) && read_file(target_ / kIdFile) == id_;
+  }
+
+  void clear() const override { fs::remove_all(folder_.parent_path()); }
+
+ private:
+  Path files() const { return folder_ / "files"; }
+  Path notes() const { return folder_ / "notes"; }
+  Path partial() const { return folder_ / "partial"; }
+
+  // Only `begin` makes the folders, so a node that has other storage under this path finds none.
+  std::unique_ptr<Output> create_at(const Path& path) const {
+    if (!fs::is_directory(partial()))
+      fail(Fault::kBadInput, "cannot find the draft {}; export to a folder that all nodes share",
+           folder_.string());
+    return create_file_output(partial(), path);
+  }
+
+  Path target_;
+  std::string id_;
+  Path folder_;
+};
+
+}  // namespace
+
+std::unique_ptr<SharedDraft> open_folder_draft(const Path& target, const std::string& id,
+                                               const Roots& roots) {
+  return std::make_unique<FolderDraft>(target, id, roots);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,16 @@
+#include "export/shared_draft.h"
+
+#include <fmt/format.h>
+
+namespace prefixsort {
+
+std::unique_ptr<SharedDraft> SharedDraft::open(const std::string& target, const std::string& id,
+                                               const Roots& roots, const Path& scratch) {
+  return is_s3_url(target) ? open_s3_draft(target, id, roots, scratch) : open_folder_draft(target, id, roots);
+}
+
+std::string SharedDraft::drafts_name(std::string_view target_name) {
+  return fmt::format(".{}.prefixsort-drafts", target_name);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "export/export_draft.h"
+#include "input/roots.h"
+
+namespace prefixsort {
+
+// A draft on shared storage, which many nodes write, and which outlives them so that an export can resume.
+// It lies beside its target. Its id stands for the content: whoever writes a file for it writes the same
+// bytes.
+class SharedDraft : public ExportDraft {
+ public:
+  // The target is a folder or an s3:// prefix below one of the roots. Objects wait in `scratch` to be sent.
+  static std::unique_ptr<SharedDraft> open(const std::string& target, const std::string& id,
+                                           const Roots& roots, const Path& scratch);
+
+  // Throws unless the target is vacant. Returns the names of the files and notes that are finished already.
+  virtual std::set<std::string> begin() const = 0;
+  // Makes the files appear at the target. After a failure it may be called again.
+  virtual void publish(const std::vector<std::string>& files) const = 0;
+  virtual bool is_published() const = 0;
+  // Removes all drafts for the target.
+  virtual void clear() const = 0;
+
+ protected:
+  static constexpr const char* kIdFile = ".prefixsort-export";  // in the target
+  static std::string drafts_name(std::string_view target_name);
+};
+
+std::unique_ptr<SharedDraft> open_folder_draft(const Path& target, const std::string& id, const Roots& roots);
+std::unique_ptr<SharedDraft> open_s3_draft(const std::string& target, const std::string& id,
+                                           const Roots& roots, const Path& scratch);
+
+}  // namespace prefixsort

@@ -1,0 +1,185 @@
+"""Exports that the nodes write, to a shared folder or a real S3 server, against the client's own."""
+
+import itertools
+import shutil
+import threading
+
+import pytest
+from cluster_fixture import Cluster, run, wait_until
+from s3_fixture import BUCKET, Minio, Proxy, node_environment
+
+ROOT = f"s3://{BUCKET}/out"
+ID_FILE = ".prefixsort-export"
+
+
+class Setting:
+    """A cluster with the table "keys", which may export under `folder` and ROOT."""
+
+    def __init__(self, cluster, proxy, folder):
+        self.cluster, self.proxy, self.minio, self.folder = cluster, proxy, proxy.minio, folder
+        keys = run("gen", "cdx", "--bytes", "24M").stdout
+        cluster.run("submit", "keys", "--part-size", "1M", "--mirror", "before-commit", stdin=keys)
+
+    def target(self, kind, name):
+        return [f"{ROOT}/{name}"] if kind == "s3" else [self.folder / name, "--shared"]
+
+    def files(self, kind, name):
+        if kind == "s3":
+            return {key.split("/")[-1]: self.minio.get(key) for key in self.minio.keys(f"out/{name}/")}
+        return {path.name: path.read_bytes() for path in (self.folder / name).glob("*")}
+
+    def drafts(self, kind, name):
+        drafts = f".{name}.prefixsort-drafts"
+        if kind == "s3":
+            return self.minio.keys(f"out/{drafts}/")
+        return list(self.folder.glob(f"{drafts}/*/*/*"))
+
+    def finished_parts(self, kind, name):
+        return sum(str(path).endswith(".totals") for path in self.drafts(kind, name))
+
+    def check(self, kind, name, *options):
+        """The export is whole, and its draft is gone."""
+        self.cluster.run("export", "keys", self.folder / f"{name}-model", *options)
+        expected = self.files("folder", f"{name}-model") | ({"_SUCCESS": b""} if kind == "s3" else {})
+        shutil.rmtree(self.folder / f"{name}-model")
+        found = self.files(kind, name)
+        assert found.pop(ID_FILE)
+        assert sorted(found) == sorted(expected)
+        assert [file for file in expected if found[file] != expected[file]] == []
+        assert not self.drafts(kind, name)
+
+
+@pytest.fixture(scope="module")
+def setting(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("export")
+    roots = ["--output-root", ROOT, "--output-root", folder / "out"]
+    with Minio(folder / "minio") as minio, Proxy(minio) as proxy:
+        with Cluster(folder, nodes=5, env=node_environment(proxy.endpoint), options=roots) as cluster:
+            yield Setting(cluster, proxy, folder / "out")
+
+
+@pytest.fixture
+def site(setting):
+    setting.proxy.reset()
+    setting.cluster.up()
+    return setting
+
+
+both_kinds = pytest.mark.parametrize("kind", ["folder", "s3"])
+
+
+def failure(site, *words):
+    done = site.cluster.run("export", *words, check=False)
+    assert done.returncode != 0
+    return done.stderr.decode()
+
+
+@both_kinds
+@pytest.mark.parametrize("form", ["text", "gzip", "zstd", "zipnum"])
+def test_all_nodes_write_what_a_client_would(site, kind, form):
+    target = site.target(kind, form)
+    site.cluster.run("export", "keys", *target, "--format", form)
+    site.check(kind, form, "--format", form)
+    assert all(f" of {target[0]}" in site.cluster.log(f"n{node}") for node in range(5))
+    assert "is not an empty folder" in failure(site, "keys", *target, "--format", form)
+
+
+def test_a_file_of_several_uploaded_parts(site):
+    site.cluster.run("export", "keys", f"{ROOT}/one/", "--parts", 1)
+    site.check("s3", "one", "--parts", 1)
+    assert any("partNumber=3" in path for _, path, _ in site.proxy.requests)
+
+
+@both_kinds
+def test_an_empty_table_and_a_key_that_the_format_cannot_hold(site, kind):
+    site.cluster.run("submit", "empty", stdin=b"")
+    site.cluster.run("export", "empty", *site.target(kind, "empty"), "--format", "zipnum", "--parts", 2)
+    assert site.files(kind, "empty")["cluster.idx"] == site.files(kind, "empty")["cdx-00001.gz"] == b""
+    site.cluster.run("submit", "tab", stdin=b"a b\nc\td\n")
+    assert "TAB" in failure(site, "tab", *site.target(kind, "tab"), "--format", "zipnum", "--parts", 2)
+    assert not site.files(kind, "tab")
+
+
+def test_nodes_write_only_below_their_output_roots(site, tmp_path):
+    site.folder.mkdir(exist_ok=True)
+    (site.folder / "link").symlink_to(tmp_path)
+    folders = [tmp_path / "x", site.folder / "link/x", site.folder / "../x", site.folder]
+    for target in [*folders, site.cluster.inputs / "x", ROOT, f"{ROOT}er/x", "s3://other/out/x"]:
+        assert "outside the node's output roots" in failure(site, "keys", target, "--shared")
+    assert not list(tmp_path.iterdir()) and not site.proxy.requests
+
+
+@both_kinds
+def test_a_killed_export_shows_nothing_and_resumes(site, kind):
+    options = ["--format", "zipnum", "--parts", 200]
+    client = site.cluster.start("export", "keys", *site.target(kind, "resumed"), *options)
+    kept = wait_until(lambda: site.finished_parts(kind, "resumed"), "a finished part")
+    client.kill()
+    client.communicate()
+    assert not site.files(kind, "resumed")
+    done = site.cluster.run("export", "keys", *site.target(kind, "resumed"), *options)
+    assert int(done.stderr.split(b"(")[1].split()[0]) >= kept
+    site.check(kind, "resumed", *options)
+
+
+@both_kinds
+def test_nothing_is_kept_from_the_export_of_another_version(site, kind):
+    for first in [b"a", b"b"]:
+        site.cluster.run("submit", "changing", stdin=first + b"\n" + b"z\tz\n" * (first == b"a") + b"z\n")
+        words = ["changing", *site.target(kind, "changing"), "--format", "zipnum", "--parts", 3]
+        done = site.cluster.run("export", *words, check=first == b"b")
+    assert b"earlier try" not in done.stderr
+    assert site.files(kind, "changing")["cluster.idx"].startswith(b"b\t")
+    assert not site.drafts(kind, "changing")
+
+
+@both_kinds
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_export_outlives_the_leader(site, kind, fault):
+    options = ["--format", "gzip", "--parts", 200]
+    leader = site.cluster.leader()
+    client = site.cluster.start("export", "keys", *site.target(kind, fault), *options)
+    wait_until(lambda: site.finished_parts(kind, fault), "a finished part")
+    getattr(site.cluster, fault)(leader)
+    try:
+        assert not site.files(kind, fault)
+        assert client.wait(120) == 0, client.stderr.read()
+        site.check(kind, fault, *options)
+    finally:
+        client.kill()
+        if fault == "pause":
+            site.cluster.resume(leader)
+
+
+def test_busy_servers_and_lost_answers_are_outlasted(site):
+    faults = itertools.cycle(["busy", None, "lose", None, None, "drop", None])
+    site.proxy.meddle = lambda request: next(faults)
+    site.cluster.run("export", "keys", f"{ROOT}/flaky", "--format", "zipnum")
+    site.check("s3", "flaky", "--format", "zipnum")
+
+
+def test_an_export_cut_short_while_it_publishes_is_marked_and_can_be_finished(site):
+    target = [f"{ROOT}/cut", "--format", "zipnum"]
+    lock, completed = threading.Lock(), []
+
+    def refuse_the_fourth_file(request):
+        with lock:
+            if request.command == "POST" and "uploadId" in request.path:
+                completed.append(request.path)
+                if len(completed) > 3:
+                    request.headers.replace_header("Authorization", "none")
+
+    site.proxy.meddle = refuse_the_fourth_file
+    failure(site, "keys", *target)
+    names = set(site.files("s3", "cut"))
+    assert len(names) == 4 and not names & {"_SUCCESS", "cluster.idx"}
+    site.proxy.reset()
+    assert "is not an empty folder" in failure(site, "keys", target[0], "--format", "text")
+
+    # As a bucket's lifecycle rule would.
+    key = "out/cut/" + min({f"cdx-{number:05}.gz" for number in range(4)} - names)
+    for upload in site.minio.client.list_multipart_uploads(Bucket=BUCKET, Prefix=key)["Uploads"]:
+        site.minio.client.abort_multipart_upload(Bucket=BUCKET, Key=key, UploadId=upload["UploadId"])
+    site.cluster.run("export", "keys", *target)
+    assert sum("partNumber" in path and "/cdx-" in path for _, path, _ in site.proxy.requests) == 1
+    site.check("s3", "cut", "--format", "zipnum")
