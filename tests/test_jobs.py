@@ -212,6 +212,20 @@ def test_a_cancelled_job_commits_nothing(shared_cluster, name):
     assert name not in table_names(shared_cluster)
 
 
+def test_several_datasets_in_one_job_and_one_more_the_next_night(shared_cluster, name):
+    texts = [b"".join(b"%d of %d\n" % (key, night) for key in range(20_000)) for night in range(3)]
+    words = []
+    for night, text in enumerate(texts):
+        shared_cluster.run("load", f"{name}-{night}", stdin=text)
+        words += ["--dataset", f"{name}-{night}"]
+    for nights, reused in [(2, 0), (3, 2), (3, 3), (1, 0)]:
+        report = submit(shared_cluster, name, *words[: 2 * nights], *words[:2])
+        assert report["files_reused"] == reused
+        keys = b"".join(texts[:nights]).splitlines(keepends=True)
+        assert shared_cluster.run("cat", name).stdout == b"".join(sorted(keys))
+    assert b"absent" in shared_cluster.run("submit", name, *words, "--dataset", "absent", check=False).stderr
+
+
 def test_a_dataset_can_be_replaced_and_removed(shared_cluster, name):
     shared_cluster.run("load", name, stdin=b"first\n")
     shared_cluster.run("load", name, stdin=b"second\n")

@@ -68,8 +68,10 @@ pb::MirrorMode parse_mirror_mode(const std::string& name) {
 pb::JobSpec JobRequest::to_spec() const {
   check_name("table", table);
   if (input_kind == pb::INPUT_DATASET) {
-    if (inputs.size() != 1) fail(Fault::kUsage, "--dataset: give one dataset; `merge` can add another");
-    check_name("dataset", inputs[0]);
+    constexpr size_t kMostDatasets = 100;  // each is named to every node
+    if (inputs.empty() || inputs.size() > kMostDatasets)
+      fail(Fault::kUsage, "--dataset: give from 1 to {} datasets; `merge` can add more", kMostDatasets);
+    for (const std::string& name : inputs) check_name("dataset", name);
   } else if (input_kind != pb::INPUT_UPLOAD) {
     check_patterns(inputs, input_kind == pb::INPUT_LOCAL);
   }

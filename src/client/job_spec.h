@@ -11,7 +11,7 @@ namespace prefixsort {
 struct JobRequest {
   std::string table;
   pb::InputKind input_kind = pb::INPUT_UPLOAD;
-  std::vector<std::string> inputs;  // the dataset's name, or absolute patterns
+  std::vector<std::string> inputs;  // datasets' names, or absolute patterns
   std::string part_size;            // by default 256M, or in a merge the table's
   std::string mirror = "after-commit";
   std::string optimize = "bytes";

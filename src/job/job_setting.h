@@ -14,15 +14,21 @@ namespace prefixsort {
 
 constexpr std::string_view kUnpaid = "the bound on sorting bytes cannot pay for work that must be done again";
 
+// The chunks of one dataset or upload, and where they are.
+struct LoadedInput {
+  uint64_t job = 0;
+  pb::Dataset dataset;
+  const JobFiles* files = nullptr;
+};
+
 // What the parts of a job's coordinator share.
 struct JobSetting {
   pb::JobRecord record;
-  pb::Dataset dataset;  // if the input is chunks
+  std::vector<LoadedInput> loads;  // if the input is chunks
   uint64_t epoch = 0;
   unsigned range_slots = 0;
   const World& world;
   JobFiles& files;
-  const JobFiles& chunk_files;
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
   uint64_t keepers = 0;

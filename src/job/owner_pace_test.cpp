@@ -26,7 +26,7 @@ class Pace : public testing::Test {
 
   World world_;
   JobFiles files_;
-  JobSetting job_{.world = world_, .files = files_, .chunk_files = files_};
+  JobSetting job_{.world = world_, .files = files_};
   OwnerPace pace_{job_};
 };
 

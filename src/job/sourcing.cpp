@@ -189,7 +189,9 @@ void Sourcing::sync_sources() {
 
 void Sourcing::advance(bool wanted) {
   // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
-  const std::tuple versions(job_.world.version, job_.files.inputs_version, job_.chunk_files.inputs_version);
+  uint64_t chunks_version = 0;
+  for (const LoadedInput& load : job_.loads) chunks_version += load.files->inputs_version;
+  const std::tuple versions(job_.world.version, job_.files.inputs_version, chunks_version);
   const bool changed = versions != seen_versions_ && (source_set_ || sorts_.size() < 16);
   if (!changed && job_.now_ms < next_look_ms_) return;
   seen_versions_ = versions;

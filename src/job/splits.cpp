@@ -14,16 +14,18 @@ constexpr size_t kSharesPerNode = 64;
 
 Splits::Splits(const JobSetting& job)
     : job_(job), kind_(job.record.spec().input_kind()), local_nodes_(to_ids(job.record.local_nodes())) {
-  const bool reused = kind_ == pb::INPUT_DATASET && job.input.reuses_files();
-  for (const pb::Chunk& chunk : job.dataset.chunks()) {
-    if (reused || chunk.role() != pb::Chunk::INPUT) continue;
-    if (chunk.header() && job.record.spec().skip_cdx_header()) {
-      dropped_headers_ += to_totals(chunk.totals());
-    } else {
-      chunks_.push_back(&chunk);
+  for (const LoadedInput& load : job.loads) {
+    if (std::ranges::count(job.input.known_loads(), load.job) > 0) continue;
+    for (const pb::Chunk& chunk : load.dataset.chunks()) {
+      if (chunk.role() != pb::Chunk::INPUT) continue;
+      if (chunk.header() && job.record.spec().skip_cdx_header()) {
+        dropped_headers_ += to_totals(chunk.totals());
+      } else {
+        chunks_.push_back({&load, &chunk});
+      }
     }
   }
-  std::ranges::sort(chunks_, {}, &pb::Chunk::id);
+  std::ranges::sort(chunks_, {}, [](const LoadedChunk& one) { return std::pair(one.load, one.chunk->id()); });
   count_ = chunks_.size();
   if (shared()) count_ = kSharesPerNode * job.record.nodes();
   if (local()) count_ = local_nodes_.size();
@@ -32,8 +34,9 @@ Splits::Splits(const JobSetting& job)
 std::vector<NodeId> Splits::holders(uint64_t split) const {
   if (shared()) return {};
   if (local()) return {static_cast<NodeId>(local_nodes_[split])};
-  const auto found = job_.chunk_files.chunks.find(chunks_[split]->id());
-  return found == job_.chunk_files.chunks.end() ? std::vector<NodeId>() : found->second;
+  const auto& placed = chunks_[split].load->files->chunks;
+  const auto found = placed.find(chunks_[split].chunk->id());
+  return found == placed.end() ? std::vector<NodeId>() : found->second;
 }
 
 const pb::FileListing* Splits::listing(uint64_t split) const {
@@ -58,14 +61,17 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
     command.set_skip_cdx_header(job_.record.spec().skip_cdx_header());
     return command;
   }
-  Ids chunks;
+  std::map<uint64_t, Ids> chunks;
   Totals expected;
   for (const uint64_t split : splits) {
-    chunks.push_back(chunks_[split]->id());
-    expected += to_totals(chunks_[split]->totals());
+    chunks[chunks_[split].load->job].push_back(chunks_[split].chunk->id());
+    expected += to_totals(chunks_[split].chunk->totals());
   }
   command.set_chunks_job(job_.record.chunks_job());
-  *command.mutable_chunks() = to_id_set(chunks);
+  command.mutable_chunks();
+  for (const auto& [load, ids] : chunks)
+    (load == command.chunks_job() ? *command.mutable_chunks() : (*command.mutable_more_chunks())[load]) =
+        to_id_set(ids);
   command.set_expected_bytes(expected.bytes);
   command.set_expected_digest(expected.digest);
   return command;

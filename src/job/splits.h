@@ -19,7 +19,9 @@ class Splits {
   bool fixed(uint64_t split) const { return !(shared() || local()) || listing(split) != nullptr; }
   bool shared() const { return kind_ == pb::INPUT_SHARED; }
   bool local() const { return kind_ == pb::INPUT_LOCAL; }
-  uint64_t weight(uint64_t split) const { return chunks_.empty() ? 1 : chunks_[split]->totals().bytes(); }
+  uint64_t weight(uint64_t split) const {
+    return chunks_.empty() ? 1 : chunks_[split].chunk->totals().bytes();
+  }
   pb::SortSplits sort_command(uint64_t source, const Ids& splits) const;
   // Names splits that no live node can read.
   std::string describe(const Ids& splits) const;
@@ -27,11 +29,16 @@ class Splits {
   const Totals& dropped_headers() const { return dropped_headers_; }
 
  private:
+  struct LoadedChunk {
+    const LoadedInput* load;
+    const pb::Chunk* chunk;
+  };
+
   const JobSetting& job_;
   pb::InputKind kind_;
   size_t count_ = 0;
   Ids local_nodes_;
-  std::vector<const pb::Chunk*> chunks_;  // by ascending id
+  std::vector<LoadedChunk> chunks_;  // by load, and then by ascending id
   Totals dropped_headers_;
 };
 

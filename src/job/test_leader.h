@@ -53,8 +53,18 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     if (catalog_.manifest) {
       start_repairer();
     } else {
-      machine_.emplace(JobSetting{catalog_.record, catalog_.dataset, catalog_.epoch, 3, world_, files_,
-                                  chunks_, 0, catalog_.leader, 0, 0, catalog_.epoch > 1, catalog_.crashed});
+      machine_.emplace(JobSetting{catalog_.record,
+                                  {{catalog_.record.chunks_job(), catalog_.dataset, &chunks_}},
+                                  catalog_.epoch,
+                                  3,
+                                  world_,
+                                  files_,
+                                  0,
+                                  catalog_.leader,
+                                  0,
+                                  0,
+                                  catalog_.epoch > 1,
+                                  catalog_.crashed});
       pb::JobInput input;
       for (NodeId node = 0; node < nodes_.size(); ++node) input.add_listings()->set_node(node);
       machine_->set_input(input);

@@ -33,7 +33,7 @@ InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb:
     base_files_ = tables.reusable_files(record.base_job(), record.spec());
     input_.set_secret(base_files_ ? base_files_->secret() : KeyedHash::new_secret());
     if (record.spec().merge() || (inherited && kind != pb::INPUT_DATASET)) base_files_.reset();
-    if (kind == pb::INPUT_DATASET) fix_dataset();
+    if (kind == pb::INPUT_DATASET) fix_datasets();
   }
   for (const uint64_t node : to_ids(record.local_nodes())) unlisted_[static_cast<NodeId>(node)];
   for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
@@ -46,16 +46,25 @@ uint64_t InputSurvey::most_files() const {
 }
 
 // A dataset never changes, so it counts as one file that its load's id stands for.
-void InputSurvey::fix_dataset() {
-  pb::FileDigests whole;
-  pb::InputFiles::File& file = *whole.add_parts()->mutable_file();
-  file.set_digest(to_bytes(record_.chunks_job()));
-  file.set_text_bytes(1);
-  DigestSum dataset;
-  dataset.add(whole);
-  const auto known = base_files_ ? find_known(*base_files_, dataset) : std::nullopt;
+void InputSurvey::fix_datasets() {
+  const Ids loads = loads_of(record_);
+  pb::FileDigests files;
+  for (uint64_t position = 0; position < loads.size(); ++position) {
+    pb::FileDigests::Part& part = *files.add_parts();
+    part.set_position(position);
+    part.mutable_file()->set_digest(to_bytes(loads[position]));
+    part.mutable_file()->set_text_bytes(1);
+  }
+  DigestSum datasets;
+  datasets.add(files);
+  const auto known = base_files_ ? find_known(*base_files_, datasets) : std::nullopt;
   input_.set_reuses_files(known && !known->empty());
-  if (!input_.reuses_files()) *input_.mutable_own_files()->add_files() = file;
+  for (const auto& [position, file] : datasets.files()) {
+    if (known && known->contains(position))
+      input_.add_known_loads(loads[position]);
+    else
+      *input_.mutable_own_files()->add_files() = file;
+  }
   store();
 }
 

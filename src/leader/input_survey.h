@@ -33,7 +33,7 @@ class InputSurvey {
 
   bool local() const { return record_.spec().input_kind() == pb::INPUT_LOCAL; }
   uint64_t most_files() const;
-  void fix_dataset();
+  void fix_datasets();
   std::vector<NodeId> listers(int64_t now_ms) const;
   void ask(NodeId node, const Hooks& hooks);
   void take(NodeId node, const Reply& reply);

@@ -165,7 +165,8 @@ TableManager::Jobs JobQueue::jobs_in_use() const {
   for (const Open& open : open_) {
     jobs.open.insert(open.job);
     const pb::JobRecord& record = context_.records.job(open.job);
-    jobs.read.insert({record.chunks_job(), record.base_job()});
+    jobs.read.insert(record.base_job());
+    for (const uint64_t load : loads_of(record)) jobs.read.insert(load);
     if (open.run && open.run->uses_base()) jobs.updated.insert(record.base_job());
   }
   return jobs;
@@ -265,6 +266,10 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     record.set_chunks_job(job);
   } else if (spec.input_kind() == pb::INPUT_DATASET) {
     record.set_chunks_job(context_.records.dataset(spec.input()));
+    for (const std::string& name : spec.more_inputs()) {
+      const uint64_t load = context_.records.dataset(name);
+      if (std::ranges::count(loads_of(record), load) == 0) record.add_more_chunks_jobs(load);
+    }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
     // A node that is down or drained may have files too, so only the user can leave it out.
     std::vector<std::string> names;

@@ -9,6 +9,7 @@
 #include "job/versions.h"
 #include "leader/base_probe.h"
 #include "leader/counting.h"
+#include "protocol/names.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -42,14 +43,18 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
   FileIndex& file_index = context.registry.file_index();
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
   const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
+  std::vector<LoadedInput> loads;
+  for (const uint64_t load : loads_of(record)) {
+    if (const auto dataset = context.records.get<pb::Dataset>("chunks", load))
+      loads.push_back({load, *dataset, &file_index.of_job(load)});
+  }
   return {.record = record,
-          .dataset = context.records.get<pb::Dataset>("chunks", record.chunks_job()).value_or(pb::Dataset()),
+          .loads = std::move(loads),
           .epoch = context.records.term().epoch(),
           .range_slots =
               record.spec().optimize_cpu() ? std::min(slots, fast_range_slots(cluster->threads)) : slots,
           .world = context.registry.world(),
           .files = file_index.of_job(record.id()),
-          .chunk_files = file_index.of_job(record.chunks_job() == 0 ? record.id() : record.chunks_job()),
           .memory_bytes = cluster->memory_bytes,
           .leader = context.host.self,
           .keepers = cluster->keepers.size(),

@@ -143,6 +143,9 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   std::vector<pb::FileName> chunks;
   for (const uint64_t id : to_ids(command.chunks()))
     chunks.push_back(file_name(command.chunks_job(), pb::KIND_CHUNK, id));
+  for (const auto& [load, ids] : command.more_chunks()) {
+    for (const uint64_t id : to_ids(ids)) chunks.push_back(file_name(load, pb::KIND_CHUNK, id));
+  }
   size_t next = 0;
   const InputPieces pieces = [&]() -> std::optional<InputPiece> {
     if (next == chunks.size()) return std::nullopt;
