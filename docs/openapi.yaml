@@ -319,8 +319,10 @@ components:
       additionalProperties: false
       properties:
         table: {$ref: "#/components/schemas/Name"}
-        dataset: {$ref: "#/components/schemas/Name"}
-        shared: {type: [string, array], description: Absolute patterns of files that every node can read}
+        dataset: {type: [string, array], description: The names of datasets}
+        shared:
+          type: [string, array]
+          description: Absolute or s3:// patterns of files that every node can read, or @ and a list of such files
         local: {type: [string, array], description: "Absolute patterns of each node's own files; {node} is its name"}
         part_size: {$ref: "#/components/schemas/PartSize"}
         mirror: {$ref: "#/components/schemas/Mirror"}

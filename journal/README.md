@@ -36,6 +36,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [input](input.md) | Each node lists files for itself, and checks input roots on the open file |
+| [s3](s3.md) | A small S3 client of our own, and exports that nodes write into a draft |
 | [input-formats](input-formats.md) | Files that are not lines of keys are refused, not converted |
 | [inflate](inflate.md) | gzip is unpacked by a decoder of our own, several files at once |
 | [local-sort](local-sort.md) | The sorter, its runs and its parallel merge, against DuckDB and GNU sort |

@@ -160,7 +160,8 @@ def test_an_object_that_changes_in_mid_read_fails_the_job(s3, change):
     old = make_keys(6, 100_000)
     minio.put(f"in/{change}/x", old)
     submit(cluster, change, "--shared", f"{ROOT}/{change}/*")
-    lock, cut = threading.Lock(), []
+    lock = threading.Lock()
+    cut: list[int] = []
 
     def change_after_half_a_range(request):
         first, last = map(int, request.headers.get("Range", "bytes=0-0")[6:].split("-"))

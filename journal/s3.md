@@ -1,0 +1,47 @@
+# S3, and export on the nodes
+
+Crawls live in S3, and one client exported ZipNum at 56 to 370 MB/s, which is hours for 3 TB.
+
+## The client
+
+| Option | For | Against |
+|---|---|---|
+| libcurl, shared | well kept, signs requests | An empty program takes 10.2 ms of CPU to start with it and 1.2 ms without (medians of 200; least 6.6 and 0.8; a busy machine). A look-up has 5 ms in all. It loads about 30 libraries, and the program would need more than libc |
+| libcurl, static | | Debian's needs Kerberos, LDAP, GnuTLS and libidn2, some under the LGPL. Not built |
+| libcurl, loaded on first use | no cost at start | Hosts need a package, and a process would hold two OpenSSLs. It still leaves listings, XML, retries and uploads to write. Not built |
+| The AWS SDK, or aws-c-s3 | complete | Not in Debian 12 |
+| libs3 | in Debian | Version 2.0, on top of libcurl and libxml2 |
+| Boost.Beast, Boost.PropertyTree and OpenSSL | in the program already, or headers only | The signature is ours to write: about 25 lines |
+
+The last is in use. The signature is checked against the example in S3's reference, and everything against MinIO, which the
+tests fill through boto3. AWS itself has not been tried.
+
+## Reading
+
+A piece is one ranged request, read straight into the sorter's buffer, so it takes no more memory than a file. A node with
+one thread therefore has one connection. Small requests find the format and the line ends at a piece's borders.
+
+A file is checked again after it has been read. An object needs no second look, since each request carries `If-Match`. Late
+arrivals are told apart by the newest time in the fixed listing and not by the node's clock, which may differ from the server's.
+
+ETags could spare a later night the download of known objects. They are not used for that: they are MD5 at best, and a
+wrong match would be a wrong table.
+
+A list of paths is read by the nodes and not sent to them, because names count as sorting bytes. Sixteen or more names in one
+folder are looked up by listing it, a thousand to a request.
+
+## Export
+
+The client hands out parts and the nodes do the rest. The draft is the only state, so nothing is added to the catalogue or the
+leader, and resuming is listing the draft. The price is that an export stops when its client does.
+
+A draft's id is a hash of the version, format and cuts. Two nodes that write the same part write the same bytes, so a node
+that was given up for dead and wakes does no harm, and no lock is needed on shared storage.
+
+| On S3 | |
+|---|---|
+| Write the files in place, then a marker | parts are visible for hours |
+| Write elsewhere, then copy | every byte moves twice, and the copying takes long |
+| Leave multipart uploads open, then complete them | one short request a file. In use, as in Hadoop's committers |
+
+No option is atomic, so `_SUCCESS` comes last.
