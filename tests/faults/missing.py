@@ -83,9 +83,12 @@ def on_restart(
 def unmatched_on_some_nodes(bed: Testbed, client: Client) -> None:
     good = client.submit("t", FIRST, "local")["job"]
     for holders in (bed.nodes[:-1], bed.nodes[1:], bed.nodes[2:3]):
-        without = next(node.name for node in bed.nodes if node not in holders)
-        expect_refusal(client.submit("t", SECOND, "local", holders=holders, must_succeed=False), without)
-        expect_refusal(client.load(SECOND, True, holders=holders, must_succeed=False), without)
+        without = [node.name for node in bed.nodes if node not in holders]
+        submitted = client.submit("t", SECOND, "local", holders=holders, must_succeed=False)
+        expect_refusal(submitted, *without)
+        # A load stops at the first node that has no file, whichever that is.
+        loaded = client.load(SECOND, True, holders=holders, must_succeed=False)
+        expect_refusal(loaded, next((name for name in without if f"on {name}" in loaded["errors"]), without))
         expect_table(client, "t", good)
     names = ["--nodes", "n0,n2"]
     expect_refusal(
