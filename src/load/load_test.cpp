@@ -68,6 +68,15 @@ TEST(PlacementTest, PartnersAreInAnotherRackWhileOneWorks) {
   EXPECT_EQ(placement.next_partner(0, 1), 1U);
 }
 
+TEST(PlacementTest, AMachineThatCannotCallOutHoldsNoMoreChunks) {
+  Placement placement = on_three_machines();
+  for (const NodeId partner : {2, 3, 4, 5}) placement.report_failure(partner, 5);
+  placement.report_cut_off(0, 5);
+  EXPECT_GE(placement.next_slot(6).holder, 2U);
+  placement.report_copy(2, 4);
+  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_EQ(placement.next_partner(2, 7), 4U);
+}
+
 TEST(PlacementTest, FailedNodesAreUsedOnlyIfNoOtherIsLeft) {
   Placement placement = on_three_machines();
   for (const NodeId node : {3, 2, 4}) placement.report_failure(node, node);

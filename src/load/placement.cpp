@@ -49,6 +49,20 @@ void Placement::report_failure(NodeId node, int64_t now_ms) {
   avoid_until_ms_[node] = now_ms + kAvoidMs;
 }
 
+void Placement::report_cut_off(NodeId holder, int64_t now_ms) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeId node : holders_) {
+    // Later than the partner that has just been blamed, so that that one is tried first.
+    if (node == holder || !are_apart_(holder, node)) avoid_until_ms_[node] = now_ms + kAvoidMs + 1;
+  }
+}
+
+void Placement::report_copy(NodeId holder, NodeId partner) {
+  const std::lock_guard lock(mutex_);
+  avoid_until_ms_.erase(holder);
+  avoid_until_ms_.erase(partner);
+}
+
 NodeId Placement::choose(const std::vector<NodeId>& nodes, uint64_t& turn,
                          const std::function<bool(NodeId)>& allowed, int64_t now_ms) {
   NodeId fallback = kNoNode;

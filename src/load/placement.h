@@ -26,6 +26,10 @@ class Placement {
   Slot next_slot(int64_t now_ms);
   NodeId next_partner(NodeId holder, int64_t now_ms);
   void report_failure(NodeId node, int64_t now_ms);
+  // The holder has reached none of its partners, so the rest of its machine is unlikely to.
+  void report_cut_off(NodeId holder, int64_t now_ms);
+  // Clears nodes that were blamed for another's fault.
+  void report_copy(NodeId holder, NodeId partner);
 
  private:
   // The next node that is allowed and has not failed lately, or else the one that failed longest ago.

@@ -36,13 +36,16 @@ class Delivery {
       const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
       if (!send(file, name, slot.holder)) continue;
       if (add_copy(name, slot.holder)) return slot.chunk_id;
-      placement_.report_failure(slot.holder, steady_ms());
+      placement_.report_cut_off(slot.holder, steady_ms());
     }
   }
 
   bool add_copy(const pb::FileName& name, NodeId holder) {
     for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
-      if (copy(name, holder, placement_.next_partner(holder, steady_ms()))) return true;
+      const NodeId partner = placement_.next_partner(holder, steady_ms());
+      if (!copy(name, holder, partner)) continue;
+      placement_.report_copy(holder, partner);
+      return true;
     }
     return false;
   }
