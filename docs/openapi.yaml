@@ -390,6 +390,7 @@ components:
         base_version: {type: integer, description: "The version that was reused, or 0"}
         changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
         files_reused: {type: integer}
+        base_unused: {type: string, description: "Why the job chose to start from scratch, if it did"}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}
         unknown: {type: array, items: {type: string}}

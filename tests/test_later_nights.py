@@ -149,7 +149,9 @@ def test_a_dataset_is_compared_key_by_key(nights):
 
 def test_new_keys_and_from_scratch_use_no_base(nights):
     first = nights.rewrite(pages(50_000))
-    for report in [nights.rewrite(pages(50_000, seed=2)), nights.submit(nights.keys, "--from-scratch")]:
+    new, asked = nights.rewrite(pages(50_000, seed=2)), nights.submit(nights.keys, "--from-scratch")
+    assert (new["base_unused"], asked["base_unused"]) == ("most keys are new", "")
+    for report in [new, asked]:
         assert report["base_version"] == 0
         assert share_sent(report) < 1.05 * share_sent(first)
 
@@ -322,3 +324,12 @@ def test_old_versions_give_their_disk_back(cluster):
     wait_until(lambda: stored() < 1.6 * len(as_lines(nights.keys)), "old layers to go")
     cluster.run("rm", "t")
     wait_until(lambda: stored() == 0, "the table's files to go")
+
+
+def test_a_table_that_took_all_the_ranges_it_could_afford_is_still_updated(nights):
+    """Long lines with short distinguishing prefixes leave little of the bound for anything else."""
+    nights.cluster.run("gen", "cdx", "--size=64M", "--shards=4", "--dir", nights.folder)
+    for night, prefix in enumerate(["a", "b", "c", "d"]):
+        words = ["--shared", nights.folder / "*", "--remove-prefix", prefix + "x"]
+        report = report_of(nights.cluster, job_of(nights.cluster.run("submit", nights.name, *words)))
+        assert (report["base_version"], report["base_unused"]) == (night, "")

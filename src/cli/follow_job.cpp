@@ -59,6 +59,8 @@ void print_summary(const Json& report) {
          format_count(report["changed"]["removed"]), format_count(kept),
          files > 0 ? fmt::format(", and {} not sorted", format_count(files, "file")) : "");
   }
+  if (const std::string why = report["base_unused"]; !why.empty())
+    tell("  the version before was not reused: {}", why);
   if (report["keys"] != report["input_keys"]) {
     tell("  dropped {}, {} and {}", format_count(report["dropped"]["duplicates"], "duplicate"),
          format_count(report["dropped"]["headers"], "header line"),

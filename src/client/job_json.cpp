@@ -93,6 +93,7 @@ Json keys_json(const pb::JobView& job) {
           {"base_version", report.base_version()},
           {"changed", {{"added", report.added_keys()}, {"removed", report.removed_keys()}}},
           {"files_reused", report.files_reused()},
+          {"base_unused", report.base_unused()},
           {"parts", report.parts()},
           {"nodes", job.record().nodes()},
           {"distinguishing_prefix_sum", report.prefix_sum()},

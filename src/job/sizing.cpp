@@ -101,7 +101,7 @@ uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const
 
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample) {
-  const uint64_t most_bytes = bytes_for_ranges(source_set, cluster, sizing);
+  const uint64_t all_bytes = bytes_for_ranges(source_set, cluster, sizing);
   for (uint64_t wanted = sizing.ranges;;) {
     // With only a range or two a node, none can make up for another, so each node gets the same.
     const bool few = wanted < 3 * cluster.nodes;
@@ -110,9 +110,12 @@ pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizi
     plan.set_prefix_credit(source_set.prefix_credit);
     plan.set_front_coded_bytes(source_set.front_coded_bytes);
     const uint64_t ranges = plan.weights_size();
+    // Later nights keep these ranges, and must afford them too when their input is a little smaller.
+    const uint64_t most_bytes = few ? all_bytes : all_bytes / 8 * 7;
     const uint64_t cost_bytes = plan_cost_bytes(source_set, cluster, plan);
     if (cost_bytes <= most_bytes || ranges == 1) return plan;
-    const double affordable = static_cast<double>(most_bytes) / static_cast<double>(cost_bytes);
+    const double affordable = static_cast<double>(all_bytes < cost_bytes ? all_bytes : most_bytes) /
+                              static_cast<double>(cost_bytes);
     wanted = std::min(ranges - 1, static_cast<uint64_t>(static_cast<double>(ranges) * affordable));
   }
 }

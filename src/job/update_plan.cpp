@@ -8,8 +8,6 @@
 namespace prefixsort {
 namespace {
 
-// A second copy before commit costs what the first does, so beyond this a first night commits sooner.
-constexpr double kMostNewShare = 0.45;
 // For a base whose plan does not say.
 constexpr double kFrontCodedShare = 0.6;
 // A first night's ranges are up to 1.25 times the mean, and samples err by about a third.
@@ -144,9 +142,7 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
     RangeCutter cutter(night, mean_bytes);
     for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
     plan = cutter.finish();
-    // Last night's plan may have spent all of its budget, so tonight's gets some slack. Attempts never pass
-    // the bound, whatever the plan.
-    affordable = plan_cost_bytes(night.source_set, cluster, plan) <= most_bytes + (most_bytes / 8) &&
+    affordable = plan_cost_bytes(night.source_set, cluster, plan) <= most_bytes &&
                  static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
     if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
   }

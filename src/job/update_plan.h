@@ -5,6 +5,9 @@
 
 namespace prefixsort {
 
+// A second copy before commit costs what the first does, so beyond this a first night commits sooner.
+constexpr double kMostNewShare = 0.45;
+
 // What the planner knows of a job with a base.
 struct Night {
   const Base& base;

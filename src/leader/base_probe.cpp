@@ -13,13 +13,14 @@ constexpr uint32_t kMostKeyBytes = 600;
 struct Probe {
   Probe(const Probe&) = delete;
   Probe& operator=(const Probe&) = delete;
-  explicit Probe(std::function<void(double)> then) : done(std::move(then)) {}
+  explicit Probe(Probed then) : done(std::move(then)) {}
 
   void end_call() {
-    if (--open_calls == 0) done(drawn == 0 ? 1 : found / drawn);
+    if (--open_calls == 0) done(drawn == 0 ? 1 : found / drawn, cost_bytes);
   }
 
-  std::function<void(double)> done;
+  Probed done;
+  uint64_t cost_bytes = 0;
   size_t open_calls = 1;
   double drawn = 0;
   double found = 0;
@@ -39,6 +40,8 @@ void read_key(LeaderContext& context, uint64_t job, const std::shared_ptr<Probe>
   ++probe->open_calls;
   const int64_t timeout_ms = overdue_limit_ms(context.registry.world().nodes.size());
   context.registry.call(node, request, {job, Counter::kSort}, timeout_ms, [=](const Reply& reply) {
+    probe->cost_bytes +=
+        reply.error ? kProbeBytes / (2 * kDraws) : reply.request_wire_bytes + reply.reply_wire_bytes;
     if (!reply.error) {
       const auto page = parse<pb::KeyPage>(reply.body);
       BlockCursor keys(page.block());
@@ -51,7 +54,7 @@ void read_key(LeaderContext& context, uint64_t job, const std::shared_ptr<Probe>
 }  // namespace
 
 void probe_base(LeaderContext& context, uint64_t job, const Base& base, const SourceSet& source_set,
-                const KeyList& sample, const std::function<void(double)>& done) {
+                const KeyList& sample, const Probed& done) {
   const auto probe = std::make_shared<Probe>(done);
   const auto look_up = [&context, &base, job, probe](const std::optional<std::string>& key) {
     if (!key) return;

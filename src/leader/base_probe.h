@@ -6,10 +6,11 @@
 
 namespace prefixsort {
 
-// Draws keys from tonight's sources, looks each up in the base, and gives `done` the share that it has. It
-// costs at most kProbeBytes. Calls that fail are left out.
+// Draws keys from tonight's sources, looks each up in the base, and gives `done` the share that it has, and
+// what that cost: at most kProbeBytes. Calls that fail are left out of the share.
 constexpr uint64_t kProbeBytes = 96 << 10;
+using Probed = std::function<void(double share, uint64_t cost_bytes)>;
 void probe_base(LeaderContext& context, uint64_t job, const Base& base, const SourceSet& source_set,
-                const KeyList& sample, const std::function<void(double)>& done);
+                const KeyList& sample, const Probed& done);
 
 }  // namespace prefixsort

@@ -193,7 +193,12 @@ void JobRun::size_and_train() {
   const auto wanted = [&] {
     planning.sizing = size_job(source_set, shape(), optimize_cpu);
     if (!planning.with_base) return model_request(source_set, planning.sizing, optimize_cpu);
-    auto request = change_model_request(source_set, shape(), machine_.setting().extends_base(), optimize_cpu);
+    // The base's ranges come first, since the job can do without a model but not without them.
+    const JobSetting& job = machine_.setting();
+    ClusterShape left = shape();
+    if (job.base && !job.extends_base())
+      left.spent_bytes += plan_cost_bytes(source_set, left, job.base->plan);
+    auto request = change_model_request(source_set, left, job.extends_base(), optimize_cpu);
     planning.sizing.model_bytes = request ? request->command.max_bytes() : 0;
     return request;
   };
@@ -218,9 +223,10 @@ void JobRun::take_sample(const Reply& reply) {
     planning_->sampling = false;
     return finish_planning();
   }
-  machine_.charge(kProbeBytes);
+
   probe_base(context_, record_.id(), *job.base, planning_->source_set, planning_->sample,
-             [self = shared_from_this()](double found) {
+             [self = shared_from_this()](double found, uint64_t cost_bytes) {
+               self->machine_.charge(cost_bytes);
                log("base_probed", "the base has about {:.0f}% of the keys", 100 * found);
                self->planning_->new_share = 1 - found;
                self->planning_->sampling = false;
@@ -233,9 +239,14 @@ void JobRun::choose_plan() {
   const JobSetting& job = machine_.setting();
   Planning& planning = *planning_;
   if (!job.base) return;
-  const Night night{*job.base, planning.source_set, planning.sample, job.extends_base(), planning.new_share};
+  const Night night{*job.base, planning.source_set, planning.sample, job.extends_base(),
+                    planning.new_share.value_or(1)};
   planning.update = plan_update(night, shape(), planning.sizing);
   if (planning.update) return;
+  report_.set_base_unused(planning.new_share && *planning.new_share > kMostNewShare
+                              ? "most keys are new"
+                              : "the job is too small to update it within the byte bound");
+  log("base_unused", "job {}: {}", job_name(record_.id()), report_.base_unused());
   planning.with_base = false;
   size_and_train();
 }

@@ -39,7 +39,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool sampling = false;
     bool trained_early = false;
     bool with_base = false;  // as far as is known
-    double new_share = 1;
+    std::optional<double> new_share;
     std::optional<pb::Plan> update;
   };
 
