@@ -20,6 +20,9 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [slow-origins](slow-origins.md) | A slow machine is relieved of ranges, since only it can serve its keys |
 | [stragglers](stragglers.md) | What a dead, paused or slow node costs a job, and how the job goes round it |
 | [repeated-work](repeated-work.md) | Work that is done again is paid for from the byte bound |
+| [no-escape](no-escape.md) | Work that the bound cannot pay for waits; no node is declared lost to get round it |
+| [byte-bound-proof](byte-bound-proof.md) | The argument for the bound, with every number |
+| [roofline](roofline.md) | The least CPU that a first night can take, pass by pass |
 | [network](network.md) | Who pays for a handshake, and TLS records of our own for small idle connections |
 
 ## Later nights and copies
@@ -29,6 +32,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
 | [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
 | [mirror-transfer](mirror-transfer.md) | Second copies are packed with a text model |
+| [pack-once](pack-once.md) | The second copy is stored as it was sent, which halves its disk |
 | [degraded-reads](degraded-reads.md) | Readers merge a lost range from the runs, and do not wait for its rebuild |
 
 ## Input, sorting and reading

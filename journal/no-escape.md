@@ -2,7 +2,7 @@
 
 **The problem.** In 0.3.0 a job that could not pay to repeat work declared a healthy node lost, which switched the bound off. So did
 any 4 s of silence, and any change of leader. With no process killed, 13 of 45 faulted jobs passed the bound, by up to 15 times.
-[byte-bound.md](../docs/byte-bound.md) has today's rules. All times here are from a shared machine of 32 cores at a load of 50 to 145,
+[byte-bound-proof.md](byte-bound-proof.md) has today's rules. All times here are from a shared machine of 32 cores at a load of 50 to 145,
 and are noisy.
 
 ## What each change gains

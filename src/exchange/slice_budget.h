@@ -8,7 +8,7 @@
 
 namespace prefixsort {
 
-// How the promise of 2 D + 256 KiB a node is shared out. docs/byte-bound.md has the argument.
+// How the promise of 2 D + 256 KiB a node is shared out. See journal/byte-bound-proof.md.
 
 // The least that a tied head grows by.
 constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }

@@ -11,7 +11,7 @@
 namespace prefixsort {
 
 // Keeps a job's sorting bytes within 2 D + 256 KiB a node: they are reserved here before they are sent, and
-// settled afterwards. docs/byte-bound.md has the argument.
+// settled afterwards. journal/byte-bound-proof.md has the argument.
 //
 // An attempt at a range is of one of two kinds. A *self-funded* one is paid by the prefixes of its own keys,
 // whatever it costs, and a range has one at a time. A *prepaid* one spends only its allowance.

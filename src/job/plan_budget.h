@@ -14,7 +14,7 @@ struct ClusterShape {
 };
 
 // What a job's plan may cost in sorting bytes, and the most that each of its parts can cost. The keys' own
-// heads are paid for by their slices' budgets. docs/byte-bound.md derives every number.
+// heads are paid for by their slices' budgets. journal/byte-bound-proof.md derives every number.
 class PlanBudget {
  public:
   // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.

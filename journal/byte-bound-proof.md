@@ -1,0 +1,142 @@
+# Why sorting stays within 2 D + 256 KiB a node
+
+[The manual](../docs/byte-bound.md) states the bound and defines D. This is the argument, with the numbers that the code uses.
+
+## Why it holds with no fault
+
+The key space is cut into *ranges*. An *attempt* is one node's work on one range: this *owner* fetches a *slice* of
+it from each *source*, which is the sorted input on some *origin* node. The bound is shared out in three parts:
+
+| Part | Pays for |
+|---|---|
+| 15/8 D | Heads. Each slice keeps within its own keys' share |
+| D/8 | The plan and the slices' framing, as far as the sources can prove D beforehand |
+| 256 KiB a node | Fixed costs, and the rest of the plan |
+
+### Heads
+
+Let b be a key's distinguishing prefix within its slice, l its LCP with the key before it, and d its true distinguishing
+prefix, which is at least b. An origin first sends b bytes and a few more. If that head equals another head or is a prefix
+of one, it is *tied*, which proves that d is longer, and the owner asks for more. Packing never adds more than a few bytes to a
+packet, so count raw bytes, and 0.9% more for the call that each 16 KiB needs.
+
+| Step | Least that is sent | Costs | Proves | The slice earns |
+|---|---|---|---|---|
+| First head | b + 2 bytes | b + 4⅛ − l | d ≥ b | 3/2 b |
+| A tie at h bytes | 2 + h/4 more | 4¼ + h/4, with the ask | d ≥ h + 1 | 15/8 of the newly proven bytes |
+| A whole key, in place of both | All of it | What it packs to | d ≥ b | 15/8 b |
+
+An origin sends more than the least, to end at a word or to save a round, only while the slice has earned more than it has
+spent. It sends whole keys only if the slice's earnings cover them all. The code is `src/exchange/slice_budget.h`.
+
+So only the least can overspend. The first tie proves at least 3 more bytes, and each later one the whole step before it.
+From h = 12 on that earns more than the next step costs. Before that, the key has the 3/8 b that its first head did not earn.
+`slice_budget_test.cpp` goes through the cases:
+
+| Key | Costs at most | How many there can be | Over the bound by at most |
+|---|---|---|---|
+| l ≥ 2 | 15/8 d | Any number | Nothing: it leaves d/8 |
+| l ≤ 1 and d ≥ 3 | 2 d + ½, or 2 d + 4 if l = 0 | 65,536 a source, 256 of them with l = 0 | 33 KiB a source |
+| d ≤ 2 | 2 d + 2 | 65,536 a job that have a tail | 128 KiB a job |
+
+A slice also has framing. Its opening costs 150 bytes, it may spend 300 unearned, and each round of ties costs 100. A
+range's shortest tied head grows by a quarter at least every second round. After 42 rounds it is over 820 bytes long and earns
+the framing itself. All of this adds up to at most **3,804 bytes a slice**.
+
+### The plan
+
+While it sorts, each source adds up b over its keys with l ≥ 2 and over all repeats. The total, the *prefix credit* C, is at
+most D. The planner (`src/job/plan_budget.cpp`) has 256 KiB a node plus C/8. It first sets aside the last column above, and:
+
+| For | Set aside | What keeps it there |
+|---|---|---|
+| A node's commands, metadata, counts and their handshakes | 28 KiB a node | Three sorts, a pattern of 4,096 bytes, 1,000 bytes of file names |
+| Calls that fail | 4 KiB a node | See below |
+| The job's records | 16 KiB, and 256 bytes a node, for each keeper and twice for etcd | The same pattern, and a line a node in the report |
+| Lists of splits | 15 times their size | Measured before planning |
+
+It prices its plan at the worst case, and makes a coarser one until that fits. A single range always does (`sizing_test.cpp`).
+
+| Item | Price | Share of the planner's budget |
+|---|---|---|
+| Samples | Their cap, once a source | An eighth at most |
+| Text models | Their size, twice a node | A quarter at most |
+| Splitters | Their size, twice a node and once for each copy of the catalogue | A half at most |
+| Ranges | 1,500 bytes, the list of sources five times, 8 bytes a source, and 64 for each copy of the catalogue | The rest |
+| Slices | 3,804 bytes, for sources whose first and last keys span the range | The rest |
+| Handshakes | 500 bytes, once for each owner and origin | The rest |
+
+With C = 0, shuffled input gets 20 to 40 ranges on any number of nodes. So a large cluster with few, long, unrelated keys uses
+few owners. That costs time only.
+
+## Why it holds under faults
+
+Real heads cost far less than their worst case, so each finished range leaves bytes over. Say that a range's prefixes add up
+to 8 MB, and its heads cost 5 MB. It has earned 15 MB, and the other 10 MB can pay for two such ranges to be done again.
+
+The leader's `JobBudget` (`src/job/job_budget.h`) keeps the **surplus**: what is left of the bound even if every open range costs
+its worst. Sorting bytes are reserved there before they are sent, and settled afterwards. An attempt is of one of two kinds:
+
+| Kind | Is paid by | May start |
+|---|---|---|
+| Self-funded | Its own keys, as above. A range has one at a time | If the surplus is not negative after making good what the range's last such attempt spent |
+| Prepaid | An *allowance*, which it can ask the leader to raise. Each call names the longest reply that it has paid for | If the allowance is reserved |
+
+Allowances come from the surplus. While no self-funded attempt is open, nothing else has a claim on the prefixes, and they can
+also come from all that is proven: 15/8 of C or of the finished ranges' prefixes, whichever is more.
+
+| Sent again or in addition | Paid from |
+|---|---|
+| A call for heads, after its connection failed, and both hops of a relayed one | The attempt's allowance, which for a self-funded attempt starts as the framing set aside for its rounds |
+| A command, a node's fourth sort, an audit | The surplus |
+| A source that the plan did not know | The surplus: 33 KiB, and its slice of each open range |
+| A race against a slow owner | A prepaid attempt, from half of the surplus at most |
+| Whole keys, gathered while the only copy of some input is away | Prepaid attempts: the same, or all that is proven if that covers every key |
+| Tails, recovery files and rebuilds | Nothing: they are `replication` |
+
+### Attempts are not thrown away
+
+An attempt that is stopped has wasted its heads. So an owner keeps calling a silent origin until the leader stops it, and the
+leader does so only if the job can probably pay to go on without that origin. Until then `job status` says what it waits for.
+
+Attempts also outlive their leader. When a leader takes over, or a node goes or comes, the leader holds an **audit**
+(`src/job/auditor.h`). It has all origins stop serving heads to the nodes that are down, lists the attempts under way, and reads
+every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known. It also
+audits when it is short of bytes, since the counters are usually lower than the prices.
+
+### If nothing can pay
+
+| Case | What happens |
+|---|---|
+| A node is silent, and redoing its work costs too much. This is likely only early in a small job whose keys have short, random prefixes | The job waits. If the node returns, nothing is done twice. If it restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
+| A node is slow | The job goes at its pace until other ranges have earned enough |
+| Attempts keep failing, as on full disks, with every node alive | The job fails after `--patience`, within the bound, and says so |
+
+## What this assumes
+
+- The framing of a call is at most 100 bytes and a handshake 500. Under TLS a bare call measures 52 bytes, before the
+  messages' own fields, and a handshake 485.
+- Some small costs are not reserved beforehand, and must fit what the nodes' 28 KiB leave over: 16 audits of 600 bytes a node and
+  three sorts for each new leader, a write that a keeper gets again, the second hop of a relayed command or plan, and more rounds of counts.
+- An audit cannot see bytes that were lost on their way from a node that is down, nor those between two such nodes. The next audit
+  after their return does.
+- The cluster has at most 100 keepers.
+- The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
+  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound.
+- A stored report cannot hold the bytes of its own storing, nor of later deletions. The leader adds them from its meter, so after a
+  change of leader the report lacks them.
+
+## Details of counting
+
+A reply is counted as its request is. Deleting a job's files counts as its
+`mirror` if the table is mirrored, and otherwise as `sort`, or `load` for chunks.
+
+`repeated_bytes` is the part of the total that was sent again, raced, or relayed on a second hop. If an owner cannot say
+how far it got with a range, all of the next attempt counts. After a restart of every node, what their unfinished ranges
+had moved does not.
+
+Each node puts its counts on disk every second, and before it finishes a range. A node that restarted or does not answer
+is named in `unknown`, and is credited with what it saved or what others received from it, whichever is more.
+
+`tests/test_bound.py` checks D and the bound on hostile keys, and `tests/test_honesty.py` the counters against the kernel.
+`python3 -m tests.faults audit_ no_crash_` does both under each kind of fault.
