@@ -61,3 +61,31 @@ copy of the keys, larger than either of the table's. They save next to nothing o
 table is rolled back, so fingerprints would be needed beside them anyway. At 100 Mbit/s, 0.02 N of 500 MB a node is 0.8 s.
 
 Eight to ten spare bits send about the same. Ten need a third as many second rounds.
+
+## As built
+
+The product differs from the benchmark in one way. A fingerprint that fits two keys does not cost a whole key: the owner asks for two
+more bytes of its hash. That costs a round, but lets the spare bits fall from 8 to 5. A key that is claimed more often than the base has it is
+asked about in the same round, which finds most false matches before the digest does. If the digest still fails, all of the slice's matches
+get 1, 2 and 3 more bytes, and at last the keys themselves.
+
+On 16 one-core machines at 100 Mbit/s with 8 GB, a rewritten night sends 0.0217 N for sorting and 0.0034 N for the second copy on `urls`,
+framing, models and control included. On `cdx` it is 0.0067 and 0.0025.
+
+The first version took 17 to 18 s for it, against 21 s for 0.3.0's whole sort. The cores were full. One node's profile, with 6.4 million keys:
+
+| Step | Before, ns a key | After | Change |
+|---|---|---|---|
+| Hashing, at both ends | 137 | 52 | SipHash became NH and AES in batches (`exchange/key_hasher.h`) |
+| Matching fingerprints | 89 | 27 | Prefetching, and claims of 24 bytes and not 40 |
+| Choosing what to ask | 56 | 27 | A bitmap of overclaimed keys, in place of a look at each key |
+| Unpacking tight copies | 175 | 20 | A delta now says whether its lowest layer is tight, so the plain holder goes first |
+
+Those four together took the exchange from 13.7 s to 10.4 to 11.2 s. Closing a slice with the next call to its origin, and not with one of
+its own, took it to 9.1 to 9.9 s. These are single runs, on machines whose speed differs by up to a factor of two.
+
+What is left is flat. Of 8.7 busy seconds, 4 are the process, in a dozen steps of 10 to 80 ns a key. The rest is the kernel, the machines'
+network tunnel and stolen time, for 3,000 calls out and 3,000 in. The roofline is about 2 s: one merge of the runs, two passes over the base, two
+hashes and a match. The way there is fewer and larger calls: an update of several ranges at once.
+
+Rejected on paper: 8 spare bits and no round for hash bytes. It saves one call in three, and sends a sixth more.
