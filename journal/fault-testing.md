@@ -393,4 +393,52 @@ links every file. With `cp -R` it loses the table on 0.3.0, as reported.
 | `a_cancelled_local_load_stops` | Looked for "matches no file" | The same check, for the new wording |
 | The last blackout of seeds on three machines | An ordinary read | **Less strict, by the lead's ruling.** The read may fail if its error names `cluster recover`, and must be whole after that command. See [the known limits](../docs/promises.md#known-limits) |
 | The repair before that blackout | `verify` of each table | Of each kept version, and all are read afterwards |
+| `origin_destroyed_*`, `origin_falls_silent_*`, `owner_vanishes_*`, `lost_copies_are_rebuilt` | Four machines, of which two are lost | Six, with the same steps and demands. Four machines now have four keepers, so two lost there need `cluster recover`, which 0.3.0 did not |
+| `add_and_drain` | Stopped the drained node | First runs `cluster replace`, as the drain now tells its user to |
+| `await_keepers`, `follower` | All keepers; etcd on the first three machines | The keepers that run, which must also be `caught_up`; etcd where the cluster file has it |
+| Every case's input | One file a node, named after it | The same keys, in files named `NODE.0` |
 | All seeds | | They draw from more faults and commands, so a seed is not the run that it was |
+
+Four new cases were changed after they had failed:
+
+| Case | Why | Change |
+|---|---|---|
+| `night_holder_down_*` | It lost two machines of four | Six machines |
+| `input_*_restart*` | It wanted a file's whole path, and the error gives the pattern and the end of each path | It wants the folder, and the file's name within it |
+| `input_unmatched_on_some_nodes` | It wanted the first node with no file, and a load names the first to answer | A load may name any of them. A job must name all |
+| `audit_night_*` | On keys that three bytes tell apart the job started afresh, so there was no later night to audit | URLs. `night_hostile_*` has those keys |
+
+### Findings
+
+Only the first of these gave wrong keys. No run lost a table or passed the bound.
+
+| Found by | What happened | Outcome |
+|---|---|---|
+| `input_edited_*` | A file was rewritten under its old size and time after the job began, and the job committed the new bytes | Fixed |
+| `input_*_shared_all_restart` | The error listed the first three files, and not the one that was gone | Fixed |
+| 4 of the first 40 seeds | `job cancel` said "cancelled", and `job status` then said "running" | Fixed |
+| Seeds 2, 50, 322, 323 and 331 | `merge -u` reported too few added keys, once 0 for 10,426 | Fixed |
+| Seed 202 | A leader that had been cut off named a healthy node as crashed | Fixed: it asks first |
+| Seed 315 | The same, 1.3 s after an election | **Open.** It depends on timing, so the seed can pass |
+| `night_holder_down_appended` | With a holder gone, no file was recognised and all keys were sent | Fixed |
+| `night_holder_down_rewritten` | All keys are sent, since the bound cannot pay for the base's ranges | **Open.** The case fails |
+| `night_chain_dataset` | A dataset that is loaded again is not recognised by its files | **Open.** The case fails |
+| `night_most_is_removed` | Each node fetches the whole list of removals, counted as `load` | **Open** |
+
+Runs with no kill are not all crash-free. A job that ends while a node is paused or cut off names it, as `crashed` is defined to,
+and the checker allows just that. The bound still holds for such a job.
+
+### Runs
+
+Each was made once, 16 at a time, on 32 cores under a load of 70 to 110 from other work. The product was still changing.
+
+| Product, by its last commit | Runs | Passed |
+|---|---|---|
+| "Send a capture's SURT and timestamp as its first head" | All 235 directed cases, in 452 s | 231: not `input_unmatched_on_some_nodes`, `night_chain_dataset` and two of `night_holder_down_*` |
+| The same | `tests/test_faults.py` on two of those cores, in 448 s | 9 of 10: seed 2 met the fault in `merge -u` |
+| A little earlier | Seeds 301-350 | 46: not 315, 322, 323 and 331 |
+| The same | Planted bugs | All 13 caught |
+| "Pass over a failed node's machine when placing chunks" | Seeds 401-464, in 264 s | 64 |
+
+The last 64 seeds ran 1,995 jobs, of which 1,517 committed: 452 on a base, 342 of those for under a tenth of their input, and 226
+merges. They had 71 rollbacks and 3,439 reads, and held a commit back for a fault 110 times.
