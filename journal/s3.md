@@ -14,7 +14,7 @@ Crawls live in S3, and one client exported ZipNum at 56 to 370 MB/s, which is ho
 | Boost.Beast, Boost.PropertyTree and OpenSSL | in the program already, or headers only | The signature is ours to write: about 25 lines |
 
 The last is in use. The signature is checked against the example in S3's reference, and everything against MinIO, which the
-tests fill through boto3. AWS itself has not been tried.
+tests fill through boto3. SeaweedFS 4.18 passed one job and two exports by hand. AWS itself has not been tried.
 
 ## Reading
 
@@ -45,3 +45,22 @@ that was given up for dead and wakes does no harm, and no lock is needed on shar
 | Leave multipart uploads open, then complete them | one short request a file. In use, as in Hadoop's committers |
 
 No option is atomic, so `_SUCCESS` comes last.
+
+## Measured
+
+1 GiB of synthetic CDX lines, nodes of one thread and 64 MiB, and MinIO, all on one machine of 32 cores under a load of
+about 120. Two runs each, in seconds. Such times are noisy: four times the nodes cannot really give more than four times the speed.
+
+| | 3 nodes | 12 nodes | The client's CPU |
+|---|---|---|---|
+| Sort from files | 9.1, 11.1 | 2.6, 2.9 | |
+| Sort from S3 | 9.3, 10.6 | 2.7, 2.8 | |
+| ZipNum by the client, on up to 32 threads | 7.0, 5.3 | 1.9, 1.9 | 12.3 to 13.5 |
+| ZipNum by the nodes, to a folder | 10.9, 11.8 | 2.2, 1.7 | 0.03 to 0.08 |
+| ZipNum by the nodes, to S3 | 18.0, 17.9 | 3.6, 3.3 | 0.03 to 0.08 |
+
+So a client with more cores than the whole cluster is still quicker. Nodes peaked at 46 MiB when sorting and 25 MiB when exporting.
+A thread that exports to S3 waits for each upload, and does not compress meanwhile.
+
+Lines of 40 KB took a node of 64 MiB to 84 MiB, with ZipNum blocks of up to 32 MiB. The nodes' blocks now end at a 32nd of a writer's
+share of memory.

@@ -68,8 +68,9 @@ class Minio:
         self.client.meta.events.unregister("before-call.s3", botocore.handlers.add_expect_header)
 
     def __enter__(self):
-        settings = {"MINIO_ROOT_USER": ACCESS_KEY, "MINIO_ROOT_PASSWORD": SECRET_KEY, "HOME": str(self.folder)}
-        settings |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "PATH": os.environ["PATH"]}
+        settings = {"MINIO_ROOT_USER": ACCESS_KEY, "MINIO_ROOT_PASSWORD": SECRET_KEY}
+        settings |= {"HOME": str(self.folder), "PATH": os.environ["PATH"]}
+        settings |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
         words = ["server", "--quiet", "--address", f"127.0.0.1:{self.port}", "--certs-dir", ".", "data"]
         with (self.folder / "minio.log").open("a") as log:
             self.process = subprocess.Popen(

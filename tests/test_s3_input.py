@@ -117,15 +117,17 @@ def test_a_list_as_an_editor_saves_it(s3):
         assert reason in refusal(cluster, "--shared-list", paths)
 
 
-def test_nothing_outside_the_roots_is_asked_for(s3):
-    cluster, _, proxy = s3
-    for pattern in [f"{ROOT}ner/*", f"s3://{BUCKET}/*/x", "s3://other/in/*", f"s3://{BUCKET}/x"]:
-        assert "outside the node's input roots" in refusal(cluster, "--shared", pattern)
-    assert "'..'" in refusal(cluster, "--shared", f"{ROOT}/../x")
-    assert f"give the pattern '{ROOT}/*'" in refusal(cluster, "--shared", f"{ROOT}/")
-    assert "--shared" in refusal(cluster, "--local", f"{ROOT}/*")
-    assert not proxy.requests
-    assert "no file matches" in refusal(cluster, "--shared", f"{ROOT}/absent")
+def test_nothing_outside_the_roots_is_asked_for(s3, make_cluster):
+    # Its own proxy, since the shared nodes may still be reading for a job that has failed.
+    with Proxy(s3[1]) as proxy:
+        cluster = make_cluster(nodes=3, env=node_environment(proxy.endpoint), options=["--input-root", ROOT])
+        for pattern in [f"{ROOT}ner/*", f"s3://{BUCKET}/*/x", "s3://other/in/*", f"s3://{BUCKET}/x"]:
+            assert "outside the node's input roots" in refusal(cluster, "--shared", pattern)
+        assert "'..'" in refusal(cluster, "--shared", f"{ROOT}/../x")
+        assert f"give the pattern '{ROOT}/*'" in refusal(cluster, "--shared", f"{ROOT}/")
+        assert "--shared" in refusal(cluster, "--local", f"{ROOT}/*")
+        assert not proxy.requests
+        assert "no file matches" in refusal(cluster, "--shared", f"{ROOT}/absent")
 
 
 def test_a_later_night_reuses_the_objects_that_it_knows(s3):
@@ -152,6 +154,20 @@ def test_busy_servers_and_broken_connections_are_outlasted(s3):
     proxy.meddle = lambda request: next(faults)
     submit(cluster, "flaky", "--shared", f"{ROOT}/flaky/*")
     assert cluster.run("cat", "flaky").stdout == in_order(plain, packed)
+
+
+def test_others_read_the_share_of_a_node_that_dies(s3):
+    cluster, minio, proxy = s3
+    texts = [make_keys(seed, 60_000) for seed in (8, 9)]
+    minio.put("in/dying/plain", texts[0])
+    minio.put("in/dying/packed.gz", gzip.compress(texts[1]))
+    leader, reads = cluster.leader(), itertools.count()
+    proxy.meddle = lambda request: "Range" in request.headers and next(reads) == 3 and cluster.kill(leader)
+    try:
+        assert submit(cluster, "dying", "--shared", f"{ROOT}/dying/*")["crashed"] == [leader]
+        assert cluster.run("cat", "dying").stdout == in_order(*texts)
+    finally:
+        cluster.up()
 
 
 @pytest.mark.parametrize("change", ["replaced", "deleted"])

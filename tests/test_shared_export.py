@@ -1,8 +1,11 @@
 """Exports that the nodes write, to a shared folder or a real S3 server, against the client's own."""
 
+import gzip
 import itertools
+import os
 import shutil
 import threading
+from pathlib import Path
 
 import pytest
 from cluster_fixture import Cluster, run, wait_until
@@ -37,7 +40,7 @@ class Setting:
     def finished_parts(self, kind, name):
         return sum(str(path).endswith(".totals") for path in self.drafts(kind, name))
 
-    def check(self, kind, name, *options):
+    def check(self, kind, name, *options, drafts_may_stay=False):
         """The export is whole, and its draft is gone."""
         self.cluster.run("export", "keys", self.folder / f"{name}-model", *options)
         expected = self.files("folder", f"{name}-model") | ({"_SUCCESS": b""} if kind == "s3" else {})
@@ -46,7 +49,7 @@ class Setting:
         assert found.pop(ID_FILE)
         assert sorted(found) == sorted(expected)
         assert [file for file in expected if found[file] != expected[file]] == []
-        assert not self.drafts(kind, name)
+        assert drafts_may_stay or not self.drafts(kind, name)
 
 
 @pytest.fixture(scope="module")
@@ -100,13 +103,21 @@ def test_an_empty_table_and_a_key_that_the_format_cannot_hold(site, kind):
     assert not site.files(kind, "tab")
 
 
-def test_nodes_write_only_below_their_output_roots(site, tmp_path):
-    site.folder.mkdir(exist_ok=True)
-    (site.folder / "link").symlink_to(tmp_path)
-    folders = [tmp_path / "x", site.folder / "link/x", site.folder / "../x", site.folder]
-    for target in [*folders, site.cluster.inputs / "x", ROOT, f"{ROOT}er/x", "s3://other/out/x"]:
-        assert "outside the node's output roots" in failure(site, "keys", target, "--shared")
-    assert not list(tmp_path.iterdir()) and not site.proxy.requests
+def test_nodes_write_only_below_their_output_roots(site, make_cluster, tmp_path):
+    root, outside = tmp_path / "out", tmp_path / "outside"
+    for folder in root, outside:
+        folder.mkdir()
+    (root / "link").symlink_to(outside)
+    # Its own proxy, since the shared nodes may still be finishing a part of an export that has failed.
+    with Proxy(site.minio) as proxy:
+        roots = ["--output-root", ROOT, "--output-root", root]
+        cluster = make_cluster(nodes=3, env=node_environment(proxy.endpoint), options=roots)
+        cluster.run("submit", "keys", stdin=b"a\n")
+        folders = [outside / "x", root / "link/x", root / "../outside/x", root, cluster.inputs / "x"]
+        for target in [*folders, ROOT, f"{ROOT}er/x", "s3://other/out/x"]:
+            done = cluster.run("export", "keys", target, "--shared", check=False)
+            assert done.returncode == 1 and b"outside the node's output roots" in done.stderr
+        assert not list(outside.iterdir()) and not proxy.requests
 
 
 @both_kinds
@@ -149,6 +160,26 @@ def test_the_export_outlives_the_leader(site, kind, fault):
         client.kill()
         if fault == "pause":
             site.cluster.resume(leader)
+
+
+@both_kinds
+def test_of_two_exports_to_one_target_exactly_one_appears(site, kind):
+    words = ["export", "keys", *site.target(kind, "raced"), "--format"]
+    clients = {form: site.cluster.start(*words, form) for form in ["text", "zstd"]}
+    (winner,) = [form for form, client in clients.items() if client.wait(120) == 0]
+    # The loser may have finished a file after the winner cleared the drafts.
+    site.check(kind, "raced", "--format", winner, drafts_may_stay=True)
+
+
+def test_long_lines_keep_a_small_node_within_its_memory(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, memory="64M", options=["--output-root", tmp_path / "out"])
+    keys = b"".join(b"%04d 2027 %s\n" % (number, os.urandom(20_000).hex().encode()) for number in range(2000))
+    cluster.run("submit", "long", stdin=keys)
+    cluster.run("export", "long", tmp_path / "out/x", "--shared", "--format", "zipnum", "--parts", 1)
+    assert gzip.decompress((tmp_path / "out/x/cdx-00000.gz").read_bytes()) == keys
+    for name in ["n0", "n1", "n2"]:
+        peak_kib = Path(f"/proc/{cluster.pid(name)}/status").read_text().split("VmHWM:")[1].split()[0]
+        assert int(peak_kib) < 64 << 10
 
 
 def test_busy_servers_and_lost_answers_are_outlasted(site):

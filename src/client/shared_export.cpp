@@ -8,9 +8,10 @@ namespace prefixsort {
 namespace {
 
 // It is the same exactly if the files would be.
-uint64_t id_of(const OpenTable& table, ExportFormat format, const std::vector<Slices>& parts) {
-  uint64_t id = checksum(fmt::format("{} {}", table.summary().totals().digest(), static_cast<int>(format)),
-                         table.summary().job());
+uint64_t id_of(const OpenTable& table, const pb::ExportStep& step, const std::vector<Slices>& parts) {
+  uint64_t id = checksum(
+      fmt::format("{} {} {}", table.summary().totals().digest(), step.format(), step.zipnum_block_bytes()),
+      table.summary().job());
   for (const Slices& slices : parts) {
     id = checksum("part", id);
     for (const OrdinalSpan& slice : slices)
@@ -47,8 +48,11 @@ Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
   common.mutable_export_step()->set_target(options.dir);
   common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
   common.mutable_export_step()->set_parts(parts.size());
-  common.mutable_export_step()->set_id(id_of(table, options.format, parts));
-  NodeWork work(table.client(), export_slots(table.client().cluster()));
+  const ClusterFile cluster = table.client().cluster();
+  common.mutable_export_step()->set_zipnum_block_bytes(
+      std::min(kMaxZipNumBlockBytes, cluster.memory_bytes / 32 / export_slots(cluster)));
+  common.mutable_export_step()->set_id(id_of(table, common.export_step(), parts));
+  NodeWork work(table.client(), export_slots(cluster));
 
   pb::Request begin = common;
   begin.mutable_export_step()->mutable_begin();

@@ -4,8 +4,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kBlockBytes = size_t{2} << 20;
-// A ZipNum block ends early only if its lines are so long that it would crowd memory, ours and a reader's.
-constexpr size_t kMaxZipNumBlockBytes = size_t{32} << 20;
 
 }  // namespace
 
@@ -17,7 +15,7 @@ PartWriter::PartWriter(const ExportDraft& draft, ExportFormat format, const std:
 
 void PartWriter::add(std::string_view key, uint64_t count) {
   if (summary_) check_zipnum_line(key);
-  const size_t max_bytes = summary_ ? kMaxZipNumBlockBytes : kBlockBytes;
+  const size_t max_bytes = summary_ ? zipnum_block_bytes_ : kBlockBytes;
   const uint64_t max_lines = summary_ ? kZipNumBlockLines : UINT64_MAX;
   for (; count > 0; --count) {
     block_.append(key).push_back('\n');

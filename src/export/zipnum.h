@@ -9,6 +9,8 @@
 namespace prefixsort {
 
 constexpr uint64_t kZipNumBlockLines = 3000;
+// A block ends early only if its lines are so long that it would crowd memory, ours and a reader's.
+constexpr uint64_t kMaxZipNumBlockBytes = 32 << 20;
 constexpr const char* kZipNumIndex = "cluster.idx";
 constexpr const char* kZipNumLocations = "cluster.loc";
 

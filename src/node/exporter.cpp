@@ -40,6 +40,7 @@ void write(ClusterClient& client, const SharedDraft& draft, const pb::ExportStep
   for (const pb::ExportStep::Span& span : part.spans())
     slices.push_back({slices.size(), span.begin(), span.end()});
   PartWriter writer(draft, format_of(step), part_name(step, part.number()));
+  writer.limit_zipnum_blocks(step.zipnum_block_bytes());
   const Totals totals = write_part(table, slices, writer, [&](uint64_t) { check(); });
   write_whole(draft.create_note(receipt_name(step, part.number())), to_message(totals).SerializeAsString());
   log("exported", "part {} of {}", part.number(), step.target());
