@@ -33,6 +33,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
 | [mirror-transfer](mirror-transfer.md) | Second copies are packed with a text model |
 | [pack-once](pack-once.md) | The second copy is stored as it was sent, which halves its disk |
+| [racks](racks.md) | Partners stand opposite each other in a ring of racks, and one mover takes copies apart and evens them out |
 | [degraded-reads](degraded-reads.md) | Readers merge a lost range from the runs, and do not wait for its rebuild |
 
 ## Input, sorting and reading
@@ -57,6 +58,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [catalog](catalog.md) | Keepers sync each write beside etcd, which can lose one |
 | [going-back-in-time](going-back-in-time.md) | Quorums that survive one restored machine, and why three machines must wait |
 | [changing-a-cluster](changing-a-cluster.md) | Replacing keepers, passing on the cluster file and rotating secrets while it runs |
+| [noticing-silence](noticing-silence.md) | Nodes of a large cluster watch each other, and pins age only while the leader serves |
 | [full-disks](full-disks.md) | Reserve files let `rm` work on full disks |
 | [memory-overruns](memory-overruns.md) | Three ways past `--memory`, and their fixes |
 
