@@ -138,7 +138,7 @@ def test_one_hosts_growth_does_not_pile_up_on_its_holders(make_cluster):
     keys = pages(200_000, 1)
     cluster.run("submit", "t", "--mirror", "before-commit", stdin=as_lines(keys))
     for night in range(2, 30):
-        added = pages(4000, night, hosts=1)
+        added = pages(8000, night, hosts=1)
         cluster.run("merge", "t", stdin=as_lines(added))
         keys += added
 

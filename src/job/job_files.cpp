@@ -10,7 +10,26 @@ void add_once(std::vector<T>& items, T item) {
   if (std::ranges::find(items, item) == items.end()) items.push_back(item);
 }
 
+pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
+  pb::SegmentMetadata kept;
+  kept.set_range(metadata.range());
+  *kept.mutable_source_set() = metadata.source_set();
+  if (metadata.has_parent()) *kept.mutable_parent() = metadata.parent();
+  return kept;
+}
+
 }  // namespace
+
+pb::FileInfo abridged(pb::FileInfo info) {
+  info.clear_source();
+  if (info.has_segment()) *info.mutable_segment() = essentials(info.segment());
+  return info;
+}
+
+void JobFiles::abridge() {
+  for (auto& [id, metadata] : sources) metadata = pb::SourceMetadata();
+  for (auto& [id, attempt] : attempts) attempt.metadata = essentials(attempt.metadata);
+}
 
 void JobFiles::add(NodeId node, const pb::FileInfo& info) {
   const pb::FileName& name = info.name();

@@ -23,6 +23,8 @@ struct JobFiles {
 
   void add(NodeId node, const pb::FileInfo& info);
   void remove(NodeId node, const pb::FileName& name);
+  // Once the job has ended, gives up the metadata that repairs and readers do not need.
+  void abridge();
   bool empty() const {
     return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty() && stored_bytes == 0;
   }
@@ -40,6 +42,9 @@ struct JobFiles {
   uint64_t sources_removed = 0;
   std::vector<uint32_t> changed_ranges;  // taken by whoever follows the job
 };
+
+// What `JobFiles::abridge` would leave of it.
+pb::FileInfo abridged(pb::FileInfo info);
 
 struct PlacedFile {
   NodeId node = kNoNode;

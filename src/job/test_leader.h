@@ -265,6 +265,7 @@ class SimulatedLeader : public std::enable_shared_from_this<SimulatedLeader> {
     });
     hooks_.committed();
     machine_.reset();
+    files_.abridge();
     last_call_of_job_ = last_call_;
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       if (nodes_[node].answers()) nodes_.cancel_all(node);

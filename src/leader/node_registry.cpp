@@ -107,8 +107,10 @@ void NodeRegistry::expire(int64_t now_ms) {
     if (member.suspected_ms) member.suspected_ms = std::min(now_ms, *member.suspected_ms + stalled_ms);
     const int64_t summoned_ms = now_ms - member.suspected_ms.value_or(now_ms);
     if (now_ms - member.heard_ms > limit_ms || summoned_ms > kSummonsMs) lose(node, "it is silent");
-    world_.nodes[node].overdue =
-        now_ms - member.heard_ms > overdue_limit_ms(members_.size()) || summoned_ms > kSummonsMs / 2;
+    const bool may_be_on_its_way = member.incarnation == 0 && node != silent_leader_ &&
+                                   now_ms - elected_ms_ <= assembly_ms(members_.size());
+    const bool is_late = now_ms - member.heard_ms > overdue_limit_ms(members_.size());
+    world_.nodes[node].overdue = (is_late && !may_be_on_its_way) || summoned_ms > kSummonsMs / 2;
     if (world_.up(node) && world_.nodes[node].overdue) member.overdue_ms = now_ms;
     if (!world_.up(node) && !world_.nodes[node].drained) absent_machines.insert(world_.machine(node));
   }
@@ -276,7 +278,7 @@ void NodeRegistry::ask_inventory(NodeId node) {
                   });
 }
 
-void NodeRegistry::take_inventory(NodeId node, pb::Inventory inventory) {
+void NodeRegistry::take_inventory(NodeId node, const pb::Inventory& inventory) {
   Member& member = members_[node];
   if (member.version == 0) {
     // Later, that would stop tasks which count on its return.
@@ -291,17 +293,17 @@ void NodeRegistry::take_inventory(NodeId node, pb::Inventory inventory) {
   }
   member.version = inventory.version();
   for (const pb::FileName& name : inventory.removed()) file_index_.remove(node, name);
-  for (pb::FileInfo& info : *inventory.mutable_added()) {
-    if (std::ranges::count(open_jobs_, info.name().job()) == 0) info.clear_source();
-    file_index_.add(node, info);
-  }
+  for (const pb::FileInfo& info : inventory.added()) add_file(node, info);
 }
 
-// Of a job that has ended, it matters only which sources are left.
+void NodeRegistry::add_file(NodeId node, const pb::FileInfo& info) {
+  file_index_.add(node, std::ranges::count(open_jobs_, info.name().job()) > 0 ? info : abridged(info));
+}
+
 void NodeRegistry::set_open_jobs(Ids jobs) {
   for (const uint64_t job : std::exchange(open_jobs_, std::move(jobs))) {
     if (std::ranges::count(open_jobs_, job) > 0) continue;
-    for (auto& [source, metadata] : file_index_.of_job(job).sources) metadata = pb::SourceMetadata();
+    file_index_.of_job(job).abridge();
   }
 }
 
@@ -313,7 +315,7 @@ bool NodeRegistry::take_receipt(const pb::Receipt& receipt) {
   if (receipt.version() <= member.version) return true;
   if (member.asking || receipt.version() != member.version + 1) return false;
   member.version = receipt.version();
-  file_index_.add(receipt.node(), receipt.info());
+  add_file(receipt.node(), receipt.info());
   return true;
 }
 

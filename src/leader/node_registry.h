@@ -69,7 +69,7 @@ class NodeRegistry {
   void after_deletions(uint64_t job, Done done);
   // Files that turn up unasked are this load's, and it pays for listing them. 0 for none.
   void expect_uploads(uint64_t job) { loading_job_ = job; }
-  // Nodes that report in keep these jobs' plans, and the leader keeps the metadata of their sources.
+  // Nodes that report in keep these jobs' plans, and the leader keeps their files' metadata whole.
   void set_open_jobs(Ids jobs);
 
  private:
@@ -99,7 +99,8 @@ class NodeRegistry {
   void summon(NodeId node);
   void watch(int64_t now_ms);
   void ask_inventory(NodeId node);
-  void take_inventory(NodeId node, pb::Inventory inventory);
+  void take_inventory(NodeId node, const pb::Inventory& inventory);
+  void add_file(NodeId node, const pb::FileInfo& info);
   // False if the node must be asked after all.
   bool take_receipt(const pb::Receipt& receipt);
   bool pay(Charge charge, uint64_t bytes);

@@ -187,6 +187,14 @@ TEST_F(NodeRegistryTest, CallingOffACopyCountsAsTheCopyDoes) {
   EXPECT_EQ(charges_[pb::Request::kCancel].counter, Counter::kMirror);
 }
 
+TEST_F(NodeRegistryTest, ANodeIsNotOverdueBeforeItCanHaveFoundTheNewLeader) {
+  pass(silence_limit_ms(kNodes), {0, 1});
+  EXPECT_FALSE(registry_->world().nodes[2].overdue);
+  EXPECT_TRUE(registry_->world().nodes[3].overdue) << "the old leader";
+  pass(200, {0, 1});
+  EXPECT_TRUE(registry_->world().nodes[2].overdue);
+}
+
 TEST_F(NodeRegistryTest, ASuspectIsLostOnlyIfItIgnoresItsSummons) {
   pass(200, {0, 1, 2, 3});
   for (const NodeId node : {1, 2}) registry_->suspect(node, now_ms_);

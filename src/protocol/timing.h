@@ -51,6 +51,10 @@ constexpr size_t kSummonsPerTick = 25;
 constexpr int64_t roll_call_ms(size_t nodes) {
   return static_cast<int64_t>((nodes / kSummonsPerTick) + 1) * kLeaderTickMs;
 }
+// By then every sound node has found a new leader.
+constexpr int64_t assembly_ms(size_t nodes) {
+  return is_watched(nodes) ? roll_call_ms(nodes) + kSummonsMs : silence_limit_ms(nodes);
+}
 // The keepers watch the leader: they send heartbeats and hold elections as in a cluster of this size.
 constexpr size_t keeper_pace(size_t nodes) { return is_watched(nodes) ? 1 : nodes; }
 

@@ -29,9 +29,7 @@ TEST(TimingTest, ASoundNodeHasTimeToAnswerBeforeAnythingGivesItUp) {
 TEST(TimingTest, ClientsOutwaitAChangeOfLeader) {
   for (size_t nodes = 3; nodes <= kMostNodes; ++nodes) {
     const int64_t election_ms = silence_limit_ms(keeper_pace(nodes));
-    const int64_t assembly_ms =
-        is_watched(nodes) ? roll_call_ms(nodes) + kSummonsMs : silence_limit_ms(nodes);
-    ASSERT_LT(election_ms + assembly_ms, kClientPatienceMs) << nodes;
+    ASSERT_LT(election_ms + assembly_ms(nodes), kClientPatienceMs) << nodes;
   }
   // A pin survives several renewals that are lost.
   EXPECT_GE(kPinMs, 4 * kPinRenewalMs);
