@@ -27,6 +27,9 @@ machines counts 24 fatal pairs, as before.
   have to hold the keys of every origin in its owner's rack: a third more bytes before commit with three racks. Not built.
 - **With no other rack to be had,** a copy goes to another machine. Waiting would leave one copy.
 
+On 256 node processes in 8 racks, 2 GB were sorted and mirrored, and then the leader's rack was destroyed. In two runs `cat` gave
+the same bytes, and the table was rack-safe again by its end. In the one that was timed in full, `ls` answered 7.5 s after the loss.
+
 ## The mover
 
 One mechanism takes copies apart and evens out bytes (`job/move_plan`, `job/rebalancer`). Having the nightly job choose new
