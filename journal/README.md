@@ -29,6 +29,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
 | [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
 | [mirror-transfer](mirror-transfer.md) | Second copies are packed with a text model |

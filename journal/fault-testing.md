@@ -1,7 +1,7 @@
 # Fault testing on real processes
 
 The harness and its checker were written apart from the product, from its documents and commands.
-docs/promises.md says what they check. All runs below had 12 cores of a 32-core machine whose load average
+tests/faults/README.md says what they check. All runs below had 12 cores of a 32-core machine whose load average
 was between 75 and 120.
 
 ## Choices
@@ -366,7 +366,7 @@ The seeds broke the cluster, but their users never made a mistake, and the check
 | Asked for the status of a job that they had just cancelled | The nightly user does, and that found a bug of 0.3.0 |
 | Doubted `crash_free`. Any `node_lost` in the product's own log excused it | The harness records each process that it ends or starts, and reads no log for this |
 
-docs/promises.md lists what they still never do.
+tests/faults/README.md lists what they still never do.
 
 ### Choices
 

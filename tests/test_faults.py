@@ -1,4 +1,4 @@
-"""The short set of fault runs. docs/promises.md tells how to run many."""
+"""The short set of fault runs. tests/faults/README.md tells how to run many."""
 
 import os
 import subprocess

@@ -1,1 +1,1 @@
-"""Faults on real processes under load, and a check of what the clients saw. See docs/promises.md."""
+"""Faults on real processes under load, and a check of what the clients saw. See README.md."""
