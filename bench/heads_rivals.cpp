@@ -114,8 +114,7 @@ class RivalNode {
       splitters.add(keys_[std::ranges::lower_bound(ends, range * sample.size() / ranges_) - ends.begin()].key,
                     0);
     plan.set_splitters(splitters.stored());
-    models.set_heads(TextModel::train(sample, kModelBytes));
-    models.set_tails(models.heads());
+    models.set_text_model(TextModel::train(sample, kModelBytes));
     return plan.SerializeAsString();
   }
 
@@ -151,7 +150,7 @@ class RivalNode {
     if (request.step() != pb::SliceRequest::NEXT_PACKET) {
       Scratch scratch(budget_);
       SpillBuffer packets(scratch);
-      PacketWriter out(packets, kPacketBytes, codec, plan_->packing.heads.get());
+      PacketWriter out(packets, kPacketBytes, codec, plan_->packing.model.get());
       if (request.step() == pb::SliceRequest::HEADS) {
         hashed_->write_heads(bounds, out);
       } else if (request.step() == pb::SliceRequest::TAILS) {

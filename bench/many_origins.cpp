@@ -103,7 +103,7 @@ class Trials {
       *plan.mutable_models() = train_models(open({runs_.data(), 1})[0], request, 5 << 20);
     } else {
       const KeySpan first = keys_.origins[0];
-      plan.mutable_models()->set_heads(train_on({&first, 1}, way == "once" ? size : 32 << 10));
+      plan.mutable_models()->set_text_model(train_on({&first, 1}, way == "once" ? size : 32 << 10));
       plan.mutable_models()->set_whole_keys(true);
     }
     Packing packing = Plan(plan).packing;
@@ -163,7 +163,7 @@ class Trials {
     const std::string model = train_on(std::span(slices_).first(kFirstOrigins), model_bytes);
     Packing packing = packing_;
     for (size_t origin = kFirstOrigins; origin < runs_.size() && !model.empty(); ++origin) {
-      packing.heads = packing.tails = std::make_shared<const TextModel>(model);  // each origin must load it
+      packing.model = std::make_shared<const TextModel>(model);  // each origin must load it
       cost.extra_bytes += model.size();
     }
     cost.to_owner_bytes += pull(Paths(runs_).subspan(kFirstOrigins), packing, segment_, cost);
@@ -181,7 +181,7 @@ class Trials {
   }
 
   void with_reference_list(size_t count, Cost& cost) {
-    ReferenceList list(budget_, packing_.heads.get());
+    ReferenceList list(budget_, packing_.model.get());
     std::vector<std::string_view> gathered;
     for (size_t origin = 0; origin < slices_.size(); ++origin, ++cost.calls) {
       if (origin == kFirstOrigins && count > 0) list.choose(to_entries(gathered), count);
@@ -194,8 +194,8 @@ class Trials {
 
   // An owner has not yet learnt from the slices that are in flight.
   void with_hashed_folders(size_t least_bytes, Cost& cost) {
-    HashedFolders folders(budget_, packing_.heads.get(), least_bytes);
-    const ReferenceList plain(budget_, packing_.heads.get());
+    HashedFolders folders(budget_, packing_.model.get(), least_bytes);
+    const ReferenceList plain(budget_, packing_.model.get());
     for (size_t origin = 0; origin < slices_.size(); ++origin, ++cost.calls) {
       if (origin < kFirstOrigins) {
         cost.to_owner_bytes += plain.send(slices_[origin]);

@@ -153,7 +153,7 @@ void BaseMatcher::take_hash_bytes(Slice& slice, unsigned hash_bytes, const Spill
 void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, const Packing& packing,
                         std::string_view from, std::deque<OwnerSlice>& fetched) {
   const auto take_keys = [&](const SpillBuffer& reply) -> const SpillBuffer& {
-    fetched.emplace_back(scratch_).take_whole({reply, packing.heads.get()}, from, packing.fold_cdx);
+    fetched.emplace_back(scratch_).take_whole({reply, packing.model.get()}, from, packing.fold_cdx);
     return fetched.back().keys();
   };
   while (slices_.size() < positions.size()) slices_.emplace_back(scratch_);

@@ -22,7 +22,7 @@ void RangeUpdate::fetch_additions() {
   SliceStep step{.step = pb::SliceRequest::ALL_KEYS, .positions = positions_};
   step.take = [](size_t, const SpillBuffer&) { fail(Fault::kCorrupt, "an origin did not send whole keys"); };
   step.take_whole = [&](size_t, const SpillBuffer& reply) {
-    fetched_.emplace_back(scratch_).take_whole({reply, packing.heads.get()}, options_.bounds.from,
+    fetched_.emplace_back(scratch_).take_whole({reply, packing.model.get()}, options_.bounds.from,
                                                packing.fold_cdx);
   };
   run_step(*options_.connect({}), scratch_, step);

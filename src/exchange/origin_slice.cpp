@@ -26,15 +26,15 @@ OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_byt
       packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
       scratch_(budget) {}
 
-PacketWriter OriginSlice::start_reply(const TextModel* model) {
+PacketWriter OriginSlice::start_reply() {
   reply_.clear();
   reply_reader_.emplace(reply_);
-  return {reply_, packet_bytes_, packing_.codec, model};
+  return {reply_, packet_bytes_, packing_.codec, packing_.model.get()};
 }
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
-  PacketWriter out = start_reply(packing_.heads.get());
+  PacketWriter out = start_reply();
   SliceBudget slice_budget;
   if (packing_.codec == Codec::kNone && !local_ && !waived_)
     out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
@@ -68,7 +68,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
 
 // Long heads, like whole keys, are packed first and held to the budget afterwards.
 void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads) {
-  PacketWriter out = start_reply(packing_.heads.get());
+  PacketWriter out = start_reply();
   SliceCursor cursor(runs, bounds);
   HeadWish wishes;
   bool more = cursor.next();
@@ -99,7 +99,8 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
 }
 
 void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
-  PacketWriter out = start_reply(nullptr);
+  packing_.model = nullptr;  // a rebuild may outlive the job's plan
+  PacketWriter out = start_reply();
   for (SliceCursor cursor(runs, bounds); cursor.next();) {
     add_whole_key(out, cursor.entry(), cursor.entry().lcp);
   }
@@ -124,7 +125,7 @@ void OriginSlice::open_fingerprints(const SourceRuns& runs, const Bounds& bounds
 
 void OriginSlice::answer_about_fingerprints() {
   asks_.seal();
-  PacketWriter out = start_reply(packing_.heads.get());
+  PacketWriter out = start_reply();
   fingerprinted_->answer(asks_, reply_,
                          [&](const Entry& key) { add_whole_key(out, key, key.lcp, packing_.fold_cdx); });
   out.finish();
@@ -135,7 +136,7 @@ void OriginSlice::extend_heads() {
   asks_.seal();
   uint64_t asks_left = 0;
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
-  PacketWriter out = start_reply(packing_.tails.get());
+  PacketWriter out = start_reply();
   SpillBuffer grown(scratch_);
   UnsentReader keys(unsent_, grown_);
   // Each ask is the number of keys to pass over before the one that is tied.
@@ -163,7 +164,7 @@ void OriginSlice::extend_heads() {
 }
 
 void OriginSlice::send_tails() {
-  PacketWriter out = start_reply(packing_.tails.get());
+  PacketWriter out = start_reply();
   for (UnsentReader keys(unsent_, grown_); keys.more();) {
     const Unsent key = keys.next();
     if (!key.rest().empty()) out.add_piece(key.text, key.sent - key.start, packing_.fold_cdx);

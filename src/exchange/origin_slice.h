@@ -59,7 +59,7 @@ class OriginSlice {
   void extend_heads();
   void send_tails();
   void answer_about_fingerprints();
-  PacketWriter start_reply(const TextModel* model);
+  PacketWriter start_reply();
 
   Packing packing_;
   size_t packet_bytes_;

@@ -1,13 +1,6 @@
 #include "exchange/plan.h"
 
 namespace prefixsort {
-namespace {
-
-std::shared_ptr<const TextModel> load_model(const std::string& stored) {
-  return stored.empty() ? nullptr : std::make_shared<const TextModel>(stored);
-}
-
-}  // namespace
 
 Bounds Bounds::of_range(const KeyList& splitters, size_t range) {
   if (range > splitters.size()) fail(Fault::kCorrupt, "the plan has no range {}", range);
@@ -34,9 +27,8 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secr
   packing.fold_cdx = message.models().fold_cdx();
   packing.long_heads = message.models().long_heads();
   if (packing.fast_network) packing.codec = Codec::kNone;
-  packing.heads = load_model(message.models().heads());
-  // A model of whole keys knows their tails too.
-  packing.tails = packing.whole_keys ? packing.heads : load_model(message.models().tails());
+  if (const std::string& stored = message.models().text_model(); !stored.empty())
+    packing.model = std::make_shared<const TextModel>(stored);
 }
 
 }  // namespace prefixsort

@@ -24,14 +24,13 @@ struct Bounds {
 // How the pieces of keys are packed for the wire.
 struct Packing {
   Codec codec = Codec::kSmall;
-  std::shared_ptr<const TextModel> heads;  // may be null
-  std::shared_ptr<const TextModel> tails;
-  bool fast_network = false;  // CPU is dearer than bytes
-  bool whole_keys = false;    // a slice goes whole, in one round, if it can pay for that
-  bool fold_cdx = false;      // tails and whole keys go folded
-  bool long_heads = false;    // a CDX line's first head takes in its timestamp, if its slice can pay for that
+  std::shared_ptr<const TextModel> model;  // may be null
+  bool fast_network = false;               // CPU is dearer than bytes
+  bool whole_keys = false;                 // a slice goes whole, in one round, if it can pay for that
+  bool fold_cdx = false;                   // tails and whole keys go folded
+  bool long_heads = false;  // a CDX line's first head takes in its timestamp, if its slice can pay for that
 
-  Fallback fallback() const { return tails ? tails->fallback() : Fallback::kZstd; }
+  Fallback fallback() const { return model ? model->fallback() : Fallback::kZstd; }
 };
 
 // What origins and owners must agree on.

@@ -19,10 +19,10 @@ RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing
 void RangePull::settle_order(const Bounds& bounds) {
   SliceStep heads{.step = pb::SliceRequest::HEADS, .positions = positions_};
   heads.take = [&](size_t at, const SpillBuffer& reply) {
-    slices_[at].take_heads({reply, packing_.heads.get()}, bounds.from);
+    slices_[at].take_heads({reply, packing_.model.get()}, bounds.from);
   };
   heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
-    slices_[at].take_whole({reply, packing_.heads.get()}, bounds.from, packing_.fold_cdx);
+    slices_[at].take_whole({reply, packing_.model.get()}, bounds.from, packing_.fold_cdx);
     note_whole(at);
   };
   run_step(channel_, scratch_, heads);
@@ -38,7 +38,7 @@ void RangePull::settle_order(const Bounds& bounds) {
     if (more.positions.empty()) return;
     more.asks = [&](size_t at) -> const SpillBuffer& { return slices_[at].asks(); };
     more.take = [&](size_t at, const SpillBuffer& reply) {
-      slices_[at].take_growth({reply, packing_.tails.get()});
+      slices_[at].take_growth({reply, packing_.model.get()});
     };
     run_step(channel_, scratch_, more);
   }
@@ -99,7 +99,7 @@ void RangePull::merge(SegmentWriter& out) {
            {.step = pb::SliceRequest::TAILS,
             .positions = positions_,
             .take = [&](size_t at, const SpillBuffer& reply) {
-              slices_[at].take_tails({reply, packing_.tails.get()}, packing_.fold_cdx);
+              slices_[at].take_tails({reply, packing_.model.get()}, packing_.fold_cdx);
             }});
   const std::vector<PlacedBuffer> buffers = placed_keys();
   std::vector<PlacedCursor> keys(buffers.begin(), buffers.end());

@@ -43,7 +43,7 @@ TEST(RangePull, SegmentsEqualTheModel) {
 }
 
 // Enough for several packets of asks and several records of the order.
-TEST(RangePull, ManyTiesWithTrainedModels) {
+TEST(RangePull, ManyTiesWithATrainedModel) {
   std::mt19937_64 random(1);
   Origins origins(2);
   for (int number = 0; number < 80'000; ++number) {
@@ -56,7 +56,7 @@ TEST(RangePull, ManyTiesWithTrainedModels) {
   training.set_max_bytes(64 << 10);
   *plan.mutable_models() = train_models(exchange.sources[0], training, 1 << 20);
   exchange.options = {.packing = Plan(plan).packing, .packet_bytes = 16 << 10};
-  ASSERT_NE(exchange.options.packing.tails, nullptr);
+  ASSERT_NE(exchange.options.packing.model, nullptr);
   TestChannel channel = exchange.channel();
   const auto pulled = exchange.pull(channel);
   expect_entries(KeyFileCursor(*pulled.segment), keys_within(origins));

@@ -84,55 +84,65 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
   return (wanted || 8 * repeats > keys) && slice_budget.covers(packed.size() * 3 / 4);
 }
 
-}  // namespace
-
-pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
-  pb::Models models;
-  const bool only_heads = request.share() == pb::TrainModels::HEADS;
-  models.set_whole_keys(request.share() == pb::TrainModels::WHOLE_KEYS ||
-                        (!only_heads && should_keys_go_whole(runs, request.wants_whole_keys())));
-  if (request.max_bytes() == 0) return models;
-  models.set_fold_cdx(is_worth_folding(runs));
-  models.set_long_heads(models.fold_cdx() && !models.whole_keys() &&
-                        should_heads_be_long(runs, request.wants_whole_keys()));
-
+// Stretches of heads and of tails in turn, cut as they will be sent.
+std::string sample_pieces(const SourceRuns& runs, const pb::Models& way, uint64_t sample_bytes) {
   // Places are starts of blocks. A sample that repeats one would make the model's trial look too good.
   uint64_t blocks = 0;
   for (const auto& run : runs) blocks += run->blocks();
   const uint64_t places = std::clamp<uint64_t>(blocks, 1, 256);
+  const uint64_t place_bytes = sample_bytes / places;
   constexpr size_t kLongTailBytes = 128;
   constexpr size_t kGrowthBytes = 20;
-  // Links wait for the training, so beyond this a larger sample pays only in a larger job.
-  constexpr uint64_t kGoodSampleBytes = 5 << 19;
-  const uint64_t useful_bytes =
-      std::max(std::min(128 * request.max_bytes(), kGoodSampleBytes), 32 * request.max_bytes());
-  const uint64_t place_bytes = std::min(useful_bytes, sample_bytes) / places;
-  std::string heads;
+  std::string sample;
+  sample.reserve((places + 16) * place_bytes);
   std::string tails;
-  (models.whole_keys() ? heads : tails).reserve((places + 16) * place_bytes);
-  size_t long_tails = 0;
+  size_t stretch_start = 0;
+  size_t keys = 0;
   HeadWish wishes;
   visit_places(runs, places, place_bytes, [&](const Entry& entry, size_t prefix) {
-    const size_t before_bytes = heads.size() + tails.size();
+    const size_t before_bytes = sample.size() + tails.size();
     const size_t size = entry.key.size();
+    const size_t name_bytes = way.fold_cdx() ? capture_name_bytes(entry.key) : 0;
     const size_t wanted = prefix + SliceBudget::kFirstStepBytes + wishes.next(prefix - entry.lcp);
-    size_t head = models.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
-    if (models.long_heads()) head = std::max(head, capture_name_bytes(entry.key));
+    size_t head = way.whole_keys() ? size : end_of_word(entry.key, std::min(size, wanted), size);
+    // Some slices cannot pay for long heads, and some short heads grow.
+    const size_t turn = keys++ % 8;
+    if (way.long_heads() && turn != 1) head = std::max(head, name_bytes);
+    size_t grown = head;
+    if (turn % 4 == 0 && size - head > kLongTailBytes)
+      grown = way.fold_cdx() ? std::max(head, name_bytes) : end_of_word(entry.key, head + kGrowthBytes, size);
     const auto add = [&](size_t from, size_t to, bool fold_cdx, std::string& out) {
       append_piece(entry.key.substr(0, std::min(to, from + place_bytes)), from, fold_cdx, out);
     };
-    add(entry.lcp, head, models.fold_cdx() && models.whole_keys(), heads);
-    // The tails' model also packs what tied heads grow by, which is only a part of a long tail.
-    const bool grows = !models.long_heads() && size - head > kLongTailBytes && long_tails++ % 4 == 0;
-    const size_t grown = grows ? end_of_word(entry.key, head + kGrowthBytes, size) : head;
+    add(entry.lcp, head, way.fold_cdx() && way.whole_keys(), sample);
     if (head < grown) add(head, grown, false, tails);
-    if (grown < size) add(grown, size, models.fold_cdx(), tails);
-    return heads.size() + tails.size() - before_bytes;
+    if (grown < size) add(grown, size, way.fold_cdx(), tails);
+    const size_t after_bytes = sample.size() + tails.size();
+    if (after_bytes - stretch_start >= place_bytes) {
+      sample += std::exchange(tails, {});
+      stretch_start = after_bytes;
+    }
+    return after_bytes - before_bytes;
   });
-  if (models.whole_keys() || request.share() != pb::TrainModels::ALL_BUT_HEADS)
-    models.set_heads(TextModel::train(heads, request.max_bytes(), true));
-  if (!models.whole_keys() && !only_heads)
-    models.set_tails(TextModel::train(tails, request.max_bytes(), true));
+  return sample += tails;
+}
+
+}  // namespace
+
+pb::Models train_models(const SourceRuns& runs, const pb::TrainModels& request, uint64_t sample_bytes) {
+  pb::Models models;
+  models.set_whole_keys(request.for_changes() || should_keys_go_whole(runs, request.wants_whole_keys()));
+  if (request.max_bytes() == 0) return models;
+  models.set_fold_cdx(is_worth_folding(runs));
+  models.set_long_heads(models.fold_cdx() && !models.whole_keys() &&
+                        should_heads_be_long(runs, request.wants_whole_keys()));
+  // Links wait for the training, so beyond this a larger sample pays only in a larger job.
+  constexpr uint64_t kGoodSampleBytes = 5 << 19;
+  const uint64_t useful_bytes =
+      std::max(std::min(64 * request.max_bytes(), kGoodSampleBytes), 16 * request.max_bytes());
+  const std::string sample = sample_pieces(runs, models, std::min(useful_bytes, sample_bytes));
+  // Whole keys are one kind of text, and heads and tails are two.
+  models.set_text_model(TextModel::train(sample, request.max_bytes() / (models.whole_keys() ? 2 : 1), true));
   return models;
 }
 

@@ -25,7 +25,7 @@ ModelRequest wanted_by(const pb::SourceMetadata& first, const pb::SourceMetadata
     source_set.front_coded_bytes += metadata.front_coded_bytes();
     source_set.prefix_credit += metadata.prefix_credit();
   }
-  return model_request(source_set, size_job(source_set, kCluster), false).value();
+  return model_request(source_set, size_job(source_set, kCluster)).value();
 }
 
 TEST(ModelRequest, AnEarlyOneServesOnlyAJobOfLikeSources) {

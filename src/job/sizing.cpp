@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kFewSources = 24;
 
 uint64_t samples_and_models_bytes(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
-  return (sizing.sampling.max_bytes() * sources) + (2 * sizing.model_bytes * (budget.plan_copies() + 1));
+  return (sizing.sampling.max_bytes() * sources) + (sizing.model_bytes * (budget.plan_copies() + 1));
 }
 
 }  // namespace
@@ -66,15 +66,15 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
       budget.ranges_cost_bytes(needed_ranges, needed_ranges * sources) > budget.bytes() * 5 / 8;
 
   // A model delays the start by its own trip down the tree. Its first kilobytes save the most.
-  constexpr uint64_t kLeastModelBytes = 2 << 10;
+  constexpr uint64_t kLeastModelBytes = 4 << 10;
   const uint64_t node_bytes = bytes / nodes;
-  const uint64_t useful_bytes = std::max(std::min(node_bytes / 64, uint64_t{32} << 10), node_bytes / 1024);
-  const uint64_t affordable_bytes = budget.bytes() / (tight ? 8 : 4) / (2 * (budget.plan_copies() + 1));
-  const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, uint64_t{256} << 10});
+  const uint64_t useful_bytes = std::max(std::min(node_bytes / 32, uint64_t{64} << 10), node_bytes / 512);
+  const uint64_t affordable_bytes = budget.bytes() / (tight ? 8 : 4) / (budget.plan_copies() + 1);
+  const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, uint64_t{512} << 10});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
-  sizing.whole_keys = sources > kFewSources;
+  sizing.whole_keys = sources > kFewSources || optimize_cpu;
 
   constexpr uint64_t kSamplesPerRange = 48;
   *sizing.sampling.mutable_sources() = source_set.set;

@@ -9,7 +9,7 @@ namespace prefixsort {
 struct Sizing {
   uint64_t ranges = 1;  // if they can be paid for
   uint64_t splitter_bytes = 0;
-  uint64_t model_bytes = 0;  // of each of the two models; 0 for none
+  uint64_t model_bytes = 0;  // of the text model; 0 for none
   bool whole_keys = false;   // wanted, where the bound allows
   pb::TakeSample sampling;
 };
@@ -26,7 +26,7 @@ uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, cons
 // `sizing`.
 pb::Plan make_plan(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                    const KeyList& sample);
-// The most that its samples, models and splitters cost.
+// The most that its samples, model and splitters cost.
 uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,
                         const pb::Plan& plan);
 

@@ -58,7 +58,7 @@ TEST(Sizing, AllPartsOfAPlanFitItsBudget) {
       const Sizing sizing = size_job(source_set, cluster);
       const pb::Plan plan = make_plan(source_set, cluster, sizing, even_sample());
       const Coverage spread(source_set, KeyList(plan.splitters()));
-      uint64_t bytes = (nodes * sizing.sampling.max_bytes()) + (4 * nodes * sizing.model_bytes) +
+      uint64_t bytes = (nodes * sizing.sampling.max_bytes()) + (2 * nodes * sizing.model_bytes) +
                        (2 * nodes * plan.splitters().size());
       for (int range = 0; range < plan.weights_size(); ++range)
         bytes += 1000 + (to_ids(spread.sources_to_ask(range)).size() * kSliceCostBytes);

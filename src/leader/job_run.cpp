@@ -192,13 +192,13 @@ void JobRun::size_and_train() {
   const bool optimize_cpu = record_.spec().optimize_cpu();
   const auto wanted = [&] {
     planning.sizing = size_job(source_set, shape(), optimize_cpu);
-    if (!planning.with_base) return model_request(source_set, planning.sizing, optimize_cpu);
+    if (!planning.with_base) return model_request(source_set, planning.sizing);
     // The base's ranges come first, since the job can do without a model but not without them.
     const JobSetting& job = machine_.setting();
     ClusterShape left = shape();
     if (job.base && !job.extends_base())
       left.spent_bytes += plan_cost_bytes(source_set, left, job.base->plan);
-    auto request = change_model_request(source_set, left, job.extends_base(), optimize_cpu);
+    auto request = change_model_request(source_set, left, job.extends_base());
     planning.sizing.model_bytes = request ? request->command.max_bytes() : 0;
     return request;
   };
@@ -265,8 +265,7 @@ void JobRun::finish_planning() {
   if (!plan_ && planning_->with_base && !planning_->update) choose_plan();
   std::optional<pb::Models> models = training_.models();
   // Ranges get what the models leave over, but a job that could pay for a guess need not wait for that.
-  if (models && !planning_->trained_early)
-    planning_->sizing.model_bytes = (models->heads().size() + models->tails().size() + 1) / 2;
+  if (models && !planning_->trained_early) planning_->sizing.model_bytes = models->text_model().size();
   if (!plan_ && (models || planning_->trained_early)) store_plan();
   if (!models) return;
   pb::SharedPlan shared;

@@ -9,8 +9,8 @@
 
 namespace prefixsort {
 
-// Has a job's text models trained, if possible by origins that wait for the others to finish sorting.
-// A failed call costs only bytes: the job then goes without that model.
+// Has a job's text model trained, if possible by an origin that waits for the others to finish sorting.
+// A failed call costs only bytes: the job then goes without a model.
 class ModelTraining {
  public:
   ModelTraining(LeaderContext& context, const pb::JobRecord& record) : context_(context), record_(record) {}
@@ -20,10 +20,10 @@ class ModelTraining {
   void guess(ClusterShape cluster, const Answered& answered);
   // Once it has ended: drops a guess that does not serve, and returns the bytes that it has wasted.
   uint64_t check_guess(const SourceSet& source_set, const std::optional<ModelRequest>& wanted);
-  bool has_guess() const { return main_ != nullptr; }
-  // Asks for whatever is still missing.
+  bool has_guess() const { return call_ != nullptr; }
+  // Asks now, unless a guess serves.
   void complete(const std::optional<ModelRequest>& wanted, const Answered& answered);
-  // Nothing while a call is open that matters.
+  // Nothing while the call is open.
   std::optional<pb::Models> models() const;
 
  private:
@@ -33,13 +33,10 @@ class ModelTraining {
     bool failed = false;
   };
   std::shared_ptr<Call> start(ModelRequest request, const Answered& answered);
-  bool lacks_heads() const;
-  void start_heads(uint64_t source, const Answered& answered);
 
   LeaderContext& context_;
   const pb::JobRecord& record_;
-  std::shared_ptr<Call> main_;
-  std::shared_ptr<Call> heads_;  // a second origin's share
+  std::shared_ptr<Call> call_;
 };
 
 }  // namespace prefixsort

@@ -25,7 +25,7 @@ Ids sources_on_this_machine(const NodeContext& node, const Ids& source_set) {
 // In a job with a model, a recovery file goes as it is written only when the cores are short.
 Codec recovery_codec(const Packing& packing) {
   if (packing.fast_network) return Codec::kFast;
-  return packing.tails ? Codec::kLight : Codec::kSmall;
+  return packing.model ? Codec::kLight : Codec::kSmall;
 }
 
 // Ranges that start together stay in step: all the cores make heads, which leave the links half empty, and
@@ -84,7 +84,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());
     writer.finish(metadata);
-    if (packing.tails && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.fallback()))
+    if (packing.model && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.fallback()))
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "

@@ -16,7 +16,7 @@ void pack_draft(NodeContext& node, uint64_t job, const Draft& recovery, const pb
                 const Draft& out) {
   const Packing packing = packing_of(node, job, parcel);
   pack_parcel(KeyFile(File::open(recovery.path())), !parcel.without_order(),
-              {node.buffers, packing.tails.get(), packing.fold_cdx}, File::create(out.path()));
+              {node.buffers, packing.model.get(), packing.fold_cdx}, File::create(out.path()));
 }
 
 pb::Receipt with_metadata(const Draft& recovery, pb::Receipt receipt) {
@@ -62,7 +62,7 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
   }
   const Draft recovery(node.store.draft_path());
   const Packing packing = packing_of(node, name.job(), request.parcel());
-  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.tails.get(), packing.fold_cdx},
+  unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.model.get(), packing.fold_cdx},
                 File::create(recovery.path()));
   node.store.publish(recovery.path(), name);
 }
