@@ -65,10 +65,11 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, 
   message.set_optimize_cpu(packing == "cpu");
   pb::TrainModels training;
   training.set_wants_whole_keys(whole);
-  training.set_max_bytes(packing == "cpu" ? 0 : 128 << 10);
+  training.set_max_bytes(256 << 10);
   *message.mutable_models() = train_models(sample, training, 5 << 20);
   Plan plan(message);
   if (packing == "balanced") plan.packing.codec = Codec::kBalanced;
+  if (packing == "cpu") plan.packing.codec = Codec::kNone;
   return plan;
 }
 

@@ -5,8 +5,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kFastWishBytes = 24;  // a round is dearer than bytes
-
 [[gnu::always_inline]] inline void end_with_count(PacketWriter& out, uint64_t count) {
   if (count > 1) out.add_number(count);
   out.end_record(count > 1);
@@ -58,6 +56,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   whole_keys_ = last_step_ = packing_.whole_keys && try_whole_keys(runs, bounds);
   if (whole_keys_) return;
   if (packing_.long_heads) {
+    if (!local_) packing_.codec = Codec::kSmall;  // or they would not be paid for
     write_heads(runs, bounds, true);
     if (local_ || slice_budget_.covers(spent_bytes_)) return;
     slice_budget_ = {};
@@ -81,8 +80,7 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
     more = cursor.next();
     const size_t next_lcp = more ? cursor.entry().lcp : 0;
     key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));
-    const size_t wish =
-        packing_.fast_network ? kFastWishBytes : wishes.next(key.proven - std::min(key.proven, known));
+    const size_t wish = wishes.next(key.proven - std::min(key.proven, known));
     size_t head_bytes =
         slice_budget_.first_head(key.rest(), known, key.count, key.proven, wish, out.cost_bytes());
     if (long_heads) head_bytes = std::max(known + head_bytes, capture_name_bytes(key.text)) - known;

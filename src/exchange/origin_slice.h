@@ -30,7 +30,7 @@ class OriginSlice {
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
-  Fallback fallback() const { return packing_.fallback(); }
+  const Packing& packing() const { return packing_; }
 
   // For an owner on this node. Nothing crosses the network, so nothing is packed or paid for.
   void stay_local() {

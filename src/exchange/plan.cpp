@@ -26,7 +26,6 @@ Plan::Plan(const pb::SharedPlan& message) : splitters(message.splitters()), secr
   packing.whole_keys = message.models().whole_keys();
   packing.fold_cdx = message.models().fold_cdx();
   packing.long_heads = message.models().long_heads();
-  if (packing.fast_network) packing.codec = Codec::kNone;
   if (const std::string& stored = message.models().text_model(); !stored.empty())
     packing.model = std::make_shared<const TextModel>(stored);
 }

@@ -84,7 +84,8 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());
     writer.finish(metadata);
-    if (packing.model && !writer.has_long_keys() && node.effort.take_turn(steady_ms(), packing.fallback()))
+    if (packing.model && !writer.has_long_keys() &&
+        node.effort.next_codec(steady_ms(), packing) == Codec::kSmall)
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "

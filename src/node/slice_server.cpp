@@ -16,8 +16,7 @@ std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& sourc
 
 void SliceServer::choose_codec(Session& session) {
   if (session.adapts)
-    session.slice->set_codec(
-        node_.effort.take_turn(steady_ms(), session.slice->fallback()) ? Codec::kSmall : Codec::kBalanced);
+    session.slice->set_codec(node_.effort.next_codec(steady_ms(), session.slice->packing()));
 }
 
 void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
@@ -28,7 +27,7 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
                             : Bounds::of_range(loaded->plan.splitters, request.range());
   Packing packing = whole ? Packing() : loaded->plan.packing;
   const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
-  session.adapts = !local && packing.codec == Codec::kSmall;
+  session.adapts = !local;
   OriginSlice& slice = session.slice.emplace(node_.buffers, std::move(packing), packet_bytes);
 
   if (local) slice.stay_local();
