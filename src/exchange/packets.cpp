@@ -20,11 +20,14 @@ void unpack_stream(std::string_view packed, std::string& raw, const TextModel* m
   if (!packed.empty()) unpack(packed, kMaxStreamBytes, raw, model);
 }
 
-// A call costs the same CPU whatever it carries, so packets are sized by what is left of them.
+// A call costs the same CPU whatever it carries, so packets are sized by what is left of them. Large ones use
+// a link less well, but a node that has given up its model is short of CPU.
 size_t unpacked_bytes(size_t packet_bytes, Codec codec, const TextModel* model) {
   constexpr uint64_t kWantedThousandths = 400;
-  if (model == nullptr || codec != Codec::kSmall) return packet_bytes;
-  const size_t bytes = packet_bytes * kWantedThousandths / std::max<uint64_t>(model->usual_thousandths(), 1);
+  if (model == nullptr || codec == Codec::kNone) return packet_bytes;
+  const size_t bytes = codec == Codec::kBalanced ? 2 * packet_bytes
+                                                 : packet_bytes * kWantedThousandths /
+                                                       std::max<uint64_t>(model->usual_thousandths(), 1);
   return std::max(packet_bytes, std::min({bytes, 4 * packet_bytes, kMaxPacketBytes / 2}));
 }
 

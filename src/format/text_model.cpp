@@ -41,11 +41,11 @@ Sample divide(std::string_view text, size_t most_bytes) {
 
 // Returns nothing unless it is as good as zstd level 1 on text that it has not seen.
 std::string train_chain_if_useful(const Sample& sample, bool thorough) {
-  const std::string chain = text::train_chain(divide(sample.learnt, 256 << 10).learnt);
+  const std::string chain = text::train_chain(divide(sample.learnt, 512 << 10).learnt);
   std::string packed;
   pack(sample.unseen, Codec::kBalanced, packed);
   if (text::ChainCode(chain).pack(sample.unseen, packed) == 0) return {};
-  // This saves another 3% of the bytes, for six times the wait.
+  // This saves another 3% of the bytes, for four times the wait.
   return thorough ? text::train_chain(divide(sample.learnt, 1 << 20).learnt, 8) : chain;
 }
 

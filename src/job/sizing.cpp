@@ -70,7 +70,9 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   const uint64_t node_bytes = bytes / nodes;
   const uint64_t useful_bytes = std::max(std::min(node_bytes / 32, uint64_t{64} << 10), node_bytes / 512);
   const uint64_t affordable_bytes = budget.bytes() / (tight ? 8 : 4) / (budget.plan_copies() + 1);
-  const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, uint64_t{512} << 10});
+  // A job for a fast network needs one only if it is wrong about that, so it waits for little training.
+  const uint64_t most_bytes = optimize_cpu ? 16 << 10 : 512 << 10;
+  const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, most_bytes});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
   // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
