@@ -103,6 +103,10 @@ def test_after_a_blackout_three_machines_need_to_be_told_that_one_is_gone(make_h
     hosts.destroy(1)
     hosts.start(0, 2)
     await_waiting(hosts, absent=1)
+    with hosts.spawn("ls") as waiting:
+        advice = next(line for line in waiting.stderr if b"recover --without n1" in line)
+        assert advice.startswith(b"waiting for a leader") and b"on n1: start it" in advice
+        waiting.kill()
     assert b"n2 is running" in hosts.run("cluster", "recover", "--without", "n2", check=False).stderr
     hosts.run("cluster", "recover", "--without", "n1")
     assert hosts.run("cat", "t").stdout == KEYS
@@ -115,6 +119,47 @@ def test_after_a_blackout_four_machines_serve_without_one(make_hosts):
     hosts.destroy(1)
     hosts.start(0, 2, 3)
     assert hosts.run("cat", "t").stdout == KEYS
+
+
+def lose_two_of_four(hosts):
+    commit(hosts, "t")
+    hosts.destroy(3)
+    wait_until(lambda: hosts.status()["nodes"][3]["state"] == "down" and hosts.status()["leader"], "the loss")
+    hosts.run("cluster", "drain", "n3")
+    hosts.destroy(0)
+    wait_until(lambda: "--without n0,n3" in hosts.log(1) + hosts.log(2), "the advice")
+    assert hosts.status()["leader"] is None
+    hosts.run("cluster", "recover", "--without", "n0,n3")
+    assert hosts.run("cat", "t").stdout == KEYS
+    commit(hosts, "u")
+
+
+def test_two_of_four_machines_serve_once_told_and_are_made_four_again(make_hosts):
+    hosts = make_hosts(4)
+    lose_two_of_four(hosts)
+    hosts.kill(1, 2)
+    hosts.start(1, 2)
+    assert hosts.run("cat", "u").stdout == KEYS
+    for new in (4, 5):
+        hosts.run("cluster", "add", hosts.host(new))
+        hosts.start(new)
+        hosts.await_healthy()
+    for old in ("n0", "n3"):
+        hosts.run("cluster", "replace", old)
+    hosts.kill(1)
+    commit(hosts, "v")
+
+
+def test_keepers_that_were_given_up_and_return_are_needed_again(make_hosts):
+    hosts = make_hosts(4)
+    lose_two_of_four(hosts)
+    hosts.start(0, 3)
+    hosts.await_healthy()
+    wait_until(lambda: "needs most of" in hosts.log(1) + hosts.log(2), "them to count")
+    before = [hosts.log(machine).count("--without n0,n3") for machine in (1, 2)]
+    hosts.kill(0, 3)
+    wait_until(lambda: [hosts.log(one).count("--without n0,n3") for one in (1, 2)] != before, "the advice")
+    assert hosts.status()["leader"] is None
 
 
 def etcd_wrapper(folder, script):

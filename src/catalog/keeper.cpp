@@ -127,6 +127,7 @@ bool Keeper::append(const keeper::Request::Append& request) {
   standing_ = keeper::DOUBTFUL;
   reserve_.draw_for([&] { log_->append(request.entry()); });
   log_->sync();
+  lost_.clear();  // there is a leader, and they may yet return
   if (log_->size_bytes() > 2 * compact_bytes_ + kSlackBytes) compact();
   standing_ = keeper::SOUND;
   return true;

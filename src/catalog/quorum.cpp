@@ -14,8 +14,9 @@ size_t count_among(const Nodes& nodes, const NodeSet& set) {
 }
 
 bool is_met(const keeper::Rule& rule, const NodeSet& keepers) {
-  return count_among(rule.keepers(), keepers) >= majority_of(rule.keepers_size()) &&
-         std::cmp_equal(count_among(rule.required(), keepers), rule.required_size());
+  if (rule.required().empty())
+    return count_among(rule.keepers(), keepers) >= majority_of(rule.keepers_size());
+  return std::cmp_equal(count_among(rule.required(), keepers), rule.required_size());
 }
 
 // The keepers, sorted by what their answers are worth.
@@ -86,8 +87,17 @@ bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) 
 
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers) {
   const Witnesses witnesses(answers);
-  for (keeper::Rule& rule : *config.mutable_rules())
+  for (keeper::Rule& rule : *config.mutable_rules()) {
+    const auto is_half = [&](const NodeSet& set) {
+      return std::cmp_equal(2 * count_among(rule.keepers(), set), rule.keepers_size());
+    };
+    // Half of the keepers are no majority, but every majority had one of them.
+    if (rule.required().empty() && is_half(witnesses.lost) && is_half(witnesses.sound)) {
+      for (const NodeId node : rule.keepers())
+        if (witnesses.sound.contains(node)) rule.add_required(node);
+    }
     if (count_among(rule.required(), witnesses.lost) > 0) rule.clear_required();
+  }
   return config;
 }
 
@@ -119,8 +129,8 @@ std::optional<keeper::Config> next_config(const keeper::Config& config, std::spa
   }
   if (rule.SerializeAsString() == now.SerializeAsString()) return std::nullopt;
   // That record stays until one of the rest has caught up.
-  if (now.required_size() > 0 && rule.required_size() == 0 &&
-      count_among(rule.keepers(), health.level) <= majority_of(size))
+  if (rule.required().empty() && std::ranges::equal(rule.keepers(), now.keepers()) &&
+      std::cmp_less_equal(count_among(rule.keepers(), health.level), now.required_size()))
     return std::nullopt;
   *next.add_rules() = rule;
   if (!is_write_quorum(next, health.level)) return std::nullopt;

@@ -24,7 +24,8 @@ bool suffice(std::string_view letters, const std::vector<NodeId>& required = {})
     answers[node].set_accepted(true);
     answers[node].set_standing(static_cast<keeper::Standing>(std::min<size_t>(kind, keeper::SOUND)));
     answers[node].set_verified(letters[node] == 'V');
-    if (const size_t lost = letters.find('x'); lost != std::string_view::npos) answers[node].add_lost(lost);
+    for (NodeId other = 0; other < letters.size(); ++other)
+      if (letters[other] == 'x') answers[node].add_lost(other);
   }
   keeper::Config config = majority_config(first_nodes(letters.size()));
   config.mutable_rules(0)->mutable_required()->Assign(required.begin(), required.end());
@@ -44,6 +45,14 @@ TEST(Quorum, KeepersOnRecordAsTheOnlyOnesNeedNobodyElse) {
   EXPECT_TRUE(suffice("SSS--", {0, 1, 2}));
   EXPECT_FALSE(suffice("V-V", {0, 1}));
   EXPECT_TRUE(suffice("SxS", {0, 1}));
+}
+
+TEST(Quorum, HalfOfTheKeepersGoOnOnlyIfAllTheRestAreGivenUp) {
+  for (const char* enough : {"SSxx", "xVxV", "SSSxxx"}) EXPECT_TRUE(suffice(enough)) << enough;
+  for (const char* too_few : {"VVx-", "SExx", "SDxx", "Vxxx", "VVxxx", "VVVxx-"})
+    EXPECT_FALSE(suffice(too_few)) << too_few;
+  EXPECT_TRUE(suffice("SS--", {0, 1}));
+  EXPECT_FALSE(suffice("V-VV", {0, 1}));
 }
 
 // The protocol in small. Each step lets a random set of keepers hear a leader, restarts one, or takes keeper

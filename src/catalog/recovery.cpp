@@ -30,6 +30,25 @@ struct KnownConfig {
   Stamp stamp;
 };
 
+[[noreturn]] void fail_for_absent(const KeeperGroup& keepers, const keeper::Config& config,
+                                  KeeperAnswers answers) {
+  std::vector<std::string> absent;
+  for (const NodeId keeper : members_of(config)) {
+    if (answers.contains(keeper) && answers[keeper].accepted()) continue;
+    absent.push_back(keepers.name(keeper));
+    // As if it were given up, to see whether that would help.
+    for (auto& [node, answer] : answers) answer.add_lost(keeper);
+  }
+  const std::string names = fmt::format("{}", fmt::join(absent, ","));
+  const bool is_one = absent.size() == 1;
+  fail(Fault::kUnreachable, "the catalogue's latest records may be on {}: start {}{}", names,
+       is_one ? "it, even with an empty disk" : "them, even with empty disks",
+       is_read_quorum(config, answers)
+           ? fmt::format(". If {} gone for good, run `prefixsort cluster recover --without {}`",
+                         is_one ? "it is" : "they are", names)
+           : "");
+}
+
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
                               KnownConfig& known) {
   const auto is_enough = [&](const KeeperAnswers& answers) { return is_read_quorum(known.config, answers); };
@@ -38,13 +57,7 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
     answers = keepers.ask_all(members_of(known.config), request, is_enough);
   } while (known.learn(answers));
   if (is_enough(answers)) return answers;
-  std::vector<std::string> absent;
-  for (const NodeId keeper : members_of(known.config))
-    if (!answers.contains(keeper) || !answers[keeper].accepted()) absent.push_back(keepers.name(keeper));
-  fail(Fault::kUnreachable,
-       "the catalogue's latest records may be on {0}: start them. If they are gone for good, start them with "
-       "empty disks, or run `prefixsort cluster recover --without {0}`",
-       fmt::join(absent, ","));
+  fail_for_absent(keepers, known.config, std::move(answers));
 }
 
 RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, uint64_t epoch, Stamp stamp) {

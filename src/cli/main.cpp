@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/cluster_client.h"
 
 namespace prefixsort {
 namespace {
@@ -34,6 +36,7 @@ int run(int argc, char** argv) {
     if (std::string_view(argv[at]) == "++")
       fail(Fault::kUsage, "write a file named ++ as ./++, and a value as --option=++");
   }
+  ClusterClient::report_obstacle = [](const std::string& why) { tell("waiting for a leader: {}", why); };
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -9,6 +9,7 @@
 #include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
+#include "client/cluster_client.h"
 #include "cluster/etcd_member.h"
 #include "http/http_server.h"
 
@@ -57,6 +58,7 @@ const Command command([](CLI::App& program) {
   const auto name = std::make_shared<std::string>();
   node.add_option("--name", *name, "The node's name in the cluster file")->required()->type_name("NAME");
   node.callback([=] {
+    ClusterClient::report_obstacle = nullptr;  // the log has it already, and not once a request
     finish_install(load_cluster());
     const ClusterFile cluster = load_cluster();
     const NodeId id = cluster.find_node(*name);

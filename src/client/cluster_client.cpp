@@ -21,6 +21,8 @@ constexpr int64_t kRepeatAfterMs = 20'000;
 constexpr int64_t kFirstContactMs = 10'000;
 // If disks have kept every node from leading for this long, the user has to act.
 constexpr int64_t kDiskObstacleMs = 5'000;
+// Nodes that start together miss one another for less than this.
+constexpr int64_t kReportObstacleMs = 2'000;
 
 }  // namespace
 
@@ -95,9 +97,15 @@ class ClusterClient::LeaderCall {
     const int64_t now_ms = steady_ms();
     const bool disk_was_blamed = now_ms - disk_blamed_last_ms_ < kDiskObstacleMs / 2;
     if (hint.disk_obstacle() || !disk_was_blamed) obstacle_ = hint.obstacle();
-    if (!hint.disk_obstacle()) return;
+    if (!hint.disk_obstacle()) return report_if_lasting(now_ms);
     if (!disk_was_blamed) disk_blamed_first_ms_ = now_ms;
     disk_blamed_last_ms_ = now_ms;
+  }
+
+  void report_if_lasting(int64_t now_ms) {
+    if (!obstructed_since_ms_) obstructed_since_ms_ = now_ms;
+    if (report_obstacle == nullptr || now_ms - *obstructed_since_ms_ < kReportObstacleMs) return;
+    if (candidates_.empty() && reported_.insert(obstacle_).second) report_obstacle(obstacle_);
   }
 
   bool is_answer(NodeId candidate, const Reply& reply) {
@@ -121,6 +129,8 @@ class ClusterClient::LeaderCall {
   int64_t next_search_ms_ = 0;
   std::string trouble_ = "no reply";
   std::string obstacle_;
+  std::optional<int64_t> obstructed_since_ms_;
+  std::set<std::string> reported_;
   int64_t disk_blamed_first_ms_ = 0;  // the latest unbroken spell
   int64_t disk_blamed_last_ms_ = 0;
 };

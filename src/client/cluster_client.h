@@ -41,6 +41,10 @@ class ClusterClient {
     return parse<Message>(ask_leader(request, options));
   }
 
+  // Is told what has kept the nodes from leading for a while, as a request goes on waiting. Set it before
+  // any client exists.
+  static inline void (*report_obstacle)(const std::string&) = nullptr;
+
  private:
   class LeaderCall;
   std::string ask_leader(const pb::Request& request, const AskOptions& options);
