@@ -46,8 +46,9 @@ void write_report(const ClusterClient& client, const pb::JobView& job, const std
        describe_errno(errno), job_name(job.record().id()), job_state_name(job.record().state()));
 }
 
-// Hands the job over, and fills in its id as soon as it has one.
-void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecord& record) {
+// Hands the job over, and fills in its id as soon as it has one. Returns whether it is an earlier job,
+// with the same request id.
+bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecord& record) {
   uint64_t announced = 0;
   const auto announce = [&](uint64_t job) {
     if (std::exchange(announced, job) == job) return;
@@ -59,7 +60,13 @@ void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
   const bool only_removes =
       removes && options.request.merge && options.files.empty() && ::isatty(STDIN_FILENO) != 0;
   const bool uploads = record.spec().input_kind() == pb::INPUT_UPLOAD && !only_removes;
-  if (!uploads && !removes) return announce(submit_job(client, record.spec()));
+  if (!uploads && !removes) {
+    pb::Submit submit;
+    submit.set_job(new_job_id());
+    *submit.mutable_spec() = record.spec();
+    announce(submit_job(client, submit));
+    return announced != submit.job();
+  }
   const auto is_standard_input = [](const auto& name) { return name == "-"; };
   if (uploads && std::ranges::any_of(options.removed_keys, is_standard_input) &&
       (options.files.empty() || std::ranges::any_of(options.files, is_standard_input))) {
@@ -76,10 +83,11 @@ void start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
   }
   Upload upload(client, record.spec());
   announce(upload.job());
-  if (upload.is_repeat()) return;
+  if (upload.is_repeat()) return true;
   if (removals) upload.store_removals(*removals, upload_options());
   if (files) files->store_new(upload);
   announce(upload.submit());
+  return announced != upload.job();
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
@@ -89,8 +97,9 @@ void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOption
   record.set_submitted_unix_ms(unix_ms());
   if (!options.report.empty()) check_writable(options.report);
   ClusterClient client(load_cluster());
+  bool is_repeat = false;
   try {
-    start_job(client, options, record);
+    is_repeat = start_job(client, options, record);
   } catch (const Error& error) {
     // The cluster has no report on a job that it never accepted. Without an answer, the verdict is open.
     record.set_state(error.fault() == Fault::kCancelled ? pb::JOB_CANCELLED : pb::JOB_FAILED);
@@ -102,6 +111,8 @@ void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOption
   if (options.detach) return write_to_output(job_name(record.id()) + "\n");
   view = follow_job(client, record.id(), false);
   write_report(client, view, options.report);
+  if (is_repeat && view.record().state() != pb::JOB_COMMITTED)
+    tell("job {} has this --request-id already; use another to try again", job_name(view.record().id()));
   announce_verdict(client, view);
 }
 

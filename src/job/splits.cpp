@@ -3,6 +3,7 @@
 #include "protocol/names.h"
 
 #include <algorithm>
+#include <set>
 
 namespace prefixsort {
 namespace {
@@ -82,17 +83,21 @@ std::string Splits::describe(const Ids& splits) const {
   if (shared()) return fmt::format("no node is up to read {}", input);
   constexpr size_t kNamesShown = 5;
   std::vector<std::string> names;
+  std::set<std::string> exclusions;
   for (const uint64_t split : splits) {
     for (const NodeId node : holders(split)) {
       std::string name = job_.world.nodes.at(node).name;
+      exclusions.insert("^" + name);
       if (const pb::FileListing* files = listing(split)) name += " (" + files->names() + ")";
       if (std::ranges::count(names, name) == 0) names.push_back(name);
     }
     if (names.size() >= kNamesShown) break;
   }
   if (names.empty()) return "both copies of some loaded input are gone; load it again";
-  return fmt::format("the only copy of {} is on {}, which cannot be reached; bring it back",
-                     local() ? "the files that match " + input : "some loaded input", fmt::join(names, ", "));
+  return fmt::format(
+      "the only copy of {} is on {}, which cannot be reached; bring it back{}",
+      local() ? "the files that match " + input : "some loaded input", fmt::join(names, ", "),
+      local() ? fmt::format(", or do without its files with --nodes {}", fmt::join(exclusions, ",")) : "");
 }
 
 }  // namespace prefixsort
