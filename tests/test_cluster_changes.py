@@ -124,6 +124,63 @@ def test_every_machine_is_replaced_in_turn(make_hosts, gone):
     assert hosts.run("cat", "t").stdout == KEYS
 
 
+@pytest.mark.parametrize("verb", ["replace", "drain"])
+def test_a_dead_keeper_gives_way_to_a_new_host(make_hosts, verb):
+    hosts = make_hosts(4)
+    commit(hosts, "t")
+    hosts.destroy(1)
+    add_and_start(hosts, 4)
+    hosts.run("cluster", verb, "n1")
+    keepers, members = roles(hosts)
+    assert (keepers, 1 in members) == ({0, 2, 3, 4}, False)
+    assert b"may stay down" in hosts.run("cluster", "drain", "n1").stderr
+    hosts.kill(0)
+    assert hosts.run("cat", "t").stdout == KEYS
+    hosts.start(0)
+    add_and_start(hosts, 5)
+    assert roles(hosts)[0] == {0, 2, 3, 4, 5}
+
+
+def holders(cluster, table):
+    return json.loads(cluster.run("ls", table, "--json").stdout)["parts"][0]["nodes"]
+
+
+def test_the_drain_of_a_dead_node_ends_once_its_copies_are_made_again(make_hosts):
+    hosts = make_hosts(4)
+    commit(hosts, "t")
+    dead, other = holders(hosts, "t")
+    hosts.destroy(int(dead[1:]))
+    assert f"cluster replace {dead}" in hosts.run("cluster", "drain", dead, timeout=60).stderr.decode()
+    assert not listing(hosts)[0]["at_risk"]
+    hosts.run("cluster", "replace", dead)
+    hosts.destroy(int(other[1:]))
+    assert hosts.run("cat", "t").stdout == KEYS
+
+
+def test_the_drain_of_a_dead_node_names_what_cannot_be_read(make_cluster):
+    cluster = make_cluster(nodes=6)
+    commit(cluster, "t")
+    dead = holders(cluster, "t")
+    cluster.pause(*dead)
+    cluster.destroy(*dead)
+    done = cluster.run("cluster", "drain", dead[0], check=False, timeout=60)
+    assert done.returncode == 1
+    assert b"table t version 1 cannot be read" in done.stderr
+    cluster.run("rm", "t")
+    cluster.run("cluster", "drain", dead[0], timeout=60)
+
+
+def test_a_keeper_that_was_dropped_is_one_again_once_its_drain_is_undone(make_hosts):
+    hosts = make_hosts(4)
+    hosts.kill(3)
+    wait_until(lambda: hosts.status()["nodes"][3]["state"] == "down" and hosts.status()["leader"], "the loss")
+    assert b"drain --undo n3" in hosts.run("cluster", "replace", "n3").stderr
+    hosts.start(3)
+    hosts.run("cluster", "drain", "--undo", "n3")
+    hosts.await_healthy()
+    assert roles(hosts)[0] == {0, 1, 2, 3}
+
+
 def test_a_replaced_machine_that_returns_with_its_old_file_changes_nothing(make_hosts):
     hosts = make_hosts(7)
     hosts.kill(0)

@@ -7,8 +7,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kMostKeepers = 6;
-// Fewer cannot tell a restart from a restore while one is missing.
-constexpr size_t kFewestGoodKeepers = 4;
 
 size_t count_in_rack(const ClusterFile& cluster, std::span<const NodeId> nodes, const std::string& rack) {
   if (rack.empty()) return 0;

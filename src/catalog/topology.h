@@ -8,6 +8,9 @@ namespace prefixsort {
 
 // Where keepers and etcd members go. Each machine is stood for by its first node.
 
+// Fewer cannot tell a restart from a restore while one is missing.
+constexpr size_t kFewestGoodKeepers = 4;
+
 std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster);
 
 // That many machines, dealt over the racks. With no racks they are evenly spaced, since people list hosts

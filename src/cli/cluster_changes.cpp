@@ -4,7 +4,6 @@
 
 #include "catalog/topology.h"
 #include "cli/cluster_option.h"
-#include "client/status.h"
 #include "cluster/drain.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
@@ -67,30 +66,39 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   };
   fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
              names(etcd_nodes(cluster)));
+  for (const NodeConfig& node : before.nodes)
+    if (!node.drained && cluster.nodes[cluster.find_node(node.name)].drained)
+      fmt::print(
+          stderr,
+          "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo {0}`.\n",
+          node.name);
   warn_of_fatal_rack(cluster);
 }
 
 void drain(const Path& path, const std::string& name, bool undo) {
-  const ClusterFile cluster =
-      report(edit_cluster(path, [&](ClusterFile& file) { set_drained(file, file.find_node(name), !undo); }));
+  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+    set_drained(file, file.find_node(name), !undo);
+    if (undo) top_up_keepers(file);
+  }));
   if (undo) return;
   const NodeId node = cluster.find_node(name);
-  await_drained(cluster, node,
-                [&](uint64_t files) { fmt::print(stderr, "{} still holds {} files\n", name, files); });
+  const bool is_up =
+      await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
   const bool serves_catalog =
       std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
-  if (serves_catalog && !next_machine(cluster, cluster.keepers)) {
+  const bool can_be_spared =
+      next_machine(cluster, cluster.keepers) || (!is_up && cluster.keepers.size() > kFewestGoodKeepers);
+  if (serves_catalog && !can_be_spared) {
     fmt::print(stderr,
-               "{0} is drained, but serves the catalogue: leave it running, or run `prefixsort cluster "
-               "replace {0}`.\n",
-               name);
+               "{0} is drained, but serves the catalogue: {1}, or run `prefixsort cluster replace {0}`.\n",
+               name, is_up ? "leave it running" : "start it again");
     return;
   }
   if (serves_catalog) {
-    fmt::print(stderr, "{} holds no file. Moving its part of the catalogue to another machine.\n", name);
+    fmt::print(stderr, "No data needs {} now. Handing over its part of the catalogue.\n", name);
     replace(path, name, "");
   }
-  fmt::print(stderr, "{} is drained, and may be stopped.\n", name);
+  fmt::print(stderr, "{} is drained, and may {}.\n", name, is_up ? "be stopped" : "stay down");
 }
 
 void define_drain(CLI::App& parent) {

@@ -7,8 +7,5 @@ namespace prefixsort {
 // The leader's view of the nodes. Throws kUnreachable if no leader answers in time.
 pb::StatusReply fetch_status(ClusterClient& client, const AskOptions& options = {});
 pb::StatusReply fetch_status(const ClusterFile& cluster, int64_t timeout_ms);
-// Returns once the node holds no file. `progress` is called whenever their number changes.
-void await_drained(const ClusterFile& cluster, NodeId node,
-                   const std::function<void(uint64_t files)>& progress);
 
 }  // namespace prefixsort

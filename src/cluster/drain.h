@@ -1,10 +1,16 @@
 #pragma once
 
+#include <functional>
+
 #include "catalog/cluster_file.h"
 
 namespace prefixsort {
 
 // Sets or clears the node's `drained` flag. Refuses to leave fewer than three machines.
 void set_drained(ClusterFile& cluster, NodeId node, bool drained);
+// Waits until the node holds no file or, if it is down, until all that it held is safe without it. Returns
+// whether it is up. Throws if something cannot be read without it. `progress` is told each change.
+bool await_drained(const ClusterFile& cluster, NodeId node,
+                   const std::function<void(const std::string&)>& progress);
 
 }  // namespace prefixsort

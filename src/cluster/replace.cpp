@@ -7,6 +7,7 @@
 #include "catalog/etcd_client.h"
 #include "catalog/topology.h"
 #include "client/status.h"
+#include "cluster/drain.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
@@ -24,6 +25,10 @@ std::optional<size_t> find_beside(const ClusterFile& cluster, const std::vector<
   return std::nullopt;
 }
 
+bool is_up(const pb::StatusReply& status, NodeId node) {
+  return std::cmp_less(node, status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
+}
+
 // Who takes the place of `holders[at]`: the wanted node, unless it is a holder already.
 std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusReply& status,
                                 std::vector<NodeId> holders, size_t at, std::optional<NodeId> wanted) {
@@ -31,8 +36,8 @@ std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusRepl
   const NodeId old_node = holders[at];
   holders.erase(holders.begin() + static_cast<ptrdiff_t>(at));
   ClusterFile available = cluster;
-  for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node)
-    if (node >= status.nodes_size() || !status.nodes(node).up()) available.nodes[node].drained = true;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (!is_up(status, node)) available.nodes[node].drained = true;
   return next_machine(available, holders, old_node);
 }
 
@@ -62,6 +67,7 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   const std::string& name = cluster.nodes[old_node].name;
   const std::optional<size_t> keeper = find_beside(cluster, cluster.keepers, old_node);
   const std::optional<size_t> member = find_beside(cluster, etcd_nodes(cluster), old_node);
+  if (!keeper && !member && cluster.nodes[old_node].drained) return;  // the drain has moved them
   if (!keeper && !member)
     fail(Fault::kUsage,
          "{}'s machine has no keeper and no etcd member: `prefixsort cluster status` lists them", name);
@@ -70,10 +76,12 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
          cluster.nodes[*new_node].name);
   ClusterClient client(cluster);
   const pb::StatusReply status = fetch_status(client, {});
-  if (new_node && (std::cmp_greater_equal(*new_node, status.nodes_size()) ||
-                   !status.nodes(static_cast<int>(*new_node)).up()))
+  if (new_node && !is_up(status, *new_node))
     fail(Fault::kFailed, "{} is down: start it first", cluster.nodes[*new_node].name);
 
+  const NodeId holder = keeper ? cluster.keepers[*keeper] : etcd_nodes(cluster)[member.value_or(0)];
+  // The leader takes a moment to notice.
+  const bool is_gone = !is_up(status, holder) || (keeper && ask_keepers(client, {holder}).empty());
   const ClusterFile before = cluster;
   if (member) {
     require_other_members(cluster, *member);
@@ -83,15 +91,15 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   if (keeper) {
     if (const auto heir = find_heir(cluster, status, cluster.keepers, *keeper, new_node)) {
       cluster.keepers[*keeper] = *heir;
-    } else if (cluster.nodes[cluster.keepers[*keeper]].drained && cluster.keepers.size() > kLeastMachines) {
+    } else if ((is_gone || cluster.nodes[holder].drained) && cluster.keepers.size() > kLeastMachines) {
       cluster.keepers.erase(cluster.keepers.begin() + static_cast<ptrdiff_t>(*keeper));
     }
   }
   if (cluster == before)
-    fail(Fault::kFailed,
-         "no running machine is free to take over from {0}: add one, or drain {0} first to do with a keeper "
-         "less",
-         name);
+    fail(Fault::kFailed, "no running machine is free to take over from {}: add one{}", name,
+         cluster.keepers.size() > kLeastMachines ? ", or drain it first to do with a keeper less" : "");
+  // Or it would be made a keeper again when the cluster next grows.
+  if (is_gone) set_drained(cluster, holder, true);
 }
 
 void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster) {
