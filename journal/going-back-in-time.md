@@ -37,6 +37,24 @@ consensus. The same steps replace a keeper. `quorum_test.cpp` runs the rules in 
 restarts, partial writes, replacements and one keeper that keeps returning to any earlier state. It finds a lost write within 130 seeds
 if the overlap is one, if a restarted keeper is believed, or if a rule changes in one write.
 
+## Two of four
+
+Release 0.3.0 outlived two losses among four machines if one was the machine with no keeper. Four fault cases relied on that, and stopped with four keepers. None of the options was
+measured, since the argument decides.
+
+| Option | Verdict |
+|---|---|
+| The leader drops a lost keeper by itself | The three that are left have both limits of three machines. A stale answer is then possible, and a blackout that reaches one machine a few seconds early can stop the cluster |
+| Record that one is out, and let any two of the rest write | Two such pairs share one keeper, which may be the restored one |
+| Let two serve reads only | It looks safe, but every leader writes. Not built |
+| The operator runs `cluster recover` | Chosen |
+
+Every majority includes one of any half. So if the other half is given up and this one is sound, it is put on record as required, until the others return or are replaced. The
+first version of `recover` still wanted a majority, so the advice that the nodes gave could not work. They now give it only if it would. A keeper forgets that others were given up at its next write, since
+they may return. The four cases run on six machines unaided, and on four with the command.
+
+A command prints the advice after two seconds and goes on waiting. Failing at that point would break clients that now ride out a staggered restart.
+
 ## etcd
 
 Release 0.3.0 took any exit of etcd for a stale disk. With an unknown flag it erased the member's folder at each try. Now a member rejoins only on

@@ -1,5 +1,9 @@
 #include "cluster/keeper_calls.h"
 
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
 
@@ -15,17 +19,39 @@ KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const kee
   return answers;
 }
 
+namespace {
+
+// Tells the keepers. Returns whether those that answer are enough to confirm a write.
+bool give_up(ClusterClient& client, const ClusterFile& cluster, const NodeSet& lost) {
+  NodeSet left(cluster.keepers.begin(), cluster.keepers.end());
+  std::erase_if(left, [&](NodeId node) { return lost.contains(node); });
+  KeeperAnswers answers;
+  for (const NodeId node : lost) {
+    keeper::Request request;
+    request.set_give_up(node);
+    answers = ask_keepers(client, left, request);
+    if (answers.empty())
+      fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
+  }
+  std::erase_if(left, [&](NodeId node) { return !answers.contains(node); });
+  return std::ranges::any_of(answers, [&](const auto& answer) {
+    keeper::Config config;
+    return config.ParseFromString(answer.second.config()) && is_write_quorum(config, left);
+  });
+}
+
+}  // namespace
+
 void recover_without(const ClusterFile& cluster, const NodeSet& lost) {
   ClusterClient client(cluster);
   if (const KeeperAnswers alive = ask_keepers(client, lost); !alive.empty())
     fail(Fault::kFailed, "{} is running, so it is not lost: leave it out of --without",
          client.node_name(alive.begin()->first));
-  for (const NodeId node : lost) {
-    keeper::Request request;
-    request.set_give_up(node);
-    if (ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()}, request).empty())
-      fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
-  }
+  // A leader that can no longer confirm writes lasts some seconds, and its writes make the keepers forget
+  // this.
+  const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
+  while (!give_up(client, cluster, lost) && steady_ms() < deadline_ms)
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
   fetch_status(client, {});
 }
 

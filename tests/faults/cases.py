@@ -9,4 +9,8 @@ CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.
 TWO_LOST = ("origin_destroyed", "origin_falls", "owner_vanishes", "lost_copies", "night_holder_down")
 CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
+# On four, the second loss is likelier to take a last copy.
+SCENARIOS |= {
+    f"{name}_on_four": play for name, play in scenarios.SCENARIOS.items() if name.startswith(TWO_LOST)
+}
 CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS

@@ -63,6 +63,14 @@ def await_phase(client: Client, job: str, phase: str) -> None:
     await_true(lambda: client.poll("job", "status", job).get("phase", "").startswith(phase), phase, 0.05)
 
 
+def await_leader_after_two_losses(bed: Testbed, client: Client) -> None:
+    """Two machines of four go on only when they are told to. Among six, nobody helps."""
+    if len(bed.machines) == 4:
+        gone = ",".join(node.name for node in bed.nodes if not node.process)
+        expect(client.run("recover", "cluster", "recover", "--without", gone)["code"] == 0, "no recovery")
+    await_true(lambda: client.poll("ls"), "a leader")
+
+
 def await_no_files(bed: Testbed) -> None:
     await_true(lambda: not any(node.disk.files() for node in bed.nodes), "the job's files to be cleared away")
 
@@ -88,7 +96,7 @@ def origin_destroyed_before_commit(bed: Testbed, client: Client) -> None:
     expect(client.job("wait", job)["code"] == 0, "the job did not commit")
     # Most of etcd must live on, so if it lost a member, the second machine is the one without.
     bed.destroy(3 if origin.machine != 3 else bed.leader().machine)
-    await_true(lambda: client.poll("ls"), "a leader")
+    await_leader_after_two_losses(bed, client)
     expect_table(client, "t", job)
 
 
@@ -105,7 +113,7 @@ def origin_falls_silent_before_commit(bed: Testbed, client: Client) -> None:
         bed.destroy(origin.machine)
         shutil.rmtree(client.folder_of(FIRST))
     bed.destroy(3 if origin.machine != 3 else bed.leader().machine)
-    await_true(lambda: client.poll("ls"), "a leader")
+    await_leader_after_two_losses(bed, client)
     expect_table(client, "t", job)
 
 
@@ -126,7 +134,7 @@ def owner_vanishes_just_before_commit(bed: Testbed, client: Client) -> None:
         await_true(lambda: f"{job} is committed" in bed.log(bed.leader()), "the commit", 0.01)
         # Most of etcd lives on, since the owner or this machine has no member.
         bed.destroy(3 if owner.machine != 3 else origin.machine)
-        await_true(lambda: client.poll("ls"), "a leader")
+        await_leader_after_two_losses(bed, client)
         client.job("wait", job)
         expect_table(client, "t", job)
 
@@ -362,7 +370,7 @@ def lost_copies_are_rebuilt(bed: Testbed, client: Client) -> None:
         await_true(lambda: client.state_of(bed.nodes[3]) == "down", "the loss")
         await_repair(bed, client)
     bed.destroy(2)
-    await_true(lambda: client.poll("ls"), "a leader")
+    await_leader_after_two_losses(bed, client)
     for table, job in jobs.items():
         expect_table(client, table, job)
 
