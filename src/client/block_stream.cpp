@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "format/key_block.h"
+#include "delta/layered_page.h"
 
 namespace prefixsort {
 namespace {
@@ -29,6 +29,13 @@ std::string key_after(std::string_view key) {
   std::string after(key.size() + 1, '\0');
   key.copy(after.data(), key.size());
   return after;
+}
+
+PageEnd end_of_block(std::string_view block) {
+  BlockCursor keys(block);
+  uint64_t ordinal = 0;
+  while (keys.next()) ordinal = keys.ordinal() + keys.entry().count;
+  return {ordinal, key_after(keys.entry().key)};
 }
 
 }  // namespace
@@ -90,20 +97,23 @@ bool BlockStream::poll_segments(int64_t wait_ms) {
   return call_->poll([this](std::string& reply) { accept(std::move(reply)); }, wait_ms);
 }
 
-// The last block is decoded here, because it tells where the next batch starts.
 void BlockStream::accept(std::string blocks) {
   if (blocks.empty()) fail(Fault::kCorrupt, "its copy ends too early");
-  BlockCursor last(check_blocks(blocks));
-  uint64_t end = 0;
-  while (last.next()) end = last.ordinal() + last.entry().count;
-  if (place_.ordinal && (first_ordinal_of(blocks) > slice().begin || end <= slice().begin)) {
+  const std::string_view last = check_blocks(blocks);
+  const bool is_layered = is_layered_page(blocks);
+  PageEnd end = is_layered ? end_of_page(blocks) : end_of_block(last);
+  if (place_.ordinal && (first_ordinal_of(blocks) > slice().begin || end.ordinal <= slice().begin)) {
     fail(Fault::kCorrupt, "it sent other keys than were asked for");
   }
-  batch_ = {std::move(blocks),
-            {slice().range, slice().begin, std::clamp(end, slice().begin, slice().end)},
-            place_.ordinal ? bounds().from : place_.from,
-            bounds().to && last.entry().key >= *bounds().to};
-  place_ = {key_after(last.entry().key), end};
+  // A layered page that has the range's last key does not tell where that is.
+  const bool is_open_ended = is_layered && end.ordinal >= table_.whole(slice().range).end;
+  const bool reaches_bound = bounds().to && !is_open_ended && end.key > *bounds().to;
+  batch_ = {.blocks = std::move(blocks),
+            .slice = {slice().range, slice().begin, std::clamp(end.ordinal, slice().begin, slice().end)},
+            .from = place_.ordinal ? bounds().from : place_.from,
+            .may_pass_bound = reaches_bound || (bounds().to && is_open_ended),
+            .reaches_bound = reaches_bound};
+  place_ = {std::move(end.key), end.ordinal};
 }
 
 // True if there is a batch, from either copy.

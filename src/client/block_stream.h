@@ -11,12 +11,14 @@ struct ReadOptions {
   NodeId only_holder = kNoNode;  // see CopyCall
 };
 
-// Stored blocks that have passed their checksums. They may start before the wanted keys, and end after them.
+// Stored blocks or a layered page, which have passed their checksums. They may start before the wanted keys,
+// and end after them.
 struct Batch {
   std::string blocks;
   OrdinalSpan slice;  // the ordinals that are wanted, as the blocks count them
   std::string from;   // keys below this are not
-  bool reaches_bound = false;
+  bool may_pass_bound = false;
+  bool reaches_bound = false;  // so it is the last
 };
 
 // Fetches the blocks of some slices, one batch ahead of its caller. Batches start at one block, so that

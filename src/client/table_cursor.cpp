@@ -18,7 +18,7 @@ bool TableCursor::next() {
     const uint64_t end = std::min(blocks_.ordinal() + stored.count, batch_.slice.end);
     if (begin >= end || (before_from_ && stored.key < batch_.from)) continue;
     before_from_ = false;
-    if (batch_.reaches_bound && stored.key >= stream_.bounds().to) return false;
+    if (batch_.may_pass_bound && stored.key >= stream_.bounds().to) return false;
     // In this order, the key's two words are not reloaded as one vector just after they were stored.
     range_totals_.add(stored.key, end - begin);
     entry_ = {stored.key, 0, end - begin};
@@ -30,12 +30,12 @@ bool TableCursor::next_batch() {
   if (range_totals_.keys > 0) check_range();
   const size_t range = batch_.slice.range;
   // With long keys each of these is large, so they go before the next come.
-  blocks_ = BlockCursor({});
+  blocks_ = PageCursor();
   std::string().swap(batch_.blocks);
   const bool more = stream_.next(batch_);
   if (batch_.slice.range != range) range_totals_ = {};
   before_from_ = true;
-  blocks_ = BlockCursor(more ? std::string_view(batch_.blocks) : std::string_view());
+  if (more) blocks_ = PageCursor(batch_.blocks);
   return more;
 }
 

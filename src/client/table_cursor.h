@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/block_stream.h"
-#include "format/key_block.h"
+#include "delta/layered_page.h"
 
 namespace prefixsort {
 
@@ -21,7 +21,7 @@ class TableCursor {
   OpenTable& table_;
   BlockStream stream_;
   Batch batch_;
-  BlockCursor blocks_{{}};
+  PageCursor blocks_;
   Entry entry_;
   bool before_from_ = false;
   Totals range_totals_;

@@ -5,6 +5,14 @@
 #include "base/varint.h"
 
 namespace prefixsort {
+namespace {
+
+void append_span(uint64_t distance, uint64_t length, std::string& record) {
+  append_varint(record, (2 * distance) + (length == 1 ? 0 : 1));
+  if (length != 1) append_varint(record, length);
+}
+
+}  // namespace
 
 void SpanWriter::add(uint64_t begin, uint64_t end) {
   invariant(end_ <= begin && begin <= end, "spans ascend");
@@ -23,8 +31,7 @@ void SpanWriter::write_span() {
     append_varint(record_, written_end_);
     append_varint(record_, keys_);
   }
-  append_varint(record_, (2 * (begin_ - written_end_)) + (length == 1 ? 0 : 1));
-  if (length != 1) append_varint(record_, length);
+  append_span(begin_ - written_end_, length, record_);
   keys_ += length;
   written_end_ = begin_ = end_;
   if (++spans_ % kSpansPerRecord == 0) file_.add_record(Section::kOrder, std::exchange(record_, {}));
@@ -43,19 +50,36 @@ SpanReader::SpanReader(const KeyFile& file, uint64_t ordinal) : file_(&file) {
   next_record_ = static_cast<uint64_t>(std::ranges::partition_point(later, starts_by) - later.begin());
 }
 
+std::string SpanReader::take_record(uint64_t begin, uint64_t end) {
+  std::string record;
+  append_varint(record, begin);
+  append_varint(record, removed_below(begin));
+  for (; begin < end && begin_ < end; next_span()) {
+    const uint64_t first = std::max(begin_, begin);
+    append_span(first - begin, end_ - first, record);
+    begin = end_;
+  }
+  return record;
+}
+
+void SpanReader::start_record(std::string record) {
+  record_ = std::move(record);
+  ByteReader fields(record_);
+  begin_ = end_ = fields.varint();
+  keys_before_ = fields.varint();
+  used_bytes_ = record_.size() - fields.rest().size();
+}
+
 void SpanReader::next_span() {
   keys_before_ += end_ - begin_;
-  ByteReader fields(std::string_view(record_).substr(used_bytes_));
-  if (fields.done()) {
-    if (next_record_ >= file_->records(Section::kOrder)) {
+  if (used_bytes_ == record_.size()) {
+    if (file_ == nullptr || next_record_ >= file_->records(Section::kOrder)) {
       begin_ = end_ = UINT64_MAX;
       return;
     }
-    record_ = file_->record(Section::kOrder, next_record_++);
-    fields = ByteReader(record_);
-    end_ = fields.varint();
-    keys_before_ = fields.varint();
+    start_record(file_->record(Section::kOrder, next_record_++));
   }
+  ByteReader fields(std::string_view(record_).substr(used_bytes_));
   const uint64_t tagged = fields.varint();
   begin_ = end_ + (tagged / 2);
   end_ = begin_ + (tagged % 2 == 0 ? 1 : fields.varint());

@@ -34,17 +34,22 @@ class SpanReader {
  public:
   // Starts at `ordinal`. The file must outlive it.
   SpanReader(const KeyFile& file, uint64_t ordinal);
+  // Reads what `take_record` gave.
+  explicit SpanReader(std::string record) { start_record(std::move(record)); }
 
   [[gnu::always_inline]] uint64_t removed_below(uint64_t ordinal) {
     while (ordinal >= end_) [[unlikely]]
       next_span();
     return keys_before_ + (ordinal - std::min(ordinal, begin_));
   }
+  // One record of any length, with all the spans that reach into [begin, end).
+  std::string take_record(uint64_t begin, uint64_t end);
 
  private:
+  void start_record(std::string record);
   void next_span();
 
-  const KeyFile* file_;
+  const KeyFile* file_ = nullptr;
   uint64_t next_record_ = 0;
   std::string record_;
   size_t used_bytes_ = 0;

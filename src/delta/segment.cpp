@@ -29,25 +29,11 @@ SegmentCursor::SegmentCursor(const Segment& segment, const Bounds& bounds)
   if (segment.parent() == nullptr) return;
   parent_ = std::make_unique<SegmentCursor>(
       *segment.parent(), Bounds{std::max(bounds.from, segment.metadata().change().from())});
-  removed_keys_ = removed_.emplace(segment.top(), parent_->ordinal()).removed_below(parent_->ordinal());
-  ordinal_ += parent_->ordinal() - removed_keys_;
+  merge_.emplace(SpanReader(segment.top(), parent_->ordinal()), parent_->ordinal());
+  ordinal_ += parent_->ordinal() - merge_->removed_keys();
 }
 
-bool SegmentCursor::next_of_delta() {
-  while (merge_.next(*parent_, own_)) {
-    uint64_t count = merge_.in_right() ? own_.entry().count : 0;
-    if (merge_.in_left()) {
-      const uint64_t held = parent_->entry().count;
-      const uint64_t removed = removed_->removed_below(parent_->ordinal() + held);
-      count += held - (removed - std::exchange(removed_keys_, removed));
-    }
-    lcp_.pass(merge_.lcp());
-    if (count == 0) continue;
-    entry_ = {merge_.key(), lcp_.take(), count};
-    return true;
-  }
-  return false;
-}
+bool SegmentCursor::next_of_delta() { return merge_->next(*parent_, own_, entry_); }
 
 void flatten(const Segment& segment, File out, const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;

@@ -3,10 +3,9 @@
 #include <functional>
 #include <memory>
 
-#include "delta/removed_spans.h"
+#include "delta/delta_merge.h"
 #include "exchange/plan.h"
 #include "protocol/ids.h"
-#include "strings/pair_merge.h"
 
 namespace prefixsort {
 
@@ -79,10 +78,7 @@ class SegmentCursor {
 
   OwnKeys own_;
   std::unique_ptr<SegmentCursor> parent_;
-  std::optional<SpanReader> removed_;
-  uint64_t removed_keys_ = 0;  // below the parent's next entry
-  PairMerge merge_;
-  SkippingLcp lcp_;
+  std::optional<DeltaMerge> merge_;
   std::optional<KeyBound> to_;
   Entry entry_{.count = 0};
   uint64_t ordinal_;

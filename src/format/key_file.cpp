@@ -176,6 +176,10 @@ std::string KeyFile::first_key(uint64_t block) const {
   return state_->first_key(state_->slot(kBlockList, block));
 }
 
+uint64_t KeyFile::first_ordinal(uint64_t block) const {
+  return block == blocks() ? keys() : state_->slot(kBlockList, block).first_ordinal;
+}
+
 std::vector<BlockSize> KeyFile::block_sizes(uint64_t first) const {
   const uint64_t offset = state_->slot_offset(kBlockList, first);
   const uint64_t count = std::min(blocks() - first, kSlotsPerPage - (first % kSlotsPerPage));
@@ -216,8 +220,7 @@ uint64_t KeyFile::block_of_key(std::string_view key, BlockSpan among) const {
 
 uint64_t KeyFile::block_of_ordinal(uint64_t ordinal) const {
   if (ordinal >= keys()) return blocks();
-  return last_not_past(
-      0, blocks(), [&](uint64_t block) { return state_->slot(kBlockList, block).first_ordinal > ordinal; });
+  return last_not_past(0, blocks(), [&](uint64_t block) { return first_ordinal(block) > ordinal; });
 }
 
 std::string_view KeyFile::view_block(uint64_t block, std::string& buffer) const {

@@ -93,6 +93,7 @@ class KeyFile {
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
+  uint64_t first_ordinal(uint64_t block) const;  // `keys()` for the block after the last
   Extent extent(uint64_t block) const;
   // The stored sizes of some blocks from `first` on: at least one.
   std::vector<BlockSize> block_sizes(uint64_t first) const;
