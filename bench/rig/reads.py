@@ -1,6 +1,7 @@
 """Reads of a table that has been through many nights, beside those of a fresh one with the same keys."""
 
 import json
+import resource
 import statistics
 import subprocess
 import time
@@ -9,10 +10,11 @@ from urllib.parse import urlencode
 
 from .product import TABLE, Product
 from .shell import BenchError, run, run_pipeline
+from .traffic import cpu_seconds
 
 FRESH_TABLE = "fresh"
-LOOK_UPS = 300
-ROUNDS = 3
+LOOK_UPS = 1000
+ROUNDS = 5
 
 
 @dataclass
@@ -20,6 +22,8 @@ class Reads:
     """One entry a round."""
 
     cat_seconds: list[float] = field(default_factory=list)
+    cat_cpu_seconds: list[float] = field(default_factory=list)  # of the reader and the nodes
+    cat_megabytes: list[float] = field(default_factory=list)  # with --loopback, other traffic counts too
     look_up_median_ms: list[float] = field(default_factory=list)
     look_up_p99_ms: list[float] = field(default_factory=list)
 
@@ -49,6 +53,15 @@ def _time_look_ups(product: Product, table: str, keys: list[bytes]) -> list[floa
     return [1000 * float(each) for each in seconds]
 
 
+def _cat_costs(product: Product) -> tuple[float, float, float]:
+    """Running totals of what `Reads` has for `cat`."""
+    names, counts = run(product.on_client(["grep", "^IpExt:", "/proc/net/netstat"])).splitlines()
+    received = counts.split()[names.split().index("InOctets")]
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    cpu = usage.ru_utime + usage.ru_stime + cpu_seconds(product.pids)
+    return time.monotonic(), cpu, int(received) / 1e6
+
+
 def compare_reads(product: Product) -> dict[str, Reads]:
     pattern = product.workload.folder / "{node}" / "*"
     run(product.command("submit", FRESH_TABLE, "--local", pattern, "--mirror", "before-commit"))
@@ -56,9 +69,11 @@ def compare_reads(product: Product) -> dict[str, Reads]:
     reads = {TABLE: Reads(), FRESH_TABLE: Reads()}
     for _ in range(ROUNDS):
         for table, figures in reads.items():
-            start = time.monotonic()
+            before = _cat_costs(product)
             size = int(run_pipeline([product.command("cat", table), ["wc", "-c"]]))
-            figures.cat_seconds.append(time.monotonic() - start)
+            costs = figures.cat_seconds, figures.cat_cpu_seconds, figures.cat_megabytes
+            for cost, start, end in zip(costs, before, _cat_costs(product), strict=True):
+                cost.append(end - start)
             if size != product.workload.totals.bytes:
                 raise BenchError(f"wrong answer: {table} has {size} bytes")
             times_ms = _time_look_ups(product, table, keys)
