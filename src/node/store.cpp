@@ -70,7 +70,7 @@ Store::Store(const Path& folder, const std::string& node_name)
       set_aside(name, fmt::format("{} is a delta whose parent is gone", path_of(name).string()));
   }
   for (const pb::FileName& name : names()) {
-    if (name.kind() == pb::KIND_LAYER) drop_unused_layer(name);
+    if (name.kind() == pb::KIND_LAYER) change_layers([&] { drop_unused_layer(name); });
   }
   for (auto& [key, file] : files_) {
     if (file.info.segment().has_parent()) file.info.set_tight(layers_of(file.info.name()).back().tight());
@@ -155,9 +155,7 @@ void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) 
   move_file(draft, path_of(name));
   sync_folder(folder_of(name.job()));
   list(info);
-  if (!replaced.segment().has_parent()) return;
-  const std::lock_guard layers(layers_mutex_);
-  drop_unused_layer(replaced.segment().parent());
+  if (replaced.segment().has_parent()) change_layers([&] { drop_unused_layer(replaced.segment().parent()); });
 }
 
 void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metadata,
@@ -299,8 +297,7 @@ std::vector<pb::FileInfo> Store::infos(uint64_t job, pb::Kind kind) const {
 
 void Store::set_aside(const pb::FileName& name, std::string_view reason) {
   const std::lock_guard lock(folders_mutex_);
-  const std::lock_guard layers(layers_mutex_);
-  set_aside_with_deltas(name, reason);
+  change_layers([&] { set_aside_with_deltas(name, reason); });
 }
 
 void Store::set_aside_with_deltas(const pb::FileName& name, std::string_view reason) {
@@ -326,20 +323,31 @@ void Store::keep_as_damaged(uint64_t job, const Path& path) {
 void Store::remove(const pb::DeleteFiles& order) {
   for (const pb::FileName& name : order.names()) {
     const std::lock_guard lock(folders_mutex_);
-    const std::lock_guard layers(layers_mutex_);
-    std::optional<pb::FileInfo> info = unlist(name, order.fence());
-    if (!info) continue;
-    if (deltas_on(name).empty()) {
-      delete_files(*info);
-      continue;
-    }
-    info->mutable_name()->set_kind(pb::KIND_LAYER);
-    std::error_code error;
-    fs::rename(path_of(name), path_of(info->name()), error);
-    // If that has failed, it is a segment still, and the leader will order its removal again.
-    if (error) *info->mutable_name() = name;
-    list(*info);
+    change_layers([&] {
+      std::optional<pb::FileInfo> info = unlist(name, order.fence());
+      if (!info) return;
+      if (deltas_on(name).empty()) return discard(*info);
+      info->mutable_name()->set_kind(pb::KIND_LAYER);
+      std::error_code error;
+      fs::rename(path_of(name), path_of(info->name()), error);
+      // If that has failed, it is a segment still, and the leader will order its removal again.
+      if (error) *info->mutable_name() = name;
+      list(*info);
+    });
   }
+}
+
+// Deleting a large file takes long, and every read waits for this lock. So files go after its release.
+void Store::change_layers(const std::function<void()>& change) {
+  std::unique_lock lock(layers_mutex_);
+  change();
+  lock.unlock();
+  for (const pb::FileInfo& info : std::exchange(discarded_, {})) delete_files(info);
+}
+
+void Store::discard(const pb::FileInfo& info) {
+  discarded_.push_back(info);
+  if (info.segment().has_parent()) drop_unused_layer(info.segment().parent());
 }
 
 void Store::delete_files(const pb::FileInfo& info) {
@@ -351,13 +359,12 @@ void Store::delete_files(const pb::FileInfo& info) {
   const bool last = next == files_.end() || next->second.info.name().job() != job;
   lock.unlock();
   if (last) fs::remove_all(folder_of(job), ignored);
-  if (info.segment().has_parent()) drop_unused_layer(info.segment().parent());
 }
 
 void Store::drop_unused_layer(pb::FileName name) {
   name.set_kind(pb::KIND_LAYER);
   if (!deltas_on(name).empty()) return;
-  if (const std::optional<pb::FileInfo> layer = unlist(name)) delete_files(*layer);
+  if (const std::optional<pb::FileInfo> layer = unlist(name)) discard(*layer);
 }
 
 void Store::list(pb::FileInfo info, WriteBacks write_backs) {

@@ -104,6 +104,8 @@ class Store {
   std::optional<pb::FileName> find_parent(const pb::FileInfo& delta) const;
   std::vector<pb::FileName> deltas_on(const pb::FileName& name) const;
   void set_aside_with_deltas(const pb::FileName& name, std::string_view reason);
+  void change_layers(const std::function<void()>& change);
+  void discard(const pb::FileInfo& info);  // an unlisted file, with the layers that only it needs
   void delete_files(const pb::FileInfo& info);
   void drop_unused_layer(pb::FileName name);
   void keep_as_damaged(uint64_t job, const Path& path);
@@ -115,6 +117,7 @@ class Store {
   Path data_;
   Path scratch_;
   std::mutex folders_mutex_;                // held while names change on disk
+  std::vector<pb::FileInfo> discarded_;     // until `change_layers` deletes them
   mutable std::shared_mutex layers_mutex_;  // held, after that one, while a parent moves or goes
   mutable std::mutex mutex_;                // never held across the disk
   std::map<FileKey, Listed> files_;
