@@ -1,7 +1,5 @@
 #include "net/accepted_connection.h"
 
-#include <boost/asio/post.hpp>
-
 #include "base/log.h"
 
 namespace prefixsort {
@@ -35,12 +33,11 @@ class ServedRequest final : public Incoming {
     reply_.fault = fault;
     reply_.body = std::move(text);
     // Once the Network is gone nothing runs this, and it is freed with `io_`.
-    boost::asio::post(*io_, [deliver = std::move(deliver_), frame = std::move(reply_)]() mutable {
-      deliver(std::move(frame));
-    });
+    io_->submit(
+        [deliver = std::move(deliver_), frame = std::move(reply_)]() mutable { deliver(std::move(frame)); });
   }
 
-  std::shared_ptr<boost::asio::io_context> io_;
+  std::shared_ptr<EventLoop> io_;
   Frame reply_;
   std::function<void(Frame)> deliver_;
   std::atomic<bool> answered_ = false;

@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_set>
 
+#include "net/event_loop.h"
 #include "net/handshake.h"
 #include "net/network.h"
 #include "net/outbox.h"
@@ -20,7 +21,7 @@ class Connection;
 struct NetworkContext {
   NetworkOptions options;
   // Shared with unanswered requests, which may outlive the Network.
-  std::shared_ptr<boost::asio::io_context> io = std::make_shared<boost::asio::io_context>(1);
+  std::shared_ptr<EventLoop> io = std::make_shared<EventLoop>();
   Meter meter;
   Throttle throttle{*io};
   Network::Handler handler;

@@ -1,6 +1,5 @@
 #include "net/network.h"
 
-#include <boost/asio/post.hpp>
 #include <deque>
 #include <future>
 #include <thread>
@@ -23,10 +22,7 @@ constexpr int kAcceptsPerTurn = 16;
 struct Network::State {
   explicit State(NetworkOptions options) : context{std::move(options)} {}
 
-  template <typename Task>
-  void post(Task task) {
-    boost::asio::post(*context.io, std::move(task));
-  }
+  void post(std::function<void()> task) const { context.io->submit(std::move(task)); }
 
   struct Call {
     NodeId peer;
@@ -198,6 +194,7 @@ void Network::State::stop() {
       reject({Fault::kUnreachable, "this process is shutting down"}, std::move(call.done));
   }
   own_calls.fail_all({Fault::kUnreachable, "this process is shutting down"});
+  context.io->close();
 }
 
 Network::Network(NetworkOptions options) : state_(std::make_unique<State>(std::move(options))) {
