@@ -31,7 +31,7 @@ Ordinals append_keys_within(const KeyFile& file, BlockSpan blocks, const Bounds&
   Ordinals ordinals{file.first_ordinal(blocks.begin), file.first_ordinal(blocks.end)};
   std::string buffer;
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-    if (block != blocks.begin && block + 1 != blocks.end) {
+    if ((block > blocks.begin || bounds.from.empty()) && (block + 1 < blocks.end || !bounds.to)) {
       file.read_block(block, out);
       continue;
     }
@@ -150,22 +150,18 @@ PageEnd end_of_page(std::string_view layered_page) {
   return {fields_of(layered_page).varint(), std::string(parts_of(layered_page).first_key)};
 }
 
-PageCursor::PageCursor(std::string_view page) : own_(page) {
+PageCursor::PageCursor(std::string_view page) : whole_(page) {
   if (!is_layered_page(page)) return;
   ByteReader blocks(page.substr(check_block(page)));
   ByteReader fields = fields_of(page);
   fields.varint();
-  for (bool is_bottom = true; !fields.done(); is_bottom = false) {
-    if (!is_bottom) parent_ = std::make_unique<PageCursor>(std::move(*this));
+  ordinal_ = fields.varint();
+  whole_ = BlockCursor(blocks.bytes(fields.varint()));
+  while (!fields.done()) {
     const uint64_t parent_ordinal = std::exchange(ordinal_, fields.varint());
-    own_ = BlockCursor(blocks.bytes(fields.varint()));
-    if (!is_bottom) merge_.emplace(SpanReader(std::string(fields.sized())), parent_ordinal);
+    BlockCursor added(blocks.bytes(fields.varint()));
+    deltas_.push(std::move(added), SpanReader(std::string(fields.sized())), parent_ordinal);
   }
-}
-
-bool PageCursor::next_of_delta() {
-  ordinal_ += std::exchange(entry_.count, 0);
-  return merge_->next(*parent_, own_, entry_);
 }
 
 }  // namespace prefixsort

@@ -30,16 +30,17 @@ class PageCursor {
   PageCursor() = default;
   explicit PageCursor(std::string_view page);
 
-  [[gnu::always_inline]] bool next() { return parent_ ? next_of_delta() : own_.next(); }
-  const Entry& entry() const { return parent_ ? entry_ : own_.entry(); }
-  uint64_t ordinal() const { return parent_ ? ordinal_ : own_.ordinal(); }
+  [[gnu::always_inline]] bool next() {
+    if (!deltas_.has_deltas()) return whole_.next();
+    ordinal_ += std::exchange(entry_.count, 0);
+    return deltas_.next(whole_, entry_);
+  }
+  const Entry& entry() const { return deltas_.has_deltas() ? entry_ : whole_.entry(); }
+  uint64_t ordinal() const { return deltas_.has_deltas() ? ordinal_ : whole_.ordinal(); }
 
  private:
-  bool next_of_delta();
-
-  BlockCursor own_{{}};
-  std::unique_ptr<PageCursor> parent_;
-  std::optional<DeltaMerge> merge_;
+  BlockCursor whole_{{}};
+  DeltaMerge<BlockCursor> deltas_;
   Entry entry_{.count = 0};
   uint64_t ordinal_ = 0;
 };

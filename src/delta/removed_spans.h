@@ -42,6 +42,8 @@ class SpanReader {
       next_span();
     return keys_before_ + (ordinal - std::min(ordinal, begin_));
   }
+  // How many keys in a row are kept from the ordinal last asked about.
+  uint64_t kept_from(uint64_t ordinal) const { return begin_ - std::min(ordinal, begin_); }
   // One record of any length, with all the spans that reach into [begin, end).
   std::string take_record(uint64_t begin, uint64_t end);
 

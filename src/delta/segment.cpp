@@ -25,15 +25,21 @@ std::string Segment::key_near(uint64_t ordinal) const {
 }
 
 SegmentCursor::SegmentCursor(const Segment& segment, const Bounds& bounds)
-    : own_(segment.top(), bounds.from), to_(bounds.to), ordinal_(own_.start()), end_(segment.keys()) {
-  if (segment.parent() == nullptr) return;
-  parent_ = std::make_unique<SegmentCursor>(
-      *segment.parent(), Bounds{std::max(bounds.from, segment.metadata().change().from())});
-  merge_.emplace(SpanReader(segment.top(), parent_->ordinal()), parent_->ordinal());
-  ordinal_ += parent_->ordinal() - merge_->removed_keys();
+    : whole_(open(segment, bounds.from)), to_(bounds.to), end_(segment.keys()) {}
+
+SegmentCursor::OwnKeys SegmentCursor::open(const Segment& segment, const std::string& from) {
+  OwnKeys own(segment.top(), from);
+  const uint64_t start = own.start();
+  if (segment.parent() == nullptr) {
+    ordinal_ = start;
+    return own;
+  }
+  OwnKeys whole = open(*segment.parent(), std::max(from, segment.metadata().change().from()));
+  ordinal_ += start - deltas_.push(std::move(own), SpanReader(segment.top(), ordinal_), ordinal_);
+  return whole;
 }
 
-bool SegmentCursor::next_of_delta() { return merge_->next(*parent_, own_, entry_); }
+bool SegmentCursor::next_of_deltas() { return deltas_.next(whole_, entry_); }
 
 void flatten(const Segment& segment, File out, const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;

@@ -41,7 +41,7 @@ class SegmentCursor {
   [[gnu::always_inline]] bool next() {
     ordinal_ += entry_.count;
     entry_.count = 0;
-    if (ordinal_ >= end_ || !(parent_ ? next_of_delta() : next_of_whole())) return false;
+    if (ordinal_ >= end_ || !(deltas_.has_deltas() ? next_of_deltas() : next_of_whole())) return false;
     if (to_ && to_->is_reached_by(entry_)) [[unlikely]] {
       end_ = entry_.count = 0;
       return false;
@@ -69,19 +69,20 @@ class SegmentCursor {
     uint64_t start_;
   };
 
+  // Opens the layers at `from`, from the bottom up. Returns the whole file's cursor.
+  OwnKeys open(const Segment& segment, const std::string& from);
   [[gnu::always_inline]] bool next_of_whole() {
-    if (!own_.next()) return false;
-    entry_ = own_.entry();
+    if (!whole_.next()) return false;
+    entry_ = whole_.entry();
     return true;
   }
-  bool next_of_delta();
+  bool next_of_deltas();
 
-  OwnKeys own_;
-  std::unique_ptr<SegmentCursor> parent_;
-  std::optional<DeltaMerge> merge_;
+  uint64_t ordinal_ = 0;
+  DeltaMerge<OwnKeys> deltas_;
+  OwnKeys whole_;
   std::optional<KeyBound> to_;
   Entry entry_{.count = 0};
-  uint64_t ordinal_;
   uint64_t end_;
 };
 
