@@ -75,8 +75,11 @@ void Accounts::save(uint64_t job) {
   const auto found = accounts_.find(job);
   const Traffic traffic = network_.meter().of_job(job);
   if (found == accounts_.end() || std::exchange(found->second.saved, traffic) == traffic) return;
-  const pb::Counts counts = read_counts(job, found->second, [](NodeId) { return true; });
+  // The network's thread takes this lock for each request. A thread of low priority often loses its core in
+  // the system calls that read the gauges, so it must not hold the lock there.
+  const Account account = found->second;
   lock.unlock();
+  const pb::Counts counts = read_counts(job, account, [](NodeId) { return true; });
   try {
     saved_.save(job, counts);
   } catch (const Error& error) {
