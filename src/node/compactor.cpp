@@ -6,8 +6,9 @@
 namespace prefixsort {
 namespace {
 
-// Each costs a reader a merge, and a look-up a block.
-constexpr size_t kUsualDeltas = 2;
+// Each slows reads and the next night a little. A tight copy is seldom read, and dearer to rewrite.
+constexpr size_t kUsualDeltas = 1;
+constexpr size_t kUsualTightDeltas = 3;
 constexpr size_t kMostDeltas = 8;
 
 bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
@@ -16,7 +17,8 @@ bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
   uint64_t added_keys = 0;
   for (size_t at = 0; at + 1 < layers.size(); ++at) added_keys += layers[at].segment().change().added_keys();
   const uint64_t removed_keys = whole_keys + added_keys - layers.front().segment().kept().keys();
-  return layers.size() > kUsualDeltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
+  const size_t usual_deltas = layers.back().tight() ? kUsualTightDeltas : kUsualDeltas;
+  return layers.size() > usual_deltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
 }
 
 }  // namespace
