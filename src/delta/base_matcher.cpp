@@ -25,7 +25,7 @@ BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, 
   modulus_ = keys_.size() << kSpareFingerprintBits;
 }
 
-// A slice with more keys than that has mostly new ones, and its origin's memory is no larger than ours.
+// A slice with more keys than that has mostly new ones.
 void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   opening.set_modulus(modulus_);
   opening.set_most_keys(2 * keys_.size());
@@ -102,7 +102,8 @@ void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
     for (size_t at = 0; at < fingerprints.size(); ++at) {
       // A slice's keys lie far apart among those of all slices.
       constexpr size_t kAhead = 12;
-      if (at + kAhead < fingerprints.size()) {
+      if (at + (2 * kAhead) < fingerprints.size()) {
+        __builtin_prefetch(&starts_[fingerprints[at + (2 * kAhead)] >> kSpareFingerprintBits]);
         const BaseKey* const bucket =
             keys_.data() + starts_[fingerprints[at + kAhead] >> kSpareFingerprintBits];
         __builtin_prefetch(bucket);

@@ -30,9 +30,9 @@ void RangeUpdate::fetch_additions() {
 }
 
 // The base is matched in windows of the key space, each as large as memory allows.
-void RangeUpdate::compare(std::string_view secret) {
-  const uint64_t room = std::clamp<uint64_t>(scratch_.budget().merge_bytes / BaseMatcher::kBytesPerKey, 1,
-                                             BaseMatcher::kMostKeys);
+void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
+  const uint64_t room =
+      std::clamp<uint64_t>(memory_bytes / BaseMatcher::kBytesPerKey, 1, BaseMatcher::kMostKeys);
   const uint64_t distinct_keys = base_.metadata().distinct_keys();
   const uint64_t window_keys = 1 + (distinct_keys / (1 + (distinct_keys / room)));
   SpillBuffer& counts = counts_.emplace(scratch_);

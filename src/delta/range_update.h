@@ -28,7 +28,7 @@ class RangeUpdate {
 
   // Call one of these two. In the first the sources have only keys to add, and in the second all keys.
   void fetch_additions();
-  void compare(std::string_view secret);
+  void compare(std::string_view secret, uint64_t memory_bytes);
 
   // Writes the delta, and completes `metadata`, which must name the parent. Removals apply to the base's
   // keys. If the base has the `same_shape`, bounds and part size, and nothing can have changed, it is not

@@ -57,7 +57,7 @@ class Nights {
   // Returns the bytes on the wire.
   uint64_t run(const Night& night, uint64_t seed = 1) {
     TestExchange exchange(night.origins, seed);
-    exchange.budget.merge_bytes = night.window_keys * BaseMatcher::kBytesPerKey;
+    exchange.budget.merge_bytes = seed % 2 == 0 ? 4000 : UINT64_MAX;
     exchange.layout.set_unique(night.unique);
     exchange.options.bounds = night.bounds;
     exchange.options.secret = kSecret;
@@ -78,7 +78,7 @@ class Nights {
     if (night.extends) {
       update.fetch_additions();
     } else {
-      update.compare(kSecret);
+      update.compare(kSecret, night.window_keys * BaseMatcher::kBytesPerKey);
     }
     pb::SegmentMetadata metadata;
     *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);

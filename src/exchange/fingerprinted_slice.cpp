@@ -8,6 +8,12 @@
 namespace prefixsort {
 namespace {
 
+struct Hashed {
+  Hash128 hash;
+  uint64_t count;
+  uint64_t index;
+};
+
 struct Place {
   uint64_t index;
   uint64_t more;
@@ -16,24 +22,33 @@ struct Place {
 }  // namespace
 
 bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer& reply) {
+  constexpr size_t kBatchKeys = 1024;
   KeyHasher hasher(terms.secret);
+  SpillBuffer hashed(scratch_);
   std::vector<uint64_t> counts;
-  while (keys.next()) {
-    if (counts.size() == terms.most_keys) return false;
-    const Entry& entry = keys.entry();
-    KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(keys_);
-    hasher.add(entry.key);
-    counts.push_back(entry.count);
+  Hash128 digest = 0;
+  uint64_t key_count = 0;
+  for (bool more = keys.next(); more;) {
+    for (counts.clear(); more && counts.size() < kBatchKeys; more = keys.next()) {
+      const Entry& entry = keys.entry();
+      KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(keys_);
+      hasher.add(entry.key);
+      counts.push_back(entry.count);
+    }
+    const std::vector<Hash128> hashes = hasher.take();
+    digest += sum_of(hashes, counts);
+    for (size_t at = 0; at < hashes.size(); ++at)
+      hashed.add_bytes(bytes_of(Hashed{hashes[at], counts[at], key_count++}));
+    if (key_count > terms.most_keys) return false;
   }
-  const std::vector<Hash128> hashes = hasher.take();
-  const Hash128 digest = sum_of(hashes, counts);
   keys_.seal();
-  sent_bytes_.resize(hashes.size());
+  hashed.seal();
+  sent_bytes_.resize(key_count);
 
   // The digest shares the first packet with fingerprints, which saves a call.
   std::string packet = to_bytes(digest);
   std::vector<uint64_t> fingerprints;
-  fingerprints.reserve(std::min(hashes.size(), kPlacesPerPacket));
+  fingerprints.reserve(std::min<uint64_t>(key_count, kPlacesPerPacket));
   std::vector<uint64_t> repeated;
   std::string repeats;
   const auto flush = [&] {
@@ -42,15 +57,33 @@ bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer&
     append_rice(std::exchange(repeated, {}), packet);
     reply.add_text(std::exchange(packet, {}) + std::exchange(repeats, {}));
   };
-  const HashOrder order(hashes);
-  for (const uint32_t index : order.indexes) {
-    if (fingerprints.size() == kPlacesPerPacket) flush();
-    if (counts[index] > 1) {
-      repeated.push_back(fingerprints.size());
-      append_varint(repeats, counts[index]);
+  // A slice too large to order in memory is taken in bands of its hashes.
+  constexpr uint64_t kBytesPerKey = 64;
+  const uint64_t bands =
+      1 + (key_count * kBytesPerKey / std::max(kBytesPerKey, scratch_.budget().merge_bytes));
+  std::vector<Hashed> taken;
+  std::vector<Hash128> within_band;
+  const uint64_t band_keys = (key_count / bands) + (bands > 1 ? key_count / bands / 8 : 0);
+  taken.reserve(band_keys);
+  within_band.reserve(band_keys);
+  for (uint64_t band = 0; band < bands; ++band, taken.clear(), within_band.clear()) {
+    for (SpillBuffer::Reader records(hashed); records.more();) {
+      const auto key = take_record<Hashed>(records.fields());
+      if (fingerprint_of(key.hash, bands) != band) continue;
+      taken.push_back(key);
+      within_band.push_back(key.hash * bands);
     }
-    fingerprints.push_back(fingerprint_of(hashes[index], terms.modulus));
-    places_.add_bytes(bytes_of(Place{index, more_of(hashes[index], 0, kMoreHashBytes)}));
+    const HashOrder order(within_band);
+    for (const uint32_t at : order.indexes) {
+      const Hashed& key = taken[at];
+      if (fingerprints.size() == kPlacesPerPacket) flush();
+      if (key.count > 1) {
+        repeated.push_back(fingerprints.size());
+        append_varint(repeats, key.count);
+      }
+      fingerprints.push_back(fingerprint_of(key.hash, terms.modulus));
+      places_.add_bytes(bytes_of(Place{key.index, more_of(key.hash, 0, kMoreHashBytes)}));
+    }
   }
   flush();
   places_.seal();

@@ -15,7 +15,7 @@ class FingerprintedSlice {
     uint64_t modulus = 0;
     uint64_t most_keys = 0;
   };
-  explicit FingerprintedSlice(Scratch& scratch) : keys_(scratch), places_(scratch) {}
+  explicit FingerprintedSlice(Scratch& scratch) : scratch_(scratch), keys_(scratch), places_(scratch) {}
 
   // Writes the packets of the first reply. Returns false, and writes none, if the slice has too many keys.
   bool open(SliceCursor keys, const Terms& terms, SpillBuffer& reply);
@@ -23,6 +23,7 @@ class FingerprintedSlice {
   void answer(const SpillBuffer& asks, SpillBuffer& reply, const std::function<void(const Entry&)>& take_key);
 
  private:
+  Scratch& scratch_;
   SpillBuffer keys_;
   SpillBuffer places_;               // for each: the key's index, and the unused half of its hash
   std::vector<uint8_t> sent_bytes_;  // of that half, by place

@@ -66,7 +66,7 @@ void Scheduler::list_updates() {
   }
 }
 
-// Each holder takes its own ranges. One that has none left helps a partner that is far behind.
+// Each holder takes its own ranges. One that has none left helps a partner that has more to do.
 void Scheduler::hand_out_updates(const SourceSet& source_set) {
   if (pending_updates_.empty()) return;
   if (job_.now_ms >= next_listing_ms_ || held_.size() != load_.size()) list_updates();
@@ -76,12 +76,14 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
     if (!held.first.empty()) return held.first.front();
     std::erase_if(held.second, [&](const auto& other) { return !pending_updates_.contains(other.first); });
     for (const auto& [turn, first] : held.second) {
-      if (held_[first].first.size() > job_.range_slots / 2 || !job_.picker.rested(first)) return turn;
+      if (load_[first] + held_[first].first.size() > load_[node] + 2 || !job_.picker.rested(first))
+        return turn;
     }
     return std::nullopt;
   };
   const std::vector<NodeId> nodes = owners();
-  for (unsigned level = 0; level < job_.range_slots; ++level) {
+  const unsigned slots = job_.extends_base() ? job_.range_slots : job_.update_slots;
+  for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
       if (!turn || !holds_base(queue_[*turn], node)) continue;

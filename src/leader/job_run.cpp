@@ -62,7 +62,8 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
           .inherited = inherited,
           .crashed = {earlier.crashed().begin(), earlier.crashed().end()},
           .input = input,
-          .base = base_of(context, tables, record)};
+          .base = base_of(context, tables, record),
+          .update_slots = update_slots(slots, cluster->threads, cluster->nodes.size())};
 }
 
 }  // namespace

@@ -42,8 +42,8 @@ struct NodeContext {
   const int64_t started_ms = steady_ms();
   Store store;
   AbandonedUploads abandoned_uploads;
-  std::mutex sort_memory;  // held by whoever uses it
-  std::mutex tightening;   // see copy_sender.cpp
+  SortMemory sort_memory{update_slots(limits.ranges_at_once, limits.threads, cluster.get()->nodes.size())};
+  std::mutex tightening;  // see copy_sender.cpp
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};

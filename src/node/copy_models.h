@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "format/text_model.h"
+#include "node/sort_memory.h"
 #include "node/store.h"
 
 namespace prefixsort {
@@ -21,7 +22,7 @@ class CopyModels {
   };
 
   // Training borrows a sort's memory, and holds `sort_memory` meanwhile.
-  CopyModels(Store& store, std::mutex& sort_memory, uint64_t most_sample_bytes)
+  CopyModels(Store& store, SortMemory& sort_memory, uint64_t most_sample_bytes)
       : store_(store), sort_memory_(sort_memory), most_sample_bytes_(most_sample_bytes) {}
 
   // For files like this one. Null if there is none yet, and the memory to train one is in use by a sort.
@@ -32,7 +33,7 @@ class CopyModels {
   std::string take_sample(const std::vector<pb::FileName>& names, uint64_t bytes);
 
   Store& store_;
-  std::mutex& sort_memory_;
+  SortMemory& sort_memory_;
   uint64_t most_sample_bytes_;
   std::mutex training_;
   std::mutex mutex_;

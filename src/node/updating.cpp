@@ -1,6 +1,7 @@
 #include "node/updating.h"
 
 #include "base/log.h"
+#include "delta/base_matcher.h"
 #include "delta/range_update.h"
 #include "node/file_service.h"
 #include "node/remote_slices.h"
@@ -34,7 +35,12 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   if (command.update().extends_base()) {
     update.fetch_additions();
   } else {
-    update.compare(plan.secret);
+    // Each window of a range costs three calls to every origin, so one that would need several borrows
+    // memory.
+    const uint64_t own_bytes = node.limits.merge_bytes;
+    const bool fits = base.metadata().distinct_keys() * BaseMatcher::kBytesPerKey < own_bytes;
+    const std::shared_ptr<void> loan = fits ? nullptr : node.sort_memory.borrow();
+    update.compare(plan.secret, own_bytes + (loan ? node.limits.sort_bytes / node.sort_memory.shares() : 0));
   }
   const int64_t fetched_ms = steady_ms();
   pb::SegmentMetadata metadata;
