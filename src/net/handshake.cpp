@@ -27,7 +27,7 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kMagic = "ps";
-constexpr char kVersion = 3;
+constexpr char kVersion = 4;
 constexpr size_t kPreambleBytes = 4;
 constexpr size_t kWordBytes = 8;  // an incarnation, a nonce or a proof
 constexpr size_t kWelcomeBytes = 1 + (3 * kWordBytes);
