@@ -309,21 +309,20 @@ def test_a_night_goes_on_from_the_other_copy(make_cluster, command):
     assert read(nights.cluster, "t") == nights.keys
 
 
-def test_old_versions_give_their_disk_back(cluster):
-    def stored():
-        folders = [cluster.dir(f"n{node}") / "data" for node in range(4)]
-        sizes = subprocess.run(
-            ["find", *folders, "-type", "f", "-printf", "%s\n"], capture_output=True, check=False
-        )
-        return sum(map(int, sizes.stdout.split()))
+def stored_bytes(cluster):
+    folders = [cluster.dir(f"n{node}") / "data" for node in range(4)]
+    find = ["find", *folders, "-type", "f", "-printf", "%s\n"]
+    return sum(map(int, subprocess.run(find, capture_output=True, check=False).stdout.split()))
 
+
+def test_old_versions_give_their_disk_back(cluster):
     nights = Nights(cluster, "t")
     nights.rewrite(pages(100_000))
     for seed in range(2, 12):
         nights.rewrite(nights.keys[::-1][5000:] + pages(5000, seed))
-    wait_until(lambda: stored() < 1.6 * len(as_lines(nights.keys)), "old layers to go")
+    wait_until(lambda: stored_bytes(cluster) < 1.6 * len(as_lines(nights.keys)), "old layers to go")
     cluster.run("rm", "t")
-    wait_until(lambda: stored() == 0, "the table's files to go")
+    wait_until(lambda: stored_bytes(cluster) == 0, "the table's files to go")
 
 
 def test_a_table_that_took_all_the_ranges_it_could_afford_is_still_updated(nights):
@@ -333,3 +332,13 @@ def test_a_table_that_took_all_the_ranges_it_could_afford_is_still_updated(night
         words = ["--shared", nights.folder / "*", "--remove-prefix", prefix + "x"]
         report = report_of(nights.cluster, job_of(nights.cluster.run("submit", nights.name, *words)))
         assert (report["base_version"], report["base_unused"]) == (night, "")
+
+
+def test_quick_nights_do_not_double_the_disk(cluster):
+    """Each night is read, and its pin then keeps it for a while, so none of the deltas can go."""
+    nights = Nights(cluster, "t")
+    nights.rewrite(pages(100_000))
+    first_bytes = stored_bytes(cluster)
+    for seed in range(2, 16):
+        nights.merge(pages(300, seed))
+        assert stored_bytes(cluster) < 1.5 * first_bytes

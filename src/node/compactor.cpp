@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "mirror/tight_copy.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -9,16 +10,36 @@ namespace {
 // Each slows reads and the next night a little. A tight copy is seldom read, and dearer to rewrite.
 constexpr size_t kUsualDeltas = 1;
 constexpr size_t kUsualTightDeltas = 3;
-constexpr size_t kMostDeltas = 8;
+constexpr size_t kManyDeltas = 8;
+constexpr size_t kMostDeltas = 32;
+
+enum class Need : uint8_t { kNone, kWhenIdle, kNow, kNotYetKnown };
 
 bool is_worth_flattening(const std::vector<pb::FileInfo>& layers) {
-  if (layers.size() < 2 || layers[1].name().kind() != pb::KIND_LAYER) return false;
   const uint64_t whole_keys = layers.back().segment().kept().keys();
   uint64_t added_keys = 0;
   for (size_t at = 0; at + 1 < layers.size(); ++at) added_keys += layers[at].segment().change().added_keys();
   const uint64_t removed_keys = whole_keys + added_keys - layers.front().segment().kept().keys();
   const size_t usual_deltas = layers.back().tight() ? kUsualTightDeltas : kUsualDeltas;
   return layers.size() > usual_deltas + 1 || 8 * (added_keys + removed_keys) > whole_keys;
+}
+
+Need need_of(const Store& store, const pb::FileName& name) {
+  const std::vector<pb::FileInfo> layers = store.layers_of(name);
+  const size_t deltas = layers.size() - 1;
+  if (deltas == 0) return Need::kNone;
+  if (layers[1].name().kind() == pb::KIND_LAYER) {
+    if (deltas > kManyDeltas) return Need::kNow;
+    return is_worth_flattening(layers) ? Need::kWhenIdle : Need::kNone;
+  }
+  // Older versions still need the layers, so a whole file here doubles the range's disk. But after nights in
+  // quick succession those versions may only be waiting for their pins to lapse.
+  if (deltas <= kManyDeltas) return Need::kNone;
+  std::error_code ignored;
+  const auto written = std::filesystem::last_write_time(store.path_of(name), ignored);
+  const bool has_outlived_pins =
+      written < std::chrono::file_clock::now() - std::chrono::milliseconds(2 * kPinMs);
+  return has_outlived_pins || deltas > kMostDeltas ? Need::kNow : Need::kNotYetKnown;
 }
 
 }  // namespace
@@ -65,13 +86,11 @@ void Compactor::run() {
   deltas.erase(1);
   for (const auto& [depth, name] : deltas) {
     attempt([&] {
-      const std::vector<pb::FileInfo> layers = node_.store.layers_of(name);
-      const bool urgent = layers.size() > kMostDeltas + 1;
-      if (!urgent && !is_worth_flattening(layers)) return;
-      if (!urgent && node_.tasks.count() > 0) {
-        put_off = true;
-      } else {
+      const Need need = need_of(node_.store, name);
+      if (need == Need::kNow || (need == Need::kWhenIdle && node_.tasks.count() == 0)) {
         flatten_stored(node_, name, [] {});
+      } else if (need != Need::kNone) {
+        put_off = true;
       }
     });
   }
