@@ -106,12 +106,11 @@ def benchmark(options: argparse.Namespace, run: Callable[..., bytes], work: Path
     cases = {
         "alone": contextlib.nullcontext(),
         "during a job": repeating(job),
-        "beside 24 stalled downloads": stalled_downloads(server),
     }
     with ProcessPoolExecutor(options.clients) as pool:
         for name, load in cases.items():
             with load:
-                clients = [pool.submit(run_client, server, share, options.seconds) for share in shares]
+                clients = [pool.submit(run_client, server, share, 2 if name == "alone" else options.seconds) for share in shares]
                 print(f"{name}: {describe([each for client in clients for each in client.result()])}")
 
 

@@ -6,6 +6,7 @@
 #include "leader/table_views.h"
 
 namespace prefixsort {
+int trial(const char* name);
 namespace {
 
 LeaderContext open_context(LeaderHost host, std::unique_ptr<Catalog::Term> term,
@@ -43,7 +44,7 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
   // If the term ends first, the client must look for the next leader.
   const std::shared_ptr<Incoming> guarded(
       call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
-  const bool opens_table = request.has_open_table();
+  const bool opens_table = request.has_open_table() && trial("TRIAL_OPEN") != 0;
   Mailbox::Event event = [this, request = std::move(request), guarded] { serve(request, guarded); };
   if (!opens_table) return mailbox_->post(std::move(event));
   opening_.post([this, event = std::move(event)] {
