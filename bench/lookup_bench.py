@@ -100,7 +100,9 @@ def benchmark(options: argparse.Namespace, run: Callable[..., bytes], work: Path
     tables = (f"u{number}" for number in itertools.count())
 
     def job() -> None:
+        start = time.monotonic()
         submit(table := next(tables))
+        print(f"[{time.monotonic() - start:.2f} s]")
         run("rm", table)
 
     cases = {
