@@ -100,19 +100,18 @@ def benchmark(options: argparse.Namespace, run: Callable[..., bytes], work: Path
     tables = (f"u{number}" for number in itertools.count())
 
     def job() -> None:
-        start = time.monotonic()
         submit(table := next(tables))
-        print(f"[{time.monotonic() - start:.2f} s]")
         run("rm", table)
 
     cases = {
         "alone": contextlib.nullcontext(),
         "during a job": repeating(job),
+        "beside 24 stalled downloads": stalled_downloads(server),
     }
     with ProcessPoolExecutor(options.clients) as pool:
         for name, load in cases.items():
             with load:
-                clients = [pool.submit(run_client, server, share, 2 if name == "alone" else options.seconds) for share in shares]
+                clients = [pool.submit(run_client, server, share, options.seconds) for share in shares]
                 print(f"{name}: {describe([each for client in clients for each in client.result()])}")
 
 

@@ -1,10 +1,7 @@
 #include "base/workers.h"
 
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
-
-#include <cstdlib>
 
 #include <utility>
 
@@ -14,24 +11,6 @@ namespace {
 thread_local Workers* own_pool = nullptr;
 
 }  // namespace
-
-int trial(const char* name) {
-  const char* const value = std::getenv(name);
-  return value == nullptr ? 0 : std::atoi(value);
-}
-
-void set_time_slice(uint64_t microseconds) {
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t niceness;
-    uint32_t priority;
-    uint64_t slice_ns, deadline_ns, period_ns;
-  } attributes{};
-  ::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
-  attributes.slice_ns = 1000 * microseconds;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 Workers::~Workers() {
   {
@@ -71,7 +50,6 @@ void Workers::run() {
   // On Linux each thread has its own, and the process's id names its first thread.
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
                 ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
-  if (trial("TRIAL_SLICE") != 0) set_time_slice(niceness_ > 0 ? 0 : trial("TRIAL_SLICE"));
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
     wake_.wait(lock, [&] { return stopping_ || (!queue_.empty() && running_ < max_threads_); });

@@ -63,7 +63,6 @@ const Command command([](CLI::App& program) {
     const ClusterFile cluster = load_cluster();
     const NodeId id = cluster.find_node(*name);
     prepare_process(cluster);
-    if (trial("TRIAL_SLICE") != 0) set_time_slice(trial("TRIAL_SLICE"));
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     Node server(cluster, id);

@@ -18,7 +18,7 @@ struct LeaderHost {
   NodeId silent_leader = kNoNode;  // the last one, if it has not been heard from for seconds
 };
 
-// What the parts of a leader share. Leader::state_mutex_ guards it.
+// What the parts of a leader share. Only the leader's thread uses it.
 struct LeaderContext {
   LeaderHost host;
   Records records;

@@ -6,23 +6,22 @@
 #include "leader/table_views.h"
 
 namespace prefixsort {
-int trial(const char* name);
 namespace {
 
 LeaderContext open_context(LeaderHost host, std::unique_ptr<Catalog::Term> term,
-                           std::shared_ptr<Mailbox> mailbox, std::mutex& state_mutex) {
+                           std::shared_ptr<Mailbox> mailbox) {
   const uint64_t epoch = term->epoch();
   Network& network = host.network;
   network.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
   const NodeId silent_leader = host.silent_leader;
-  return {std::move(host), Records(std::move(term), state_mutex),
+  return {std::move(host), Records(std::move(term)),
           NodeRegistry(network, std::move(mailbox), epoch, silent_leader, steady_ms())};
 }
 
 }  // namespace
 
 Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
-    : context_(open_context(std::move(host), std::move(term), mailbox_, state_mutex_)),
+    : context_(open_context(std::move(host), std::move(term), mailbox_)),
       tables_(context_),
       thread_([this] { run(); }) {}
 
@@ -44,20 +43,13 @@ void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call)
   // If the term ends first, the client must look for the next leader.
   const std::shared_ptr<Incoming> guarded(
       call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
-  const bool opens_table = request.has_open_table() && trial("TRIAL_OPEN") != 0;
-  Mailbox::Event event = [this, request = std::move(request), guarded] { serve(request, guarded); };
-  if (!opens_table) return mailbox_->post(std::move(event));
-  opening_.post([this, event = std::move(event)] {
-    const std::lock_guard lock(state_mutex_);
-    if (running_ && context_.records.sound()) event();
-  });
+  mailbox_->post([this, request = std::move(request), guarded] { serve(request, guarded); });
 }
 
 void Leader::run() {
   try {
     while (running_) {
       const std::vector<Mailbox::Event> events = mailbox_->take(std::chrono::milliseconds(kLeaderTickMs));
-      const std::lock_guard lock(state_mutex_);
       if (const auto cluster = context_.host.cluster.get(); cluster != cluster_)
         context_.registry.follow(*(cluster_ = cluster));
       for (const Mailbox::Event& event : events) {

@@ -4,7 +4,6 @@
 #include <memory>
 #include <thread>
 
-#include "base/workers.h"
 #include "leader/job_queue.h"
 
 namespace prefixsort {
@@ -33,9 +32,6 @@ class Leader {
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
-  // The leader's thread holds it, except while it waits for events or for a write to the catalogue. A table
-  // that is opened during a write is as it was before, which is right: nobody has been told of the change.
-  std::mutex state_mutex_;
   LeaderContext context_;
   TableManager tables_;
   JobQueue jobs_{context_, tables_};
@@ -43,7 +39,6 @@ class Leader {
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   int64_t next_expiry_ms_ = 0;
   std::atomic<bool> running_ = true;
-  Workers opening_{1};  // so that a look-up does not wait for the disks of the catalogue
   std::jthread thread_;
 };
 

@@ -7,7 +7,6 @@
 #include "base/error.h"
 
 namespace prefixsort {
-int trial(const char* name);
 namespace {
 
 int open_eventfd() {
@@ -22,8 +21,7 @@ int open_eventfd() {
 EventLoop::EventLoop() : io_context(1), wake_(*this, open_eventfd()) { await_tasks(); }
 
 void EventLoop::submit(std::function<void()> task) {
-  static const bool by_asio = trial("TRIAL_ASIO") != 0;
-  if (by_asio || get_executor().running_in_this_thread()) {
+  if (get_executor().running_in_this_thread()) {
     take_tasks();
     boost::asio::post(*this, std::move(task));
     return;

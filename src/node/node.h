@@ -12,9 +12,6 @@
 
 namespace prefixsort {
 
-int trial(const char* name);
-void set_time_slice(uint64_t microseconds);
-
 // The server process: routes each request to its service, on the threads meant for it.
 // It has no orderly shutdown, because it must be safe to kill at any moment anyway.
 class Node {
@@ -58,19 +55,17 @@ class Node {
   // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
   // `sort_memory`, so whoever holds that waits for no pool above `files_`.
   Workers exporting_{export_slots(*context_.cluster.get()), 15};  // jobs get the cores first
-  const int nice_ = trial("TRIAL_NICE");
-  Workers sorting_{1, nice_};
+  Workers sorting_{1};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
-  Workers ranges_{context_.limits.ranges_at_once, 10 + nice_};
-  Workers copies_{context_.limits.ranges_at_once, std::max(nice_, trial("TRIAL_COPIES"))};
-  Workers sampling_{kJobsAtOnce + 1, nice_};  // waits for its children's samples
-  Workers training_{1, nice_};
-  Workers serving_{context_.limits.serving_threads, nice_};
+  Workers ranges_{context_.limits.ranges_at_once, 10};
+  Workers copies_{context_.limits.ranges_at_once};
+  Workers sampling_{kJobsAtOnce + 1};  // waits for its children's samples
+  Workers training_{1};
+  Workers serving_{context_.limits.serving_threads};
   Workers syncing_{3};  // needs the plan to unpack a recovery file
   Workers files_{context_.limits.serving_threads};
   Workers planning_{kJobsAtOnce};  // waits for its parent's plan
   Workers records_{1};
-  Workers reads_{context_.limits.serving_threads};
 };
 
 }  // namespace prefixsort

@@ -2,12 +2,10 @@
 
 #include "exchange/parcel.h"
 #include "exchange/rebuild.h"
-#include "node/compactor.h"
 #include "node/remote_slices.h"
 #include "protocol/send_file.h"
 
 namespace prefixsort {
-int trial(const char* name);
 namespace {
 
 Packing packing_of(NodeContext& node, uint64_t job, const pb::Parcel& parcel) {
@@ -67,7 +65,6 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
   unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.model.get(), packing.fold_cdx},
                 File::create(recovery.path()));
   node.store.publish(recovery.path(), name);
-  if (trial("TRIAL_REWRITE") != 0 && node.store.info(name).segment().has_parent()) flatten_stored(node, name, [] {});
 }
 
 pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild& command, const Task& task) {

@@ -4,13 +4,11 @@
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
 #include "node/file_service.h"
-#include "node/compactor.h"
 #include "node/remote_slices.h"
 #include "node/removal_lists.h"
 #include "node/repairing.h"
 
 namespace prefixsort {
-int trial(const char* name);
 namespace {
 
 pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRange& command,
@@ -87,7 +85,6 @@ void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, 
   }
   task.check();
   node.store.publish(delta.path(), name);
-  if (trial("TRIAL_REWRITE") != 0 && !metadata.change().none()) flatten_stored(node, name, [&] { task.check(); });
   *outcome.add_receipts() = node.receipt(name);
 }
 
