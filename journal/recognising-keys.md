@@ -89,3 +89,14 @@ network tunnel and stolen time, for 3,000 calls out and 3,000 in. The roofline i
 hashes and a match. The way there is fewer and larger calls: an update of several ranges at once.
 
 Rejected on paper: 8 spare bits and no round for hash bytes. It saves one call in three, and sends a sixth more.
+
+## On 256 machines
+
+With 1 GB a node, the first try at a rewritten night took 60 and 66 s, where the first night took 42 s. A range had 1.5 million keys and its
+holder's memory took 0.8 million, so each range went in two windows, and a node made 15,000 calls at about 1 ms each. A slow holder also sat on five
+ranges while its partners were idle, for a tail of 15 s.
+
+Now a large range borrows the memory of the local sort, which is idle then. An origin orders a slice that is too large for it in bands of hashes.
+A holder runs three ranges at once and not five, and a partner takes any that wait. Calls fell by half, and the night took 39 s, or 48 s just
+after a restart. The changes were timed only together, and the local sorts were also 5 to 7 s quicker, from a warm cache. So the exchange alone
+went from 48 and 52 s to 32 and 41 s.

@@ -41,3 +41,8 @@ cache, so there is no cache by inode and ctime: it would save a read, and would 
 
 A dataset is known by its load, so one that is loaded again is compared key by key. Removal lists go whole to every node, which suits takedowns and
 not lists of gigabytes: origins must filter before they sort, or their proof of D would count keys that are gone.
+
+A small job that loses a node while it sorts has twice the sources, and may then no longer afford the base's ranges: 1,147 KB against 805 KB
+in the fault case `night_holder_down_rewritten`, which fails for that reason. It starts from scratch, with the right keys. Accepting the ranges
+whenever whole keys fit the bound was tried and taken out again, since that case's keys do not fit and no other needed it. The price of a slice,
+4 KB, assumes ties of 900 bytes; a price that follows the longest key is the next thing to try.

@@ -146,19 +146,13 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
                  static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
     if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
   }
-  // If even whole keys fit the bound, no range will have to be sorted anew for want of bytes.
-  constexpr uint64_t kFingerprintBytes = 4;
-  const SourceSet& sources = night.source_set;
-  const bool keys_fit = !affordable && plan_cost_bytes(sources, cluster, plan) + sources.front_coded_bytes +
-                                               (kFingerprintBytes * sources.input.totals().keys()) <=
-                                           most_bytes + (sources.prefix_credit / 8 * 15);
-  if (!affordable && !keys_fit && !night.extends_base) return std::nullopt;
+  if (!affordable && !night.extends_base) return std::nullopt;
 
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
   plan.set_changed_bytes(static_cast<uint64_t>(night.new_share * static_cast<double>(input_bytes)));
   // A merge's removals leave the base's prefixes unproven, but seldom take most of them.
-  plan.set_changes_fit(night.extends_base ? input_bytes < sources.prefix_credit / 2 + night.base.prefix_sum
-                                          : keys_fit);
+  plan.set_changes_fit(night.extends_base &&
+                       input_bytes < night.source_set.prefix_credit / 2 + night.base.prefix_sum);
   plan.set_prefix_credit(night.source_set.prefix_credit);
   return plan;
 }
