@@ -342,7 +342,7 @@ TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
   nodes_.alter(3).alive = true;
   run_to_commit();
   for (const NodeCommand& command : commands_) {
-    if (!command.request.has_run_range() || command.request.run_range().race()) continue;
+    if (!command.request.has_run_range()) continue;
     EXPECT_EQ(command.node, gatherers.at(command.request.run_range().range()));
   }
   EXPECT_EQ(crashed_, std::set<NodeId>{3});
@@ -397,10 +397,16 @@ TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
     }
   }
   ASSERT_GT(segments, 0U);
+  commands_.clear();
   elect();
   run_to_commit();
-  // With those that were under way, and did not need the missing node any more.
+  // More than those, if some were under way and did not need the missing node any more.
   EXPECT_GE(kept_ranges_, segments);
+  std::set<uint32_t> begun_anew;
+  for (const NodeCommand& command : commands_) {
+    if (command.request.has_run_range()) begun_anew.insert(command.request.run_range().range());
+  }
+  EXPECT_EQ(kept_ranges_, kRanges - begun_anew.size());
 }
 
 }  // namespace
