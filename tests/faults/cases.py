@@ -1,16 +1,26 @@
 """All directed cases, by name."""
 
-from . import audited, counted, degraded, gathered, later, missing, queued, replacing, retried, scenarios
+from . import (
+    audited,
+    counted,
+    degraded,
+    gathered,
+    later,
+    missing,
+    moving,
+    queued,
+    replacing,
+    retried,
+    scenarios,
+)
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES | retried.CASES
-SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES
+SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.
 TWO_LOST = ("origin_destroyed", "origin_falls", "owner_vanishes", "lost_copies", "night_holder_down")
 CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
 # On four, the second loss is likelier to take a last copy.
-SCENARIOS |= {
-    f"{name}_on_four": play for name, play in scenarios.SCENARIOS.items() if name.startswith(TWO_LOST)
-}
+SCENARIOS |= {f"{name}_on_four": play for name, play in SCENARIOS.items() if name.startswith(TWO_LOST)}
 CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS

@@ -129,13 +129,13 @@ def lose_power_and_machine(bed: Testbed, client: Client, lost: int, dice: Random
     bed.inputs.mkdir()
     bed.destroy(lost)
     bed.start(node for node in bed.nodes if node.machine != lost and node.machine not in gone)
-    if len(bed.machines) == 3:
+    if len(bed.machines) == 3 + len(gone):
         give_up_on(bed, client, lost)
     await_true(lambda: client.poll("ls"), "the other machines to serve")
 
 
 def give_up_on(bed: Testbed, client: Client, lost: int) -> None:
-    """Two machines of three cannot tell whether the third knew more, so they may wait for their operator."""
+    """Two machines of three or four cannot tell whether the rest knew more, so they may wait to be told."""
     waited = client.run("poll", "ls", "--json", must_succeed=False)
     if waited["code"] == 0:
         return
