@@ -40,13 +40,13 @@ Sample divide(std::string_view text, size_t most_bytes) {
 }
 
 // Returns nothing unless it is as good as zstd level 1 on text that it has not seen.
-std::string train_chain_if_useful(const Sample& sample, bool thorough) {
-  const std::string chain = text::train_chain(divide(sample.learnt, 512 << 10).learnt);
+std::string train_chain_if_useful(const Sample& sample) {
+  const std::string chain = text::train_chain(divide(sample.learnt, 256 << 10).learnt);
   std::string packed;
   pack(sample.unseen, Codec::kBalanced, packed);
   if (text::ChainCode(chain).pack(sample.unseen, packed) == 0) return {};
-  // This saves another 3% of the bytes, for four times the wait.
-  return thorough ? text::train_chain(divide(sample.learnt, 1 << 20).learnt, 8) : chain;
+  // This saves another 3% of the bytes, for eight times the wait.
+  return text::train_chain(divide(sample.learnt, 1 << 20).learnt, 8);
 }
 
 // Returns nothing unless the model beats zstd by a fiftieth on text that it has not seen.
@@ -74,11 +74,8 @@ std::string TextModel::train(std::string_view sample, size_t max_bytes, bool wit
   const size_t sample_bytes = std::min({sample.size(), kMostSampleBytes, max_bytes * 128});
   if (sample_bytes < kLeastSampleBytes) return {};
   const Sample divided = divide(sample, sample_bytes);
-  constexpr size_t kLargeModelBytes = 200 << 10;  // only a long job is allowed one
   constexpr size_t kChainBytes = 5 << 10;
-  const std::string chain = with_chain && max_bytes >= 6 * kChainBytes
-                                ? train_chain_if_useful(divided, max_bytes >= kLargeModelBytes)
-                                : "";
+  const std::string chain = with_chain && max_bytes >= 6 * kChainBytes ? train_chain_if_useful(divided) : "";
   // Packing takes about a third off.
   for (size_t plain_bytes = (max_bytes - (chain.empty() ? 0 : kChainBytes)) * 3 / 2;
        plain_bytes >= kLeastModelBytes;) {
