@@ -36,21 +36,41 @@ nodes, and two thirds of its CPU time is the kernel's. During a job each of them
 
 The first two runs sort 200 MB of URLs, and the rest 600 MB of CDX lines under more outside load. I expected the shared pool to
 be the cause, and it was not. Only niceness helps, and the job pays: 600 MB took 3.57 s (3.29 to 3.81) against 3.29 s (2.98 to
-3.93), over six runs each. The job comes first, so none of the three stayed. The commits are "Try short time slices for the
-threads that serve look-ups" and "Try a job's work at a lower priority than look-ups". They deserve another trial on a quiet machine.
+3.93), over six runs each. None of the three stayed then. The commits are "Try short time slices for the
+threads that serve look-ups" and "Try a job's work at a lower priority than look-ups".
 
 A look-up also started and joined a thread for its pin. One thread now renews all pins; the gain was within the noise.
 
-Taken last, alternately with 0.3.0 and three times each, at a load of 85. By then the job also packed its second copy tightly.
+### A lock held by a thread of low priority
 
-| 99th percentile, ms | 0.3.0 | Now |
-|---|---|---|
-| Alone | 9.0, 10.8, 9.2 | 12.3, 9.0, 14.2 |
-| During a job | 28, 22, 20 | **151, 82, 44** |
-| Beside stalled downloads | all refused | 26.0, 10.4, 11.3 |
+The 99th percentile during a job then rose to 41 to 151 ms, against 19 to 28 in 0.3.0. I suspected the leader's writes to the
+catalogue, and the store's lock, which was held while large files were deleted. With both remedied it was still 44 ms.
 
-So look-ups during a job have become slower, and the cause is not found. With only the changes to the server they were level with 0.3.0
-(20 against 22 ms). In look-ups of over 15 ms, a little over half of the time went to the question to the leader, and a pool for reads again changed little (46 against 52 ms).
+So I recorded every switch and wake-up on the nodes' cores (`perf record -e sched:sched_switch -e sched:sched_waking`), and followed
+each wait of over 12 ms back through the threads that ended it. Of 8.1 s of such waits, 3.4 s had one cause. At the end of a range,
+`Accounts::save` read the process's CPU clock under a lock that the network's thread takes for every request. That system call is
+where the kernel notices that a time slice is over. A range's thread has a niceness of 10, so it stayed off the core for up to
+100 ms, and the node answered nothing meanwhile. Stack samples showed the same fault in Asio, whose `post` wakes the network's
+thread while it holds the lock which that thread needs.
+
+Three rounds in turn, 400 MB of URLs, at a load of 30 to 100. The nodes had priority over the outside load. Each row adds to the one above.
+
+| During a job, ms | Medians | 99th percentiles | The job, s |
+|---|---|---|---|
+| 0.3.0 | 4.9, 4.2, 4.4 | 25, 19, 21 | 2.0, 1.6, 1.9 |
+| Gauges read, and files deleted, outside the locks | 5.4, 4.0, 8.0 | 31, 29, 35 | 2.5, 2.5, 3.3 |
+| A queue and an eventfd in place of `post` | 5.7, 4.7, 7.0 | 28, 24, 35 | 2.8, 2.5, 3.2 |
+| A pool for reads, and tables opened during the leader's writes | 5.3, 5.2, 5.9 | 28, 23, 33 | 2.8, 2.6, 3.0 |
+| **A job's work at niceness 5** | 3.3, 2.8, 3.9 | 21, 25, 18 | 2.7, 2.2, 3.3 |
+| Short time slices | 2.8, 2.7, 3.1 | 27, 21, 24 | 2.9, 2.7, 3.1 |
+
+The job's time includes its second copy, which is tight now and was not in 0.3.0. Niceness without the fourth row gave 28, 30 and 27 ms
+against 31, 37 and 37, so the pool stayed too. Opening tables during writes did not: it lets a second thread into the leader, for no gain that
+could be shown apart from the pool's. Nor did short slices. The commits are "Open tables while the leader waits for the catalogue" and
+"Try each remedy for slow look-ups behind a switch".
+
+The target is still missed, and on this machine look-ups alone took 4 to 15 ms. The largest wait left is of the same kind, for the lock of
+the one heap that a small node has. With a heap for each thread, the 28, 30 and 27 ms above were 21, 21 and 20, but that breaks the memory budget.
 
 ## The CDX server
 

@@ -330,7 +330,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       });
       return true;
     case pb::Request::kReadBlocks:
-      answer_on(files_, call, [=, this] { return read_blocks(context_, request->read_blocks()); });
+      answer_on(reads_, call, [=, this] { return read_blocks(context_, request->read_blocks()); });
       return true;
     case pb::Request::kReadParts:
       answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });

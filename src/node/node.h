@@ -51,20 +51,24 @@ class Node {
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
+  // Look-ups and heartbeats get the cores before a job's heavy work: see journal/serving.md.
+  static constexpr int kJobNiceness = 5;
+
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
   // `sort_memory`, so whoever holds that waits for no pool above `files_`.
-  Workers exporting_{export_slots(*context_.cluster.get()), 15};  // jobs get the cores first
-  Workers sorting_{1};
+  Workers exporting_{export_slots(*context_.cluster.get()), 19};  // jobs get the cores first
+  Workers sorting_{1, kJobNiceness};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
-  Workers ranges_{context_.limits.ranges_at_once, 10};
-  Workers copies_{context_.limits.ranges_at_once};
-  Workers sampling_{kJobsAtOnce + 1};  // waits for its children's samples
-  Workers training_{1};
-  Workers serving_{context_.limits.serving_threads};
+  Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
+  Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
+  Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
+  Workers training_{1, kJobNiceness};
+  Workers serving_{context_.limits.serving_threads, kJobNiceness};
   Workers syncing_{3};  // needs the plan to unpack a recovery file
   Workers files_{context_.limits.serving_threads};
-  Workers planning_{kJobsAtOnce};  // waits for its parent's plan
+  Workers reads_{context_.limits.serving_threads};  // so that no look-up queues behind an upload
+  Workers planning_{kJobsAtOnce};                   // waits for its parent's plan
   Workers records_{1};
 };
 
