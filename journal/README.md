@@ -50,6 +50,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [client](client.md) | Even export files, loads that lose a node, and a thread for each HTTP connection |
 | [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
 | [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
+| [storing-changes](storing-changes.md) | A night stores deltas rather than rewriting, and readers merge them |
 | [start-up](start-up.md) | What makes a new process start sooner |
 
 ## The cluster
