@@ -23,6 +23,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [no-escape](no-escape.md) | Work that the bound cannot pay for waits; no node is declared lost to get round it |
 | [byte-bound-proof](byte-bound-proof.md) | The argument for the bound, with every number |
 | [roofline](roofline.md) | The least CPU that a first night can take, pass by pass |
+| [first-night-roofline](first-night-roofline.md) | One round for CDX lines, one text model a job, and packing on thin links with `--optimize cpu` |
 | [network](network.md) | Who pays for a handshake, and TLS records of our own for small idle connections |
 
 ## Later nights and copies

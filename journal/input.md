@@ -31,3 +31,14 @@ counts as damage. A test flips every bit of a small file of each kind.
 ## Which inflater
 
 See [inflate.md](inflate.md).
+
+## Speed (0.3.0)
+
+One core of an AMD EPYC, files in memory, measured with `build/input_bench PATTERN` (after `make tools`).
+Medians and ranges of three runs; the keys are from `prefixsort gen urls --bytes 512M`.
+
+| Input | Result | Peak memory |
+|---|---|---|
+| plain | 6.0 GB/s (4.3 to 6.0) | 4.5 MiB |
+| zstd, default level | 510 MB/s (509 to 612) | 7.1 MiB |
+| a million one-line files in one folder | listed in 3.8 s (3.5 to 3.9), read in 22 s (21 to 22) | 6.4 MiB |

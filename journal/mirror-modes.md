@@ -44,3 +44,33 @@ the rebuilds.
 
 A mirrored table is repaired more slowly than a spread one, because only the three partners hold the lost segments.
 Larger groups would be faster, and would make more pairs fatal.
+
+## Figures of 0.3.0
+
+| | `never` | `after-commit` (default) | `before-commit` |
+|---|---|---|---|
+| State | spread | spread, then mirrored | mirrored |
+| Committed after | 67 s | 67 s | 116 s |
+| Mirrored after | | 122 s | 116 s |
+| Wire to commit / input | 0.24 | 0.24 | 0.43 |
+| Wire in all / input | 0.24 | 0.45 | 0.43 |
+| Disk / input | 1.19 | 1.19, up to 1.62 during the mirror, then 0.86 | up to 1.58, then 0.86 |
+
+That is 2 GB of URLs on 16 nodes with `bench.rig --mbit 5`, one run each. On such a thin link the mirror is repacked,
+and takes 0.20 of the input for URLs and 0.14 for CDX lines, and less among fewer nodes. On a fast link it goes as
+stored, and about doubles the bytes.
+
+| Seconds from the loss | Spread | Mirrored |
+|---|---|---|
+| To the first byte of a part that the machine held, if it refuses connections | 0.1 to 0.2 | |
+| The same, if it is silent | 0.7 to 0.8 | 0.1, 0.2 |
+| To the last byte of such a part | 0.3 to 3.1 | 0.3, 1.0 |
+| The same for another part | 2.6 to 4.4 | 2.6 |
+| Until every key has two copies; the job took 69 to 72 | 14 to 26 | 71 |
+| To read the whole table, 16 parts at a time, beside the repair | 150 | 165 |
+| The same with no fault | 136 | 120 |
+
+The spread column has six runs. The mirrored column and the last two rows have one, and where they meet it is of 0.1.0.
+
+Of 16 machines, all 120 pairs were fatal to a spread table, and 24 to a mirrored one. Of 100, it was 4,740 and 79 of 4,950.
+[stragglers.md](stragglers.md#figures-of-030) has the method.

@@ -3,7 +3,7 @@
 **The aim.** One node killed, paused, cut off or slowed tenfold at the worst moment should cost at most 1.25 times
 the fault-free time, for a job of a minute or more. `bench/fault_timing.py` runs 2 GB of `urls` on 16 nodes at
 5 Mbit/s, so that the links and not the shared cores set the time, and lists how full the links are in each second.
-[durability.md](../docs/durability.md) has the current figures.
+[The last section](#figures-of-030) has the figures of 0.3.0.
 
 | Seconds to commit, fault at 95%, one run each | 0.1.0 | Lost ranges sorted afresh | And parcels, early spares, a kept plan |
 |---|---|---|---|
@@ -102,3 +102,41 @@ lost, and the first of those runs sent 7% more bytes than one with no fault.
 | Half of the owners wait on one origin for 3 s | Its splits are sorted elsewhere, if they can be and the byte bound can pay. Until then the job goes at its pace |
 | A sort takes twice as long as the others | Others race it, if they can read its splits |
 | A disk fails, fills up or returns damage | The file is set aside, the node rests, and the work goes elsewhere. Six such failures of one piece of work fail the job |
+
+## Figures of 0.3.0
+
+    sudo python3 -m bench.fault_timing --input DIR --moment 0.95 none kill slow-leader repair-silent-never read-never
+
+2 GB of URL-like keys on 16 nodes of 256 MiB, each in a network namespace with a 5 Mbit/s link and TLS, on
+memory-backed disks. Every output was checked. The nodes shared 10 to 16 cores of an AMD EPYC with other rigs and other
+work.
+
+The fault strikes late in the exchange, when most has to be made safe again, and lasts. The input is `--shared`.
+
+| Time to commit, fault at 95% | Seconds: median (range) | Runs | / no fault |
+|---|---|---|---|
+| No fault | 67.9 (66.9 to 69.9) | 4 | |
+| The link between two followers cut | 74.0 (73.2 to 82.3) | 3 | 1.09 |
+| A node's link slowed tenfold | 75.3 (74.9 to 76.0) | 3 | 1.11 |
+| A node killed | 79.9 (78.8 to 80.4) | 4 | 1.18 |
+| A node paused | 79.9 (78.8 to 82.8) | 4 | 1.18 |
+| A node cut off | 82.4 (78.0 to 83.1) | 4 | 1.21 |
+| The leader's link slowed tenfold | 82.0 (76.1 to 82.2) | 3 | 1.21 |
+| The leader killed | 83.9 (82.0 to 86.5) | 4 | 1.24 |
+| The leader cut off | 85.6 (83.2 to 86.2) | 3 | 1.26 |
+| The leader paused | 86.4 (83.6 to 86.5) | 3 | 1.27 |
+
+These ran five at a time on ten overloaded cores. Nodes that are short of CPU pack less tightly, so the runs that lost a
+node sent from 529 to 644 MB, against 497 with no fault. Three at a time on a quieter machine, no fault took 66.7 s, the
+leader killed 80.8, paused 79.1 and 79.9, and cut off 80.7 and 81.0: at most 1.21 times.
+
+Pauses, cuts and slow links leave the job crash-free. On keys with little to spare under the [byte bound](../docs/byte-bound.md#if-nothing-can-pay),
+the job may wait for the node instead of redoing its work.
+
+A lost node of 16 costs about a seventh of the job, to make its keys and ranges safe again. A new leader adds 4 s, however
+long the job is, and 3 s more if etcd's own leader was on the same machine. When power was cut on all of 300
+virtual machines in mid-job, 887 of 889 finished ranges were kept, and the job took 118 s in place of 77 (one run, of 0.2.0). A machine destroyed
+in mid-exchange made a job on 100 take 75 s in place of 65 (one run).
+
+With `--local` input, a job waits for a lost node until its keys have crossed. The other nodes' keys move meanwhile, if
+they hold two thirds of the splits and 256 KiB for each node. They then count as sorting bytes.
