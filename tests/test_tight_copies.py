@@ -10,7 +10,7 @@ def mirror(cluster, table, *options):
     """Returns the mirror's bytes, and the sizes of the smaller and of the larger copies."""
     job = job_of(cluster.run("submit", table, "--shared", cluster.inputs / "keys*", *options))
     cluster.run("job", "wait", job, "--mirrored")
-    copies = {}
+    copies: dict[str, list[int]] = {}
     for path in cluster.folder.glob(f"n*/data/{job}/segment-*"):
         copies.setdefault(path.name, []).append(path.stat().st_size)
     sent = json.loads(cluster.run("job", "report", job).stdout)["bytes"]["mirror"]

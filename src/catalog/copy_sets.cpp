@@ -31,7 +31,8 @@ CopySets::CopySets(const ClusterFile& cluster) {
     machine.position = static_cast<uint32_t>(ring.size());
     if (!machine.nodes.empty()) ring.push_back(&machine);
   }
-  std::ranges::stable_sort(ring, {}, &Machine::rack);
+  std::ranges::sort(ring, {},
+                    [](const Machine* machine) { return std::pair(machine->rack, machine->position); });
   has_racks_ = !ring.empty() && ring.front()->rack != ring.back()->rack;
   least_distance_ = static_cast<uint32_t>(std::clamp<size_t>(ring.size() / 4, 1, kMostMachinesInRack));
   pair_up(ring);

@@ -18,7 +18,7 @@ struct LsOptions {
 std::string describe_copies(const Json& stored) {
   if (stored["unreadable"] > 0) return "UNREADABLE";
   if (stored["at_risk"] > 0) return "AT RISK";
-  const std::string state = stored.value("mirrored", true) ? "mirrored" : "spread";
+  std::string state = stored.value("mirrored", true) ? "mirrored" : "spread";
   if (stored["rack_safe"].is_null()) return state;
   return state + (stored["rack_safe"].get<bool>() ? ", rack-safe" : ", not rack-safe");
 }

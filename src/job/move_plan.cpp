@@ -113,7 +113,7 @@ class Planner {
         family.bytes += bytes_under(held, root) / heirs[under->first];
       if (family.movable) families.push_back(std::move(family));
     }
-    std::ranges::stable_sort(families, std::greater(), &Family::bytes);
+    std::ranges::sort(families, std::greater(), &Family::bytes);
     return families;
   }
 

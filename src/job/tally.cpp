@@ -82,7 +82,9 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
   }
   Totals due = input;
   if (base.is_input) due += base.totals;
-  if (Totals all = read; (all += left_out) != due) {
+  Totals all = read;
+  all += left_out;
+  if (all != due) {
     fail(Fault::kCorrupt,
          "the parts' {} keys do not add up to the input's {}, so nothing was committed; submit again",
          all.keys, due.keys);

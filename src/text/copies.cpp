@@ -60,7 +60,7 @@ struct Lines {
 
 }  // namespace
 
-const std::vector<Copy>& CopyFinder::find(const Segment& segment, const Lexicon& lexicon) {
+const std::vector<Copy>& CopyFinder::find(const TextSegment& segment, const Lexicon& lexicon) {
   copies_.clear();
   saved_bits_ = 0;
   if (!lexicon.has_copies) return copies_;

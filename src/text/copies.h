@@ -19,7 +19,7 @@ struct Copy {
 // Finds the repeats that are cheaper to copy than to code again.
 class CopyFinder {
  public:
-  const std::vector<Copy>& find(const Segment& segment, const Lexicon& lexicon);
+  const std::vector<Copy>& find(const TextSegment& segment, const Lexicon& lexicon);
   // About what the last copies save.
   size_t saved_bits() const { return saved_bits_; }
 

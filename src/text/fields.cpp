@@ -96,7 +96,7 @@ namespace {
 
 }  // namespace
 
-size_t Segment::cut(std::string_view text, const Lexicon& lexicon) {
+size_t TextSegment::cut(std::string_view text, const Lexicon& lexicon) {
   const size_t taken = boundaries_.find(text);
   const size_t count = boundaries_.view().count;
   const size_t unknown =

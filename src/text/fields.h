@@ -17,7 +17,7 @@ struct Field {
 };
 
 // One segment, cut into fields.
-class Segment {
+class TextSegment {
  public:
   // Takes as much from the front of `text` as fits, and returns how much.
   size_t cut(std::string_view text, const Lexicon& lexicon);

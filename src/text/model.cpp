@@ -11,9 +11,9 @@ namespace prefixsort::text {
 namespace {
 
 // The trees learn from less text than the lexicon needs.
-std::vector<Segment> cut_some(std::string_view sample, const Lexicon& lexicon, size_t most_bytes) {
+std::vector<TextSegment> cut_some(std::string_view sample, const Lexicon& lexicon, size_t most_bytes) {
   const size_t block_bytes = std::clamp<size_t>(most_bytes / 32, 4 << 10, 32 << 10);
-  std::vector<Segment> segments;
+  std::vector<TextSegment> segments;
   for (size_t at = 0, taken = 0; at < sample.size(); at = std::max(taken, taken * sample.size() / most_bytes))
     taken += segments.emplace_back().cut(sample.substr(at, block_bytes), lexicon);
   return segments;
@@ -43,7 +43,7 @@ class Trainer {
                     static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
         segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
-    for (const Segment& segment : segments_) fields_ += segment.fields().size();
+    for (const TextSegment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
 
@@ -59,7 +59,7 @@ class Trainer {
   }
 
  private:
-  const Symbols& symbols_of(const Segment& segment) {
+  const Symbols& symbols_of(const TextSegment& segment) {
     symbols_.assign(segment, finder_.find(segment, lexicon_), lexicon_, marks_);
     return symbols_;
   }
@@ -67,7 +67,7 @@ class Trainer {
   void choose_marks() {
     std::vector<uint32_t> all;
     all.reserve(fields_);
-    for (const Segment& segment : segments_) {
+    for (const TextSegment& segment : segments_) {
       const std::span<const uint32_t> some = symbols_of(segment).fields;
       all.insert(all.end(), some.begin(), some.end());
     }
@@ -102,7 +102,7 @@ class Trainer {
     lexicon_.has_copies = true;
     size_t saved_bits = 0;
     size_t bytes = 0;
-    for (const Segment& segment : segments_) {
+    for (const TextSegment& segment : segments_) {
       finder_.find(segment, lexicon_);
       saved_bits += finder_.saved_bits();
       bytes += segment.size();
@@ -115,7 +115,7 @@ class Trainer {
     std::array<Observations, kStreams> all;
     all[kFieldStream].features.reserve(fields_);
     all[kFieldStream].symbols.reserve(fields_);
-    for (const Segment& segment : segments_) {
+    for (const TextSegment& segment : segments_) {
       const Symbols& symbols = symbols_of(segment);
       observe<FieldHistory>(symbols.fields, marks_, all[kFieldStream]);
       observe<SpellingHistory>(symbols.spelling, marks_, all[kSpellingStream]);
@@ -135,7 +135,7 @@ class Trainer {
   size_t most_bytes_;
   double kept_share_;
   Lexicon lexicon_;
-  std::vector<Segment> segments_;
+  std::vector<TextSegment> segments_;
   size_t fields_ = 0;
   float price_bits_;  // what a byte of the model must save on the segments
   std::string stored_marks_;

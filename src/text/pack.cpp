@@ -17,7 +17,7 @@ constexpr uint32_t kEscaped = 1U << 31;
 
 struct Workspace {
   Room<char> shortened;
-  Segment segment;
+  TextSegment segment;
   CopyFinder finder;
   Symbols symbols;
   Room<uint32_t> steps;  // for each symbol its Slots, or kEscaped | half its key

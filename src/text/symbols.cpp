@@ -49,7 +49,7 @@ struct Ends {
   shared_ends = ends;
 }
 
-[[gnu::always_inline]] inline void put_bodies(const Segment& segment, std::span<const uint16_t> wordless,
+[[gnu::always_inline]] inline void put_bodies(const TextSegment& segment, std::span<const uint16_t> wordless,
                                               const Separators& separators, Ends& ends) {
   const Field* fields = segment.fields().data();
   uint8_t* spelling = ends.spelling;
@@ -76,7 +76,7 @@ struct Ends {
 
 }  // namespace
 
-void Symbols::assign(const Segment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
+void Symbols::assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
                      const Marks& marks) {
   const size_t count = segment.fields().size();
   Ends ends{field_room_.make(count), wordless_.make(count),

@@ -53,7 +53,7 @@ class Symbols {
     Stream stream;
   };
 
-  void assign(const Segment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
+  void assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
               const Marks& marks);
 
   std::span<const uint32_t> fields;
