@@ -326,7 +326,7 @@ TEST(Simulation, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
 
 // Whether to stop waiting rests on estimates. If one is wrong and nothing is left, the job fails.
 TEST(Simulation, KeysThatLeaveNothingOverSeldomCostTheJobAndNeverTheBound) {
-  EXPECT_LT(run_schedules(Kind::kNothingOver).unpaid_jobs, 30U);
+  EXPECT_LE(run_schedules(Kind::kNothingOver).unpaid_jobs, 5U);
 }
 
 TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {

@@ -483,7 +483,6 @@ def add_and_drain(bed: Testbed, client: Client) -> None:
     expect(bed.nodes[4].disk.files(), "the new node got no work")
     client.run("drain", "cluster", "drain", "n3")
     await_true(lambda: not bed.nodes[3].disk.files(), "the drained node to hold no file")
-    client.run("replace", "cluster", "replace", "n3")
     bed.destroy(3)
     bed.destroy(0)
     await_true(lambda: client.poll("ls"), "a leader")
