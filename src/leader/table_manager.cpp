@@ -342,6 +342,8 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
       context_.registry.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
     const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
     if (shared == shared_segments_.end() || std::get<0>(*shared) != job) file_index.forget_if_empty(job);
+    // Files that arrive late start a new count, which could match the old one.
+    if (!file_index.jobs().contains(job)) swept_.erase(job);
   }
 }
 
