@@ -54,12 +54,19 @@ class Audit:
         return before == after and (after[0] - sum(meter["sent"].values()), after[1] - meter["received"])
 
     def kernel_lead(self):
-        """One follower at a time: their heartbeats may be so staggered that no reading fits between all."""
-        return [wait_until(partial(self.lead_of, name), "a quiet moment") for name in self.followers]
+        """The least over two seconds, since one other small call each second falls between heartbeats.
+
+        One follower at a time: their heartbeats may be so staggered that no reading fits between all.
+        """
+        readings = {name: [] for name in self.followers}
+        end = time.monotonic() + 2
+        while time.monotonic() < end:
+            for name, leads in readings.items():
+                leads.append(wait_until(partial(self.lead_of, name), "a quiet moment"))
+        return [min(leads) for leads in readings.values()]
 
     def lead_at_rest(self):
         first = self.kernel_lead()
-        time.sleep(0.5)
         return first == self.kernel_lead() and first
 
 
@@ -76,7 +83,6 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     job = job_of(cluster.run("submit", "t", "--local", pattern))
     cluster.run("job", "wait", job, "--mirrored")
     report = report_of(cluster, job)
-    time.sleep(0.5)
     wait_until(lambda: audit.kernel_lead() == lead, "the meters to equal the kernel's count", timeout=10)
 
     meters = audit.meters()
