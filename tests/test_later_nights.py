@@ -342,3 +342,24 @@ def test_quick_nights_do_not_double_the_disk(cluster):
     for seed in range(2, 16):
         nights.merge(pages(300, seed))
         assert stored_bytes(cluster) < 1.5 * first_bytes
+
+
+def test_a_night_that_waits_for_a_node_holds_up_no_other_table(make_cluster):
+    """Its ranges are large for this memory, so their holders have borrowed what a sort needs."""
+    cluster = make_cluster(memory="64M")
+    keys = [b"org,host/%012d" % (number * 2654435761 % 10**12) for number in range(6_000_000)]
+    nights = Nights(cluster, "t")
+    nights.write("keys", keys)
+    cluster.run("submit", "t", *nights.words("local"), "--mirror=before-commit")
+    nights.write("keys", keys[1:])
+    absent = next(name for name in ["n3", "n2"] if name != cluster.leader())
+    job = cluster.run("submit", "t", *nights.words("local"), "--detach").stdout.decode().strip()
+    wait_until(lambda: "range_updated" in cluster.log(absent), "the update to begin")
+    cluster.pause(absent)
+    cluster.run("submit", "other", "--local", nights.folder / "n0.keys", f"--nodes=^{absent}", timeout=60)
+    assert cluster.json("job", "status", job, "--json")["state"] == "running"
+    cluster.resume(absent)
+    cluster.run("job", "wait", job)
+    assert report_of(cluster, job)["crash_free"]
+    same = read(cluster, "t") == sorted(keys[1:])
+    assert same, "the table holds other keys than its input"
