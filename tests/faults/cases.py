@@ -23,4 +23,4 @@ TWO_LOST = ("origin_destroyed", "origin_falls", "owner_vanishes", "lost_copies",
 CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
 # On four, the second loss is likelier to take a last copy.
 SCENARIOS |= {f"{name}_on_four": play for name, play in SCENARIOS.items() if name.startswith(TWO_LOST)}
-CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS
+CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained_keeper_hands_over": (7, 7)}

@@ -491,6 +491,19 @@ def add_and_drain(bed: Testbed, client: Client) -> None:
         expect_table(client, table, job)
 
 
+@scenario
+def drained_keeper_hands_over(bed: Testbed, client: Client) -> None:
+    """Among seven machines one is no keeper, and takes the duty."""
+    job = client.submit("t", FIRST, "local")["job"]
+    drained = bed.keepers[0]
+    client.run("drain", "cluster", "drain", drained.name)
+    client.run("drain", "cluster", "drain", drained.name, "--undo")
+    await_repair(bed, client)
+    expect(drained not in bed.keepers, "it is still a keeper")
+    lose_power_and_machine(bed, client, bed.keepers[0].machine, Random(0))
+    expect_table(client, "t", job)
+
+
 def replace_behind_leader(bed: Testbed, client: Client, fault: Fault) -> None:
     """The leader goes in the middle of a commit, and comes back after the table has been replaced."""
     old = bed.leader()

@@ -95,6 +95,11 @@ def await_keepers(bed: Testbed, client: Client) -> None:
         return bool(nodes) and all(n["caught_up"] for n in nodes if n["keeper"] and n["state"] == "up")
 
     await_true(all_checked, "the leader to check the keepers")
+    # A drain may have passed a keeper's duty to another machine, but none may have been dropped.
+    count = len(bed.keepers)
+    bed.follow_cluster_file()
+    if len(bed.keepers) < count:
+        raise Stalled(f"{len(bed.keepers)} keepers are left of {count}")
     name = f"probe-{len(bed.record.events)}"
     client.submit(name, ("url", len(bed.record.events), 1000), "shared")
     for keeper in (node for node in bed.keepers if node.process):
