@@ -1,6 +1,6 @@
 """Draws runs that `bench.rig --json` recorded, one panel for each file. Needs matplotlib.
 
-python3 -m bench.performance_chart docs/performance.svg prefixsort,0.1.0,Spark URLs=urls.json CDX=cdx.json
+python3 -m bench.performance_chart chart.svg prefixsort,0.1.0,Spark URLs=urls.json CDX=cdx.json
 
 The second argument names the contenders, in the order in which they ran.
 """

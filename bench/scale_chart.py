@@ -1,6 +1,6 @@
 """Draws the runs that `bench.scale --json` recorded. Needs matplotlib.
 
-python3 -m bench.scale_chart scale.json docs/scale.svg
+python3 -m bench.scale_chart scale.json scale.svg
 """
 
 import json

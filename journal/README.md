@@ -74,6 +74,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
+| [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
+| [release-0.3.0](release-0.3.0.md) | The figures of release 0.3.0, with Spark, DuckDB and 1,000 machines |
 | [spark](spark.md) | How Spark was tuned to be a fair peer |
 | [building](building.md) | Which packages are installed, how the Debian package links, and the sanitizers |
 | [code-size](code-size.md) | The source's lines, constants and assertions, by release |

@@ -7,7 +7,7 @@ With no cap on the links, 2 GB of `urls` on 16 one-core nodes should take about 
 of the busy time and copies a tenth, and no function of ours had over 3%.
 
 All times here are from a machine with other work on its other cores, so they move by a tenth. Each row's variants
-ran in turns. docs/performance.md has the quiet figures.
+ran in turns. release-0.3.0.md has the quiet figures.
 
 ## `--optimize cpu`
 

@@ -8,7 +8,7 @@ of samples, and the coordinator under a quarter of a core.
 label, and checks each output. The nodes had 16 cores of a 32-core AMD EPYC, whose load from other work was 80 to 90
 as each run began, so times are upper limits. One run each, over loopback without TLS.
 
-The first figures are of release 0.1.0, and [later ones](#release-030) follow. [docs/performance.md](../docs/performance.md#many-nodes-on-one-machine) has today's.
+The first figures are of release 0.1.0, and [later ones](#release-030) follow. [release-0.3.0.md](release-0.3.0.md#many-nodes-on-one-machine) has the last ones taken.
 
 | Nodes | 16 | 64 | 256 | 1,000 |
 |---|---|---|---|---|
