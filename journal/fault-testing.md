@@ -442,3 +442,53 @@ Each was made once, 16 at a time, on 32 cores under a load of 70 to 110 from oth
 
 The last 64 seeds ran 1,995 jobs, of which 1,517 committed: 452 on a base, 342 of those for under a tenth of their input, and 226
 merges. They had 71 rollbacks and 3,439 reads, and held a commit back for a fault 110 times.
+
+## The check after those changes
+
+By a checker that wrote none of the product, and none of the changes that it judged.
+
+### Changed tests
+
+| Test | As strict? | Now |
+|---|---|---|
+| Two losses on six machines, not four | No: the second loss seldom takes a last copy | All also run on four, `night_holder_down_*` too. There they need one `cluster recover`, which 0.3.0 did not. The reason holds: two keepers of four could give a stale answer |
+| The blackout on three machines, and `SS-` and `DD-` in the quorum table | No. An ordinary read was a promise, and it has been narrowed | Kept. No rule can both serve that read and notice a restored disk. A stale answer still fails the run |
+| `add_and_drain` with `cluster replace` | No, and for no reason: five machines may have two down | The old case is back, and passes |
+| `>=` for kept ranges, in `recovery_test.cpp` | No. Any count that was too high would pass | It must also be exactly the ranges that the new leader did not begin again. Passes |
+| The gathering test there ignored races | No, and no race happens | The exemption is gone. Passes |
+| Under 30 failed jobs in the simulation with nothing over | A new test, with its limit set after the result. Five of 3,000 fail, each after five to eight faults that all healed | At most five. Such work should wait and not fail, so this is a fault of the product, listed as a known limit |
+| `--patience 10s` in `test_honesty.py` | Its assertion is stricter, but it no longer demands that the job goes on at once | Kept. The bound with no escape allows the wait, which is now a known limit. With the default patience, six of six tries committed within 2.1 s of the kill |
+| Doubled keys in `test_recovery.py`, and credit in the gathering test | No: keys now move early only if the bound can pay | Kept for that reason. The old input has a test of its own, and both demand the bound |
+| `--sanitized` | It drops only the check of memory, which a sanitizer makes meaningless | Kept. Plain runs check it |
+| `TightJob`, `lost_disks_test.cpp`, `catalog_faults.cpp`, the stand-in nodes, idle HTTP connections, `test_partial_uploads.py`, `test_missing_input.py`, the checker on crashes and the bound | Yes, or stricter | Kept |
+
+The changes to `attempt_budget_test.cpp` and to the tests of S3 roots and URLs were not reviewed.
+
+### Promises with no recorded check under faults and load
+
+- Moves of copies had none. `move_*` now strike one in flight, and then destroy the holder that stayed.
+- S3 input, exports on the nodes and the loss of a rack have only tests of their own, with single faults and no power cut.
+- The checker does not hold failed or cancelled jobs to the byte bound. Only the simulation does.
+- No test makes the metrics for ranges at risk or unreadable rise.
+
+### Runs
+
+Each was made once, 14 at a time, under a load of 20 to 110.
+
+| Product, by its last commit | Runs | Passed |
+|---|---|---|
+| "Take out the rule for dear ranges, and journal the run on 256 machines" | All 248 directed cases, and seeds 4501-4540 | 245 and 40 |
+| "Say that later jobs must leave a lost node out" (aa9f8bf) | All 248 directed cases | 245 |
+| "Clear away a dead job's files that arrive late" (7981ef5) | Seeds 5001-5130 | 128: not 5023 and 5065 |
+| The same | 34 directed cases: versions, merges, moves, drains, full disks and clearing up | 34 |
+
+No run lost a key, gave a wrong or stale answer, or passed the bound. The 130 seeds ran 4,185 jobs, of which 3,127 committed, 948 on a base,
+and 7,305 reads. They held a commit back for a fault 238 times.
+
+| Failure | At fault | Outcome |
+|---|---|---|
+| `night_chain_dataset` | The product: a reloaded dataset is compared by key, not by file | **Open.** The case fails |
+| `night_holder_down_rewritten`, on six machines and on four | The product: the job is too small to pay for the base's ranges, and sends all keys | **Open.** Both fail |
+| Seeds 5023 and 5065 | The harness. A drain had moved a keeper's duty, and it waited for the former keeper to catch up | It reads the list again, and demands no fewer keepers. Both then passed, but only 5065 moved a keeper again, so `drained_keeper_hands_over` always does. Nobody else has checked this change yet |
+
+The harness still does not follow an etcd member that a drain has moved, so later disk faults miss that member's new folder.
