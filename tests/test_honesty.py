@@ -58,7 +58,7 @@ class Audit:
 
         One follower at a time: their heartbeats may be so staggered that no reading fits between all.
         """
-        readings = {name: [] for name in self.followers}
+        readings: dict[str, list[tuple[int, int]]] = {name: [] for name in self.followers}
         end = time.monotonic() + 2
         while time.monotonic() < end:
             for name, leads in readings.items():

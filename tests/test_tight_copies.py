@@ -14,7 +14,7 @@ def mirror(cluster, table, *options):
     for path in cluster.folder.glob(f"n*/data/{job}/segment-*"):
         copies.setdefault(path.name, []).append(path.stat().st_size)
     sent = json.loads(cluster.run("job", "report", job).stdout)["bytes"]["mirror"]
-    return sent, sum(map(min, copies.values())), sum(map(max, copies.values()))
+    return sent, sum(min(sizes) for sizes in copies.values()), sum(max(sizes) for sizes in copies.values())
 
 
 def test_second_copies_are_tight_unless_cpu_is_to_be_spared(make_cluster):
