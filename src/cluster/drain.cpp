@@ -5,10 +5,13 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "client/status.h"
 #include "client/tables.h"
 #include "client/versions.h"
+#include "cluster/call_nodes.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -40,6 +43,13 @@ Damage find_damage(ClusterClient& client) {
   return damage;
 }
 
+bool answers(ClusterClient& client, NodeId node) {
+  pb::Request request;
+  request.mutable_find_leader();
+  return std::ranges::any_of(call_nodes(client, std::vector{node}, request, heartbeat_ms(1)),
+                             [](const auto& call) { return !call.second.error; });
+}
+
 pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
   const pb::StatusReply status = fetch_status(client);
   if (std::cmp_greater_equal(node, status.nodes_size()))
@@ -64,13 +74,20 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
                    const std::function<void(const std::string&)>& progress) {
   ClusterClient client(cluster);
   const std::string& name = cluster.nodes[node].name;
+  const int64_t notice_ms = 2 * silence_limit_ms(cluster.nodes.size());
+  int64_t noticed_by_ms = steady_ms() + notice_ms;
   std::string last_news;
   const auto tell = [&](const std::string& news) {
     if (std::exchange(last_news, news) != news) progress(news);
   };
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
     if (const pb::NodeStatus status = fetch_node_status(client, node); status.up()) {
-      if (status.files() == 0) return true;
+      if (status.files() == 0) {
+        // The leader counts a node that has just died as up, for a few seconds.
+        if (answers(client, node) || steady_ms() > noticed_by_ms) return true;
+        continue;
+      }
+      noticed_by_ms = steady_ms() + notice_ms;
       tell(fmt::format("{} still holds {} files", name, status.files()));
       continue;
     }
