@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "client/cluster_client.h"
 
@@ -17,6 +18,17 @@ std::map<NodeId, Reply> call_nodes(ClusterClient& client, const Nodes& nodes, co
     if (auto finished = calls.next_within(timeout_ms))
       replies.emplace(static_cast<NodeId>(finished->tag), std::move(finished->reply));
   return replies;
+}
+
+// Whether each of the nodes answers a call, by its id.
+template <typename Nodes>
+std::vector<bool> probe_nodes(ClusterClient& client, const Nodes& nodes, int64_t timeout_ms) {
+  pb::Request request;
+  request.mutable_find_leader();
+  std::vector<bool> answers(client.cluster().nodes.size());
+  for (const auto& [node, reply] : call_nodes(client, nodes, request, timeout_ms))
+    answers[node] = !reply.error;
+  return answers;
 }
 
 }  // namespace prefixsort

@@ -43,13 +43,6 @@ Damage find_damage(ClusterClient& client) {
   return damage;
 }
 
-bool answers(ClusterClient& client, NodeId node) {
-  pb::Request request;
-  request.mutable_find_leader();
-  return std::ranges::any_of(call_nodes(client, std::vector{node}, request, heartbeat_ms(1)),
-                             [](const auto& call) { return !call.second.error; });
-}
-
 pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
   const pb::StatusReply status = fetch_status(client);
   if (std::cmp_greater_equal(node, status.nodes_size()))
@@ -84,7 +77,8 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
     if (const pb::NodeStatus status = fetch_node_status(client, node); status.up()) {
       if (status.files() == 0) {
         // The leader counts a node that has just died as up, for a few seconds.
-        if (answers(client, node) || steady_ms() > noticed_by_ms) return true;
+        if (probe_nodes(client, std::vector{node}, heartbeat_ms(1))[node] || steady_ms() > noticed_by_ms)
+          return true;
         continue;
       }
       noticed_by_ms = steady_ms() + notice_ms;

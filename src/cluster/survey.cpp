@@ -35,14 +35,9 @@ std::optional<pb::StatusReply> ask_leader(ClusterClient& client) {
 
 // With no leader to vouch for them, the nodes are asked one by one.
 std::vector<bool> call_each_node(ClusterClient& client) {
-  const size_t nodes = client.cluster().nodes.size();
-  pb::Request request;
-  request.mutable_find_leader();
-  std::vector<NodeId> all(nodes);
+  std::vector<NodeId> all(client.cluster().nodes.size());
   std::iota(all.begin(), all.end(), 0);
-  std::vector<bool> answers(nodes);
-  for (const auto& [node, reply] : call_nodes(client, all, request, kProbeMs)) answers[node] = !reply.error;
-  return answers;
+  return probe_nodes(client, all, kProbeMs);
 }
 
 Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen, bool caught_up) {
