@@ -12,6 +12,8 @@ constexpr Peer kOwner{1, 1};
 class SliceServerTest : public testing::Test {
  protected:
   SliceServerTest() {
+    // A look at the cores that lies in the future is never repeated, so only set_busy() changes the codec.
+    node_.effort.next_codec(INT64_MAX / 4, {});
     add_source(kShortSource, 50);
     add_source(kLongSource, 3000);
   }
@@ -26,7 +28,7 @@ class SliceServerTest : public testing::Test {
 
   void add_source(uint64_t source, size_t count) {
     std::mt19937_64 random(source);
-    KeyCounts keys;
+    KeyCounts& keys = keys_[source];
     while (keys.size() < count) ++keys[random_text(random, 100)];
     const Path run = node_.store.draft_path();
     KeyFileWriter writer(File::create(run), {});
@@ -43,7 +45,26 @@ class SliceServerTest : public testing::Test {
     request.set_turn(turn);
     return request;
   }
-  pb::SliceReply ask(const pb::SliceRequest& request) { return server_.answer(request, kJob, kOwner); }
+  void set_busy(bool busy) { node_.effort.note_wait(busy ? 60'000 : 0); }
+  pb::SliceReply ask(const pb::SliceRequest& request) {
+    if (codec_alternates_) set_busy(++calls_ % 2 == 0);
+    return server_.answer(request, kJob, kOwner);
+  }
+
+  KeyCounts keys_of(const std::vector<std::string>& packets) {
+    Scratch scratch(node_.buffers);
+    SpillBuffer buffer(scratch);
+    for (const std::string& packet : packets) buffer.add_text(packet);
+    buffer.seal();
+    KeyCounts keys;
+    std::string key;
+    for (PacketReader records(buffer, nullptr); records.next();) {
+      key.resize(records.number());
+      const uint64_t count = records.flag() ? records.number() : 1;
+      keys[key += records.text()] += count;
+    }
+    return keys;
+  }
 
   // The slice's packets. Each call is made `tries` times, and only its last reply arrives.
   std::vector<std::string> pull(uint64_t source, uint32_t most_bytes, unsigned tries) {
@@ -70,7 +91,10 @@ class SliceServerTest : public testing::Test {
   TestFolder folder_;
   NodeContext node_{cluster(), 0};
   SliceServer server_{node_};
+  std::map<uint64_t, KeyCounts> keys_;  // by source
   uint64_t session_ = 0;
+  bool codec_alternates_ = false;  // with every call
+  unsigned calls_ = 0;
 };
 
 TEST_F(SliceServerTest, CappedAndRepeatedCallsGiveTheSamePackets) {
@@ -80,6 +104,22 @@ TEST_F(SliceServerTest, CappedAndRepeatedCallsGiveTheSamePackets) {
     EXPECT_GT(packets.front().size(), 4000U);
     for (const uint32_t most_bytes : {0, 512, 2048, 50'000}) {
       for (const unsigned tries : {1, 3}) EXPECT_TRUE(pull(source, most_bytes, tries) == packets);
+    }
+  }
+}
+
+TEST_F(SliceServerTest, ACodecThatChangesBetweenTriesAndPiecesSpoilsNoSlice) {
+  for (const uint64_t source : {kShortSource, kLongSource}) {
+    codec_alternates_ = false;
+    std::set<std::vector<std::string>> forms;
+    for (const bool busy : {false, true}) {
+      set_busy(busy);
+      EXPECT_TRUE(keys_of(*forms.insert(pull(source, 0, 1)).first) == keys_.at(source));
+    }
+    if (source == kLongSource) EXPECT_EQ(forms.size(), 2U);
+    codec_alternates_ = true;
+    for (const uint32_t most_bytes : {0, 512, 2048, 50'000}) {
+      for (const unsigned tries : {1, 2, 3}) EXPECT_TRUE(forms.contains(pull(source, most_bytes, tries)));
     }
   }
 }
