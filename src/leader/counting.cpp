@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/clock.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -117,13 +116,13 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
   for (auto& [peer, counts] : lives) *report.add_nodes() = std::move(counts);
 }
 
-void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, const World& world,
+void name_unknown(const LeaderContext& context, pb::Report& report, const std::vector<pb::Counts>& round,
                   const pb::JobRecord& job) {
-  const int64_t since_ms = steady_ms() - (unix_ms() - job.submitted_unix_ms());
+  const int64_t since_ms = context.host.steady_ms() - (context.host.unix_ms() - job.submitted_unix_ms());
   std::set<NodeId> sure;
   for (const pb::Counts& counts : round) sure.insert(counts.own().node());
   for (NodeId node = 0; node < job.nodes(); ++node) {
-    const NodeView& view = world.nodes[node];
+    const NodeView& view = context.registry.world().nodes[node];
     if ((sure.contains(node) && view.started_ms <= since_ms) || (view.drained && !view.up)) continue;
     pb::NodeCounts& unseen = *report.add_nodes();
     unseen.set_node(node);
@@ -174,7 +173,8 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
   get.set_job_over(job_over);
-  *get.mutable_lost_nodes() = to_id_set(context.registry.lost_within(unix_ms() - job.submitted_unix_ms()));
+  *get.mutable_lost_nodes() =
+      to_id_set(context.registry.lost_within(context.host.unix_ms() - job.submitted_unix_ms()));
   context.registry.after_deletions(job.id(), [&context, round, request, charge, absent] {
     std::vector<NodeId> nodes = context.registry.nodes_up();
     if (nodes.empty()) nodes.push_back(context.host.self);
@@ -199,12 +199,12 @@ Charge clearing_charge(const pb::JobRecord& job) {
 }
 
 void store_report(LeaderContext& context, pb::Report report, Charge charge) {
-  add_bookkeeping(report, context.host.self, context.host.network.meter().take_bookkeeping(charge.job));
+  add_bookkeeping(report, context.host.self, context.host.meter().take_bookkeeping(charge.job));
   context.records.write(Records::Change().put_report(charge.job, report), charge);
 }
 
 void fold_bookkeeping(LeaderContext& context, uint64_t job) {
-  const std::map<NodeId, Traffic> by_peer = context.host.network.meter().take_bookkeeping(job);
+  const std::map<NodeId, Traffic> by_peer = context.host.meter().take_bookkeeping(job);
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return;
   add_bookkeeping(*report, context.host.self, by_peer);
@@ -214,7 +214,7 @@ void fold_bookkeeping(LeaderContext& context, uint64_t job) {
 pb::Report read_report(LeaderContext& context, uint64_t job) {
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return {};
-  add_bookkeeping(*report, context.host.self, context.host.network.meter().bookkeeping(job));
+  add_bookkeeping(*report, context.host.self, context.host.meter().bookkeeping(job));
   return *report;
 }
 

@@ -13,7 +13,7 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
 
 // Marks the nodes that did not answer the last round or have restarted, since they may have sent more than is
 // known.
-void name_unknown(pb::Report& report, const std::vector<pb::Counts>& round, const World& world,
+void name_unknown(const LeaderContext& context, pb::Report& report, const std::vector<pb::Counts>& round,
                   const pb::JobRecord& job);
 // Whether the report has more than one life of the node.
 bool has_restarted(const pb::Report& report, NodeId node);

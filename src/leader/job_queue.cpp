@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
 #include "job/versions.h"
 #include "leader/counting.h"
 #include "protocol/names.h"
@@ -77,7 +76,7 @@ pb::JobRecord JobQueue::new_record(uint64_t job) {
   if (job == 0) fail(Fault::kUsage, "a job needs an id");
   pb::JobRecord record;
   record.set_id(job);
-  record.set_submitted_unix_ms(unix_ms());
+  record.set_submitted_unix_ms(context_.host.unix_ms());
   record.set_sequence(++last_sequence_);
   return record;
 }
@@ -181,11 +180,16 @@ JobQueue::Open* JobQueue::find_open(uint64_t job) {
   return found == open_.end() ? nullptr : &*found;
 }
 
+const JobRun* JobQueue::find_run(uint64_t job) const {
+  const auto found = std::ranges::find(open_, job, &Open::job);
+  return found == open_.end() ? nullptr : found->run.get();
+}
+
 void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
   pb::JobRecord record = context_.records.job(job);
   record.set_state(state);
   record.set_error(error);
-  record.set_ended_unix_ms(unix_ms());
+  record.set_ended_unix_ms(context_.host.unix_ms());
   context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
   loading_.erase(job);
   tables_.unpin(job);
@@ -222,7 +226,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
       pb::Shortfall shortfall = find_shortfall(context_.registry, request);
       if (!shortfall.singles().empty()) return shortfall;
       record.set_state(pb::JOB_COMMITTED);
-      record.set_ended_unix_ms(unix_ms());
+      record.set_ended_unix_ms(context_.host.unix_ms());
       Records::Change change;
       change.put_job(record)
           .put("chunks", record.id(), request.dataset())
@@ -353,7 +357,9 @@ pb::JobList JobQueue::list() {
 
 void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
   const pb::JobView now = view(request.job(), false);
-  const auto wait = [=, this] { watchers_.push_back({request, call, steady_ms() + request.wait_ms()}); };
+  const auto wait = [=, this] {
+    watchers_.push_back({request, call, context_.host.steady_ms() + request.wait_ms()});
+  };
   if (request.report() && !request.mirrored() && request.wait_ms() == 0 &&
       now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
     tables_.recount(request.job(), false, wait);

@@ -21,6 +21,7 @@ class JobQueue {
   void answer_watchers(int64_t now_ms);
   TableManager::Jobs jobs_in_use() const;
   bool busy() const;
+  const JobRun* find_run(uint64_t job) const;  // null unless it runs
 
   pb::Accepted begin_load(const pb::BeginLoad& request);
   void commit_load(const pb::CommitLoad& request, const Call& call);

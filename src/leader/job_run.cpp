@@ -1,8 +1,6 @@
 #include "leader/job_run.h"
 
-#include "base/clock.h"
 #include "base/keyed_hash.h"
-#include "base/log.h"
 #include "base/usage.h"
 #include "job/tally.h"
 #include "job/update_plan.h"
@@ -39,7 +37,7 @@ pb::MirrorState mirror_state_at_commit(const pb::JobRecord& record) {
 
 JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
                        const pb::JobInput& input, bool inherited) {
-  const auto cluster = context.host.cluster.get();
+  const auto& cluster = context.host.cluster;
   FileIndex& file_index = context.registry.file_index();
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
   const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
@@ -58,7 +56,7 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
           .memory_bytes = cluster->memory_bytes,
           .leader = context.host.self,
           .keepers = cluster->keepers.size(),
-          .submitted_ms = steady_ms() - (unix_ms() - record.submitted_unix_ms()),
+          .submitted_ms = context.host.steady_ms() - (context.host.unix_ms() - record.submitted_unix_ms()),
           .inherited = inherited,
           .crashed = {earlier.crashed().begin(), earlier.crashed().end()},
           .input = input,
@@ -83,10 +81,10 @@ JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord
   context.registry.set_payer(record.id(), [this](uint64_t bytes) { return machine_.pay(bytes); });
 }
 
-int64_t JobRun::age_ms() const { return unix_ms() - record_.submitted_unix_ms(); }
+int64_t JobRun::age_ms() const { return context_.host.unix_ms() - record_.submitted_unix_ms(); }
 
 ClusterShape JobRun::shape() const {
-  const auto cluster = context_.host.cluster.get();
+  const auto& cluster = context_.host.cluster;
   return {record_.nodes(), cluster->keepers.size(), cluster->memory_bytes, machine_.budget().spent_bytes()};
 }
 
@@ -123,9 +121,9 @@ void JobRun::advance(int64_t now_ms) {
     context_.registry.run(record_.id(), std::move(command), returned,
                           [self = shared_from_this()](const Outcome& outcome) {
                             if (outcome.error && outcome.error->fault() != Fault::kCancelled)
-                              log("task_failed", "{}", outcome.error->what());
+                              self->context_.host.log("task_failed", "{}", outcome.error->what());
                             if (self->phase_ < Phase::kReporting)
-                              self->machine_.task_settled(outcome, steady_ms());
+                              self->machine_.task_settled(outcome, self->context_.host.steady_ms());
                           });
   }
   const auto& scheduler = machine_.scheduler();
@@ -210,7 +208,7 @@ void JobRun::size_and_train() {
 
 void JobRun::take_sample(const Reply& reply) {
   if (reply.error) {
-    log("planning_degraded", "{}", reply.error->what());
+    context_.host.log("planning_degraded", "{}", reply.error->what());
   } else {
     const auto sample = parse<pb::Sample>(reply.body);
     planning_->sample = KeyList(sample.keys());
@@ -228,7 +226,7 @@ void JobRun::take_sample(const Reply& reply) {
   probe_base(context_, record_.id(), *job.base, planning_->source_set, planning_->sample,
              [self = shared_from_this()](double found, uint64_t cost_bytes) {
                self->machine_.charge(cost_bytes);
-               log("base_probed", "the base has about {:.0f}% of the keys", 100 * found);
+               self->context_.host.log("base_probed", "the base has about {:.0f}% of the keys", 100 * found);
                self->planning_->new_share = 1 - found;
                self->planning_->sampling = false;
                self->finish_planning();
@@ -247,15 +245,16 @@ void JobRun::choose_plan() {
   report_.set_base_unused(planning.new_share && *planning.new_share > kMostNewShare
                               ? "most keys are new"
                               : "the job is too small to update it within the byte bound");
-  log("base_unused", "job {}: {}", job_name(record_.id()), report_.base_unused());
+  context_.host.log("base_unused", "job {}: {}", job_name(record_.id()), report_.base_unused());
   planning.with_base = false;
   size_and_train();
 }
 
 // Before any range starts, so every segment on any disk belongs to this plan.
 void JobRun::store_plan() {
-  plan_ = planning_->update ? *planning_->update
-                            : make_plan(planning_->source_set, shape(), planning_->sizing, planning_->sample);
+  plan_ = planning_->update
+              ? *planning_->update
+              : context_.host.planner(planning_->source_set, shape(), planning_->sizing, planning_->sample);
   report_.set_etcd_bytes(
       context_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
   machine_.set_plan(*plan_);
@@ -279,7 +278,7 @@ void JobRun::finish_planning() {
   context_.host.share_plan(record_.id(), context_.records.term().epoch(), shared.SerializeAsString());
   machine_.plan_is_shared(context_.records.term().epoch());
   report_.set_planned_ms(age_ms());
-  advance(steady_ms());
+  advance(context_.host.steady_ms());
 }
 
 // Heartbeats would miss a node that died in the last seconds, so each one vouches for its files anew.
@@ -288,7 +287,7 @@ void JobRun::confirm() {
   const auto confirmed = [self = shared_from_this(), left = std::make_shared<int>(2)] {
     if (--*left > 0 || self->phase_ != Phase::kConfirming) return;
     self->phase_ = Phase::kConfirmed;
-    self->advance(steady_ms());
+    self->advance(self->context_.host.steady_ms());
   };
   if (machine_.pay(file_list_.cost_bytes(machine_.sources().size()))) {
     file_list_.collect(machine_.sources(), confirmed);
@@ -383,7 +382,7 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   phase_ = Phase::kReporting;
   record_.set_state(state);
   record_.set_error(error);
-  record_.set_ended_unix_ms(unix_ms());
+  record_.set_ended_unix_ms(context_.host.unix_ms());
   note_inputs();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
   const std::set<NodeId> crashed = machine_.crashed(true);
@@ -393,8 +392,8 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   change.put_job(record_).put_report(record_.id(), report_);
   report_.set_etcd_bytes(report_.etcd_bytes() + context_.records.write(change, charge()));
-  log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
-  next_count_ms_ = steady_ms();
+  context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
+  next_count_ms_ = context_.host.steady_ms();
   last_count_ms_ = next_count_ms_ + (2 * silence_limit_ms(record_.nodes()));
   count_finally(next_count_ms_);
 }
@@ -421,11 +420,12 @@ void JobRun::count_finally(int64_t now_ms) {
                    const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
                    const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
                                                      std::ranges::any_of(round, &pb::Counts::busy));
-                   if (moving && steady_ms() < self->last_count_ms_) {
-                     self->next_count_ms_ = steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
+                   if (moving && self->context_.host.steady_ms() < self->last_count_ms_) {
+                     self->next_count_ms_ =
+                         self->context_.host.steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
                      return;
                    }
-                   name_unknown(self->report_, round, self->context_.registry.world(), self->record_);
+                   name_unknown(self->context_, self->report_, round, self->record_);
                    store_report(self->context_, self->report_, closing);
                    self->phase_ = Phase::kOver;
                  },

@@ -28,6 +28,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool waiting() const;
   bool uses_base() const { return plan_ && plan_->uses_base(); }
   void describe_progress(pb::JobView& view) const;
+  const JobMachine& machine() const { return machine_; }
   const pb::Report& report() const { return report_; }
 
  private:

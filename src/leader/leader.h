@@ -4,40 +4,62 @@
 #include <memory>
 #include <thread>
 
-#include "leader/job_queue.h"
+#include "catalog/cluster_watch.h"
+#include "leader/leader_machine.h"
 
 namespace prefixsort {
 
-// One term of one node as leader. It coordinates every job and looks after every table, on one thread.
-// All that it knows comes from the catalogue and the nodes' disks, so a successor needs nothing from it.
+// What the leader needs of the node that it runs in.
+struct LeaderHost {
+  NodeId self = kNoNode;
+  Network& network;
+  ClusterWatch& cluster;
+  std::function<void(uint64_t job, uint64_t epoch, const std::string& plan)> share_plan;
+  std::function<uint64_t(uint64_t job)> held_plan_epoch;
+  NodeId silent_leader = kNoNode;
+};
+
+// The real clock and network.
+class NodeEnv : public LeaderEnv {
+ public:
+  explicit NodeEnv(LeaderHost host);
+
+  void follow_cluster() { cluster = host_.cluster.get(); }
+
+  int64_t steady_ms() const override;
+  int64_t unix_ms() const override;
+  void call(NodeId node, std::string request, CallOptions options, Network::Callback done) override {
+    host_.network.call(node, std::move(request), options, std::move(done));
+  }
+  void disconnect(NodeId node) override { host_.network.disconnect(node); }
+  Meter& meter() override { return host_.network.meter(); }
+  void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) override {
+    host_.share_plan(job, epoch, plan);
+  }
+  uint64_t held_plan_epoch(uint64_t job) override { return host_.held_plan_epoch(job); }
+  void write_log(std::string_view event, std::string_view message) override;
+
+ private:
+  LeaderHost host_;
+};
+
+// One term of one node as leader: its machine, on a thread of its own.
 class Leader {
  public:
   Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term);
-  ~Leader();
+  ~Leader() { running_ = false; }
 
   bool running() const { return running_; }
   // Thread-safe, and does not block.
-  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
+    machine_.deliver(std::move(request), call);
+  }
 
  private:
   void run();
-  void check_term();
-  void turn(int64_t now_ms);
-  void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
-  void remove(const pb::Remove& request);
-  void roll_back(const pb::Rollback& request);
-  // Makes the change, unless the request has come before.
-  void write_once(uint64_t request, const std::function<Records::Change()>& make_change);
-  void pin(uint64_t job);
-  pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
-  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
-  LeaderContext context_;
-  TableManager tables_;
-  JobQueue jobs_{context_, tables_};
-  std::shared_ptr<const ClusterFile> cluster_;
-  std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
-  int64_t next_expiry_ms_ = 0;
+  NodeEnv env_;
+  LeaderMachine machine_;
   std::atomic<bool> running_ = true;
   std::jthread thread_;
 };

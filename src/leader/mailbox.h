@@ -25,9 +25,18 @@ class Mailbox {
     if (!closed_) events_.push_back(std::move(event));
   }
 
-  std::vector<Event> take(std::chrono::milliseconds wait) {
+  void wait(std::chrono::milliseconds limit) {
     std::unique_lock lock(mutex_);
-    posted_.wait_for(lock, wait, [&] { return !events_.empty(); });
+    posted_.wait_for(lock, limit, [&] { return !events_.empty(); });
+  }
+
+  bool empty() {
+    const std::lock_guard lock(mutex_);
+    return events_.empty();
+  }
+
+  std::vector<Event> take() {
+    const std::lock_guard lock(mutex_);
     return std::exchange(events_, {});
   }
 

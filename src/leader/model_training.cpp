@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -13,8 +12,8 @@ std::shared_ptr<ModelTraining::Call> ModelTraining::start(ModelRequest request, 
   const NodeId origin = origin_of(request.command.source());
   auto call = std::make_shared<Call>(std::move(request));
   context_.registry.call(origin, message, {record_.id(), Counter::kSort}, silence_limit_ms(record_.nodes()),
-                         [call, answered](const Reply& reply) {
-                           if (reply.error) log("planning_degraded", "{}", reply.error->what());
+                         [&host = context_.host, call, answered](const Reply& reply) {
+                           if (reply.error) host.log("planning_degraded", "{}", reply.error->what());
                            call->failed = reply.error.has_value();
                            call->answer = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
                            answered();

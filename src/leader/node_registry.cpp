@@ -4,22 +4,13 @@
 #include <numeric>
 #include <set>
 
-#include "base/clock.h"
-#include "base/log.h"
 #include "exchange/slice_budget.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 
-NodeRegistry::NodeRegistry(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch,
-                           NodeId silent_leader, int64_t now_ms)
-    : network_(network),
-      mailbox_(std::move(mailbox)),
-      epoch_(epoch),
-      silent_leader_(silent_leader),
-      elected_ms_(now_ms),
-      expired_ms_(now_ms),
-      last_loss_ms_(now_ms) {}
+NodeRegistry::NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch)
+    : env_(env), mailbox_(std::move(mailbox)), epoch_(epoch) {}
 
 void NodeRegistry::follow(const ClusterFile& cluster) {
   world_.nodes.resize(cluster.nodes.size());
@@ -107,7 +98,7 @@ void NodeRegistry::expire(int64_t now_ms) {
     if (member.suspected_ms) member.suspected_ms = std::min(now_ms, *member.suspected_ms + stalled_ms);
     const int64_t summoned_ms = now_ms - member.suspected_ms.value_or(now_ms);
     if (now_ms - member.heard_ms > limit_ms || summoned_ms > kSummonsMs) lose(node, "it is silent");
-    const bool may_be_on_its_way = member.incarnation == 0 && node != silent_leader_ &&
+    const bool may_be_on_its_way = member.incarnation == 0 && node != env_.silent_leader &&
                                    now_ms - elected_ms_ <= assembly_ms(members_.size());
     const bool is_late = now_ms - member.heard_ms > overdue_limit_ms(members_.size());
     world_.nodes[node].overdue = (is_late && !may_be_on_its_way) || summoned_ms > kSummonsMs / 2;
@@ -119,7 +110,7 @@ void NodeRegistry::expire(int64_t now_ms) {
   // One absent machine is to be expected: it is why there is a new leader.
   const int64_t wait_ms = absent_machines.size() == 1 ? 3 * heartbeat_ms(members_.size()) : limit_ms;
   complete_ = absent_machines.empty();
-  const bool as_expected = absent_machines == std::set{world_.machine(silent_leader_)};
+  const bool as_expected = absent_machines == std::set{world_.machine(env_.silent_leader)};
   assembled_ = assembled_ || complete_ || as_expected || now_ms - elected_ms_ > wait_ms;
 }
 
@@ -153,12 +144,12 @@ void NodeRegistry::lose(NodeId node, std::string_view why) {
   member.version = 0;
   for (Done& done : std::exchange(member.asked, {})) mailbox_->post(std::move(done));
   for (Done& done : std::exchange(member.waiting, {})) mailbox_->post(std::move(done));
-  network_.disconnect(node);
+  env_.disconnect(node);
   if (!std::exchange(world_.nodes[node].up, false)) return;
-  log("node_lost", "{} is declared lost: {}", world_.nodes[node].name, why);
+  env_.log("node_lost", "{} is declared lost: {}", world_.nodes[node].name, why);
   ++world_.version;
   complete_ = false;
-  last_loss_ms_ = steady_ms();
+  last_loss_ms_ = env_.steady_ms();
   unannounced_.push_back(node);
   if (expired_ms_ >= next_announcement_ms_) announce_losses();
 }
@@ -199,7 +190,7 @@ std::vector<NodeId> NodeRegistry::nodes_in_doubt(const std::vector<pb::Counts>& 
 Ids NodeRegistry::lost_within(int64_t age_ms) const {
   Ids nodes;
   for (NodeId node = 0; node < members_.size(); ++node) {
-    if (!world_.up(node) || steady_ms() - members_[node].started_ms < age_ms) nodes.push_back(node);
+    if (!world_.up(node) || env_.steady_ms() - members_[node].started_ms < age_ms) nodes.push_back(node);
   }
   return nodes;
 }
@@ -207,14 +198,14 @@ Ids NodeRegistry::lost_within(int64_t age_ms) const {
 void NodeRegistry::call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms,
                         Network::Callback done) {
   request.set_epoch(epoch_);
-  network_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
-                [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
-                  mailbox->post([=, this, reply = std::move(reply)]() mutable {
-                    // The second hop of a command is small, and an audit finds it if it cannot be paid now.
-                    if (reply.relayed) pay(charge, reply.request_wire_bytes + reply.reply_wire_bytes);
-                    done(std::move(reply));
-                  });
-                });
+  env_.call(node, request.SerializeAsString(), {charge, timeout_ms, Lane::kControl},
+            [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
+              mailbox->post([=, this, reply = std::move(reply)]() mutable {
+                // The second hop of a command is small, and an audit finds it if it cannot be paid now.
+                if (reply.relayed) pay(charge, reply.request_wire_bytes + reply.reply_wire_bytes);
+                done(std::move(reply));
+              });
+            });
 }
 
 void NodeRegistry::set_payer(uint64_t job, std::function<bool(uint64_t)> pay) {
@@ -256,7 +247,7 @@ void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge char
 void NodeRegistry::ask_inventory(NodeId node) {
   Member& member = members_[node];
   member.asking = true;
-  member.asked_ms = steady_ms();
+  member.asked_ms = env_.steady_ms();
   member.asked = std::exchange(member.waiting, {});
   pb::Request request;
   request.mutable_get_inventory()->set_since(member.version);
@@ -285,7 +276,7 @@ void NodeRegistry::take_inventory(NodeId node, const pb::Inventory& inventory) {
     if (std::ranges::count(unannounced_, node) > 0) announce_losses();
     file_index_.clear(node);
     member.fence = inventory.fence();
-    member.started_ms = steady_ms() - static_cast<int64_t>(inventory.uptime_ms());
+    member.started_ms = env_.steady_ms() - static_cast<int64_t>(inventory.uptime_ms());
     world_.nodes[node].started_ms = std::max(world_.nodes[node].started_ms,
                                              member.asked_ms - static_cast<int64_t>(inventory.uptime_ms()));
     world_.nodes[node].up = true;

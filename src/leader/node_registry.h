@@ -7,6 +7,7 @@
 #include "catalog/cluster_file.h"
 #include "job/file_index.h"
 #include "job/world.h"
+#include "leader/env.h"
 #include "leader/mailbox.h"
 #include "protocol/rpc.h"
 
@@ -19,8 +20,7 @@ class NodeRegistry {
  public:
   using Done = std::function<void()>;
 
-  NodeRegistry(Network& network, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, NodeId silent_leader,
-               int64_t now_ms);
+  NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch);
 
   void follow(const ClusterFile& cluster);
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
@@ -37,6 +37,9 @@ class NodeRegistry {
 
   const World& world() const { return world_; }
   FileIndex& file_index() { return file_index_; }
+  const FileIndex& file_index() const { return file_index_; }
+  // The life that it was last heard from in.
+  uint64_t incarnation(NodeId node) const { return node < members_.size() ? members_[node].incarnation : 0; }
   // A node whose connection has just broken may be back with its next heartbeat.
   bool knows_who_is_absent(int64_t now_ms) const;
   // When a node that was up was last lost.
@@ -107,15 +110,14 @@ class NodeRegistry {
   void announce_losses();
   void order_deletion(NodeId node, pb::Request order, Charge charge);
 
-  Network& network_;
+  LeaderEnv& env_;
   std::shared_ptr<Mailbox> mailbox_;
   uint64_t epoch_;
-  NodeId silent_leader_;
   World world_;
   std::vector<Member> members_;
   FileIndex file_index_;
-  int64_t elected_ms_;
-  int64_t expired_ms_;
+  int64_t elected_ms_ = env_.steady_ms();
+  int64_t expired_ms_ = elected_ms_;
   NodeId next_in_roll_call_ = 0;
   int64_t gathering_ms_ = 0;  // when the roll call, or a node's first report, was last under way
   bool assembled_ = false;
@@ -125,7 +127,7 @@ class NodeRegistry {
   uint64_t last_serial_ = 0;
   uint64_t loading_job_ = 0;
   Ids open_jobs_;
-  int64_t last_loss_ms_;
+  int64_t last_loss_ms_ = elected_ms_;
   std::vector<NodeId> unannounced_;  // lost
   int64_t next_announcement_ms_ = 0;
 };

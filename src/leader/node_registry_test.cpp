@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "leader/leader.h"
 #include "net/test_nodes.h"
 #include "protocol/timing.h"
 
@@ -12,6 +13,15 @@ namespace {
 
 constexpr NodeId kNodes = 4;
 constexpr int64_t kStartMs = 1'000'000;
+
+class SetClockEnv : public NodeEnv {
+ public:
+  SetClockEnv(LeaderHost host, const int64_t& now_ms) : NodeEnv(std::move(host)), now_ms_(now_ms) {}
+  int64_t steady_ms() const override { return now_ms_; }
+
+ private:
+  const int64_t& now_ms_;
+};
 
 // Node 0 leads, after node 3. The nodes answer everything at once, except copies and ranges.
 class NodeRegistryTest : public testing::Test {
@@ -26,7 +36,9 @@ class NodeRegistryTest : public testing::Test {
       networks_.emplace_back(options).serve([this](const std::shared_ptr<Incoming>& call) { serve(call); });
       cluster.nodes.push_back({.name = fmt::format("n{}", node), .machine = fmt::format("m{}", node)});
     }
-    registry_.emplace(networks_[0], mailbox_, 1, 3, kStartMs).follow(cluster);
+    env_.emplace(LeaderHost{.self = 0, .network = networks_[0], .cluster = watch_, .silent_leader = 3},
+                 now_ms_);
+    registry_.emplace(*env_, mailbox_, 1).follow(cluster);
   }
 
   void serve(const std::shared_ptr<Incoming>& call) {
@@ -45,7 +57,7 @@ class NodeRegistryTest : public testing::Test {
 
   bool soon(const std::function<bool()>& holds) {
     return eventually([&] {
-      for (const Mailbox::Event& event : mailbox_->take({})) event();
+      for (const Mailbox::Event& event : mailbox_->take()) event();
       const std::lock_guard lock(mutex_);
       return holds();
     });
@@ -95,6 +107,8 @@ class NodeRegistryTest : public testing::Test {
   std::vector<std::shared_ptr<Incoming>> unanswered_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::deque<Network> networks_;
+  ClusterWatch watch_{{}};
+  std::optional<SetClockEnv> env_;
   std::optional<NodeRegistry> registry_;
   int64_t now_ms_ = kStartMs;
 };

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/clock.h"
-#include "base/log.h"
 #include "job/versions.h"
 #include "leader/counting.h"
 
@@ -152,9 +150,9 @@ void TableManager::rebalance(int64_t now_ms, bool settled) {
     kept(job).recount_due = true;
     context_.registry.run(
         job, std::move(command), [] {},
-        [rebalancer = std::weak_ptr(rebalancer_)](const Outcome& outcome) {
-          if (outcome.error) log("move_failed", "{}", outcome.error->what());
-          if (const auto alive = rebalancer.lock()) alive->settle(outcome, steady_ms());
+        [this, rebalancer = std::weak_ptr(rebalancer_)](const Outcome& outcome) {
+          if (outcome.error) context_.host.log("move_failed", "{}", outcome.error->what());
+          if (const auto alive = rebalancer.lock()) alive->settle(outcome, context_.host.steady_ms());
         });
   }
   for (const auto& [job, files] : orders.deletions)
@@ -168,7 +166,7 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
     const uint64_t job = version.job();
     if (jobs_.open.contains(job)) continue;
     const bool yields =
-        jobs_.running && unix_ms() - context_.records.job(job).ended_unix_ms() < kYieldToJobsMs;
+        jobs_.running && context_.host.unix_ms() - context_.records.job(job).ended_unix_ms() < kYieldToJobsMs;
     const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
     // An update commits only once its base is on two machines.
     tend(job, jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level,
@@ -224,9 +222,9 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
     entry.recount_due = true;
     context_.registry.run(
         job, std::move(command), [] {},
-        [repairer = std::weak_ptr(entry.repairer)](const Outcome& outcome) {
-          if (outcome.error) log("copy_failed", "{}", outcome.error->what());
-          if (const auto alive = repairer.lock()) alive->settle(outcome, steady_ms());
+        [this, repairer = std::weak_ptr(entry.repairer)](const Outcome& outcome) {
+          if (outcome.error) context_.host.log("copy_failed", "{}", outcome.error->what());
+          if (const auto alive = repairer.lock()) alive->settle(outcome, context_.host.steady_ms());
         });
   }
   has_work_ |= !entry.repairer->at_rest();
@@ -250,7 +248,7 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
 
 void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done) {
   const pb::JobRecord& record = context_.records.job(job);
-  const int64_t age_ms = std::max<int64_t>(1, unix_ms() - record.submitted_unix_ms());
+  const int64_t age_ms = std::max<int64_t>(1, context_.host.unix_ms() - record.submitted_unix_ms());
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
   const bool job_over = kept(job).repairer->idle() && rebalancer_->at_rest();
   const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};

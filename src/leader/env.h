@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "catalog/cluster_file.h"
+#include "job/sizing.h"
+#include "net/network.h"
+
+namespace prefixsort {
+
+// All that the leader can reach, but for the catalogue: a clock, the other nodes, and the node that it runs
+// in. A simulation supplies its own, so nothing in this folder but `Leader` may use the real ones.
+class LeaderEnv {
+ public:
+  virtual ~LeaderEnv() = default;
+
+  // As in base/clock.h. Thread-safe.
+  virtual int64_t steady_ms() const = 0;
+  virtual int64_t unix_ms() const = 0;
+
+  // As in Network.
+  virtual void call(NodeId node, std::string request, CallOptions options, Network::Callback done) = 0;
+  virtual void disconnect(NodeId node) = 0;
+  virtual Meter& meter() = 0;
+
+  virtual void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) = 0;
+  virtual uint64_t held_plan_epoch(uint64_t job) = 0;  // 0 if this node has no plan for the job
+
+  virtual void write_log(std::string_view event, std::string_view message) = 0;
+  template <typename... Args>
+  void log(std::string_view event, fmt::format_string<Args...> format, Args&&... args) {
+    write_log(event, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  NodeId self = kNoNode;
+  NodeId silent_leader = kNoNode;              // the last one, if it has not been heard from for seconds
+  std::shared_ptr<const ClusterFile> cluster;  // replaced only between two steps of the leader
+  // Tests also cut ranges that the planner never would.
+  std::function<decltype(make_plan)> planner = make_plan;
+};
+
+}  // namespace prefixsort

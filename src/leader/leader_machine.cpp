@@ -1,0 +1,193 @@
+#include "leader/leader_machine.h"
+
+#include "job/versions.h"
+#include "leader/table_views.h"
+
+namespace prefixsort {
+namespace {
+
+LeaderContext open_context(LeaderEnv& env, std::unique_ptr<Catalog::Term> term,
+                           std::shared_ptr<Mailbox> mailbox) {
+  const uint64_t epoch = term->epoch();
+  env.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
+  return {env, Records(std::move(term)), NodeRegistry(env, std::move(mailbox), epoch)};
+}
+
+}  // namespace
+
+LeaderMachine::LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term)
+    : context_(open_context(env, std::move(term), mailbox_)), tables_(context_) {}
+
+void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
+  if (request.has_heartbeat()) {
+    call->answer({});
+    mailbox_->post_quietly(
+        [this, from = call->from, beat = request.heartbeat(), at_ms = context_.host.steady_ms()] {
+          context_.registry.hear(from, beat, at_ms);
+        });
+    return;
+  }
+  if (request.has_suspect()) {
+    call->answer({});
+    mailbox_->post(
+        [this, node = request.suspect()] { context_.registry.suspect(node, context_.host.steady_ms()); });
+    return;
+  }
+  // If the term ends first, the client must look for the next leader.
+  const std::shared_ptr<Incoming> guarded(
+      call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
+  mailbox_->post([this, request = std::move(request), guarded] { serve(request, guarded); });
+}
+
+void LeaderMachine::step() {
+  if (context_.host.cluster != cluster_) context_.registry.follow(*(cluster_ = context_.host.cluster));
+  for (const Mailbox::Event& event : mailbox_->take()) {
+    check_term();
+    event();
+  }
+  check_term();
+  turn(context_.host.steady_ms());
+}
+
+void LeaderMachine::check_term() {
+  if (!context_.records.sound())
+    fail(Fault::kStale, "the lease has run out, or a write to the catalogue failed");
+}
+
+void LeaderMachine::turn(int64_t now_ms) {
+  if (now_ms >= next_expiry_ms_) {
+    next_expiry_ms_ = now_ms + kLeaderTickMs;
+    context_.registry.expire(now_ms);
+    // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
+    if (context_.registry.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
+    // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.
+    if (jobs_.busy() && context_.records.term().falters() && context_.registry.hears_most_late(now_ms)) {
+      fail(Fault::kStale, "both etcd and the nodes are slow to reach it, so its own link is at fault");
+    }
+  }
+  if (!context_.registry.assembled()) return;
+  for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));
+  jobs_.advance(now_ms);
+  check_term();
+  jobs_.answer_watchers(now_ms);
+  tables_.advance(now_ms, jobs_.jobs_in_use());
+}
+
+void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
+  if (!context_.registry.assembled()) {
+    deferred_.emplace_back([this, request, call] { serve(request, call); });
+    return;
+  }
+  const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
+  const auto hand_over = [&](const auto& work) {
+    try {
+      work();
+    } catch (const Error& error) {
+      call->refuse(error);
+    }
+  };
+  switch (request.body_case()) {
+    case pb::Request::kGetStatus:
+      return answer([&] {
+        pb::StatusReply status = context_.registry.status();
+        status.set_leader(context_.host.self);
+        return status;
+      });
+    case pb::Request::kBeginLoad:
+      return answer([&] { return jobs_.begin_load(request.begin_load()); });
+    case pb::Request::kCommitLoad:
+      return hand_over([&] { jobs_.commit_load(request.commit_load(), call); });
+    case pb::Request::kFailLoad:
+      return answer([&] { jobs_.fail_load(request.fail_load()); });
+    case pb::Request::kSubmit:
+      return answer([&] { return jobs_.submit(request.submit()); });
+    case pb::Request::kWatchJob:
+      return hand_over([&] { jobs_.watch(request.watch_job(), call); });
+    case pb::Request::kAskFunds:
+      return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
+    case pb::Request::kCancelJob:
+      return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
+    case pb::Request::kListJobs:
+      return answer([&] { return jobs_.list(); });
+    case pb::Request::kListTables:
+      return answer([&] { return list_tables(context_, tables_); });
+    case pb::Request::kOpenTable:
+      return answer([&] {
+        pb::TableView view = view_table(context_, tables_, request.open_table());
+        tables_.pin(view.summary().job());
+        return view;
+      });
+    case pb::Request::kPin:
+      return answer([&] { pin(request.pin()); });
+    case pb::Request::kLocate:
+      return answer([&] { return locate_range(context_, tables_, request.locate()); });
+    case pb::Request::kLocateSpread:
+      return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
+    case pb::Request::kGetBaseFiles:
+      return answer([&] { return offer_base_files(request.get_base_files()); });
+    case pb::Request::kLocateRemovals:
+      return answer([&] { return locate_removals(context_, call->charge.job); });
+    case pb::Request::kListVersions:
+      return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
+    case pb::Request::kRollback:
+      return answer([&] {
+        roll_back(request.rollback());
+        return list_versions(context_, tables_, request.rollback().name());
+      });
+    case pb::Request::kRemove:
+      return answer([&] { remove(request.remove()); });
+    default:
+      call->refuse({Fault::kUsage, "this node does not know that request; upgrade it"});
+  }
+}
+
+pb::BaseFiles LeaderMachine::offer_base_files(const pb::JobSpec& spec) {
+  pb::BaseFiles offer;
+  const uint64_t base = tables_.choose_base(spec);
+  if (std::optional<pb::InputFiles> files = tables_.reusable_files(base, spec)) {
+    offer.set_job(base);
+    *offer.mutable_files() = std::move(*files);
+    tables_.pin(base);
+  }
+  return offer;
+}
+
+void LeaderMachine::pin(uint64_t job) {
+  const pb::JobState state = context_.records.job(job).state();
+  if (state == pb::JOB_QUEUED) return;
+  if (state != pb::JOB_LOADING) tables_.repairer(job);
+  tables_.pin(job);
+}
+
+void LeaderMachine::write_once(uint64_t request, const std::function<Records::Change()>& make_change) {
+  constexpr int kRequestsKept = 64;
+  pb::Removals seen = context_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
+  if (std::ranges::count(seen.requests(), request) > 0) return;
+  if (seen.requests_size() == kRequestsKept) seen.mutable_requests()->ExtractSubrange(0, 1, nullptr);
+  seen.add_requests(request);
+  context_.records.write(make_change().put("removals", 0, seen), {});
+}
+
+void LeaderMachine::remove(const pb::Remove& request) {
+  write_once(request.request(), [&] {
+    const std::string& name = request.name();
+    if (request.dataset()) {
+      context_.records.dataset(name);
+      return Records::Change().put_dataset(name, 0);
+    }
+    if (request.has_if_version())
+      check_version(context_.records.table_or_empty(name), name, request.if_version());
+    context_.records.table(name);
+    return Records::Change().put_table(name, {});
+  });
+}
+
+void LeaderMachine::roll_back(const pb::Rollback& request) {
+  write_once(request.request(), [&] {
+    pb::Table table = context_.records.table(request.name());
+    prefixsort::roll_back(table, request.name(), request.version());
+    return Records::Change().put_table(request.name(), table);
+  });
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "leader/job_queue.h"
+
+namespace prefixsort {
+
+// All that a leader does in one term: it coordinates every job and looks after every table. What it knows
+// comes from the catalogue and the nodes' disks, so a successor needs nothing from it. It has no thread,
+// clock or socket of its own, so the same events always lead to the same calls.
+class LeaderMachine {
+ public:
+  LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term);
+
+  // Thread-safe, and does not block.
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
+  // Takes what is in the mailbox, and acts. It is due whenever something is there, and each kLeaderTickMs.
+  // Once it throws the term is over, and the mailbox must be closed.
+  void step();
+  Mailbox& mailbox() { return *mailbox_; }
+
+  const LeaderContext& context() const { return context_; }
+  const JobQueue& jobs() const { return jobs_; }
+  TableManager& tables() { return tables_; }
+
+ private:
+  void check_term();
+  void turn(int64_t now_ms);
+  void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  void remove(const pb::Remove& request);
+  void roll_back(const pb::Rollback& request);
+  // Makes the change, unless the request has come before.
+  void write_once(uint64_t request, const std::function<Records::Change()>& make_change);
+  void pin(uint64_t job);
+  pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
+
+  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  LeaderContext context_;
+  TableManager tables_;
+  JobQueue jobs_{context_, tables_};
+  std::shared_ptr<const ClusterFile> cluster_;
+  std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
+  int64_t next_expiry_ms_ = 0;
+};
+
+}  // namespace prefixsort
