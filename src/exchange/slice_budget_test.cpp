@@ -114,11 +114,15 @@ double expect_slices_within_budget(const Origins& origins, uint64_t seed, bool w
   return worst_share;
 }
 
-TEST(SliceBudget, HostileSlicesStayWithinWhatTheyEarn) {
+// A hundred seeds each, so that they can run side by side under a sanitizer.
+using HostileSlices = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(FromSeed, HostileSlices, testing::Range<uint64_t>(0, 500, 100));
+
+TEST_P(HostileSlices, StayWithinWhatTheyEarn) {
   const std::array families = {add_short_prefixes, add_tiny_keys_everywhere, add_near_twins, add_lone_twins,
                                add_chain};
   double worst_share = 0;
-  for (uint64_t seed = 0; seed < 500; ++seed) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 100; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     Origins origins(2 + (random() % (seed % 4 == 0 ? 30 : 2)));

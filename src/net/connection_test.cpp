@@ -21,11 +21,13 @@ class ConnectionTest : public testing::Test {
     socket.non_blocking(true);
     serve_connection(context, std::move(socket));
     connection = *context.connections.begin();
+    context.io->poll();
   }
 
   void exchange(const std::string& bytes) {
     boost::asio::write(remote, boost::asio::buffer(bytes));
-    context.io->run_for(std::chrono::milliseconds(20));
+    context.io->run_one();
+    context.io->poll();
   }
 
   void shake_hands() {

@@ -14,12 +14,14 @@ bool mentions(const Error& error, std::string_view text) {
   return std::string_view(error.what()).find(text) != std::string_view::npos;
 }
 
-// Node 1 serves and node 0 calls. "hold" is left unanswered in `held`.
+// Node 1 serves and node 0 calls. "hold" is left unanswered in `held`, and one that starts with "hang" for
+// good.
 class NetworkTest : public testing::TestWithParam<bool> {
  protected:
   NetworkTest() {
     server->serve([this](const std::shared_ptr<Incoming>& incoming) {
       if (incoming->body == "hold") return info.set_value(incoming);
+      if (incoming->body.starts_with("hang")) return hanging.push_back(incoming);
       if (incoming->body == "throw") fail(Fault::kMissing, "no such table");
       if (incoming->body == "who") return incoming->answer(std::to_string(incoming->from.incarnation));
       if (incoming->body != "drop") echo(incoming);
@@ -36,6 +38,7 @@ class NetworkTest : public testing::TestWithParam<bool> {
 
   std::promise<std::shared_ptr<Incoming>> info;
   std::future<std::shared_ptr<Incoming>> held = info.get_future();
+  std::vector<std::shared_ptr<Incoming>> hanging;
   std::unique_ptr<Network> server = std::make_unique<Network>(test_options(1, GetParam()));
   std::unique_ptr<Network> caller;
 };
@@ -130,7 +133,7 @@ TEST_P(NetworkTest, DisconnectAndShutdownFailOpenCalls) {
   const auto incoming = held.get();
   caller->disconnect(1);
   EXPECT_EQ(error_of(std::move(reply)).fault(), Fault::kUnreachable);
-  reply = start_call(*caller, 1, std::string(kMaxMessageBytes, 'x'));
+  reply = start_call(*caller, 1, "hang" + std::string(kMaxMessageBytes - 4, 'x'));
   caller.reset();
   EXPECT_PRED2(mentions, error_of(std::move(reply)), "shutting down");
 }

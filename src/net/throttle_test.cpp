@@ -5,6 +5,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr Charge kHeld{7, Counter::kSort};
+
 TEST(Throttle, APeerThatStopsReadingHoldsUpNoOther) {
   std::promise<void> stopped;
   std::promise<void> wake;
@@ -27,8 +29,8 @@ TEST(Throttle, APeerThatStopsReadingHoldsUpNoOther) {
   const std::string large(20 << 20, 'k');
   start_call(caller, 1, "stop");
   stopped.get_future().wait();
-  std::future<Reply> held = start_call(caller, 1, large);
-  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  std::future<Reply> held = start_call(caller, 1, large, {kHeld});
+  EXPECT_TRUE(eventually([&] { return caller.meter().of_job(kHeld.job).sent != ByteCounts{}; }));
   const Reply passed = start_call(caller, 2, large, {.timeout_ms = 20'000}).get();
   wake.set_value();
   EXPECT_TRUE(passed.body == large);
