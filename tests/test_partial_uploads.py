@@ -1,9 +1,11 @@
 """An upload whose sender is gone must not hold its space for long."""
 
+import contextlib
 import os
 import random
 import signal
 import time
+from pathlib import Path
 
 from cluster_fixture import wait_until
 
@@ -13,14 +15,22 @@ def write_input(path):
     return path
 
 
-def freeze_in_mid_upload(pid, uploads):
+def is_idle(cluster):
+    """Whether no thread of any node computes, or waits for a core or a disk."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        pids = [cluster.pid(f"n{node}") for node in range(cluster.nodes)]
+        threads = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+        return all(path.read_text().rpartition(") ")[2][0] in "ST" for path in threads)
+
+
+def freeze_in_mid_upload(cluster, pid, uploads):
     """Stops the process at a moment when an upload waits for its next page."""
 
     def caught():
         if not uploads():
             return False
         os.kill(pid, signal.SIGSTOP)
-        time.sleep(0.5)  # for those that have all their pages
+        wait_until(lambda: is_idle(cluster) and is_idle(cluster), "uploads that have all their pages to end")
         if uploads():
             return True
         os.kill(pid, signal.SIGCONT)
@@ -36,7 +46,7 @@ def test_those_of_a_killed_client_go_at_once(cluster):
         return list(cluster.folder.glob("n*/scratch/*.upload"))
 
     with cluster.start("load", "d", write_input(cluster.inputs / "keys")) as client:
-        freeze_in_mid_upload(client.pid, uploads)
+        freeze_in_mid_upload(cluster, client.pid, uploads)
         client.kill()
     wait_until(lambda: not uploads(), "the uploads to go", timeout=5)
 
@@ -47,6 +57,6 @@ def test_those_of_a_silent_node_go_soon(cluster):
 
     write_input(cluster.inputs / "n3")
     with cluster.start("load", "d", "--local", cluster.inputs / "{node}", "--nodes=n3") as client:
-        freeze_in_mid_upload(cluster.pid("n3"), uploads)
+        freeze_in_mid_upload(cluster, cluster.pid("n3"), uploads)
         wait_until(lambda: not uploads(), "the uploads to go", timeout=20)
         client.kill()

@@ -10,7 +10,7 @@ from .client import Client
 from .faults import fill_disk, garble_wire, recorded, strike
 from .paths import LOSS
 from .record import await_true
-from .scenarios import Scenario, await_phase, expect, expect_table, follower
+from .scenarios import Scenario, await_sent, expect, expect_table, follower
 from .testbed import Node, Testbed
 
 
@@ -50,8 +50,7 @@ def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int, kind
         for machine in bed.machines:
             bed.network.cap(machine, 40 // len(bed.machines))
         job = client.submit("t", (shape, 7, mib << 20), kind, "--mirror", "never", "--detach")["job"]
-        await_phase(client, job, "exchanging")
-        time.sleep(3)
+        await_sent(bed, 15)
         with recorded(bed, hold_up.__name__, [node.machine]):
             hold_up(bed, node)
         client.job("wait", job)
@@ -74,8 +73,7 @@ def cancelled_after_a_full_disk(bed: Testbed, client: Client) -> None:
     for machine in bed.machines:
         bed.network.cap(machine, 10)
     job = client.submit("t", ("stub", 7, 48 << 20), "shared", "--detach")["job"]
-    await_phase(client, job, "exchanging")
-    time.sleep(2)
+    await_sent(bed, 10)
     with strike(bed, fill_disk, node, Random(0)):
         await_true(lambda: "task_failed" in bed.log(bed.leader()), "a task to fail")
     client.job("cancel", job)

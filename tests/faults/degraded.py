@@ -98,6 +98,10 @@ def without_holder(shape: str, *options: str, flaps: bool = False) -> Scenario:
     return play
 
 
+def await_gone(bed: Testbed, pattern: str, what: str) -> None:
+    await_true(lambda: not any(p.match(pattern) for n in bed.nodes for p in n.disk.files()), f"{what} to go")
+
+
 def start_long_read(bed: Testbed, client: Client) -> list[Node]:
     return holders(bed, spread_table(client, ("url", 6, 48 << 20)))
 
@@ -126,9 +130,9 @@ def table_replaced_in_mid_read(bed: Testbed, client: Client) -> None:
     victim = start_long_read(bed, client)[0]
 
     def replace() -> None:
-        client.submit("t", SECOND, "shared")
+        unread = client.submit("t", SECOND, "shared")["job"]
         client.rm("t")
-        time.sleep(3)
+        await_gone(bed, f"{unread}/*", "the files of the version that nobody reads")
 
     bed.destroy(victim.machine)
     client.cat("t", meanwhile=replace)
@@ -142,7 +146,7 @@ def table_mirrored_in_mid_read(bed: Testbed, client: Client) -> None:
 
     def await_mirror() -> None:
         client.job("wait", job, "--mirrored")
-        time.sleep(3)
+        await_gone(bed, f"{job}/run-*", "the runs")
 
     with ThreadPoolExecutor(4) as pool:
         starts = (["--from", f"com,host{digit}"] for digit in range(1, 5))

@@ -10,8 +10,7 @@ from .counted import lost_any
 from .inputs import USUAL_SHAPES
 from .load import TABLES, Load
 from .network import LINK_MBIT, address
-from .record import await_true
-from .scenarios import Scenario, expect, expect_table
+from .scenarios import Scenario, await_sent, expect, expect_table
 from .seeded import await_repair, learn_verdicts, lose_power_and_machine
 from .testbed import Testbed
 
@@ -26,9 +25,7 @@ def cut_in_mid_job(
     for machine in bed.machines:
         bed.network.cap(machine, 2)
     job = client.submit("t", keys, "local", "--mirror", "never", "--detach")["job"]
-    # `job status` would wait in the links' queues until the exchange is over.
-    mark_bytes = bed.network.sent_bytes() + (3 << 20)
-    await_true(lambda: bed.network.sent_bytes() > mark_bytes, "the exchange to be under way", 0.05)
+    await_sent(bed, 3)
     pair = [machine for machine in bed.machines if machine != bed.leader().machine][-2:]
     hosts = f"{{ {', '.join(map(address, pair))} }}"
     bed.record.add("fault", name="cut_pair", machines=pair)

@@ -63,6 +63,12 @@ def await_phase(client: Client, job: str, phase: str) -> None:
     await_true(lambda: client.poll("job", "status", job).get("phase", "").startswith(phase), phase, 0.05)
 
 
+def await_sent(bed: Testbed, mib: int) -> None:
+    """Until that much more has crossed the links. `job status` would wait in their queues."""
+    mark = bed.network.sent_bytes() + (mib << 20)
+    await_true(lambda: bed.network.sent_bytes() > mark, "the exchange to be under way", 0.05)
+
+
 def await_leader_after_two_losses(bed: Testbed, client: Client) -> None:
     """Two machines of four go on only when they are told to. Among six, nobody helps."""
     if len(bed.machines) == 4:
