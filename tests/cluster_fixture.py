@@ -1,9 +1,11 @@
 """A local cluster for end-to-end tests, driven through the command line as a user would."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +13,7 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = Path(os.environ.get("PREFIXSORT_BINARY", REPOSITORY / "build" / "prefixsort"))
+NETWORK_CLAIMS: list[socket.socket] = []  # held until the process ends
 
 
 def run(*words, stdin=b"", check=True, timeout=120, env=None, cwd=None):
@@ -47,6 +50,16 @@ def is_gone(pid):
     except (FileNotFoundError, ProcessLookupError):
         return True
     return fields[0] in "ZX" and int(fields[17]) <= 1
+
+
+def own_network():
+    """Three parts of a loopback address that no other test has, so that the default ports are free."""
+    NETWORK_CLAIMS.append(claim := socket.socket(socket.AF_UNIX))
+    for number in range(256, 1 << 16):
+        with contextlib.suppress(OSError):
+            claim.bind(f"\0prefixsort-test-network-{number}")
+            return f"127.{number // 256}.{number % 256}"
+    raise AssertionError("no loopback network is free")
 
 
 class Cluster:
@@ -159,8 +172,7 @@ class Hosts:
         self.file = self.folder / "config" / "cluster.json"
         self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
         self.processes = {}
-        # Addresses that are unique to this run, so that the default ports are free.
-        self.network = f"127.{1 + hash(self.folder) % 250}.{hash(self.folder) // 250 % 250}"
+        self.network = own_network()
         hosts = ",".join(self.host(at) + (f" rack={racks[at]}" if racks else "") for at in range(machines))
         options = ["--data-dir", self.folder / "data", "--memory", "64M", "--threads", 1]
         run("cluster", "init", "--dir", self.file.parent, "--hosts", hosts, *options)

@@ -34,10 +34,12 @@ def node_environment(endpoint, **changes):
     } | changes
 
 
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+def reserve_port():
+    """A socket that refuses connections. A server may listen on its port, but the kernel gives it to none."""
+    held = socket.socket()
+    held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    held.bind(("127.0.0.1", 0))
+    return held
 
 
 class Minio:
@@ -48,7 +50,8 @@ class Minio:
             pytest.skip("needs MinIO: run scripts/setup-minio")
         self.folder = Path(folder)
         self.folder.mkdir(exist_ok=True)
-        self.port = free_port()
+        self.reservation = reserve_port()
+        self.port = self.reservation.getsockname()[1]
         self.endpoint = f"{'https' if tls else 'http'}://127.0.0.1:{self.port}"
         self.certificate = self.folder / "public.crt"
         if tls:
@@ -91,6 +94,7 @@ class Minio:
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()
+        self.reservation.close()
 
     def put(self, key, data):
         self.client.put_object(Bucket=BUCKET, Key=key, Body=data)

@@ -9,7 +9,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from cluster_fixture import BINARY, is_gone, run, wait_until
+from cluster_fixture import BINARY, is_gone, own_network, run, wait_until
 
 ETCD = ["etcd-m0", "etcd-m1", "etcd-m2"]
 
@@ -103,8 +103,8 @@ def test_a_drained_node_may_be_destroyed_along_with_one_more(make_cluster):
 
 
 def test_nodes_of_real_hosts_run_etcd_themselves(tmp_path):
-    # Addresses that are unique to this run, so that the default ports are free.
-    hosts = [f"127.{1 + hash(tmp_path) % 250}.{hash(tmp_path) // 250 % 250}.{host}" for host in (1, 2, 3)]
+    network = own_network()
+    hosts = [f"{network}.{host}" for host in (1, 2, 3)]
     run(
         "cluster",
         "init",

@@ -107,16 +107,26 @@ def test_a_job_adds_no_upkeep(cluster):
     pattern = place(cluster, "t", deal(urls(400), 4))
     wait_until(audit.lead_at_rest, "the cluster to rest")
 
-    def most_between_heartbeats():
-        counts = []
-        for _ in range(40):
-            counts.append(audit.meters()[audit.followers[0]]["sent"]["upkeep"])
-            time.sleep(0.05)
-        return max(after - before for before, after in itertools.pairwise(counts))
+    def reading():
+        return time.monotonic(), audit.meters()[audit.followers[0]]["sent"]["upkeep"]
 
-    idle_bytes = most_between_heartbeats()
+    def most_between_heartbeats(heartbeats):
+        readings, steps = [reading()], []
+
+        def has_seen_enough():
+            readings.append(reading())
+            (start, before), (_, after) = readings[-2:]
+            # Readings that are further apart may have two heartbeats between them.
+            if after > before and time.monotonic() - start < 0.2:
+                steps.append(after - before)
+            return len(steps) == heartbeats
+
+        wait_until(has_seen_enough, "heartbeats", timeout=60)
+        return max(steps)
+
+    idle_bytes = most_between_heartbeats(8)
     cluster.run("submit", "t", "--local", pattern, "--detach")
-    assert most_between_heartbeats() <= idle_bytes
+    assert most_between_heartbeats(5) <= idle_bytes
 
 
 def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_fixture import Cluster, wait_until
-from s3_fixture import BUCKET, Minio, Proxy, free_port, node_environment
+from s3_fixture import BUCKET, Minio, Proxy, node_environment, reserve_port
 
 ROOT = f"s3://{BUCKET}/in"
 
@@ -200,11 +200,11 @@ def test_an_object_that_changes_in_mid_read_fails_the_job(s3, change):
 def test_an_object_that_arrives_after_the_listing_waits_for_the_next_job(s3):
     cluster, minio, proxy = s3
     minio.put("in/arriving/a", b"a\n")
-    next_second = int(time.time()) + 1.1
     listings = itertools.count()
 
     def arrive(request):
         if "list-type" in request.path and next(listings) == 1:
+            next_second = int(time.time()) + 1.1
             wait_until(lambda: time.time() > next_second, "a later time of modification")
             minio.put("in/arriving/b", b"b\n")
 
@@ -225,11 +225,12 @@ def test_an_object_that_arrives_after_the_listing_waits_for_the_next_job(s3):
     ],
 )
 def test_https_and_wrong_settings(make_cluster, tmp_path, changes, reason):
-    with Minio(tmp_path / "minio", tls=True) as minio:
+    with Minio(tmp_path / "minio", tls=True) as minio, reserve_port() as closed:
         keys = make_keys(7, 20_000)
         minio.put("in/x", keys)
         env = node_environment(minio.endpoint, AWS_CA_BUNDLE=str(minio.certificate))
-        env |= {name: value.format(port=minio.port, closed=free_port()) for name, value in changes.items()}
+        ports = {"port": minio.port, "closed": closed.getsockname()[1]}
+        env |= {name: value.format(**ports) for name, value in changes.items()}
         cluster = make_cluster(nodes=3, env=env, options=["--input-root", ROOT])
         if reason:
             assert reason in refusal(cluster, "--shared", f"{ROOT}/*")
