@@ -13,11 +13,17 @@ void Auditor::advance(bool exchanging) {
   if (job_.now_ms - concluded_ms_ > heartbeat_ms(job_.world.nodes.size())) job_.budget.forget_begun();
   const bool shortage = std::exchange(job_.short_of_bytes, false) && job_.now_ms >= next_shortage_ms_;
   if (!tasks_.empty() || !(due_ || shortage || !job_.budget.audited())) return;
+  // With nobody to ask it would never conclude, and would use up those that are free.
+  if (std::ranges::none_of(job_.world.nodes, &NodeView::up)) return;
 
   // Two rounds, each with an inventory. The nodes' fixed costs have room for a few audits.
   constexpr uint64_t kNodeBytes = 4 * call_cost_bytes(50);
   constexpr unsigned kMostUnpaid = 8;
-  if (!job_.budget.pay(kNodeBytes * job_.world.nodes.size())) {
+  const uint64_t price_bytes = kNodeBytes * job_.world.nodes.size();
+  // Spending beyond the surplus would forfeit the attempts of nodes that are away.
+  const bool is_free =
+      unpaid_audits_ < kMostUnpaid && std::cmp_less(job_.budget.surplus_bytes(), price_bytes);
+  if (is_free || !job_.budget.pay(price_bytes)) {
     if (unpaid_audits_ >= (due_ || !job_.budget.audited() ? 2 * kMostUnpaid : kMostUnpaid)) return;
     ++unpaid_audits_;
   }
@@ -69,6 +75,8 @@ bool Auditor::settle(const Outcome& outcome) {
 
 void Auditor::conclude() {
   concluded_ms_ = job_.now_ms;
+  // Those of a node that has gone since are found again when it returns.
+  std::erase_if(running_, [&](const auto& one) { return !job_.world.up(owners_.at(one.attempt())); });
   const uint64_t plans_due_bytes = plan_bytes_ * (job_.world.nodes.size() - plan_holders_);
   const Ids resumed = job_.budget.end_audit(sent_bytes_ + plans_due_bytes, running_);
   const std::set<uint64_t> taken(resumed.begin(), resumed.end());

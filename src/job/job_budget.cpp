@@ -52,6 +52,11 @@ int64_t JobBudget::worth_bytes(const Range& range) const {
   return range.wasted_bytes - command_bytes_ - (range.slices * as_signed(kSliceCostBytes));
 }
 
+// What its keys have paid for or earned so far, which must be made good before they fund another attempt.
+int64_t JobBudget::price_bytes(const Range& range) const {
+  return worth_bytes(range) - worth_bytes({.slices = range.slices});
+}
+
 template <typename Change>
 void JobBudget::change(uint32_t range, Change change) {
   worth_bytes_ -= worth_bytes(ranges_.at(range));
@@ -117,10 +122,9 @@ void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
 
 std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range) {
   const Range& now = ranges_.at(range);
-  // What its keys have paid for or earned so far must be made good, and leave enough for calls that fail.
-  const int64_t price_bytes = worth_bytes(now) - worth_bytes({.slices = now.slices});
-  const int64_t floor_bytes = price_bytes > 0 ? nodes_ * as_signed(PlanBudget::kNodeFundBytes) / 2 : 0;
-  if (!now.self_funded && price_bytes + floor_bytes <= surplus_bytes()) {
+  // Enough must be left for calls that fail.
+  const int64_t floor_bytes = price_bytes(now) > 0 ? nodes_ * as_signed(PlanBudget::kNodeFundBytes) / 2 : 0;
+  if (!now.self_funded && price_bytes(now) + floor_bytes <= surplus_bytes()) {
     open(attempt, {range});
     pb::Funds funds;
     if (lifted_) funds.set_allowance_bytes(kNoLimitBytes);
@@ -179,28 +183,53 @@ std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
   });
   for (const auto& [id, attempt] : attempts_at_audit_) spent_bytes_ += attempt.granted_bytes;
 
-  std::vector<uint64_t> resumed;
   Rate begun;
+  std::vector<const pb::RunningAttempt*> found;
+  std::map<uint32_t, int64_t> regained;  // by range, if its own keys pay for one of those again
   for (const pb::RunningAttempt& one : running) {
     if (one.range() >= ranges_.size()) continue;
     const Range& range = ranges_[one.range()];
-    // What was given up for lost may have been spent since.
-    const bool may_resume = one.prepaid() ? !audited_ : !range.self_funded && (!audited_ || !overdrawn_);
-    if (!attempts_at_audit_.contains(one.attempt())) {
-      if (knows(one.attempt()) || !may_resume) continue;
-      open(one.attempt(), {one.range(), one.prepaid(), as_signed(one.granted_bytes())});
-      spent_bytes_ += as_signed(one.granted_bytes());
-      resumed.push_back(one.attempt());
+    const int64_t bytes = as_signed(one.certain_bytes());
+    if (attempts_at_audit_.contains(one.attempt())) {
+      spent_bytes_ -= bytes;  // they are in the nodes' counts, and will be again in its settlement
+    } else if (!knows(one.attempt())) {
+      found.push_back(&one);
+      if (!one.prepaid() && !range.self_funded && price_bytes(range) == 0)
+        regained.emplace(one.range(), bytes);
     }
-    // It is in the nodes' counts, and will be again in the attempt's settlement.
-    spent_bytes_ -= as_signed(one.certain_bytes());
     // Ties and slow origins have yet to add their part.
-    begun.bytes += 3 * as_signed(one.certain_bytes()) / 2;
-    begun.weight += one.certain_bytes() > 0 ? range.weight : 0;
+    begun.bytes += 3 * bytes / 2;
+    begun.weight += bytes > 0 ? range.weight : 0;
   }
-  begun_ = begun;
-  audited_ = true;
+  // Attempts that have sent nothing yet may do so before they can be stopped.
+  begun_ = begun.weight > 0 ? std::optional(begun) : std::nullopt;
+
+  const bool inherited = !std::exchange(audited_, true);
+  int64_t regained_bytes = 0;
+  for (const auto& [range, bytes] : regained) regained_bytes += bytes;
+  overdrawn_ &= surplus_bytes() + regained_bytes < 0;
+  std::ranges::stable_sort(found, {}, &pb::RunningAttempt::prepaid);
+  std::vector<uint64_t> resumed;
+  for (const pb::RunningAttempt* one : found) {
+    if (resume(*one, inherited)) resumed.push_back(one->attempt());
+  }
   return resumed;
+}
+
+// What was set aside for an attempt that was given up for lost may have been spent since.
+bool JobBudget::resume(const pb::RunningAttempt& attempt, bool inherited) {
+  const Range& range = ranges_[attempt.range()];
+  const int64_t rest_bytes = as_signed(attempt.granted_bytes()) - as_signed(attempt.certain_bytes());
+  if (attempt.prepaid()) {
+    if (!inherited && rest_bytes > spendable_bytes()) return false;
+    overdrawn_ |= !inherited && rest_bytes > surplus_bytes();
+  } else if (range.self_funded ||
+             (price_bytes(range) == 0 ? overdrawn_ : price_bytes(range) + rest_bytes > surplus_bytes())) {
+    return false;
+  }
+  open(attempt.attempt(), {attempt.range(), attempt.prepaid(), as_signed(attempt.granted_bytes())});
+  spent_bytes_ += rest_bytes;
+  return true;
 }
 
 uint64_t JobBudget::usual_bytes(uint32_t range) const {

@@ -90,12 +90,14 @@ class JobBudget {
   };
 
   int64_t worth_bytes(const Range& range) const;
+  int64_t price_bytes(const Range& range) const;
   template <typename Change>
   void change(uint32_t range, Change change);
   uint64_t estimate_bytes(uint32_t range, Rate rate) const;
   int64_t free_bytes() const { return surplus_bytes() - wasted_bytes_; }
   int64_t proven_bound_bytes() const;
 
+  bool resume(const pb::RunningAttempt& attempt, bool inherited);
   void open(uint64_t id, const Attempt& attempt);
   void close(uint64_t id, int64_t wasted_bytes);
 

@@ -108,6 +108,27 @@ TEST(JobBudget, ANewLeaderEndsUpWithWhatTheOldOneHad) {
   EXPECT_EQ(next.surplus_bytes(), old.surplus_bytes());
 }
 
+TEST(JobBudget, AnAttemptThatWasGivenUpResumesIfItsBytesAreStillThere) {
+  for (const uint64_t paid_bytes : {uint64_t{10'000}, kRanges * kPrefixSum}) {
+    JobBudget budget = budget_for(kRanges * kPrefixSum);
+    std::vector<pb::RunningAttempt> running(4);
+    for (uint32_t range = 0; range < running.size(); ++range) {
+      ASSERT_TRUE(self_funded(budget.reserve(range, range)));
+      budget.settle(range, std::nullopt);
+      running[range].set_attempt(range);
+      running[range].set_range(range);
+      running[range].set_certain_bytes(kPrefixSum);
+    }
+    budget.begin_audit();
+    budget.end_audit(running.size() * kPrefixSum, {});
+    ASSERT_LT(budget.surplus_bytes(), 0);
+    ASSERT_TRUE(budget.pay(paid_bytes));
+    budget.begin_audit();
+    const Ids resumed = budget.end_audit((running.size() * kPrefixSum) + paid_bytes, running);
+    EXPECT_EQ(resumed.size(), paid_bytes == 10'000 ? running.size() : 0);
+  }
+}
+
 // An adversary takes all that it is allowed, in any order, and fails attempts at their worst.
 TEST(JobBudget, NoOrderOfEventsPassesTheBound) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {

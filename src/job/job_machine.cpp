@@ -43,6 +43,7 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
+  if (scheduler_ && source_set()) scheduler_->set_sources(*source_set());
   if (look && scheduler_) weigh_absences();
   auditor_.advance(scheduler_.has_value());
   const bool may_start = job_.plan_epoch != 0 && auditor_.current();

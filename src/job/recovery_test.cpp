@@ -230,6 +230,24 @@ TEST_F(TightJob, GoesOnWithItsAttemptsUnderEachNewLeader) {
   EXPECT_TRUE(crashed_.empty());
 }
 
+TEST_F(TightJob, KeepsItsSurplusUnderALeaderThatHasNoRangeToHandOut) {
+  begin(pb::INPUT_LOCAL);
+  const int64_t surplus_bytes = leader_->machine()->budget().surplus_bytes();
+  elect();
+  run_until([&] { return commands(pb::Request::kAwaitRange) == ranges_; });
+  EXPECT_GE(leader_->machine()->budget().surplus_bytes(), surplus_bytes);
+}
+
+TEST_F(TightJob, GoesOnUnderALeaderThatAtFirstHearsNoNode) {
+  begin(pb::INPUT_LOCAL);
+  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).paused = true;
+  elect();
+  run_for(10'000);
+  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).paused = false;
+  run_to_commit();
+  EXPECT_EQ(attempts_but_races(), ranges_);
+}
+
 TEST_F(TightJob, WaitsForACutLink) {
   begin(pb::INPUT_LOCAL);
   for (NodeId node = 0; node < kNodes; node += 2) nodes_.cut(node, node + 1);

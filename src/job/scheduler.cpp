@@ -72,7 +72,6 @@ void Scheduler::advance(const SourceSet* source_set) {
   } else {
     for (const uint32_t number : numbers) review(number, false);
   }
-  if (source_set != nullptr) intake_->update(*source_set);
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
   if (source_set == nullptr) {

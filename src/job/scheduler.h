@@ -18,6 +18,8 @@ class Scheduler {
  public:
   Scheduler(JobSetting& job, const pb::Plan& plan);
 
+  // Prices the ranges by these sources. Attempts that a new leader takes over need that too.
+  void set_sources(const SourceSet& source_set) { intake_->update(source_set); }
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
   void resume(const Auditor::Found& found);

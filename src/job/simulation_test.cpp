@@ -43,7 +43,6 @@ struct Coverage {
   std::map<int, size_t> commands;
   size_t commits_among_faults = 0;
   size_t deletions = 0;
-  size_t unpaid_jobs = 0;
 };
 
 class Schedule {
@@ -73,10 +72,6 @@ class Schedule {
     const int64_t healed_ms = span_ms + kLongestFaultMs;
     while (time_.now_ms() < span_ms || open_faults_ > 0 || !tidy()) {
       time_.step();
-      if (regime_ == Kind::kNothingOver && catalog_.failure.ends_with(kUnpaid)) {
-        ++coverage_.unpaid_jobs;
-        return check_bound();
-      }
       ASSERT_EQ(catalog_.failure, "");
       ASSERT_LT(time_.now_ms(), healed_ms + 60'000) << "no progress: " << describe();
     }
@@ -324,9 +319,8 @@ TEST(Simulation, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
   EXPECT_GT(run_schedules(Kind::kLittleOver).commands[pb::Request::kAwaitRange], 100U);
 }
 
-// Whether to stop waiting rests on estimates. If one is wrong and nothing is left, the job fails.
-TEST(Simulation, KeysThatLeaveNothingOverSeldomCostTheJobAndNeverTheBound) {
-  EXPECT_LE(run_schedules(Kind::kNothingOver).unpaid_jobs, 5U);
+TEST(Simulation, KeysThatLeaveNothingOverCostNeitherTheJobNorTheBound) {
+  EXPECT_GT(run_schedules(Kind::kNothingOver).commands[pb::Request::kAwaitRange], 100U);
 }
 
 TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {

@@ -11,7 +11,7 @@ uint64_t FileListBuilder::cost_bytes(uint64_t sources) const {
   if (extends_base(record_, input_))
     files +=
         tables_.reusable_files(record_.base_job(), record_.spec()).value_or(pb::InputFiles()).files_size();
-  const uint64_t copies = context_.host.cluster.get()->keepers.size() + 3;
+  const uint64_t copies = context_.host.cluster->keepers.size() + 3;
   return (files * kFileBytes * copies) + (sources * kCallBytes);
 }
 
@@ -66,7 +66,7 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
   for (const pb::InputFiles::File& file : input_.own_files().files()) add(file);
   for (const auto& [position, file] : digests_->files()) add(file);
   if (static_cast<uint64_t>(list.files_size()) >
-      most_listed_files(record_.nodes(), context_.host.cluster.get()->memory_bytes))
+      most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes))
     return std::nullopt;
   return list;
 }

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "base/clock.h"
 #include "base/keyed_hash.h"
 #include "protocol/names.h"
 
@@ -42,7 +41,7 @@ InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb:
 }
 
 uint64_t InputSurvey::most_files() const {
-  return most_listed_files(record_.nodes(), context_.host.cluster.get()->memory_bytes);
+  return most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes);
 }
 
 // A dataset never changes, so it counts as one file that its load's id stands for.
@@ -122,7 +121,7 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
     unlisted_.erase(node);
   } else if (reply.error->fault() == Fault::kUnreachable) {
     Lister& lister = unlisted_.at(node);
-    lister.due_ms = steady_ms() + (kRestMs << std::min(lister.calls, 4U));
+    lister.due_ms = context_.host.steady_ms() + (kRestMs << std::min(lister.calls, 4U));
   } else {
     failure_ = reply.error->what();
   }
