@@ -33,11 +33,11 @@ void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
   metadata.set_last_key(*edges.rbegin());
 }
 
-// About one chunk ahead. Runs are read again and input is not, so where both do not fit, the input goes.
-ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes) {
-  const uint64_t free_bytes = usable_memory_bytes();
+// About one chunk ahead. Runs are read again and input is not, so input that is much of the machine's memory
+// gives its pages to them. On a virtual machine, pages that have not been used lately cost as much as sorting.
+ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, uint64_t free_bytes) {
   return {.distance_bytes = std::min({expected_bytes / 5, limits.sort_bytes, free_bytes / 8}),
-          .drop_behind = 3 * expected_bytes > free_bytes};
+          .drop_behind = 10 * expected_bytes > free_bytes};
 }
 
 // Merges the runs into one that lacks the removed keys.
@@ -81,7 +81,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   reading.secret = command.secret();
   if (!command.secret().empty())
     reading.take_digest = [&](const PieceDigest& piece) { add_digest(piece, digests); };
-  const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes);
+  const uint64_t free_bytes = usable_memory_bytes();
+  const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
   std::unique_lock memory(node.sort_memory);
   ::malloc_trim(0);  // the sort maps pages of its own, and so cannot use what others have freed
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
@@ -92,7 +93,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     const std::lock_guard lock(mutex);
     write_backs.push_back(node.write_back.start(run));
   };
-  const bool fits_in_cache = expected_bytes > 0 && !ahead.drop_behind;
+  const bool fits_in_cache = expected_bytes > 0 && 3 * expected_bytes <= free_bytes;
   Runs runs =
       write_runs(input, {.memory_bytes = node.limits.sort_bytes,
                          .threads = node.limits.threads,
