@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/sizing.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -92,6 +93,31 @@ void Sourcing::adopt(Ids sources) {
   members_ = std::move(sources);
   for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
   sorts_.clear();
+}
+
+// A node that stands in for a lost one has two sources, and each costs a slice of every range. If the job
+// could then not afford its base's ranges, such nodes sort their splits again as one. Returns true meanwhile.
+bool Sourcing::join_sources(const Ids& sources) {
+  if (!job_.base || job_.extends_base() || job_.budget.has_plan()) return false;
+  if (first_join_task_ == 0) {
+    const SourceSet found = line_up(sources);
+    if (plan_cost_bytes(found, job_.shape(), job_.base->plan) <=
+        bytes_for_ranges(found, job_.shape(), size_job(found, job_.shape())))
+      return false;
+    std::map<NodeId, Ids> shares;
+    std::map<NodeId, unsigned> counts;
+    for (const uint64_t source : found.sources) {
+      ++counts[origin_of(source)];
+      for (const uint64_t split : to_ids(job_.files.sources.at(source).splits()))
+        shares[origin_of(source)].push_back(split);
+    }
+    std::erase_if(shares, [&](const auto& share) { return counts[share.first] == 1; });
+    if (shares.empty()) return false;
+    for (auto& [node, splits] : shares) std::ranges::sort(splits);
+    first_join_task_ = job_.last_task + 1;
+    start_sorts(std::move(shares));
+  }
+  return sorts_.lower_bound(first_join_task_) != sorts_.end();
 }
 
 void Sourcing::assign(std::vector<bool> covered) {
@@ -213,7 +239,7 @@ void Sourcing::advance(bool wanted) {
   Cover best = newest.splits == splits_.count() ? newest : cover(false);
   splits_sorted_ = std::max(newest.splits, best.splits);
   if (best.splits == splits_.count()) {
-    adopt(std::move(best.sources));
+    if (!join_sources(best.sources)) adopt(std::move(best.sources));
     return;
   }
   can_replace_ = true;

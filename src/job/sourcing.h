@@ -54,6 +54,7 @@ class Sourcing {
   SourceSet line_up(Ids sources) const;
   void adopt(Ids sources);
   void note_present(Cover found);
+  bool join_sources(const Ids& sources);
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
   void mark_overdue();
@@ -73,6 +74,7 @@ class Sourcing {
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts
   uint64_t generation_ = 0;
+  uint64_t first_join_task_ = 0;  // sources are joined once at most
   std::tuple<uint64_t, uint64_t, uint64_t> seen_versions_;
   int64_t next_look_ms_ = 0;
 };
