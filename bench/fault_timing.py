@@ -163,9 +163,8 @@ def _drop_arrivals(match: str, testbed: Testbed, node: int) -> None:
     run(testbed.nodes[node].wrap(["nft", "-f", "-"]), rules)
 
 
-def _cut_third(leader: bool, case: Case) -> None:
-    """For the whole job, on each node's own files."""
-    victim = case.pick(leader)
+def _a_third_of_peers(case: Case, victim: int) -> str:
+    """As a match for nft."""
     status = case.product.ask("cluster", "status", "--json")
     hosts = {member["machine"] for member in status["etcd"]}
     others = [
@@ -173,9 +172,35 @@ def _cut_third(leader: bool, case: Case) -> None:
         for index, node in enumerate(status["nodes"])
         if index != victim and node["name"] != status["leader"] and node["machine"] not in hosts
     ]
-    third = ", ".join(others[: len(case.testbed.nodes) // 3])
-    _drop_arrivals(f"ip saddr {{ {third} }}", case.testbed, victim)
+    return f"ip saddr {{ {', '.join(others[: len(case.testbed.nodes) // 3])} }}"
+
+
+def _cut_third(leader: bool, case: Case, which_packets: str = "") -> None:
+    """For the whole job, on each node's own files."""
+    victim = case.pick(leader)
+    _drop_arrivals(f"{_a_third_of_peers(case, victim)} {which_packets}", case.testbed, victim)
     _no_fault_on_own_files(case)
+
+
+def _flap_third(case: Case) -> None:
+    """The links work and are dead by turns, ten seconds each."""
+    victim = case.pick(leader=False)
+    peers = _a_third_of_peers(case, victim)
+    ended = threading.Event()
+
+    def flap() -> None:
+        while not ended.wait(10):
+            _drop_arrivals(peers, case.testbed, victim)
+            ended.wait(10)
+            run(case.testbed.nodes[victim].wrap(["nft", "flush", "ruleset"]))
+
+    with ThreadPoolExecutor(1) as pool:
+        flapping = pool.submit(flap)
+        try:
+            _no_fault_on_own_files(case)
+        finally:
+            ended.set()
+        flapping.result()
 
 
 def _no_fault_on_own_files(case: Case) -> None:
@@ -285,6 +310,8 @@ CASES: dict[str, Callable[[Case], None]] = {
     "none-local": _no_fault_on_own_files,
     "cut-third": partial(_cut_third, False),
     "cut-third-leader": partial(_cut_third, True),
+    "lossy-third": partial(_cut_third, False, which_packets="numgen random mod 100 < 60"),
+    "flap-third": _flap_third,
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
     "only-copy-away": _only_copy_away,

@@ -231,7 +231,8 @@ void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge char
            lose(node, "its connections keep failing");
          if (!stands || !reply.error || reply.outage == Outage::kNone) return done(std::move(reply));
          // A task is worth a second wait on a silent link.
-         const bool hopeful = reply.outage == Outage::kBreak || (request.serial() != 0 && tries == 0);
+         const bool hopeful =
+             reply.outage == Outage::kBreak || reply.rerouted || (request.serial() != 0 && tries == 0);
          if (hopeful && tries < kMostTries &&
              pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
            if (request.serial() != 0) request.set_repeated_for(life);

@@ -26,6 +26,9 @@ struct NetworkContext {
   Throttle throttle{*io};
   Network::Handler handler;
   std::unordered_set<std::shared_ptr<Connection>> connections;
+  // How long new connections have taken of late. Some networks hold up the first packets to a peer.
+  double connect_ms = 0;
+  std::function<void(NodeId)> on_doubt;  // at each tick while a connection to the peer is in doubt
   std::atomic<uint64_t> connection_count = 0;
   std::atomic<uint64_t> messages_sent = 0;
 };
@@ -41,7 +44,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send(Frame frame);
   void close(const std::string& reason, Outage outage = Outage::kNone);
   bool closed() const { return closed_; }
-  // Called about once a second. Closes the connection if it is stuck.
+  // Called a few times a second. Closes the connection if it is stuck.
   virtual void watch(int64_t now_ms);
 
  protected:

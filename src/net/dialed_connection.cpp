@@ -7,6 +7,8 @@ namespace prefixsort {
 namespace {
 
 constexpr int64_t kConnectLimitMs = 10'000;
+constexpr int64_t kKeepaliveMs = 1000;  // the shortest that the kernel takes
+constexpr int64_t kAnswerMs = 250;      // far above a round trip in a cluster
 
 }  // namespace
 
@@ -74,33 +76,53 @@ void DialedConnection::connect(const Endpoint& endpoint) {
     return close(error.what());
   }
   endpoint_ = endpoint;
-  socket().async_connect(endpoint, [self = self()](boost::system::error_code error) {
+  socket().async_connect(endpoint, [self = self(), began_ms = steady_ms()](boost::system::error_code error) {
+    if (!error) self->note_connect(began_ms);
     const bool refused = error == boost::asio::error::connection_refused;
     if (error) self->close(error.message(), refused ? Outage::kNone : Outage::kSilence);
     if (!self->closed()) self->begin();
   });
 }
 
+void DialedConnection::note_connect(int64_t began_ms) {
+  context().connect_ms += (static_cast<double>(steady_ms() - began_ms) - context().connect_ms) / 8;
+}
+
 void DialedConnection::watch(int64_t now_ms) {
   Connection::watch(now_ms);
   if (closed()) return;
   if (!calls_.empty() && endpoint_ && !probe_) watch_path(now_ms);
-  if (!connected() || probing_often_ != calls_.empty()) return;
-  probing_often_ = !calls_.empty();
-  probe_path(socket(), probing_often_ ? context().options.dead_path_ms / 4 : kIdleProbeGapMs);
+  if (connected() && probing_often_ == calls_.empty()) {
+    probing_often_ = !calls_.empty();
+    probe_path(socket(), probing_often_ ? kKeepaliveMs : kIdleProbeGapMs);
+  }
+  if (in_doubt(now_ms)) context().on_doubt(peer().node);
+}
+
+int64_t DialedConnection::silent_ms(int64_t now_ms) {
+  return std::min(now_ms - trusted_ms_, connected() ? path_state(socket()).silent_ms : INT64_MAX);
+}
+
+int64_t DialedConnection::usual_silence_ms() {
+  return (connected() ? kKeepaliveMs : 0) + kAnswerMs + static_cast<int64_t>(4 * context().connect_ms);
+}
+
+// Giving up a dial loses nothing. An open connection has replies on their way, so it takes more evidence.
+bool DialedConnection::in_doubt(int64_t now_ms) {
+  if (calls_.empty() || !endpoint_ || (connected() && !(probe_ && probe_->is_failing()))) return false;
+  return silent_ms(now_ms) >= usual_silence_ms();
 }
 
 void DialedConnection::watch_path(int64_t now_ms) {
-  const auto silent_ms = [this](int64_t at_ms) {
-    return std::min(at_ms - trusted_ms_, connected() ? path_state(socket()).silent_ms : INT64_MAX);
-  };
   const int64_t limit_ms = context().options.dead_path_ms;
-  const int64_t doubt_ms = limit_ms * 3 / 8;
-  if (now_ms - trusted_ms_ < doubt_ms || silent_ms(now_ms) < doubt_ms) return;
-  const int64_t probe_ms = (limit_ms / 2) + (connected() ? 4 * path_state(socket()).round_trip_ms : 0);
-  probe_ = PathProbe::start(*context().io, *endpoint_, probe_ms, [=, this](bool reachable) {
+  const int64_t quiet_ms = std::min(limit_ms * 3 / 8, connected() ? usual_silence_ms() : INT64_MAX);
+  if (now_ms - trusted_ms_ < quiet_ms || silent_ms(now_ms) < quiet_ms) return;
+  const int64_t round_trip_ms = connected() ? path_state(socket()).round_trip_ms : 0;
+  const PathProbe::Pace pace{(kAnswerMs / 2) + round_trip_ms, limit_ms - quiet_ms + (4 * round_trip_ms)};
+  probe_ = PathProbe::start(*context().io, *endpoint_, pace, [=, this](bool reachable) {
     const auto held = self();
-    if (!reachable && silent_ms(steady_ms()) >= probe_ms)
+    if (reachable) note_connect(now_ms);
+    if (!reachable && silent_ms(steady_ms()) >= pace.limit_ms)
       close("nothing gets through to it", Outage::kSilence);
     trusted_ms_ = steady_ms();
     probe_.reset();

@@ -17,6 +17,8 @@ class DialedConnection final : public Connection {
   void dial();
   void watch(int64_t now_ms) override;
   using Connection::connected;
+  // Whether calls have met with silence for long enough that another way is worth a try.
+  bool in_doubt(int64_t now_ms);
   // When its last call ended. Nothing while a caller waits for a reply.
   std::optional<int64_t> idle_since_ms() const;
 
@@ -24,6 +26,9 @@ class DialedConnection final : public Connection {
   std::shared_ptr<DialedConnection> self();
   void resolve(const HostAndPort& address);
   void connect(const Endpoint& endpoint);
+  int64_t silent_ms(int64_t now_ms);
+  int64_t usual_silence_ms();
+  void note_connect(int64_t began_ms);
   void watch_path(int64_t now_ms);
   void expire(uint64_t call, int64_t timeout_ms);
   Error unreachable(const std::string& reason) const;

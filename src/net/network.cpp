@@ -13,14 +13,16 @@
 namespace prefixsort {
 namespace {
 
-constexpr auto kTick = std::chrono::seconds(1);
+constexpr auto kTick = std::chrono::milliseconds(200);
 constexpr int kAcceptsPerTurn = 16;
 
 }  // namespace
 
 // Its functions run on the network's thread.
 struct Network::State {
-  explicit State(NetworkOptions options) : context{std::move(options)} {}
+  explicit State(NetworkOptions options) : context{std::move(options)} {
+    context.on_doubt = std::bind_front(&Relays::doubt, &relays);
+  }
 
   void post(std::function<void()> task) const { context.io->submit(std::move(task)); }
 
@@ -39,7 +41,9 @@ struct Network::State {
   void call_self(std::string request, CallOptions options, Callback done);
   void reject(const Error& error, Callback done);
   void disconnect(NodeId peer);
-  void stop_dialing(NodeId peer);
+  bool is_connected(NodeId peer, Lane lane);
+  std::vector<std::shared_ptr<DialedConnection>> doubted(NodeId peer);
+  void close_doubted(NodeId peer);
   void accept();
   void tick();
   void stop();
@@ -53,8 +57,10 @@ struct Network::State {
   std::map<Lane, std::map<NodeId, std::weak_ptr<DialedConnection>>> dialed;
   std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
   OpenCalls own_calls;
-  Relays relays{context.options,
-                {std::bind_front(&State::call, this), std::bind_front(&State::stop_dialing, this)}};
+  Relays relays{
+      context.options,
+      {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
+       [this](NodeId peer) { return !doubted(peer).empty(); }, std::bind_front(&State::close_doubted, this)}};
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   bool stopping = false;
@@ -141,11 +147,23 @@ void Network::State::reject(const Error& error, Callback done) {
   own_calls.finish(own_calls.add({}, std::move(done)), {}, static_cast<uint8_t>(error.fault()), error.what());
 }
 
-void Network::State::stop_dialing(NodeId peer) {
+bool Network::State::is_connected(NodeId peer, Lane lane) {
+  const auto connection = connection_to(peer, lane);
+  return peer == context.options.self.node || (connection && connection->connected());
+}
+
+std::vector<std::shared_ptr<DialedConnection>> Network::State::doubted(NodeId peer) {
+  std::vector<std::shared_ptr<DialedConnection>> found;
   for (const Lane lane : {Lane::kMain, Lane::kControl}) {
-    if (const auto connection = connection_to(peer, lane); connection && !connection->connected())
-      connection->close("nothing gets through to it", Outage::kSilence);
+    auto connection = connection_to(peer, lane);
+    if (connection && connection->in_doubt(steady_ms())) found.push_back(std::move(connection));
   }
+  return found;
+}
+
+void Network::State::close_doubted(NodeId peer) {
+  for (const auto& connection : doubted(peer))
+    connection->close("nothing gets through to it", Outage::kSilence);
 }
 
 void Network::State::disconnect(NodeId peer) {
@@ -177,7 +195,8 @@ void Network::State::tick() {
   if (stopping) return;
   const int64_t now_ms = steady_ms();
   for (const auto& connection : connections()) connection->watch(now_ms);
-  relays.tick();
+  relays.tick(now_ms);
+  context.connect_ms *= 0.97;  // so it halves in five seconds without a new connection
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
   ticker.async_wait([this](boost::system::error_code /*error*/) { tick(); });

@@ -46,7 +46,8 @@ struct Reply {
   uint64_t request_wire_bytes = 0;  // what the request and the reply cost on the socket
   uint64_t reply_wire_bytes = 0;
   Outage outage = Outage::kNone;
-  bool relayed = false;  // so it cost as much again on a second hop
+  bool rerouted = false;  // it failed, but the next call takes another way
+  bool relayed = false;   // so it cost as much again on a second hop
 };
 
 // A request being served. Answer once, from any thread and at any later time; dropping the last

@@ -1,5 +1,6 @@
 #include "net/path_probe.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -7,22 +8,22 @@
 namespace prefixsort {
 namespace {
 
+// Half of them in quick succession, and the rest spread over the limit.
 constexpr size_t kKnocks = 6;
 
 }  // namespace
 
-PathProbe::PathProbe(boost::asio::io_context& io, Endpoint endpoint, int64_t limit_ms, Done done)
-    : endpoint_(std::move(endpoint)),
-      gap_ms_(limit_ms / static_cast<int64_t>(kKnocks)),
-      done_(std::move(done)),
-      timer_(io) {}
+PathProbe::PathProbe(boost::asio::io_context& io, Endpoint endpoint, Pace pace, Done done)
+    : endpoint_(std::move(endpoint)), pace_(pace), done_(std::move(done)), timer_(io) {}
 
-std::shared_ptr<PathProbe> PathProbe::start(boost::asio::io_context& io, const Endpoint& endpoint,
-                                            int64_t limit_ms, Done done) {
-  std::shared_ptr<PathProbe> probe(new PathProbe(io, endpoint, limit_ms, std::move(done)));
+std::shared_ptr<PathProbe> PathProbe::start(boost::asio::io_context& io, const Endpoint& endpoint, Pace pace,
+                                            Done done) {
+  std::shared_ptr<PathProbe> probe(new PathProbe(io, endpoint, pace, std::move(done)));
   probe->knock_after(0);
   return probe;
 }
+
+bool PathProbe::is_failing() const { return knocks_.size() > kKnocks / 2; }
 
 // Time is counted in knocks, so a pause of this process is not held against the path.
 void PathProbe::knock() {
@@ -36,7 +37,9 @@ void PathProbe::knock() {
   socket.async_connect(endpoint_, [weak = weak_from_this()](boost::system::error_code error) {
     if (const auto self = weak.lock(); self && !error) self->finish(true);
   });
-  knock_after(gap_ms_);
+  const int64_t pair_ms = 2 * pace_.limit_ms / static_cast<int64_t>(kKnocks);
+  const int64_t first_gap_ms = std::min(pace_.first_gap_ms, pair_ms / 2);
+  knock_after(is_failing() ? pair_ms - first_gap_ms : first_gap_ms);
 }
 
 void PathProbe::knock_after(int64_t wait_ms) {

@@ -10,24 +10,31 @@
 namespace prefixsort {
 
 // Tells a dead path from a crowded one. After a few lost packets TCP waits for seconds, so a silent
-// connection proves little. This opens new ones at a steady pace, and sends nothing on them. The peer's
-// kernel answers, so a paused process still counts as reachable.
+// connection proves little. This opens new ones, and sends nothing on them. The peer's kernel answers, so a
+// paused process still counts as reachable.
 class PathProbe : public std::enable_shared_from_this<PathProbe> {
  public:
   using Done = std::function<void(bool reachable)>;
 
+  struct Pace {
+    int64_t first_gap_ms = 0;  // between the first few connects
+    int64_t limit_ms = 0;      // of all
+  };
+
   // Calls `done` once and later, unless the probe is destroyed first.
-  static std::shared_ptr<PathProbe> start(boost::asio::io_context& io, const Endpoint& endpoint,
-                                          int64_t limit_ms, Done done);
+  static std::shared_ptr<PathProbe> start(boost::asio::io_context& io, const Endpoint& endpoint, Pace pace,
+                                          Done done);
+  // Whether the first few connects have gone unanswered.
+  bool is_failing() const;
 
  private:
-  PathProbe(boost::asio::io_context& io, Endpoint endpoint, int64_t limit_ms, Done done);
+  PathProbe(boost::asio::io_context& io, Endpoint endpoint, Pace pace, Done done);
   void knock();
   void knock_after(int64_t wait_ms);
   void finish(bool reachable);
 
   Endpoint endpoint_;
-  int64_t gap_ms_;
+  Pace pace_;
   Done done_;
   boost::asio::steady_timer timer_;
   std::list<Socket> knocks_;

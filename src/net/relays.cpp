@@ -12,7 +12,6 @@
 #include <random>
 #include <utility>
 
-#include "base/clock.h"
 #include "base/log.h"
 #include "base/varint.h"
 
@@ -21,12 +20,22 @@ namespace {
 
 enum class Kind : uint8_t { kForward, kDeliver, kPing };
 
+// Where thousands of first packets are held up at once, pings would add to the jam. So a node earns one
+// search a second, and gets back each that finds a dead link.
+constexpr int64_t kSearchPriceMs = 1000;
+constexpr int64_t kSearchCreditMs = 12 * kSearchPriceMs;
+// The waits between searches for one peer, and between tries of its link, double up to the longest.
+constexpr int64_t kFirstWaitMs = 400;
+constexpr int64_t kLongestWaitMs = 32 * kFirstWaitMs;
+
 template <typename... Numbers>
 std::string envelop(std::string_view body, Numbers... numbers) {
   std::string bytes;
   (append_varint(bytes, static_cast<uint64_t>(numbers)), ...);
   return bytes.append(body);
 }
+
+bool is_ping(std::string_view envelope) { return envelope == envelop({}, Kind::kPing); }
 
 CallOptions enveloped(CallOptions options) {
   options.charge.enveloped = true;
@@ -60,10 +69,14 @@ NodeId Relays::relay_for(NodeId peer) {
 void Relays::call(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
   const NodeId relay = options.relay ? *options.relay : relay_for(peer);
   if (relay == kNoNode) {
-    return links_.call(peer, std::move(request), options, [this, peer, done = std::move(done)](Reply reply) {
-      if (reply.outage == Outage::kSilence) search(peer);
-      done(std::move(reply));
-    });
+    // A request that never left can still take the other way.
+    if (options_.node_count && !options.relay && !links_.is_connected(peer, options.lane)) {
+      done = [=, this, done = std::move(done)](Reply reply) {
+        if (reply.rerouted && reply.request_wire_bytes == 0) return call(peer, request, options, done);
+        done(std::move(reply));
+      };
+    }
+    return call_directly(peer, std::move(request), options, std::move(done));
   }
   const std::pair name(peer, ++last_call_);
   open_[name] = std::move(done);
@@ -74,36 +87,66 @@ void Relays::call(NodeId peer, std::string request, CallOptions options, Network
       std::unique_lock lock(mutex_);
       std::erase(routes_[peer].relays, relay);
       lock.unlock();
-      search(peer);
+      search(peer, true);
+      reply.rerouted = relays_to(peer);
     }
     if (const auto call = open_.extract(name)) call.mapped()(std::move(reply));
   });
 }
 
-void Relays::call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
-                          Network::Callback done) {
-  links_.call(relay, envelop(envelope, Kind::kForward, peer, options.lane, options.timeout_ms),
-              enveloped(options), [done = std::move(done)](Reply reply) {
-                reply.relayed = true;
-                if (reply.error) {
-                  // The relay is at fault, so the peer is not known to be gone.
-                  reply.from = {};
-                  reply.outage = Outage::kSilence;
-                } else {
-                  unwrap(reply);
-                }
-                done(std::move(reply));
-              });
+void Relays::call_directly(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
+  ++direct_calls_[peer];
+  links_.call(peer, std::move(request), options, [this, peer, done = std::move(done)](Reply reply) {
+    --direct_calls_[peer];
+    if (reply.outage == Outage::kSilence) search(peer, true);
+    reply.rerouted = reply.outage == Outage::kSilence && relays_to(peer);
+    done(std::move(reply));
+  });
 }
 
-void Relays::search(NodeId peer) {
+// Pings start no search, or those for a node that is gone would keep each other going.
+void Relays::send(bool pings, NodeId peer, std::string request, CallOptions options, Network::Callback done) {
+  if (pings) return links_.call(peer, std::move(request), enveloped(options), std::move(done));
+  call_directly(peer, std::move(request), enveloped(options), std::move(done));
+}
+
+void Relays::call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
+                          Network::Callback done) {
+  send(is_ping(envelope), relay, envelop(envelope, Kind::kForward, peer, options.lane, options.timeout_ms),
+       options, [done = std::move(done)](Reply reply) {
+         reply.relayed = true;
+         if (reply.error) {
+           // The relay is at fault, so the peer is not known to be gone.
+           reply.from = {};
+           reply.outage = Outage::kSilence;
+         } else {
+           unwrap(reply);
+         }
+         done(std::move(reply));
+       });
+}
+
+void Relays::doubt(NodeId peer) {
+  if (relays_to(peer)) {
+    links_.close_doubted(peer);
+  } else if (direct_calls_[peer] > 0) {
+    search(peer, false);
+  }
+}
+
+void Relays::search(NodeId peer, bool failed) {
   if (!options_.node_count) return;
   std::unique_lock lock(mutex_);
   Route& route = routes_[peer];
   lock.unlock();
-  if (!route.relays.empty() || steady_ms() < route.next_search_ms) return;
+  route.failed = failed;
+  if (!route.relays.empty() || now_ms_ < route.next_search_ms) return;
+  if (!failed && searches_paid_ms_ > now_ms_ + kSearchCreditMs) return;
+  searches_paid_ms_ = std::max(searches_paid_ms_, now_ms_) + (failed ? 0 : kSearchPriceMs);
   // Most often the peer itself is gone, and every node is searching.
-  route.next_search_ms = steady_ms() + (options_.dead_path_ms / 2 << std::min(route.searches++, 3U));
+  if (now_ms_ > route.next_search_ms + kLongestWaitMs) route.search_gap_ms = 0;
+  route.search_gap_ms = std::clamp(2 * route.search_gap_ms, kFirstWaitMs, kLongestWaitMs);
+  route.next_search_ms = now_ms_ + route.search_gap_ms;
   ask_candidates(peer, 3);
 }
 
@@ -115,7 +158,7 @@ void Relays::ask_candidates(NodeId peer, size_t count) {
   std::ranges::shuffle(candidates, std::minstd_rand(std::random_device()()));
   candidates.resize(std::min(count, candidates.size()));
   for (const NodeId relay : candidates) {
-    call_through(relay, peer, envelop({}, Kind::kPing), {{}, options_.dead_path_ms, Lane::kControl},
+    call_through(relay, peer, envelop({}, Kind::kPing), {{}, options_.dead_path_ms},
                  [=, this](const Reply& reply) {
                    if (!reply.error) add_relay(peer, relay);
                  });
@@ -123,16 +166,24 @@ void Relays::ask_candidates(NodeId peer, size_t count) {
 }
 
 void Relays::add_relay(NodeId peer, NodeId relay) {
-  std::unique_lock lock(mutex_);
   Route& route = routes_.at(peer);
+  const bool is_first = route.relays.empty();
+  if (is_first && !route.failed && !links_.in_doubt(peer)) return;
+  std::unique_lock lock(mutex_);
   if (std::ranges::count(route.relays, relay) == 0) route.relays.push_back(relay);
   lock.unlock();
-  if (std::exchange(route.searches, 0) == 0) return;
-  route.next_search_ms = 0;
+  if (!is_first) return;
   log("relaying", "the link to node {} is dead, so calls to it go through other nodes", peer);
-  links_.stop_dialing(peer);
-  // Every range needs every origin, so one overloaded relay would slow them all.
-  ask_candidates(peer, 12);
+  searches_paid_ms_ -= kSearchPriceMs;
+  route.next_search_ms = 0;
+  // A link that loses most packets passes a ping now and then, so each relapse earns it a longer rest.
+  const bool relapsed = now_ms_ < route.next_ping_ms + (4 * kLongestWaitMs);
+  route.rest_ms = std::clamp(relapsed ? 4 * route.rest_ms : 0, 2 * kFirstWaitMs, 2 * kLongestWaitMs);
+  route.next_ping_ms = now_ms_ + route.rest_ms;
+  links_.close_doubted(peer);
+  // Every range needs every origin, so one overloaded relay would slow them all. A link carries less of a
+  // node's traffic in a larger cluster.
+  ask_candidates(peer, std::min<size_t>(12, 400 / options_.node_count()));
 }
 
 bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
@@ -155,7 +206,8 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
   CallOptions options{.charge = incoming->charge, .lane = static_cast<Lane>(reader.varint())};
   options.timeout_ms = static_cast<int64_t>(reader.varint());
   options.charge.repeated = true;
-  links_.call(target, std::string(reader.rest()), enveloped(options), [incoming](const Reply& reply) {
+  const std::string_view envelope = reader.rest();
+  send(is_ping(envelope), target, std::string(envelope), options, [incoming](const Reply& reply) {
     incoming->answer(envelop(reply.error ? std::string_view(reply.error->what()) : reply.body, reply.outage,
                              reply.error ? static_cast<unsigned>(reply.error->fault()) : 0, reply.from.node,
                              reply.from.incarnation));
@@ -170,15 +222,18 @@ void Relays::abandon(NodeId peer) {
   }
 }
 
-void Relays::tick() {
+void Relays::tick(int64_t now_ms) {
+  now_ms_ = now_ms;
   for (auto& [peer, route] : routes_) {
-    if (route.relays.empty() || std::exchange(route.pinging, true)) continue;
-    links_.call(peer, envelop({}, Kind::kPing), enveloped({.lane = Lane::kControl}),
-                [this, &route = route](const Reply& reply) {
-                  route.pinging = false;
-                  const std::lock_guard lock(mutex_);
-                  if (!reply.error) route.relays.clear();
-                });
+    if (route.relays.empty() || now_ms < route.next_ping_ms || std::exchange(route.pinging, true)) continue;
+    send(true, peer, envelop({}, Kind::kPing), {}, [this, &route = route](const Reply& reply) {
+      route.pinging = false;
+      route.next_ping_ms = now_ms_ + route.rest_ms;
+      if (reply.error) return;
+      route.failed = false;
+      const std::lock_guard lock(mutex_);
+      route.relays.clear();
+    });
   }
 }
 

@@ -8,16 +8,20 @@
 
 namespace prefixsort {
 
-// Carries calls past a dead link, through third nodes. After a call has met silence, a few other nodes are
-// asked to ping its peer. Those that get through take turns as its relay, until it answers a ping itself.
-// Both hops are charged as the call is, and the second also counts as repeated.
+// Carries calls past a dead link, through third nodes. While a call meets silence, a few other nodes are
+// asked to ping its peer. If two hops succeed while the direct one is still silent, the link is given up, so
+// a network that is slow all over sets off nothing. Those that got through take turns as the peer's relay,
+// until it answers a ping itself. Both hops are charged as the call is, and the second also counts as
+// repeated.
 //
 // But for `relay_for`, it runs on the network's thread.
 class Relays {
  public:
   struct Links {
     std::function<void(NodeId, std::string, CallOptions, Network::Callback)> call;  // with no relay
-    std::function<void(NodeId)> stop_dialing;  // fails the calls that wait for a connection to it
+    std::function<bool(NodeId, Lane)> is_connected;
+    std::function<bool(NodeId)> in_doubt;  // whether a connection to it is
+    std::function<void(NodeId)> close_doubted;
   };
   Relays(const NetworkOptions& options, Links links) : options_(options), links_(std::move(links)) {}
 
@@ -27,21 +31,28 @@ class Relays {
   bool accept(const std::shared_ptr<Incoming>& incoming);
   // Fails the relayed calls to the peer.
   void abandon(NodeId peer);
-  // Call about once a second.
-  void tick();
+  // A connection to the peer is silent, and may be dead.
+  void doubt(NodeId peer);
+  // Call a few times a second.
+  void tick(int64_t now_ms);
 
  private:
   struct Route {
     std::vector<NodeId> relays;
     size_t turn = 0;
-    bool pinging = false;
-    unsigned searches = 0;  // in vain
+    bool failed = false;  // the last direct call met silence to its end
+    int64_t search_gap_ms = 0;
     int64_t next_search_ms = 0;
+    int64_t rest_ms = 0;  // between tries of the link
+    int64_t next_ping_ms = 0;
+    bool pinging = false;
   };
 
+  void call_directly(NodeId peer, std::string request, CallOptions options, Network::Callback done);
+  void send(bool pings, NodeId peer, std::string request, CallOptions options, Network::Callback done);
   void call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
                     Network::Callback done);
-  void search(NodeId peer);
+  void search(NodeId peer, bool failed);
   void ask_candidates(NodeId peer, size_t count);
   void add_relay(NodeId peer, NodeId relay);
   bool relays_to(NodeId peer) const { return routes_.contains(peer) && !routes_.at(peer).relays.empty(); }
@@ -51,7 +62,10 @@ class Relays {
   std::mutex mutex_;  // for `relay_for`, and whatever changes its answer
   std::map<NodeId, Route> routes_;
   std::map<std::pair<NodeId, uint64_t>, Network::Callback> open_;  // by peer and number
+  std::map<NodeId, unsigned> direct_calls_;                        // open now, without pings
   uint64_t last_call_ = 0;
+  int64_t now_ms_ = 0;            // at the last tick
+  int64_t searches_paid_ms_ = 0;  // when the searches so far will have been earned
 };
 
 }  // namespace prefixsort

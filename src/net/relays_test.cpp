@@ -23,20 +23,26 @@ class RelaysTest : public testing::Test {
 
   RelaysTest() {
     for (NodeId node = 0; node < kNodes; ++node) {
-      options_.push_back(
-          {.self = {node, 100U + node}, .dead_path_ms = 0, .node_count = [] { return kNodes; }});
+      options_.push_back({.self = {node, 100U + node}, .node_count = [] { return kNodes; }});
       const auto call = [this, node](NodeId peer, std::string body, CallOptions options,
                                      Network::Callback done) {
         events_.emplace_back([=, this] { deliver(node, peer, body, options.charge, done); });
       };
-      relays_.emplace_back(options_.back(), Relays::Links{call, [](NodeId) {}});
+      relays_.emplace_back(options_.back(), Relays::Links{call, [this](NodeId, Lane) { return connected_; },
+                                                          [this, node](NodeId peer) {
+                                                            return node == 0 && peer == 1 && !silent_.empty();
+                                                          },
+                                                          [this](NodeId) { fail_silent_calls(); }});
     }
   }
 
   void deliver(NodeId from, NodeId to, const std::string& body, Charge charge,
                const Network::Callback& done) {
-    if (cut_.contains(std::minmax(from, to)))
-      return done({.error = Error(Fault::kUnreachable, "silence"), .outage = Outage::kSilence});
+    pings_ += charge.job == 0 && from == 0 ? 1 : 0;
+    if (cut_.contains(std::minmax(from, to))) {
+      if (patient_ && charge.job != 0) return silent_.push_back(done);
+      return done(silence());
+    }
     if (charge.job != 0) hops_.push_back(charge);
     const auto request = std::make_shared<Request>();
     request->from = options_[from].self;
@@ -48,6 +54,16 @@ class RelaysTest : public testing::Test {
     if (request->body == "fail") return request->refuse({Fault::kDisk, "full"});
     request->answer(
         fmt::format("{} from {}/{}", request->body, request->from.node, request->from.incarnation));
+  }
+  static Reply silence() {
+    return {.error = Error(Fault::kUnreachable, "silence"), .outage = Outage::kSilence};
+  }
+  void fail_silent_calls() {
+    for (const Network::Callback& done : std::exchange(silent_, {})) done(silence());
+  }
+  void pass(int64_t ms) {
+    relays_[0].tick(now_ms_ += ms);
+    run();
   }
   void run() {
     for (; !events_.empty(); events_.pop_front()) events_.front()();
@@ -65,6 +81,11 @@ class RelaysTest : public testing::Test {
   std::deque<std::function<void()>> events_;
   std::set<std::pair<NodeId, NodeId>> cut_{{0, 1}, {1, 2}};
   std::vector<Charge> hops_;
+  bool patient_ = false;  // a job's calls on a cut link stay open
+  bool connected_ = true;
+  std::vector<Network::Callback> silent_;
+  size_t pings_ = 0;  // from node 0
+  int64_t now_ms_ = 0;
 };
 
 TEST_F(RelaysTest, ACallGoesRoundADeadLinkAndBothHopsAreCharged) {
@@ -104,10 +125,69 @@ TEST_F(RelaysTest, ARelayThatFailsIsReplaced) {
 TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
   call("keys");
   cut_.clear();
-  relays_[0].tick();
-  run();
+  pass(1000);
   EXPECT_FALSE(call("keys")->relayed);
   EXPECT_EQ(hops_.size(), 1U);
+}
+
+TEST_F(RelaysTest, ALinkThatKeepsDyingIsLeftAloneForLonger) {
+  for (const bool relapsed : {false, true}) {
+    cut_ = {{0, 1}};
+    call("keys");
+    cut_.clear();
+    pass(1000);
+    EXPECT_EQ(call("keys")->relayed, relapsed);
+  }
+  pass(3000);
+  EXPECT_FALSE(call("keys")->relayed);
+}
+
+TEST_F(RelaysTest, ASilentLinkIsGivenUpAsSoonAsAThirdNodeGetsThrough) {
+  patient_ = true;
+  const std::shared_ptr<Reply> reply = call("keys");
+  EXPECT_FALSE(reply->error);
+  relays_[0].doubt(1);
+  run();
+  EXPECT_TRUE(reply->error && reply->rerouted);
+}
+
+TEST_F(RelaysTest, ARequestThatNeverLeftGoesRoundByItself) {
+  patient_ = true;
+  connected_ = false;
+  const std::shared_ptr<Reply> reply = call("keys");
+  relays_[0].doubt(1);
+  run();
+  EXPECT_EQ(reply->body, "keys from 0/100");
+}
+
+TEST_F(RelaysTest, ALinkThatAnswersBeforeTheThirdNodeIsKept) {
+  patient_ = true;
+  call("keys");
+  relays_[0].doubt(1);
+  silent_.clear();
+  run();
+  EXPECT_EQ(relays_[0].relay_for(1), kNoNode);
+}
+
+TEST_F(RelaysTest, SilenceEverywhereSetsOffFewPings) {
+  patient_ = true;
+  constexpr NodeId kPeers = 1000;
+  for (NodeId peer = 1; peer < kPeers; ++peer) {
+    cut_.emplace(0, peer);
+    relays_[0].call(peer, "keys", {kCharge}, [](const Reply&) {});
+  }
+  for (int ticks = 0; ticks < 50; ++ticks) {
+    pass(200);
+    for (NodeId peer = 1; peer < kPeers; ++peer) relays_[0].doubt(peer);
+  }
+  EXPECT_GT(pings_, 0U);
+  EXPECT_LT(pings_, 80U);
+}
+
+TEST_F(RelaysTest, PingsStartNoSearch) {
+  relays_[0].doubt(1);
+  run();
+  EXPECT_EQ(pings_, 0U);
 }
 
 TEST_F(RelaysTest, GivingAPeerUpEndsItsRelayedCalls) {

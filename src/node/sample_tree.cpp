@@ -76,7 +76,7 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   const int64_t deadline_ms = steady_ms() + proof_ms;
   Calls calls(node.network, [] {});
   const size_t children = std::min(kChildren, others.size());
-  for (size_t child = 0; child < children; ++child) {
+  const auto ask = [&](size_t child) {
     const auto edge = [&](size_t at) {
       return others.begin() + static_cast<ptrdiff_t>(at * others.size() / children);
     };
@@ -90,7 +90,8 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
     if (relay != kNoNode) take.set_max_bytes(request.max_bytes() / 2);
     calls.start(child, origin_of(share.front()), forwarded,
                 {{job, Counter::kSort}, timeout_ms(share.size()) + proof_ms, Lane::kMain, relay});
-  }
+  };
+  for (size_t child = 0; child < children; ++child) ask(child);
 
   Gathered gathered(request, node.limits.sample_bytes);
   for (const uint64_t source : own) {
@@ -106,7 +107,11 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
     });
   }
   while (calls.in_flight() > 0) {
-    const Reply reply = calls.next().reply;
+    const auto [child, reply] = calls.next();
+    if (reply.rerouted && !reply.relayed && reply.request_wire_bytes == 0) {
+      ask(child);
+      continue;
+    }
     if (reply.error) {
       log("sample_missed", "{}", reply.error->what());
       continue;
