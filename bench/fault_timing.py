@@ -192,7 +192,7 @@ def _flap_third(case: Case) -> None:
         while not ended.wait(10):
             _drop_arrivals(peers, case.testbed, victim)
             ended.wait(10)
-            run(case.testbed.nodes[victim].wrap(["nft", "flush", "ruleset"]))
+            run(case.testbed.nodes[victim].wrap(["nft", "delete", "table", "ip", "faults"]))
 
     with ThreadPoolExecutor(1) as pool:
         flapping = pool.submit(flap)

@@ -196,7 +196,7 @@ void Network::State::tick() {
   const int64_t now_ms = steady_ms();
   for (const auto& connection : connections()) connection->watch(now_ms);
   relays.tick(now_ms);
-  context.connect_ms *= 0.97;  // so it halves in five seconds without a new connection
+  context.connect_ms *= 0.87;  // so it halves each second without a new connection
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
   ticker.async_wait([this](boost::system::error_code /*error*/) { tick(); });

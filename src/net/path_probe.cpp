@@ -23,11 +23,12 @@ std::shared_ptr<PathProbe> PathProbe::start(boost::asio::io_context& io, const E
   return probe;
 }
 
-bool PathProbe::is_failing() const { return knocks_.size() > kKnocks / 2; }
+// The latest connect may still be on its way.
+bool PathProbe::is_failing() const { return knocks_.size() >= answers_ + 3; }
 
 // Time is counted in knocks, so a pause of this process is not held against the path.
 void PathProbe::knock() {
-  if (knocks_.size() == kKnocks) return finish(false);
+  if (knocks_.size() == kKnocks) return finish(answers_ > 0);
   Socket& socket = knocks_.emplace_back(timer_.get_executor());
   try {
     open_socket(socket, endpoint_);
@@ -35,11 +36,11 @@ void PathProbe::knock() {
     return finish(true);  // out of files, which says nothing about the path
   }
   socket.async_connect(endpoint_, [weak = weak_from_this()](boost::system::error_code error) {
-    if (const auto self = weak.lock(); self && !error) self->finish(true);
+    if (const auto self = weak.lock(); self && !error && ++self->answers_ == 2) self->finish(true);
   });
   const int64_t pair_ms = 2 * pace_.limit_ms / static_cast<int64_t>(kKnocks);
   const int64_t first_gap_ms = std::min(pace_.first_gap_ms, pair_ms / 2);
-  knock_after(is_failing() ? pair_ms - first_gap_ms : first_gap_ms);
+  knock_after(knocks_.size() > kKnocks / 2 ? pair_ms - first_gap_ms : first_gap_ms);
 }
 
 void PathProbe::knock_after(int64_t wait_ms) {

@@ -24,7 +24,7 @@ class PathProbe : public std::enable_shared_from_this<PathProbe> {
   // Calls `done` once and later, unless the probe is destroyed first.
   static std::shared_ptr<PathProbe> start(boost::asio::io_context& io, const Endpoint& endpoint, Pace pace,
                                           Done done);
-  // Whether the first few connects have gone unanswered.
+  // Whether two connects have gone unanswered, as on a link that loses most packets.
   bool is_failing() const;
 
  private:
@@ -38,6 +38,7 @@ class PathProbe : public std::enable_shared_from_this<PathProbe> {
   Done done_;
   boost::asio::steady_timer timer_;
   std::list<Socket> knocks_;
+  size_t answers_ = 0;
 };
 
 }  // namespace prefixsort
