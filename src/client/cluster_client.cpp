@@ -65,8 +65,6 @@ class ClusterClient::LeaderCall {
   }
 
   void search() {
-    pb::Request request;
-    request.mutable_find_leader();
     // Each informant costs a handshake, and one is nearly always enough.
     const bool is_first = next_search_ms_ == 0;
     const auto cluster = is_first ? client_.cluster_.get() : client_.reread();
@@ -75,7 +73,8 @@ class ClusterClient::LeaderCall {
       const bool asks_keeper = asked == kInformants - 1 && is_watched(cluster->nodes.size());
       const auto node = asks_keeper ? cluster->keepers[random_id() % cluster->keepers.size()]
                                     : static_cast<NodeId>(client_.next_informant_++ % cluster->nodes.size());
-      calls_.start(kHintTag, node, request, {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
+      calls_.start(kHintTag, node, find_leader_request(),
+                   {.timeout_ms = kHintTimeoutMs, .lane = Lane::kControl});
     }
     const int64_t pause_ms = is_first ? kFirstSearchMs : kSearchEveryMs;
     next_search_ms_ = steady_ms() + (candidates_.empty() ? pause_ms : kDoubtAfterMs / 2);

@@ -23,10 +23,8 @@ std::map<NodeId, Reply> call_nodes(ClusterClient& client, const Nodes& nodes, co
 // Whether each of the nodes answers a call, by its id.
 template <typename Nodes>
 std::vector<bool> probe_nodes(ClusterClient& client, const Nodes& nodes, int64_t timeout_ms) {
-  pb::Request request;
-  request.mutable_find_leader();
   std::vector<bool> answers(client.cluster().nodes.size());
-  for (const auto& [node, reply] : call_nodes(client, nodes, request, timeout_ms))
+  for (const auto& [node, reply] : call_nodes(client, nodes, find_leader_request(), timeout_ms))
     answers[node] = !reply.error;
   return answers;
 }

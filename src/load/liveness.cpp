@@ -27,10 +27,9 @@ void Liveness::check() {
   }
   if (steady_ms() < next_probe_ms_) return;
   next_probe_ms_ = steady_ms() + kProbeEveryMs;
-  pb::Request request;
-  request.mutable_find_leader();
   // On the other lane, so that a probe does not queue behind the data on a thin link.
-  for (const NodeId node : nodes_) probes_.start(node, node, request, {charge_, kSilenceMs, Lane::kControl});
+  for (const NodeId node : nodes_)
+    probes_.start(node, node, find_leader_request(), {charge_, kSilenceMs, Lane::kControl});
 }
 
 }  // namespace prefixsort

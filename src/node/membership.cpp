@@ -21,11 +21,8 @@ bool may_call_etcd(const ClusterFile& cluster, NodeId self) {
 }
 
 std::optional<NodeId> ask_a_keeper(Network& network, const ClusterFile& cluster, int64_t timeout_ms) {
-  pb::Request request;
-  request.mutable_find_leader();
   const NodeId keeper = cluster.keepers[random_id() % cluster.keepers.size()];
-  const auto hint =
-      parse<pb::LeaderHint>(network.call(keeper, request.SerializeAsString(), {{}, timeout_ms}).body);
+  const auto hint = call<pb::LeaderHint>(network, keeper, find_leader_request(), {{}, timeout_ms});
   return hint.has_node() ? std::optional<NodeId>(hint.node()) : std::nullopt;
 }
 

@@ -30,11 +30,9 @@ bool UploadWatch::is_orphan(const Upload& upload) const {
 
 void UploadWatch::probe(uint64_t id, Upload& upload) {
   upload.probe_ms = steady_ms();
-  pb::Request request;
-  request.mutable_find_leader();
   const CallOptions options{upload.charge, silence_limit_ms(node_.cluster.get()->nodes.size()),
                             Lane::kControl};
-  node_.network.call(upload.sender.node, request.SerializeAsString(), options,
+  node_.network.call(upload.sender.node, find_leader_request().SerializeAsString(), options,
                      [this, id, page_ms = upload.page_ms](const Reply& reply) {
                        const std::lock_guard lock(mutex_);
                        const auto found = uploads_.find(id);

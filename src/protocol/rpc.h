@@ -16,6 +16,13 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
+// Asks who leads. Any node answers that at once, so it also shows whether a node is alive.
+inline pb::Request find_leader_request() {
+  pb::Request request;
+  request.mutable_find_leader();
+  return request;
+}
+
 // Sends a request, waits, and returns the reply or throws its error.
 template <typename Message = pb::Empty>
 Message call(Network& network, NodeId peer, const pb::Request& request, CallOptions options) {
