@@ -43,6 +43,20 @@ def wait_until(condition, what, timeout=30):
     return value
 
 
+def freeze_when(pid, condition, what):
+    """Like `wait_until`, but the process runs only for moments between the looks, and is left stopped.
+
+    So it is caught in a state that may last for less time than a look takes."""
+    deadline = time.monotonic() + 60
+    os.kill(pid, signal.SIGSTOP)
+    while not (value := condition()):
+        os.kill(pid, signal.SIGCONT)
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.005)
+        os.kill(pid, signal.SIGSTOP)
+    return value
+
+
 def is_gone(pid):
     """Whether the process has ended, reaped or not."""
     try:

@@ -298,6 +298,7 @@ def test_secrets_are_rotated_with_no_failed_read_and_the_old_ones_end(tmp_path):
         assert tables(hosts) == ["t", "u"]
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("machines", [3, 9])
 def test_a_leader_that_is_told_to_stop_hands_over(make_hosts, machines):
     hosts = make_hosts(machines)

@@ -70,6 +70,7 @@ class Audit:
         return first == self.kernel_lead() and first
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("tls", [False, True])
 def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     if tls:
@@ -102,6 +103,7 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     assert report["bytes"]["upkeep"] < 4096 * (1 + report["seconds"])
 
 
+@pytest.mark.timed
 def test_a_job_adds_no_upkeep(cluster):
     audit = Audit(cluster)
     pattern = place(cluster, "t", deal(urls(400), 4))
@@ -156,6 +158,7 @@ def test_keys_that_stay_on_their_machine_are_copied_off_it(make_cluster):
     assert cluster.run("cat", "t").stdout == gnu_sort(keys)
 
 
+@pytest.mark.timed
 def test_receivers_report_what_a_dead_node_sent(cluster):
     (cluster.inputs / "keys").write_bytes(as_lines(random_keys(300_000)))
     victim = "n1" if cluster.leader() == "n0" else "n0"

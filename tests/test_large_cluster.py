@@ -59,6 +59,7 @@ def test_a_load_and_a_reader_outlive_a_change_of_leader(large):
     assert read(large, "t") == sorted(new)
 
 
+@pytest.mark.timed
 def test_a_silent_node_is_noticed_in_five_seconds(large):
     leader = number(large.status()["leader"])
     keepers = json.loads(large.file.read_text())["keepers"]

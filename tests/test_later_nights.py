@@ -7,7 +7,7 @@ import subprocess
 from collections import Counter
 
 import pytest
-from cluster_fixture import wait_until
+from cluster_fixture import freeze_when, wait_until
 from http_client import Api
 from placed_input import OVERHEAD_BYTES, deal, report_of
 from sorted_keys import as_lines, distinguishing_prefix_sum, job_of, odd_keys, read
@@ -354,8 +354,7 @@ def test_a_night_that_waits_for_a_node_holds_up_no_other_table(make_cluster):
     nights.write("keys", keys[1:])
     absent = next(name for name in ["n3", "n2"] if name != cluster.leader())
     job = cluster.run("submit", "t", *nights.words("local"), "--detach").stdout.decode().strip()
-    wait_until(lambda: "range_updated" in cluster.log(absent), "the update to begin")
-    cluster.pause(absent)
+    freeze_when(cluster.pid(absent), lambda: "range_updated" in cluster.log(absent), "the update to begin")
     cluster.run("submit", "other", "--local", nights.folder / "n0.keys", f"--nodes=^{absent}", timeout=60)
     assert cluster.json("job", "status", job, "--json")["state"] == "running"
     cluster.resume(absent)

@@ -1,13 +1,13 @@
 """An upload whose sender is gone must not hold its space for long."""
 
 import contextlib
-import os
 import random
-import signal
-import time
 from pathlib import Path
 
-from cluster_fixture import wait_until
+import pytest
+from cluster_fixture import freeze_when, wait_until
+
+pytestmark = pytest.mark.timed
 
 
 def write_input(path):
@@ -26,19 +26,11 @@ def is_idle(cluster):
 def freeze_in_mid_upload(cluster, pid, uploads):
     """Stops the process at a moment when an upload waits for its next page."""
 
-    def caught():
-        if not uploads():
-            return False
-        os.kill(pid, signal.SIGSTOP)
+    def have_pages_to_come():
         wait_until(lambda: is_idle(cluster) and is_idle(cluster), "uploads that have all their pages to end")
-        if uploads():
-            return True
-        os.kill(pid, signal.SIGCONT)
-        return False
+        return uploads()
 
-    deadline = time.monotonic() + 30
-    while not caught():
-        assert time.monotonic() < deadline, "no upload was seen"
+    freeze_when(pid, lambda: uploads() and have_pages_to_come(), "an upload")
 
 
 def test_those_of_a_killed_client_go_at_once(cluster):

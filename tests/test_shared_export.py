@@ -4,11 +4,12 @@ import gzip
 import itertools
 import os
 import shutil
+import signal
 import threading
 from pathlib import Path
 
 import pytest
-from cluster_fixture import Cluster, run, wait_until
+from cluster_fixture import Cluster, freeze_when, run
 from s3_fixture import BUCKET, Minio, Proxy, node_environment
 
 ROOT = f"s3://{BUCKET}/out"
@@ -124,7 +125,7 @@ def test_nodes_write_only_below_their_output_roots(site, make_cluster, tmp_path)
 def test_a_killed_export_shows_nothing_and_resumes(site, kind):
     options = ["--format", "zipnum", "--parts", 200]
     client = site.cluster.start("export", "keys", *site.target(kind, "resumed"), *options)
-    kept = wait_until(lambda: site.finished_parts(kind, "resumed"), "a finished part")
+    kept = freeze_when(client.pid, lambda: site.finished_parts(kind, "resumed"), "a finished part")
     client.kill()
     client.communicate()
     assert not site.files(kind, "resumed")
@@ -150,10 +151,11 @@ def test_the_export_outlives_the_leader(site, kind, fault):
     options = ["--format", "gzip", "--parts", 200]
     leader = site.cluster.leader()
     client = site.cluster.start("export", "keys", *site.target(kind, fault), *options)
-    wait_until(lambda: site.finished_parts(kind, fault), "a finished part")
+    freeze_when(client.pid, lambda: site.finished_parts(kind, fault), "a finished part")
     getattr(site.cluster, fault)(leader)
     try:
         assert not site.files(kind, fault)
+        client.send_signal(signal.SIGCONT)
         assert client.wait(120) == 0, client.stderr.read()
         site.check(kind, fault, *options)
     finally:
