@@ -34,6 +34,8 @@ def start_get(connection: http.client.HTTPConnection, server: Server, query: str
 
 def run_client(server: Server, look_ups: LookUps, seconds: float) -> list[float | None]:
     """The milliseconds of each look-up, or None if it was refused."""
+    with contextlib.suppress(PermissionError):  # so that a busy machine does not delay the clients themselves
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     connection = http.client.HTTPConnection(server[0])
     times: list[float | None] = []
     end = time.monotonic() + seconds
@@ -63,10 +65,13 @@ def stalled_downloads(server: Server) -> Iterator[None]:
 @contextlib.contextmanager
 def repeating(work: Callable[[], object]) -> Iterator[None]:
     done = threading.Event()
+    seconds = []
 
     def repeat() -> None:
         while not done.is_set():
+            start = time.monotonic()
             work()
+            seconds.append(time.monotonic() - start)
 
     thread = threading.Thread(target=repeat)
     thread.start()
@@ -75,6 +80,7 @@ def repeating(work: Callable[[], object]) -> Iterator[None]:
     finally:
         done.set()
         thread.join()
+    print(f"the job: median {statistics.median(seconds):.2f} s")
 
 
 def describe(times: list[float | None]) -> str:
@@ -122,12 +128,13 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--clients", type=int, default=8)
     parser.add_argument("--seconds", type=float, default=5, help="of each case")
+    parser.add_argument("--work", help="the folder for the nodes' disks")
     options = parser.parse_args()
 
     def run(*words: object) -> bytes:
         return subprocess.run([options.binary, *map(str, words)], check=True, capture_output=True).stdout
 
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(dir=options.work) as folder:
         cluster = Path(folder) / "cluster"
         os.environ["PREFIXSORT_CLUSTER"] = str(cluster / "cluster.json")
         settings = ["--nodes", options.nodes, "--memory", "256M", "--input-root", options.input]

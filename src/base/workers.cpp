@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 #include <unistd.h>
+#include <sys/syscall.h>
 
 #include <utility>
 
@@ -50,6 +51,15 @@ void Workers::run() {
   // On Linux each thread has its own, and the process's id names its first thread.
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
                 ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
+  pthread_setname_np(pthread_self(), niceness_ ? "job" : "pool");
+  if (niceness_ > 0) {
+    struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice; uint32_t prio = 0; uint64_t runtime = 0, d = 0, p = 0; } a{.nice = niceness_};
+    if (getenv("X_IDLE")) a.policy = SCHED_IDLE;
+    if (getenv("X_BATCH")) a.policy = SCHED_BATCH;
+    if (getenv("X_JOB")) a.runtime = atoi(getenv("X_JOB")) * 1000;
+    if (getenv("X_NICE")) a.nice = std::min(19, niceness_ + atoi(getenv("X_NICE")));
+    syscall(SYS_sched_setattr, 0, &a, 0);
+  }
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
     wake_.wait(lock, [&] { return stopping_ || (!queue_.empty() && running_ < max_threads_); });

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <malloc.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <future>
@@ -28,6 +29,12 @@ void prepare_process(const ClusterFile& cluster) {
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 16, 256 << 20)));
   // NOLINTEND(concurrency-mt-unsafe)
+  if (getenv("X_ARENA")) ::mallopt(M_ARENA_MAX, 64);
+  if (getenv("X_SHORT")) {
+    struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t prio = 0; uint64_t runtime = 0, d = 0, p = 0; } a;
+    a.runtime = atoi(getenv("X_SHORT")) * 1000;
+    syscall(SYS_sched_setattr, 0, &a, 0);
+  }
 }
 
 sigset_t stop_signals() {
