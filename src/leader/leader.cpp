@@ -22,6 +22,13 @@ void NodeEnv::write_log(std::string_view event, std::string_view message) {
 Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
     : env_(std::move(host)), machine_(env_, std::move(term)), thread_([this] { run(); }) {}
 
+void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
+  if (!request.has_open_table()) return machine_.deliver(std::move(request), call);
+  opening_.post([this, request = std::move(request), call = LeaderMachine::guard(call)] {
+    machine_.open_table(request, call);
+  });
+}
+
 void Leader::run() {
   try {
     while (running_) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/workers.h"
 #include "catalog/cluster_watch.h"
 #include "leader/leader_machine.h"
 
@@ -51,9 +52,7 @@ class Leader {
 
   bool running() const { return running_; }
   // Thread-safe, and does not block.
-  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
-    machine_.deliver(std::move(request), call);
-  }
+  void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
 
  private:
   void run();
@@ -61,6 +60,7 @@ class Leader {
   NodeEnv env_;
   LeaderMachine machine_;
   std::atomic<bool> running_ = true;
+  Workers opening_{1};  // so that no look-up waits for the catalogue's disks
   std::jthread thread_;
 };
 

@@ -7,16 +7,16 @@ namespace prefixsort {
 namespace {
 
 LeaderContext open_context(LeaderEnv& env, std::unique_ptr<Catalog::Term> term,
-                           std::shared_ptr<Mailbox> mailbox) {
+                           std::shared_ptr<Mailbox> mailbox, std::mutex& state_mutex) {
   const uint64_t epoch = term->epoch();
   env.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
-  return {env, Records(std::move(term)), NodeRegistry(env, std::move(mailbox), epoch)};
+  return {env, Records(std::move(term), state_mutex), NodeRegistry(env, std::move(mailbox), epoch)};
 }
 
 }  // namespace
 
 LeaderMachine::LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term)
-    : context_(open_context(env, std::move(term), mailbox_)), tables_(context_) {}
+    : context_(open_context(env, std::move(term), mailbox_, state_mutex_)), tables_(context_) {}
 
 void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
   if (request.has_heartbeat()) {
@@ -33,13 +33,21 @@ void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>
         [this, node = request.suspect()] { context_.registry.suspect(node, context_.host.steady_ms()); });
     return;
   }
-  // If the term ends first, the client must look for the next leader.
-  const std::shared_ptr<Incoming> guarded(
-      call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); });
-  mailbox_->post([this, request = std::move(request), guarded] { serve(request, guarded); });
+  mailbox_->post([this, request = std::move(request), call = guard(call)] { serve(request, call); });
+}
+
+std::shared_ptr<Incoming> LeaderMachine::guard(const std::shared_ptr<Incoming>& call) {
+  return {call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); }};
+}
+
+void LeaderMachine::open_table(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
+  const std::lock_guard lock(state_mutex_);
+  if (!context_.records.sound() || !context_.registry.assembled()) return deliver(request, call);
+  serve(request, call);
 }
 
 void LeaderMachine::step() {
+  const std::lock_guard lock(state_mutex_);
   if (context_.host.cluster != cluster_) context_.registry.follow(*(cluster_ = context_.host.cluster));
   for (const Mailbox::Event& event : mailbox_->take()) {
     check_term();

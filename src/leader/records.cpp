@@ -59,7 +59,8 @@ Records::Change& Records::Change::put_dataset(const std::string& name, uint64_t 
   return *this;
 }
 
-Records::Records(std::unique_ptr<Catalog::Term> term) : term_(std::move(term)) {
+Records::Records(std::unique_ptr<Catalog::Term> term, std::mutex& state_mutex)
+    : term_(std::move(term)), state_mutex_(state_mutex) {
   for (Catalog::Records stored = term_->take_records(); !stored.empty(); stored.erase(stored.begin()))
     apply(stored.begin()->first, stored.begin()->second);
 }
@@ -92,9 +93,16 @@ void Records::apply(const std::string& key, std::string_view value) {
 }
 
 uint64_t Records::write(const Change& change, Charge charge) {
-  in_doubt_ = true;
-  const uint64_t etcd_bytes = term_->write(change.values_, charge);
-  in_doubt_ = false;
+  uint64_t etcd_bytes = 0;
+  state_mutex_.unlock();
+  try {
+    etcd_bytes = term_->write(change.values_, charge);
+  } catch (...) {
+    state_mutex_.lock();
+    in_doubt_ = true;
+    throw;
+  }
+  state_mutex_.lock();
   amend(change);
   return etcd_bytes;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "catalog/catalog.h"
@@ -41,7 +42,8 @@ class Records {
     Catalog::Records values_;
   };
 
-  explicit Records(std::unique_ptr<Catalog::Term> term);
+  // `write` is called with `state_mutex` held, and lets go of it while it waits for the catalogue.
+  Records(std::unique_ptr<Catalog::Term> term, std::mutex& state_mutex);
 
   Catalog::Term& term() { return *term_; }
   // False once the lease may have run out, or a write has left the catalogue in an unknown state.
@@ -75,6 +77,7 @@ class Records {
   void apply(const std::string& key, std::string_view value);
 
   std::unique_ptr<Catalog::Term> term_;
+  std::mutex& state_mutex_;
   bool in_doubt_ = false;
   uint64_t version_ = 1;
   std::map<uint64_t, pb::JobRecord> jobs_;
