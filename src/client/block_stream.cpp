@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kFirstBatchBytes = 16 << 10;
 // On a thin link batches stay small enough for a stall to be told from slowness.
 constexpr int64_t kGrowBelowWaitMs = 250;
+constexpr size_t kMostHintBytes = 8 << 10;
 constexpr int64_t kSpreadOverdueMs = 1'000;
 constexpr int64_t kSpreadRetryMs = 500;
 
@@ -56,10 +57,10 @@ void BlockStream::request() {
   read.set_max_bytes(batch_bytes_);
   if (place_.ordinal) {
     read.set_ordinal(slice().begin);
-    constexpr size_t kMostHintBytes = 8 << 10;
     if (place_.from.size() <= kMostHintBytes) read.set_hint(place_.from);
   } else {
     read.set_key(place_.from);
+    if (bounds().to && bounds().to->size() <= kMostHintBytes) read.set_to(*bounds().to);
   }
   call_.emplace(table_, slice().range, std::move(request), options_.only_holder);
 }

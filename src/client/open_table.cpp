@@ -18,7 +18,6 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
     message.set_from(bounds->from);
     if (bounds->to) message.set_to(std::max(bounds->from, *bounds->to));
   }
-  if (getenv("X_NOLEADER")) { static std::mutex m; static std::map<std::string,pb::TableView> c; {std::lock_guard l(m); if (c.contains(bounds->from)) return c[bounds->from];} auto v=client.ask<pb::TableView>(request); std::lock_guard l(m); return c[bounds->from]=v; }
   return client.ask<pb::TableView>(request);
 }
 

@@ -37,13 +37,13 @@ SegmentCursor seek(const Segment& segment, const pb::ReadBlocks& request) {
 }
 
 // Merges the layers into blocks like those of a whole segment, from the cursor's entry on.
-std::string merge_blocks(SegmentCursor& keys, size_t max_bytes) {
+std::string merge_blocks(SegmentCursor& keys, const pb::ReadBlocks& request, size_t max_bytes) {
   std::string blocks;
   BlockEncoder block(std::min(max_bytes, KeyFileOptions().block_bytes), keys.ordinal());
   for (bool more = true; more && blocks.size() < max_bytes;) {
     do {
       block.add(keys.entry());
-      more = keys.next();
+      more = !(request.has_to() && keys.entry().key >= request.to()) && keys.next();
     } while (more && !block.is_full());
     block.finish_block(Codec::kLight, blocks);
   }
@@ -60,7 +60,7 @@ std::string read_layers(const Segment& segment, const pb::ReadBlocks& request, s
   }
   SegmentCursor keys = seek(segment, request);
   if (page) page = read_layered_page(segment, keys.entry().key, max_bytes);
-  return page ? *std::move(page) : merge_blocks(keys, max_bytes);
+  return page ? *std::move(page) : merge_blocks(keys, request, max_bytes);
 }
 
 }  // namespace
@@ -70,6 +70,11 @@ std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   return node.store.guard(request.name(), [&] {
     const Segment segment = node.store.open_segment(request.name());
     const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
+    // A look-up's few keys are a hundredth of their block, and may have to cross a full link.
+    if (request.has_to() && segment.keys() > 0) {
+      SegmentCursor keys = seek(segment, request);
+      return merge_blocks(keys, request, max_bytes);
+    }
     if (segment.parent() != nullptr) return read_layers(segment, request, max_bytes);
     const KeyFile& file = segment.top();
     std::string blocks;
