@@ -1,8 +1,7 @@
 #include "base/workers.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -11,25 +10,50 @@ namespace {
 
 thread_local Workers* own_pool = nullptr;
 
+// On Linux each thread has its own niceness. A slice of 0 is the kernel's default.
+void schedule_thread(int added_niceness, uint64_t slice_ns) {
+  struct {  // sched_attr, which glibc declares only from 2.41 on
+    uint32_t size;
+    uint32_t policy;
+    uint64_t flags;
+    int32_t niceness;
+    uint32_t priority;
+    uint64_t runtime_ns;
+    uint64_t deadline_ns;
+    uint64_t period_ns;
+  } settings{};
+  ::syscall(SYS_sched_getattr, ::getpid(), &settings, sizeof settings, 0);  // of the first thread
+  settings.niceness += added_niceness;
+  settings.runtime_ns = slice_ns;
+  ::syscall(SYS_sched_setattr, 0, &settings, 0);
+}
+
 }  // namespace
+
+void use_short_time_slices() { schedule_thread(0, 100'000); }
+
+Workers::Workers(unsigned max_threads, int niceness) : max_threads_(max_threads), niceness_(niceness) {
+  ::sem_init(&wake_, 0, 0);
+}
 
 Workers::~Workers() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  wake_.notify_all();
+  for (size_t left = threads_.size(); left > 0; --left) ::sem_post(&wake_);
   for (std::thread& thread : threads_) thread.join();
+  ::sem_destroy(&wake_);
 }
 
-void Workers::post(std::function<void()> work) {
+void Workers::post(std::function<void()> work, Urgency urgency) {
   {
     const std::lock_guard lock(mutex_);
     if (stopping_) return;
-    queue_.push_back(std::move(work));
+    queue_.insert(urgency == Urgency::kUrgent ? queue_.begin() + urgent_++ : queue_.end(), std::move(work));
     start_thread_if_needed();
   }
-  wake_.notify_one();
+  ::sem_post(&wake_);
 }
 
 void Workers::start_thread_if_needed() {
@@ -39,35 +63,31 @@ void Workers::start_thread_if_needed() {
 
 void Workers::Waiting::shift(int running) {
   if (own_pool == nullptr) return;
-  const std::lock_guard lock(own_pool->mutex_);
+  std::unique_lock lock(own_pool->mutex_);
   own_pool->running_ += running;
   own_pool->waiting_ -= running;
   own_pool->start_thread_if_needed();
-  own_pool->wake_.notify_one();
+  lock.unlock();
+  ::sem_post(&own_pool->wake_);
 }
 
 void Workers::run() {
   own_pool = this;
-  // On Linux each thread has its own, and the process's id names its first thread.
-  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
-                ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
-  pthread_setname_np(pthread_self(), niceness_ ? "job" : "pool");
-  if (niceness_ > 0) {
-    struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice; uint32_t prio = 0; uint64_t runtime = 0, d = 0, p = 0; } a{.nice = niceness_};
-    if (getenv("X_IDLE")) a.policy = SCHED_IDLE;
-    if (getenv("X_BATCH")) a.policy = SCHED_BATCH;
-    if (getenv("X_JOB")) a.runtime = atoi(getenv("X_JOB")) * 1000;
-    if (getenv("X_NICE")) a.nice = std::min(19, niceness_ + atoi(getenv("X_NICE")));
-    syscall(SYS_sched_setattr, 0, &a, 0);
-  }
+  ::pthread_setname_np(::pthread_self(), niceness_ > 0 ? "job" : "pool");
+  if (niceness_ > 0) schedule_thread(niceness_, 0);
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
-    wake_.wait(lock, [&] { return stopping_ || (!queue_.empty() && running_ < max_threads_); });
+    while (!stopping_ && (queue_.empty() || running_ >= max_threads_)) {
+      lock.unlock();
+      ::sem_wait(&wake_);
+      lock.lock();
+    }
     --idle_;
     if (stopping_) return;
     ++running_;
     std::function<void()> work = std::move(queue_.front());
     queue_.pop_front();
+    if (urgent_ > 0) --urgent_;
     lock.unlock();
     std::exchange(work, nullptr)();
     lock.lock();

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -9,15 +11,22 @@
 
 namespace prefixsort {
 
+// Gives this thread, and those that it starts, short time slices. From Linux 6.12 on, such a thread takes a
+// busy core as soon as it wakes. Its share of the core stays the same.
+void use_short_time_slices();
+
 // Runs work in order of arrival on a bounded number of threads. They start only when needed, since a
 // thousand nodes may share a machine. Work must not throw.
 class Workers {
  public:
-  // Threads with a higher `niceness` get the cores only when the process's others do not want them.
-  explicit Workers(unsigned max_threads, int niceness = 0) : max_threads_(max_threads), niceness_(niceness) {}
+  // Threads with a higher `niceness` get the cores only when the process's others do not want them, and
+  // have ordinary time slices.
+  explicit Workers(unsigned max_threads, int niceness = 0);
   ~Workers();  // drops what has not started, and waits for the rest
 
-  void post(std::function<void()> work);
+  // Urgent work starts before all other work that has not started.
+  enum class Urgency : uint8_t { kOrdinary, kUrgent };
+  void post(std::function<void()> work, Urgency urgency = Urgency::kOrdinary);
 
   // While one exists, the work on its thread does not count toward its pool's limit. It is for a long wait,
   // which other work should not share.
@@ -39,8 +48,11 @@ class Workers {
   unsigned max_threads_;
   int niceness_;
   std::mutex mutex_;
-  std::condition_variable wake_;
+  // Not a condition variable: in glibc, signalling one can block until a thread that was woken earlier has
+  // run, which takes long at a low priority.
+  sem_t wake_{};
   std::deque<std::function<void()>> queue_;
+  std::ptrdiff_t urgent_ = 0;  // at the queue's front
   size_t idle_ = 0;
   unsigned running_ = 0;
   unsigned waiting_ = 0;

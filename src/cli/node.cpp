@@ -1,12 +1,12 @@
 #include "node/node.h"
 
 #include <malloc.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 #include <future>
 
 #include "base/usage.h"
+#include "base/workers.h"
 #include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -22,6 +22,9 @@ void prepare_process(const ClusterFile& cluster) {
   raise_open_file_limit();
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
 
+  // Look-ups wake many threads, each for a moment: see journal/serving.md.
+  use_short_time_slices();
+
   // The memory budget counts what is in use. An arena for each thread would keep the peak of each, and
   // handing pages back after every range would cost more in page faults than the merge itself.
   // NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread so far
@@ -29,12 +32,6 @@ void prepare_process(const ClusterFile& cluster) {
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 16, 256 << 20)));
   // NOLINTEND(concurrency-mt-unsafe)
-  if (getenv("X_ARENA")) ::mallopt(M_ARENA_MAX, 64);
-  if (getenv("X_SHORT")) {
-    struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t prio = 0; uint64_t runtime = 0, d = 0, p = 0; } a;
-    a.runtime = atoi(getenv("X_SHORT")) * 1000;
-    syscall(SYS_sched_setattr, 0, &a, 0);
-  }
 }
 
 sigset_t stop_signals() {

@@ -118,7 +118,9 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
   }
   const NodeId target = choose_partner(name, state.node);
   if (target == kNoNode) return std::nullopt;
-  return copy_command(name, state.node, target, copy_counter(name));
+  NodeCommand copy = copy_command(name, state.node, target, copy_counter(name));
+  copy.request.mutable_copy_file()->set_is_repair(state.safety == Safety::kExposed);
+  return copy;
 }
 
 std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel effort) {

@@ -13,10 +13,13 @@ std::shared_ptr<Attempts::Attempt> Attempts::add(const pb::RunRange& command, st
 }
 
 void Attempts::finish(Attempt& attempt, const pb::RangeOutcome& outcome) {
-  const std::lock_guard lock(mutex_);
+  const std::string body = outcome.SerializeAsString();
+  std::unique_lock lock(mutex_);
   attempt.task.reset();
-  attempt.outcome = outcome.SerializeAsString();
-  if (attempt.call) std::exchange(attempt.call, nullptr)->answer(attempt.outcome);
+  attempt.outcome = body;
+  const Call call = std::exchange(attempt.call, nullptr);
+  lock.unlock();  // answering wakes the network's thread, which takes this core and may need the lock
+  if (call) call->answer(body);
 }
 
 void Attempts::await(uint64_t id, const Call& call) {

@@ -43,18 +43,22 @@ void CommandLog::reply(const Order& order, Incoming& call) {
 
 void CommandLog::end(Number number, std::string body, std::optional<Error> error) {
   constexpr size_t kEndedKept = 256;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto found = orders_.find(number);
   if (found == orders_.end() || !found->second.call) return;
   Order& order = found->second;
   order.body = std::move(body);
   order.error = std::move(error);
-  reply(order, *std::exchange(order.call, nullptr));
+  const Order ended = order;
+  order.call = nullptr;
   ended_.push_back(number);
-  if (ended_.size() <= kEndedKept) return;
-  forgotten_ = std::max(forgotten_, ended_.front());
-  orders_.erase(ended_.front());
-  ended_.pop_front();
+  if (ended_.size() > kEndedKept) {
+    forgotten_ = std::max(forgotten_, ended_.front());
+    orders_.erase(ended_.front());
+    ended_.pop_front();
+  }
+  lock.unlock();  // as in Attempts::finish
+  reply(ended, *ended.call);
 }
 
 }  // namespace prefixsort

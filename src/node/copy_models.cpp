@@ -1,7 +1,5 @@
 #include "node/copy_models.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "mirror/chunk_pager.h"
@@ -48,7 +46,6 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& n
     const std::string stored =
         TextModel::train(take_sample(sampled, allowed_bytes * kSampleBytesPerModelByte), allowed_bytes);
     if (!stored.empty()) trained->model = std::make_unique<TextModel>(stored);
-    ::malloc_trim(0);
   }
   const std::lock_guard lock(mutex_);
   latest_.remove(known);

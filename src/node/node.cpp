@@ -126,8 +126,9 @@ void Node::answer(const Call& call, const Work& work) {
 }
 
 template <typename Work>
-void Node::answer_on(Workers& workers, const Call& call, Work work) {
-  workers.post([this, call, work = std::move(work)] { answer(call, work); });
+void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repair) {
+  workers.post([this, call, work = std::move(work)] { answer(call, work); },
+               is_repair ? Workers::Urgency::kUrgent : Workers::Urgency::kOrdinary);
 }
 
 void Node::receive(Call call) {
@@ -245,19 +246,28 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });
       return true;
     case pb::Request::kProtect:
-      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
-        return protect_range(context_, charge, request->protect(), *task);
-      });
+      answer_on(
+          copies_, call,
+          [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
+            return protect_range(context_, charge, request->protect(), *task);
+          },
+          true);
       return true;
     case pb::Request::kCopyFile:
-      answer_on(copies_, call, [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
-        return copy_stored_file(context_, charge, request->copy_file(), *task);
-      });
+      answer_on(
+          copies_, call,
+          [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
+            return copy_stored_file(context_, charge, request->copy_file(), *task);
+          },
+          request->copy_file().is_repair());
       return true;
     case pb::Request::kRebuild:
-      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
-        return rebuild_segment(context_, charge, request->rebuild(), *task);
-      });
+      answer_on(
+          ranges_, call,
+          [=, this, task = context_.tasks.add(job, request->rebuild().attempt())] {
+            return rebuild_segment(context_, charge, request->rebuild(), *task);
+          },
+          true);
       return true;
     case pb::Request::kDeleteFiles:
       answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });

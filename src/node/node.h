@@ -36,7 +36,7 @@ class Node {
   template <typename Work>
   void answer(const Call& call, const Work& work);
   template <typename Work>
-  void answer_on(Workers& workers, const Call& call, Work work);
+  void answer_on(Workers& workers, const Call& call, Work work, bool is_repair = false);
 
   NodeContext context_;
   const std::string error_prefix_ = context_.name + ": ";
