@@ -103,6 +103,8 @@ class Case:
         self.figures["kernel_bytes"] = payload_bytes(self.testbed)
         report = self.product.ask("job", "report", self.job)
         self.figures |= {key: report[key] for key in REPORTED}
+        for way in ("sent", "received"):
+            self.figures[f"{way}_mb"] = " ".join(str(node[way] // 10**6) for node in report["per_node"])
 
     def wait_for_mirror(self) -> None:
         run(self.product.command("job", "wait", self.job, "--mirrored"))
@@ -201,6 +203,13 @@ def _flap_third(case: Case) -> None:
         finally:
             ended.set()
         flapping.result()
+
+
+def _uneven(case: Case) -> None:
+    """Slow owners: a fourth of the nodes receive at half the speed, and every fourth of those at a third."""
+    for index in range(3, len(case.testbed.nodes), 4):
+        case.testbed.recap(index, case.testbed.links.node_mbit / (3 if index % 16 == 15 else 2), True)
+    _no_fault_on_own_files(case)
 
 
 def _no_fault_on_own_files(case: Case) -> None:
@@ -312,6 +321,7 @@ CASES: dict[str, Callable[[Case], None]] = {
     "cut-third-leader": partial(_cut_third, True),
     "lossy-third": partial(_cut_third, False, which_packets="numgen random mod 100 < 60"),
     "flap-third": _flap_third,
+    "uneven": _uneven,
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
     "only-copy-away": _only_copy_away,

@@ -77,10 +77,10 @@ class Testbed:
                     stack.callback(run, [*tc, "del", "dev", device, "root"])
             yield
 
-    def recap(self, index: int, mbit: float) -> None:
-        """Changes one node's cap, both ways, while the links are capped."""
+    def recap(self, index: int, mbit: float, only_inbound: bool = False) -> None:
+        """Changes one node's cap while the links are capped."""
         ends = [(self.nodes[index], "eth0", HOST_QUEUE_S), (self.client, f"port{index}", SWITCH_QUEUE_S)]
-        for host, device, queue_s in ends:
+        for host, device, queue_s in ends[1:] if only_inbound else ends:
             change = ["tc", "-n", host.namespace, "qdisc", "change", "dev", device, "root"]
             run([*change, *_token_bucket(mbit, queue_s)])
 

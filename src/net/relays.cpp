@@ -12,6 +12,7 @@
 #include <random>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "base/varint.h"
 
@@ -27,6 +28,7 @@ constexpr int64_t kSearchCreditMs = 12 * kSearchPriceMs;
 // The waits between searches for one peer, and between tries of its link, double up to the longest.
 constexpr int64_t kFirstWaitMs = 400;
 constexpr int64_t kLongestWaitMs = 32 * kFirstWaitMs;
+constexpr unsigned kPingsInARow = 10;
 
 template <typename... Numbers>
 std::string envelop(std::string_view body, Numbers... numbers) {
@@ -68,6 +70,11 @@ NodeId Relays::relay_for(NodeId peer) {
 
 void Relays::call(NodeId peer, std::string request, CallOptions options, Network::Callback done) {
   const NodeId relay = options.relay ? *options.relay : relay_for(peer);
+  // The caller chose the direct way before it was given up, and must price the other.
+  if (relay == kNoNode && relays_to(peer)) {
+    return done({.error = Error(Fault::kUnreachable, fmt::format("the link to node {} is dead", peer)),
+                 .outage = Outage::kSilence, .rerouted = true});
+  }
   if (relay == kNoNode) {
     // A request that never left can still take the other way.
     if (options_.node_count && !options.relay && !links_.is_connected(peer, options.lane)) {
@@ -171,14 +178,13 @@ void Relays::add_relay(NodeId peer, NodeId relay) {
   if (is_first && !route.failed && !links_.in_doubt(peer)) return;
   std::unique_lock lock(mutex_);
   if (std::ranges::count(route.relays, relay) == 0) route.relays.push_back(relay);
-  lock.unlock();
   if (!is_first) return;
+  for (auto& [other, its] : routes_) std::erase(its.relays, peer);
+  lock.unlock();
   log("relaying", "the link to node {} is dead, so calls to it go through other nodes", peer);
   searches_paid_ms_ -= kSearchPriceMs;
   route.next_search_ms = 0;
-  // A link that loses most packets passes a ping now and then, so each relapse earns it a longer rest.
-  const bool relapsed = now_ms_ < route.next_ping_ms + (4 * kLongestWaitMs);
-  route.rest_ms = std::clamp(relapsed ? 4 * route.rest_ms : 0, 2 * kFirstWaitMs, 2 * kLongestWaitMs);
+  route.rest_ms = kFirstWaitMs;
   route.next_ping_ms = now_ms_ + route.rest_ms;
   links_.close_doubted(peer);
   // Every range needs every origin, so one overloaded relay would slow them all. A link carries less of a
@@ -203,6 +209,12 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
     return false;
   }
   const auto target = static_cast<NodeId>(reader.varint());
+  if (relays_to(target)) {
+    incoming->answer(
+        envelop(fmt::format("node {} has no sound link to node {} either", options_.self.node, target),
+                Outage::kSilence, Fault::kUnreachable, kNoNode, 0));
+    return false;
+  }
   CallOptions options{.charge = incoming->charge, .lane = static_cast<Lane>(reader.varint())};
   options.timeout_ms = static_cast<int64_t>(reader.varint());
   options.charge.repeated = true;
@@ -225,16 +237,28 @@ void Relays::abandon(NodeId peer) {
 void Relays::tick(int64_t now_ms) {
   now_ms_ = now_ms;
   for (auto& [peer, route] : routes_) {
-    if (route.relays.empty() || now_ms < route.next_ping_ms || std::exchange(route.pinging, true)) continue;
-    send(true, peer, envelop({}, Kind::kPing), {}, [this, &route = route](const Reply& reply) {
-      route.pinging = false;
-      route.next_ping_ms = now_ms_ + route.rest_ms;
-      if (reply.error) return;
-      route.failed = false;
-      const std::lock_guard lock(mutex_);
-      route.relays.clear();
-    });
+    if (route.relays.empty() || now_ms < route.next_ping_ms) continue;
+    route.next_ping_ms = INT64_MAX;
+    try_link(peer, kPingsInARow, 0);
   }
+}
+
+// A link that loses most packets passes a ping too, but later, since TCP must send it again.
+void Relays::try_link(NodeId peer, unsigned pings, int64_t timeout_ms) {
+  constexpr int64_t kBeforeResendingMs = 180;
+  send(true, peer, envelop({}, Kind::kPing), {{}, timeout_ms},
+       [=, this, sent_ms = steady_ms()](const Reply& reply) {
+         const int64_t next_ms = steady_ms() - sent_ms + kBeforeResendingMs;
+         if (!reply.error && pings > 1)
+           return try_link(peer, pings - 1, timeout_ms > 0 ? std::min(timeout_ms, next_ms) : next_ms);
+         Route& route = routes_.at(peer);
+         route.rest_ms = std::min(2 * route.rest_ms, kLongestWaitMs);
+         route.next_ping_ms = now_ms_ + route.rest_ms;
+         if (reply.error) return;
+         route.failed = false;
+         const std::lock_guard lock(mutex_);
+         route.relays.clear();
+       });
 }
 
 }  // namespace prefixsort

@@ -11,7 +11,7 @@ namespace prefixsort {
 // Carries calls past a dead link, through third nodes. While a call meets silence, a few other nodes are
 // asked to ping its peer. If two hops succeed while the direct one is still silent, the link is given up, so
 // a network that is slow all over sets off nothing. Those that got through take turns as the peer's relay,
-// until it answers a ping itself. Both hops are charged as the call is, and the second also counts as
+// until it answers a row of pings itself. Both hops are charged as the call is, and the second also counts as
 // repeated.
 //
 // But for `relay_for`, it runs on the network's thread.
@@ -45,7 +45,6 @@ class Relays {
     int64_t next_search_ms = 0;
     int64_t rest_ms = 0;  // between tries of the link
     int64_t next_ping_ms = 0;
-    bool pinging = false;
   };
 
   void call_directly(NodeId peer, std::string request, CallOptions options, Network::Callback done);
@@ -54,6 +53,7 @@ class Relays {
                     Network::Callback done);
   void search(NodeId peer, bool failed);
   void ask_candidates(NodeId peer, size_t count);
+  void try_link(NodeId peer, unsigned pings, int64_t timeout_ms);
   void add_relay(NodeId peer, NodeId relay);
   bool relays_to(NodeId peer) const { return routes_.contains(peer) && !routes_.at(peer).relays.empty(); }
 

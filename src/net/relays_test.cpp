@@ -130,16 +130,22 @@ TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
   EXPECT_EQ(hops_.size(), 1U);
 }
 
-TEST_F(RelaysTest, ALinkThatKeepsDyingIsLeftAloneForLonger) {
-  for (const bool relapsed : {false, true}) {
-    cut_ = {{0, 1}};
-    call("keys");
-    cut_.clear();
-    pass(1000);
-    EXPECT_EQ(call("keys")->relayed, relapsed);
-  }
-  pass(3000);
-  EXPECT_FALSE(call("keys")->relayed);
+TEST_F(RelaysTest, ALinkThatPassesOnlySomePingsStaysOutOfUse) {
+  call("keys");
+  cut_.clear();
+  relays_[0].tick(1000);
+  for (int steps = 0; steps < 3; ++steps, events_.pop_front()) events_.front()();
+  cut_ = {{0, 1}};
+  run();
+  EXPECT_TRUE(call("keys")->relayed);
+}
+
+TEST_F(RelaysTest, ANodeThatGoesRoundALinkDoesNotRelayOverIt) {
+  relays_[2].call(1, "keys", {kCharge}, [](const Reply&) {});
+  run();
+  cut_ = {{0, 1}};
+  call("keys");
+  EXPECT_EQ((std::set{relays_[0].relay_for(1), relays_[0].relay_for(1)}), std::set<NodeId>{3});
 }
 
 TEST_F(RelaysTest, ASilentLinkIsGivenUpAsSoonAsAThirdNodeGetsThrough) {
