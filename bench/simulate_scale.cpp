@@ -1,114 +1,195 @@
-// Drives the real JobMachine and Custodian through one job on simulated nodes, one of which is lost in
-// mid-exchange, and prints what that costs the coordinator. The nodes' speeds are assumed, not measured.
+// Runs the real leader on simulated nodes through two nights, and prints its CPU time and memory. In the
+// first night a node is lost for good, and the leader changes in mid-exchange and in the mirror. The second
+// night's input is rewritten, and its leader changes too. The nodes' speeds are assumed, not measured.
 //
-//   simulate_scale [NODES = 10000] [GB_A_NODE = 30]
+//   simulate_scale [NODES = 10000] [GB_A_NODE = 30] [MEMORY_MIB = 3072]
 
-#include <malloc.h>
+#include <ctime>
+#include <new>
 
-#include "base/usage.h"
-#include "job/sizing.h"
-#include "job/test_leader.h"
+#include "simulation/cluster.h"
+
+namespace {
+
+// The heap that the leader's code has allocated and nobody has freed, as glibc would round it.
+bool in_leader = false;
+int64_t leader_bytes = 0;
+int64_t peak_leader_bytes = 0;
+constexpr size_t kTagBytes = 16;
+
+}  // namespace
+
+void* operator new(size_t bytes) {
+  auto* block = static_cast<char*>(std::malloc(bytes + kTagBytes));  // NOLINT(*-no-malloc)
+  if (block == nullptr) throw std::bad_alloc();
+  const auto counted = static_cast<int64_t>(in_leader ? std::max<size_t>(32, (bytes + 23) / 16 * 16) : 0);
+  std::memcpy(block, &counted, sizeof counted);
+  peak_leader_bytes = std::max(peak_leader_bytes, leader_bytes += counted);
+  return block + kTagBytes;
+}
+
+void operator delete(void* data) noexcept {
+  if (data == nullptr) return;
+  char* block = static_cast<char*>(data) - kTagBytes;
+  int64_t counted = 0;
+  std::memcpy(&counted, block, sizeof counted);
+  leader_bytes -= counted;
+  std::free(block);  // NOLINT(*-no-malloc)
+}
+
+void operator delete(void* data, size_t /*bytes*/) noexcept { operator delete(data); }
 
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kMemoryBytes = uint64_t{3} << 30;
 constexpr double kSortBytesPerMs = 100e3;
 constexpr double kLinkBytesPerMs = 12e3;  // 100 Mbit/s, less headers
 constexpr double kWireShare = 0.43;       // of the input, up to commit
 constexpr double kSegmentShare = 0.31;
+constexpr double kUpdateSpeedup = 3;  // of a range, over sorting it anew
 constexpr uint64_t kSplitsPerNode = 64;
+constexpr uint64_t kKeyBytes = 100;
 
-Sizing size_for(uint32_t nodes, uint64_t node_bytes) {
-  SourceSet source_set{.sources = Ids(nodes),
-                       .front_coded_bytes = nodes * node_bytes / 3 * 2,
-                       .prefix_credit = nodes * node_bytes / 3};
-  return size_job(source_set, {nodes, 5, kMemoryBytes});
-}
-
-// A node's three ranges share its link, and so do its two copies.
-SimulatedNodes::Costs costs_for(uint64_t node_bytes, double range_bytes) {
-  const auto whole = [](double ms) { return static_cast<int64_t>(ms); };
-  return {.split_bytes = node_bytes / kSplitsPerNode,
-          .split_ms = whole(static_cast<double>(node_bytes) / kSplitsPerNode / kSortBytesPerMs),
-          .range_ms = whole(3 * range_bytes * kWireShare / kLinkBytesPerMs * 8 / 9),
-          .protect_ms = whole(range_bytes / kSortBytesPerMs),
-          .copy_ms = whole(2 * range_bytes * kSegmentShare / kLinkBytesPerMs)};
+double cpu_ms() {
+  timespec now{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return (1e3 * static_cast<double>(now.tv_sec)) + (static_cast<double>(now.tv_nsec) / 1e6);
 }
 
 class ScaleRun {
  public:
-  ScaleRun(uint32_t nodes, uint64_t node_bytes)
-      : sizing_(size_for(nodes, node_bytes)),
-        nodes_(time_, nodes, nodes,
-               costs_for(node_bytes,
-                         static_cast<double>(nodes * node_bytes) / static_cast<double>(sizing_.ranges))) {
-    catalog_.record.set_id(kSimulatedJob);
-    catalog_.record.set_nodes(nodes);
-    catalog_.record.mutable_spec()->set_input_kind(pb::INPUT_SHARED);
-    catalog_.record.mutable_spec()->set_input("/data/keys/*");
-    catalog_.record.mutable_spec()->set_patience_ms(600'000);
-    leader_ = std::make_shared<SimulatedLeader>(
-        time_, nodes_, catalog_,
-        SimulatedLeader::Hooks{
-            .make_plan =
-                [this](const SourceSet&) { return even_plan(sizing_.ranges, sizing_.splitter_bytes); },
-            .commanded =
-                [this](const NodeCommand& command) {
-                  ++commands_;
-                  command_bytes_ += command.request.ByteSizeLong();
-                }});
-  }
+  ScaleRun(uint32_t nodes, uint64_t node_bytes, uint64_t memory_bytes)
+      : node_bytes_(node_bytes),
+        sizing_(size_job({.sources = Ids(nodes),
+                          .front_coded_bytes = nodes * node_bytes / 3 * 2,
+                          .prefix_credit = nodes * node_bytes / 3},
+                         {nodes, 3, memory_bytes})),
+        slots_(range_slots(memory_bytes, 1, nodes)),
+        nodes_(time_, nodes, nodes),
+        cluster_(time_, nodes_, memory_bytes,
+                 {.called = [this](uint64_t, const NodeCommand&) { ++calls_; },
+                  .ended = [this](const pb::JobRecord& record, const JobMachine&) { note_verdict(record); },
+                  .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
   void run() {
-    fmt::print("{} nodes, {} ranges\n{:<22}{:>12}{:>10}{:>10}{:>14}{:>10}{:>12}\n", nodes_.size(),
-               sizing_.ranges, "phase", "simulated s", "busy s", "share", "worst turn ms", "commands",
-               "their MB");
-    leader_->start();
-    phase("sort", [&] { return catalog_.plan.has_value(); });
-    phase("first half", [&] { return leader_->machine()->scheduler()->share_done() >= 0.5; });
+    fmt::print("{:<34}{:>12}{:>8}{:>8}{:>17}{:>10}{:>10}\n", "phase", "simulated s", "CPU s", "share",
+               "longest step ms", "calls", "peak MiB");
+    cluster_.elect(0);
+    phase("assemble", [&] { return cluster_.leader()->context().registry.assembled(); });
+    submit(1, 1);
+    phase("sort and plan", [&] { return share_done() >= 0; });
+    phase("exchange to 30%", [&] { return share_done() >= 0.3; });
+    cluster_.elect(1);
+    phase("new leader, to 50%", [&] { return share_done() >= 0.5; });
     nodes_.kill(static_cast<NodeId>(nodes_.size() / 2));
-    phase("node lost, to commit", [&] { return catalog_.manifest.has_value(); });
-    const uint64_t files_bytes = weigh_files();
-    phase("mirror", [&] { return leader_->mirrored(); });
-    fmt::print("list of files at commit {} MiB; whole process, nodes' disks included, {} MiB\n",
-               files_bytes >> 20, peak_resident_bytes() >> 20);
-    fmt::print("plan {} KiB, manifest {} KiB\n", catalog_.plan->ByteSizeLong() >> 10,
-               catalog_.manifest->ByteSizeLong() >> 10);
+    phase("node lost, to commit", [&] { return committed_; });
+    const int64_t half_ms = time_.now_ms() + static_cast<int64_t>(static_cast<double>(node_bytes_) *
+                                                                  kSegmentShare / kLinkBytesPerMs / 3);
+    phase("mirror begun", [&] { return time_.now_ms() >= half_ms; });
+    cluster_.elect(2);
+    phase("new leader, to mirrored", [&] { return is_mirrored(); });
+    rest("clearing away");
+    rest("idle");
+    submit(2, kUpdateSpeedup);
+    phase("second night: sort and plan", [&] { return share_done() >= 0; });
+    phase("update to 50%", [&] { return share_done() >= 0.5; });
+    cluster_.elect(3);
+    phase("new leader, to commit", [&] { return committed_; });
+    rest("clearing away");
+    rest("idle");
+    const Records& records = cluster_.records();
+    const auto plan = records.get<pb::Plan>("plan", 1).value_or(pb::Plan());
+    fmt::print("{} nodes, {} ranges, {} leaders; the second night {} the first\n", nodes_.size(),
+               plan.weights_size(), cluster_.epoch(),
+               records.job(2).base_job() == 1 ? "updated" : "did not use");
   }
 
  private:
+  // The leader's CPU time also passes on the simulated clock, so a leader that cannot keep up delays the job.
+  int64_t measure(bool leaders, const std::function<void()>& work) {
+    const bool outer = std::exchange(in_leader, leaders);
+    const double start_ms = cpu_ms();
+    const double before_ms = busy_ms_;
+    work();
+    busy_ms_ += (static_cast<int>(leaders) - static_cast<int>(outer)) * (cpu_ms() - start_ms);
+    in_leader = outer;
+    longest_step_ms_ = std::max(longest_step_ms_, busy_ms_ - before_ms);
+    return static_cast<int64_t>(busy_ms_) - static_cast<int64_t>(before_ms);
+  }
+
+  // A node's ranges share its link, and so do its copies.
+  void submit(uint64_t job, double speedup) {
+    const uint64_t bytes = nodes_.size() * node_bytes_;
+    const double range_bytes = static_cast<double>(bytes) / static_cast<double>(sizing_.ranges);
+    const auto whole = [](double ms) { return static_cast<int64_t>(ms); };
+    nodes_.set_costs(
+        {.split_ms = whole(static_cast<double>(node_bytes_) / kSplitsPerNode / kSortBytesPerMs),
+         .range_ms = whole(slots_ * range_bytes * kWireShare / kLinkBytesPerMs * 8 / 9 / speedup),
+         .protect_ms = whole(range_bytes / kSortBytesPerMs),
+         .copy_ms = whole(3 * range_bytes * kSegmentShare / kLinkBytesPerMs)});
+    Buckets keys;
+    const uint64_t buckets = sizing_.sampling.max_keys();
+    for (uint64_t bucket = 0; bucket < buckets; ++bucket)
+      keys[bucket] = {bytes / buckets / kKeyBytes, bytes / buckets, job};
+    nodes_.set_input(job, {{std::move(keys)}, kSplitsPerNode * nodes_.size(), 1.0 / 3});
+    job_ = job;
+    committed_ = false;
+    cluster_.submit(job, spec_of(pb::INPUT_SHARED), [](const Reply& reply) {
+      if (reply.error) throw Error(*reply.error);
+    });
+  }
+
+  void note_verdict(const pb::JobRecord& record) {
+    failure_ = record.error();
+    committed_ = record.state() == pb::JOB_COMMITTED;
+  }
+
+  double share_done() const {
+    const JobMachine* machine = cluster_.machine(job_);
+    if (committed_) return 1;
+    return machine != nullptr && machine->scheduler() ? machine->scheduler()->share_done() : -1;
+  }
+
+  bool is_mirrored() {
+    LeaderMachine& leader = *cluster_.leader();
+    return leader.tables().has(job_) &&
+           leader.tables().mirror_state(leader.context().records.job(job_)) == pb::MIRROR_STATE_DONE;
+  }
+
+  void rest(std::string_view name) {
+    phase(name, [&, end_ms = time_.now_ms() + 60'000] { return time_.now_ms() >= end_ms; });
+  }
+
   void phase(std::string_view name, const std::function<bool()>& over) {
     const int64_t start_ms = time_.now_ms();
-    const double start_busy = leader_->busy_seconds();
-    double worst_seconds = 0;
+    const double start_busy_ms = busy_ms_;
     while (!over()) {
-      const double before = leader_->busy_seconds();
       time_.step();
-      worst_seconds = std::max(worst_seconds, leader_->busy_seconds() - before);
-      if (!catalog_.failure.empty()) fail(Fault::kFailed, "the job failed: {}", catalog_.failure);
+      if (!failure_.empty()) fail(Fault::kFailed, "the job failed: {}", failure_);
+      if (cluster_.leader() == nullptr)
+        fail(Fault::kFailed, "the leader gave up:\n{}", cluster_.last_log_lines());
     }
-    const double seconds = static_cast<double>(time_.now_ms() - start_ms) / 1000;
-    const double busy = leader_->busy_seconds() - start_busy;
-    fmt::print("{:<22}{:>12.0f}{:>10.1f}{:>9.2f}%{:>14.0f}{:>10}{:>12.1f}\n", name, seconds, busy,
-               100 * busy / seconds, 1000 * worst_seconds, std::exchange(commands_, 0),
-               static_cast<double>(std::exchange(command_bytes_, 0)) / 1e6);
+    const auto elapsed_ms = static_cast<double>(time_.now_ms() - start_ms);
+    const double busy_ms = busy_ms_ - start_busy_ms;
+    fmt::print("{:<34}{:>12.0f}{:>8.1f}{:>7.1f}%{:>17.0f}{:>10}{:>10.1f}\n", name, elapsed_ms / 1000,
+               busy_ms / 1000, 100 * busy_ms / elapsed_ms, std::exchange(longest_step_ms_, 0),
+               std::exchange(calls_, 0),
+               static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20));
     static_cast<void>(std::fflush(stdout));
   }
 
-  uint64_t weigh_files() const {
-    const uint64_t before = ::mallinfo2().uordblks;
-    const auto copy = std::make_unique<JobFiles>(leader_->files());
-    return ::mallinfo2().uordblks - before;
-  }
-
-  Timeline time_{1};
+  uint64_t node_bytes_;
   Sizing sizing_;
+  unsigned slots_;
+  Timeline time_{1};
   SimulatedNodes nodes_;
-  SimulatedCatalog catalog_;
-  std::shared_ptr<SimulatedLeader> leader_;
-  uint64_t commands_ = 0;
-  uint64_t command_bytes_ = 0;
+  SimulatedCluster cluster_;
+  uint64_t job_ = 0;
+  bool committed_ = false;
+  std::string failure_;
+  uint64_t calls_ = 0;
+  double busy_ms_ = 0;
+  double longest_step_ms_ = 0;
 };
 
 }  // namespace
@@ -116,8 +197,10 @@ class ScaleRun {
 
 int main(int count, char** words) {
   try {
-    const auto nodes = static_cast<uint32_t>(count > 1 ? std::stoul(words[1]) : 10'000);
-    prefixsort::ScaleRun(nodes, (count > 2 ? std::stoull(words[2]) : 30) * 1'000'000'000).run();
+    const auto number = [&](int at, uint64_t usual) { return count > at ? std::stoull(words[at]) : usual; };
+    prefixsort::ScaleRun(static_cast<uint32_t>(number(1, 10'000)), number(2, 30) * 1'000'000'000,
+                         number(3, 3072) << 20)
+        .run();
   } catch (const std::exception& error) {
     fmt::print(stderr, "simulate_scale: {}\n", error.what());
     return 1;

@@ -1,7 +1,8 @@
 // What single faults cost, and what they do to the report, on eight simulated nodes.
 #include <gtest/gtest.h>
 
-#include "job/test_leader.h"
+#include "job/tally.h"
+#include "simulation/even_job.h"
 
 namespace prefixsort {
 namespace {
@@ -11,47 +12,64 @@ constexpr uint32_t kRanges = 240;
 
 class Recovery : public testing::Test {
  protected:
+  Recovery() { nodes_.set_costs({kSplitBytes, 2, 1000, 100, 600, 100}); }
+
+  // Returns once the job is accepted.
   void start(pb::InputKind kind) {
-    catalog_.record.set_id(kSimulatedJob);
-    catalog_.record.set_nodes(kNodes);
-    catalog_.record.mutable_spec()->set_input_kind(kind);
-    catalog_.record.mutable_spec()->set_patience_ms(patience_ms_);
-    *catalog_.record.mutable_local_nodes() = to_id_set({0, 1, 2, 3, 4, 5, 6, 7});
+    const uint64_t splits =
+        kind == pb::INPUT_DATASET ? dataset_.chunks_size() : kNodes * (kind == pb::INPUT_SHARED ? 64 : 1);
+    nodes_.set_input(kSimulatedJob, even_input(ranges_, splits, credit_bytes_per_split_));
+    if (kind == pb::INPUT_DATASET) add_dataset(cluster_, spec_.input(), dataset_);
+    spec_.set_input_kind(kind);
     elect();
+    cluster_.submit(kSimulatedJob, spec_, [](const Reply& reply) { EXPECT_FALSE(reply.error); });
+    run_until([&] { return cluster_.machine(kSimulatedJob) != nullptr; });
+    started_ms_ = time_.now_ms();
   }
 
-  void elect() {
-    const auto committed = [this] {
-      crashed_ = leader_->machine()->crashed(true);
-      if (catalog_.crashed.empty())
-        EXPECT_LE(nodes_.sort_bytes(), sort_bound(ranges_ * nodes_.prefix_sum(), kNodes));
-      kept_ranges_ = leader_->machine()->scheduler()->kept_ranges();
-    };
-    leader_ = std::make_shared<SimulatedLeader>(
-        time_, nodes_, catalog_,
-        SimulatedLeader::Hooks{.make_plan = [this](const SourceSet&) { return even_plan(ranges_, 1 << 20); },
-                               .commanded = [this](const NodeCommand& one) { commands_.push_back(one); },
-                               .committed = committed});
-    leader_->start();
+  void elect() { cluster_.elect(0); }
+
+  void note_verdict(const pb::JobRecord& record, const JobMachine& machine) {
+    failure_ = record.error();
+    committed_ = record.state() == pb::JOB_COMMITTED;
+    crashed_ = machine.crashed(true);
+    if (machine.crashed(false).empty())
+      EXPECT_LE(nodes_.sort_bytes(kSimulatedJob),
+                sort_bound(ranges_ * nodes_.prefix_sum(kSplitBytes), kNodes));
+    if (committed_) kept_ranges_ = machine.scheduler()->kept_ranges();
   }
 
-  void wake_one_by_one() {
-    for (NodeId node = 1; node < kNodes; ++node) {
-      nodes_.alter(node).paused = true;
+  // The leader has given up waiting for them by the time that the job starts.
+  void start_and_wake_one_by_one(pb::InputKind kind) {
+    for (NodeId node = 1; node < kNodes; ++node) nodes_.alter(node).paused = true;
+    start(kind);
+    for (NodeId node = 1; node < kNodes; ++node)
       time_.after(int64_t{450} * node, [this, node] { nodes_.alter(node).paused = false; });
-    }
+  }
+
+  const JobMachine& machine() const {
+    if (cluster_.machine(kSimulatedJob) == nullptr) fail(Fault::kMissing, "the job is not running");
+    return *cluster_.machine(kSimulatedJob);
+  }
+  // What a later leader would know.
+  bool crash_is_recorded() {
+    return !cluster_.records()
+                .get<pb::Report>("report", kSimulatedJob)
+                .value_or(pb::Report())
+                .crashed()
+                .empty();
   }
 
   void run_until(const std::function<bool()>& reached) {
     while (!reached()) {
       time_.step();
-      ASSERT_EQ(catalog_.failure, "");
+      ASSERT_EQ(failure_, "");
       ASSERT_LT(time_.now_ms(), 300'000);
     }
   }
   void run_to_share(double share) {
     run_until([&] {
-      const auto& scheduler = leader_->machine()->scheduler();
+      const auto& scheduler = machine().scheduler();
       return scheduler && scheduler->share_done() >= share;
     });
     commands_.clear();
@@ -61,11 +79,11 @@ class Recovery : public testing::Test {
   }
   pb::JobView progress() const {
     pb::JobView view;
-    leader_->machine()->describe_progress(view);
+    machine().describe_progress(view);
     return view;
   }
   void run_to_commit() {
-    run_until([&] { return catalog_.manifest.has_value(); });
+    run_until([&] { return committed_; });
   }
   size_t commands(pb::Request::BodyCase kind) const {
     return std::ranges::count(commands_, kind, [](const auto& one) { return one.request.body_case(); });
@@ -79,26 +97,28 @@ class Recovery : public testing::Test {
 
   // Three at a time on each node, the ranges take about 11 s.
   Timeline time_{1};
-  SimulatedNodes nodes_{time_, kNodes, kNodes, {1 << 20, 2, 1000, 100, 600, 100}};
-  SimulatedCatalog catalog_;
-  std::shared_ptr<SimulatedLeader> leader_;
-  std::vector<NodeCommand> commands_;
+  SimulatedNodes nodes_{time_, kNodes, kNodes};
+  SimulatedCluster cluster_{
+      time_,
+      nodes_,
+      kThreeSlotsMemoryBytes,
+      {.planner = [this](const auto&...) { return even_plan(ranges_); },
+       .called =
+           [this](uint64_t job, const NodeCommand& one) {
+             if (job == kSimulatedJob) commands_.push_back(one);
+           },
+       .ended = [this](const auto& record, const auto& machine) { note_verdict(record, machine); }}};
+  pb::JobSpec spec_ = spec_of(pb::INPUT_SHARED);
+  pb::Dataset dataset_;
   uint32_t ranges_ = kRanges;
-  uint64_t patience_ms_ = 600'000;
+  uint64_t credit_bytes_per_split_ = 0;
+  std::vector<NodeCommand> commands_;
+  int64_t started_ms_ = 0;
+  bool committed_ = false;
+  std::string failure_;
   std::set<NodeId> crashed_;
   uint32_t kept_ranges_ = 0;
 };
-
-TEST_F(Recovery, ALeaderThatIsShortOfMemoryOwnsNoRange) {
-  catalog_.leader = 3;
-  start(pb::INPUT_SHARED);
-  run_to_commit();
-  std::set<NodeId> owners;
-  for (const NodeCommand& command : commands_) {
-    if (command.request.has_run_range()) owners.insert(command.node);
-  }
-  EXPECT_EQ(owners, (std::set<NodeId>{0, 1, 2, 4, 5, 6, 7}));
-}
 
 TEST_F(Recovery, OnlyAnOwnersFirstRangesAreStaggered) {
   start(pb::INPUT_LOCAL);
@@ -194,12 +214,12 @@ TEST_F(TightJob, WaitsForAPausedNodeAndRepeatsNothing) {
 }
 
 TEST_F(TightJob, PassesTheBoundOnceANodeHasBeenSilentForAllOfItsPatience) {
-  patience_ms_ = 30'000;
+  spec_.set_patience_ms(30'000);
   begin(pb::INPUT_SHARED);
   nodes_.alter(3).paused = true;
   run_for(30'000);
-  EXPECT_TRUE(catalog_.crashed.empty());
-  run_until([&] { return !catalog_.crashed.empty(); });
+  EXPECT_TRUE(machine().crashed(false).empty());
+  run_until([&] { return crash_is_recorded(); });
   // It stays a crash if the node returns, and under the next leader.
   nodes_.alter(3).paused = false;
   elect();
@@ -211,8 +231,8 @@ TEST_F(TightJob, PassesTheBoundOnceANodeHasRestarted) {
   begin(pb::INPUT_SHARED);
   nodes_.kill(3);
   run_for(10'000);
-  EXPECT_TRUE(catalog_.crashed.empty());
-  nodes_.alter(3).alive = true;
+  EXPECT_TRUE(machine().crashed(false).empty());
+  nodes_.restart(3);
   run_to_commit();
   EXPECT_EQ(crashed_, std::set<NodeId>{3});
 }
@@ -232,17 +252,19 @@ TEST_F(TightJob, GoesOnWithItsAttemptsUnderEachNewLeader) {
 
 TEST_F(TightJob, KeepsItsSurplusUnderALeaderThatHasNoRangeToHandOut) {
   begin(pb::INPUT_LOCAL);
-  const int64_t surplus_bytes = leader_->machine()->budget().surplus_bytes();
+  const int64_t surplus_bytes = machine().budget().surplus_bytes();
   elect();
   run_until([&] { return commands(pb::Request::kAwaitRange) == ranges_; });
-  EXPECT_GE(leader_->machine()->budget().surplus_bytes(), surplus_bytes);
+  EXPECT_GE(machine().budget().surplus_bytes(), surplus_bytes);
 }
 
 TEST_F(TightJob, GoesOnUnderALeaderThatAtFirstHearsNoNode) {
   begin(pb::INPUT_LOCAL);
-  for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).paused = true;
+  for (NodeId node = 1; node < kNodes; ++node) nodes_.alter(node).paused = true;
+  cluster_.lose_heartbeats(true);
   elect();
   run_for(10'000);
+  cluster_.lose_heartbeats(false);
   for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).paused = false;
   run_to_commit();
   EXPECT_EQ(attempts_but_races(), ranges_);
@@ -258,13 +280,13 @@ TEST_F(TightJob, WaitsForACutLink) {
 }
 
 TEST_F(TightJob, FailsWithinTheBoundIfItsWorkKeepsFailing) {
-  patience_ms_ = 30'000;
+  spec_.set_patience_ms(30'000);
   begin(pb::INPUT_LOCAL);
   for (NodeId node = 0; node < kNodes; ++node) nodes_.alter(node).pulls_to_fail = kRanges;
-  while (catalog_.failure.empty() && time_.now_ms() < 60'000) time_.step();
-  EXPECT_NE(catalog_.failure.find("cannot pay"), std::string::npos) << catalog_.failure;
-  EXPECT_LE(nodes_.sort_bytes(), sort_bound(ranges_ * nodes_.prefix_sum(), kNodes));
-  EXPECT_TRUE(leader_->machine()->crashed(true).empty());
+  while (failure_.empty() && time_.now_ms() < 60'000) time_.step();
+  EXPECT_NE(failure_.find("cannot pay"), std::string::npos) << failure_;
+  EXPECT_LE(nodes_.sort_bytes(kSimulatedJob), sort_bound(ranges_ * nodes_.prefix_sum(kSplitBytes), kNodes));
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, AFailedSyncIsPaidForEvenByAJobOfOneRange) {
@@ -279,25 +301,21 @@ TEST_F(Recovery, AFailedSyncIsPaidForEvenByAJobOfOneRange) {
 }
 
 TEST_F(Recovery, NodesThatReportInOneByOneCostTheBudgetNothing) {
-  catalog_.record.mutable_spec()->set_input(std::string(4096, 'x'));
-  wake_one_by_one();
-  start(pb::INPUT_LOCAL);
+  spec_.set_input(std::string(4096, 'x'));
+  start_and_wake_one_by_one(pb::INPUT_LOCAL);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
   EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, NorDoTheHoldersOfADatasetsChunks) {
-  constexpr uint64_t kChunksJob = 5;
-  catalog_.record.set_chunks_job(kChunksJob);
   for (uint64_t number = 0; number < uint64_t{300} * kNodes; ++number) {
-    pb::Chunk& chunk = *catalog_.dataset.add_chunks();
+    pb::Chunk& chunk = *dataset_.add_chunks();
     chunk.set_id(number << 50);  // as long to name as a real one
     for (const uint64_t holder : {number, number + 1})
-      nodes_.store(holder % kNodes, file_name(kChunksJob, pb::KIND_CHUNK, chunk.id()), {});
+      nodes_.alter(holder % kNodes).disk.store(file_name(kChunksJob, pb::KIND_CHUNK, chunk.id()), {});
   }
-  wake_one_by_one();
-  start(pb::INPUT_DATASET);
+  start_and_wake_one_by_one(pb::INPUT_DATASET);
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes - 1);
   EXPECT_TRUE(crashed_.empty());
@@ -324,7 +342,7 @@ TEST_F(Recovery, BothEndsOfACutLinkSitOut) {
     return one.request.has_run_range() && (one.node == 2 || one.node == 5);
   });
   EXPECT_LE(ranges_at_the_cut, 2 * 3);
-  EXPECT_LT(time_.now_ms(), 20'000);
+  EXPECT_LT(time_.now_ms() - started_ms_, 20'000);
   EXPECT_TRUE(crashed_.empty());
 }
 
@@ -345,10 +363,10 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
 }
 
 TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
-  nodes_.credit_bytes_per_split = 1 << 20;
+  credit_bytes_per_split_ = 1 << 20;
   nodes_.kill(3);
   start(pb::INPUT_LOCAL);
-  run_until([&] { return time_.now_ms() > 30'000; });
+  run_until([&] { return time_.now_ms() - started_ms_ > 30'000; });
   std::map<uint32_t, NodeId> gatherers;
   for (const NodeCommand& command : std::exchange(commands_, {})) {
     EXPECT_FALSE(command.request.has_run_range());
@@ -356,8 +374,8 @@ TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
     EXPECT_EQ(command.counter, Counter::kSort);
     EXPECT_TRUE(gatherers.emplace(command.request.gather_range().range(), command.node).second);
   }
-  ASSERT_EQ(gatherers.size(), catalog_.plan->weights().size());
-  nodes_.alter(3).alive = true;
+  ASSERT_EQ(gatherers.size(), machine().scheduler()->splitters().size() + 1);
+  nodes_.restart(3);
   run_to_commit();
   for (const NodeCommand& command : commands_) {
     if (!command.request.has_run_range()) continue;
@@ -371,7 +389,7 @@ TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLost) {
   run_to_share(0.7);
   nodes_.alter(3).paused = true;
   run_until([&] { return commands(pb::Request::kProtect) > 0; });
-  EXPECT_TRUE(leader_->world().up(3));
+  EXPECT_TRUE(cluster_.is_up(3));
   for (const NodeCommand& command : commands_) {
     if (!command.request.has_protect()) continue;
     EXPECT_EQ(command.counter, Counter::kReplication);
@@ -388,18 +406,18 @@ TEST_F(Recovery, RecoveryFilesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) 
   run_to_share(1);
   nodes_.alter(3).paused = true;
   run_until([&] { return commands(pb::Request::kProtect) > 0; });
-  EXPECT_TRUE(leader_->world().up(3));
+  EXPECT_TRUE(cluster_.is_up(3));
 }
 
 TEST_F(Recovery, ANodeThatReturnsGetsNoMoreRanges) {
   start(pb::INPUT_SHARED);
   run_to_share(0.3);
   nodes_.alter(3).paused = true;
-  run_until([&] { return !leader_->world().up(3); });
+  run_until([&] { return !cluster_.is_up(3); });
   nodes_.alter(3).paused = false;
   commands_.clear();
   run_to_commit();
-  EXPECT_TRUE(leader_->world().up(3));
+  EXPECT_TRUE(cluster_.is_up(3));
   for (const NodeCommand& command : commands_)
     EXPECT_FALSE(command.request.has_run_range() && command.node == 3);
 }
@@ -410,7 +428,7 @@ TEST_F(Recovery, RangesCountAsKeptAfterATakeoverWithANodeMissing) {
   nodes_.kill(3);
   size_t segments = 0;
   for (NodeId node = 0; node < kNodes; ++node) {
-    for (const auto& [file, info] : nodes_[node].disk) {
+    for (const auto& [file, info] : nodes_[node].disk.files()) {
       segments += node != 3 && info.name().kind() == pb::KIND_SEGMENT ? 1 : 0;
     }
   }

@@ -1,0 +1,80 @@
+#include "simulation/disk.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+namespace {
+
+pb::FileName as_kind(pb::FileName name, pb::Kind kind) {
+  name.set_kind(kind);
+  return name;
+}
+
+}  // namespace
+
+const pb::FileInfo* SimulatedDisk::find(const pb::FileName& name) const {
+  const auto found = files_.find(to_key(name));
+  return found == files_.end() ? nullptr : &found->second;
+}
+
+const pb::FileInfo* SimulatedDisk::find_parent(const pb::FileInfo& delta) const {
+  if (!delta.segment().has_parent()) return nullptr;
+  const pb::FileInfo* segment = find(delta.segment().parent());
+  return segment != nullptr ? segment : find(as_kind(delta.segment().parent(), pb::KIND_LAYER));
+}
+
+pb::Receipt SimulatedDisk::store(const pb::FileName& name, pb::FileInfo info) {
+  *info.mutable_name() = name;
+  pb::Receipt receipt;
+  receipt.set_version(changed_[to_key(name)] = ++version_);
+  const bool replaces = files_.contains(to_key(name));
+  *receipt.mutable_info() = files_[to_key(name)] = std::move(info);
+  if (replaces) drop_unused_layers();
+  return receipt;
+}
+
+void SimulatedDisk::remove(const pb::FileName& name) {
+  const auto entry = files_.extract(to_key(name));
+  if (!entry) return;
+  changed_[entry.key()] = ++version_;
+  if (name.kind() != pb::KIND_SEGMENT) return;
+  store(as_kind(name, pb::KIND_LAYER), entry.mapped());
+  drop_unused_layers();
+}
+
+void SimulatedDisk::drop_unused_layers() {
+  const auto is_unused_layer = [&](const auto& layer) {
+    return layer.second.name().kind() == pb::KIND_LAYER &&
+           std::ranges::none_of(files_,
+                                [&](const auto& file) { return find_parent(file.second) == &layer.second; });
+  };
+  for (auto at = files_.begin(); (at = std::ranges::find_if(files_, is_unused_layer)) != files_.end();)
+    changed_[files_.extract(at).key()] = ++version_;
+}
+
+pb::Inventory SimulatedDisk::inventory(uint64_t since) {
+  pb::Inventory inventory;
+  inventory.set_version(version_);
+  std::erase_if(changed_, [&](const auto& change) { return since == 0 || change.second <= since; });
+  for (const auto& [file, version] : changed_) {
+    if (const auto found = files_.find(file); found != files_.end()) {
+      *inventory.add_added() = found->second;
+    } else {
+      *inventory.add_removed() = to_name(file);
+    }
+  }
+  if (since != 0) return inventory;
+  inventory.set_fence(++fence_);
+  for (const auto& [file, info] : files_) *inventory.add_added() = info;
+  return inventory;
+}
+
+void SimulatedDisk::cut_power() {
+  std::erase_if(files_,
+                [](const auto& file) { return file.second.has_source() && !file.second.source().durable(); });
+  changed_.clear();
+  version_ = 1;
+  ++fence_;
+}
+
+}  // namespace prefixsort
