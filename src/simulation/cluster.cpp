@@ -331,11 +331,12 @@ void SimulatedCluster::note_write(const Catalog::Records& changes) {
 }
 
 void SimulatedCluster::write(const Records::Change& change) {
-  Records(std::make_unique<Term>(*this)).write(change, {});
+  const std::lock_guard lock(records_mutex_);
+  Records(std::make_unique<Term>(*this), records_mutex_).write(change, {});
 }
 
 const Records& SimulatedCluster::records() {
-  return records_ ? *records_ : records_.emplace(std::make_unique<Term>(*this));
+  return records_ ? *records_ : records_.emplace(std::make_unique<Term>(*this), records_mutex_);
 }
 
 // ---- What the leader believes ----

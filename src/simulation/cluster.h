@@ -84,6 +84,7 @@ class SimulatedCluster {
   Hooks hooks_;
   std::shared_ptr<const ClusterFile> file_;
   Catalog::Records stored_;
+  std::mutex records_mutex_;
   std::optional<Records> records_;  // made from that when asked for
   std::optional<bool> failing_write_;
   int64_t jitter_ms_ = 0;
