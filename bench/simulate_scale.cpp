@@ -75,6 +75,7 @@ class ScaleRun {
     fmt::print("{:<34}{:>12}{:>8}{:>8}{:>17}{:>10}{:>10}\n", "phase", "simulated s", "CPU s", "share",
                "longest step ms", "calls", "peak MiB");
     cluster_.elect(0);
+    scrape();
     phase("assemble", [&] { return cluster_.leader()->context().registry.assembled(); });
     submit(1, 1);
     phase("sort and plan", [&] { return share_done() >= 0; });
@@ -134,9 +135,32 @@ class ScaleRun {
     nodes_.set_input(job, {{std::move(keys)}, kSplitsPerNode * nodes_.size(), 1.0 / 3});
     job_ = job;
     committed_ = false;
-    cluster_.submit(job, spec_of(pb::INPUT_SHARED), [](const Reply& reply) {
+    cluster_.submit(job, spec_of(pb::INPUT_SHARED), [=, this](const Reply& reply) {
       if (reply.error) throw Error(*reply.error);
+      watch(job);
     });
+  }
+
+  // As `submit` does, until the table is mirrored.
+  void watch(uint64_t job) {
+    pb::Request request;
+    request.mutable_watch_job()->set_job(job);
+    request.mutable_watch_job()->set_wait_ms(1000);
+    request.mutable_watch_job()->set_mirrored(true);
+    cluster_.ask(request, [=, this](const Reply& reply) {
+      if (parse<pb::JobView>(reply.body).mirror_state() != pb::MIRROR_STATE_DONE) watch(job);
+    });
+  }
+
+  // As a collector of metrics does.
+  void scrape() {
+    constexpr int64_t kGapMs = 15'000;
+    std::array<pb::Request, 3> requests;
+    requests[0].mutable_get_status();
+    requests[1].mutable_list_tables();
+    requests[2].mutable_list_jobs();
+    for (const pb::Request& request : requests) cluster_.ask(request, [](const Reply&) {});
+    time_.after(kGapMs, [this] { scrape(); });
   }
 
   void note_verdict(const pb::JobRecord& record) {

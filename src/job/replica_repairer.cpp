@@ -156,9 +156,10 @@ std::vector<NodeCommand> ReplicaRepairer::start_work(int64_t now_ms) {
       if (!command) break;
       commands.push_back(std::move(*command));
       commands.back().task = ++last_task_;
-      work_[last_task_] = {item, state.node, state.safety == Safety::kRebuildable, commands.back().target};
+      work_[last_task_] = {item, state.node, state.safety, commands.back().target};
       ++incoming_[commands.back().target];
-      rebuilds_ += work_[last_task_].rebuilds ? 1 : 0;
+      rebuilds_ += state.safety == Safety::kRebuildable ? 1 : 0;
+      repairs_ += state.safety >= Safety::kExposed ? 1 : 0;
       in_work_[item] = true;
       ++load_[state.node];
     }
@@ -175,7 +176,8 @@ void ReplicaRepairer::settle(const Outcome& outcome, int64_t now_ms) {
   picker_->update(now_ms);
   --load_[work.node];
   --incoming_[work.target];
-  rebuilds_ -= work.rebuilds ? 1 : 0;
+  rebuilds_ -= work.safety == Safety::kRebuildable ? 1 : 0;
+  repairs_ -= work.safety >= Safety::kExposed ? 1 : 0;
   to_visit_.insert(work.node);
   in_work_[work.item] = false;
   if (outcome.error) {

@@ -36,6 +36,8 @@ class ReplicaRepairer {
 
   const Subject& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
+  // Whether some of its work is for items at risk, and not only for the mirror.
+  bool is_repairing() const { return repairs_ > 0; }
   // Whether it has nothing to do until something changes.
   bool at_rest() const { return idle() && to_visit_.empty(); }
   size_t items() const;
@@ -48,7 +50,7 @@ class ReplicaRepairer {
   struct Work {
     size_t item = 0;
     NodeId node = kNoNode;
-    bool rebuilds = false;
+    Safety safety = Safety::kSpread;  // when it began
     NodeId target = kNoNode;
   };
   std::vector<NodeCommand> start_work(int64_t now_ms);
@@ -72,6 +74,7 @@ class ReplicaRepairer {
   std::map<uint64_t, Work> work_;
   std::vector<bool> in_work_;
   size_t rebuilds_ = 0;  // under way
+  size_t repairs_ = 0;   // likewise, rebuilds included
   uint64_t last_task_ = 0;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;

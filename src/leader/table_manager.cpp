@@ -172,7 +172,7 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
     tend(job, jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level,
          now_ms);
     if (ReplicaRepairer& later = repairer(job); !later.idle())
-      most = std::min(most, later.health().at_risk > 0 ? RepairLevel::kReadable : RepairLevel::kSafe);
+      most = std::min(most, later.is_repairing() ? RepairLevel::kReadable : RepairLevel::kSafe);
   }
 }
 
