@@ -100,7 +100,8 @@ class Product:
         except BenchError:
             return False
         self.pids = [node.get("pid") for node in status["nodes"]]
-        return all(member["state"] == "up" for member in status["nodes"] + status["etcd"])
+        # A node's id comes with its first heartbeat, which may follow its being up.
+        return all(self.pids) and all(member["state"] == "up" for member in status["nodes"] + status["etcd"])
 
 
 @contextlib.contextmanager
