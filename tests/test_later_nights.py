@@ -147,6 +147,40 @@ def test_a_dataset_is_compared_key_by_key(nights):
     assert share_sent(report, "sort", "replication", "mirror") < 0.08
 
 
+@pytest.mark.parametrize("source", ["local", "client"])
+def test_a_dataset_that_is_loaded_again_keeps_its_files(nights, source):
+    cluster, name = nights.cluster, nights.name + "-data"
+
+    def listing(dataset=name):
+        return next(each for each in cluster.json("ls", "--json")["datasets"] if each["name"] == dataset)
+
+    def load_and_submit(keys):
+        said = cluster.run("load", name, *nights.words(source)).stderr.decode()
+        listed = listing()
+        assert f"{len(keys):,} lines" in said
+        assert (listed["keys"], listed["at_risk"]) == (len(keys), 0)
+        return nights.run("submit", ["--dataset", name], keys), listed["stored_bytes"]
+
+    nights.write("old", old := pages(50_000))
+    _, first_bytes = load_and_submit(old)
+    nights.write("new", new := pages(1000, seed=2))
+    for reused in [cluster.nodes, 2 * cluster.nodes, 2 * cluster.nodes]:
+        report, stored_bytes = load_and_submit(old + new)
+        assert report["files_reused"] == reused
+        assert share_sent(report) < 0.05
+        assert first_bytes < stored_bytes < 1.2 * first_bytes
+    # A load pins the one before it. Those pins have lapsed once a later one's has.
+    cluster.run("load", name + "-other", *nights.words(source))
+    pattern = f"{listing(name + '-other')['job']}/chunk-*"
+    chunks = [path for node in range(cluster.nodes) for path in cluster.dir(f"n{node}").rglob(pattern)]
+    cluster.run("load", name + "-other", *nights.words(source, "new"))
+    wait_until(lambda: chunks and not any(map(os.path.exists, chunks)), "replaced chunks to go", timeout=120)
+    nights.run("submit", ["--dataset", name, "--from-scratch"], old + new)
+    nights.write("old", old[500:])
+    report, _ = load_and_submit(old[500:] + new)
+    assert (report["files_reused"], report["changed"]) == (0, {"added": 0, "removed": 500})
+
+
 def test_new_keys_and_from_scratch_use_no_base(nights):
     first = nights.rewrite(pages(50_000))
     new, asked = nights.rewrite(pages(50_000, seed=2)), nights.submit(nights.keys, "--from-scratch")

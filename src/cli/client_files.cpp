@@ -33,13 +33,11 @@ UploadOptions ClientFiles::options(ProgressBar& bar) const {
 
 void ClientFiles::store(Upload& upload) {
   ProgressBar bar;
-  upload.store(std::move(pieces_), options(bar));
-}
-
-void ClientFiles::store_new(Upload& upload) {
-  if (!regular_) return store(upload);
-  ProgressBar bar;
-  upload.store_files(paths_, options(bar));
+  if (regular_) {
+    upload.store_files(paths_, options(bar));
+  } else {
+    upload.store(std::move(pieces_), options(bar));
+  }
 }
 
 }  // namespace prefixsort

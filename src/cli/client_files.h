@@ -11,9 +11,8 @@ class ClientFiles {
   // Throws if a file is missing or unreadable.
   explicit ClientFiles(const std::vector<std::string>& names);
 
+  // The files that the table or dataset holds already are not sent.
   void store(Upload& upload);
-  // For a job: the files that its table holds already are not sent.
-  void store_new(Upload& upload);
 
  private:
   UploadOptions options(ProgressBar& bar) const;

@@ -24,13 +24,13 @@ void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& o
   const int64_t start_ms = steady_ms();
   ClientFiles files(options.files);
   ClusterClient client(load_cluster());
-  Upload upload(client);
+  Upload upload(client, options.name);
   if (!options.local.empty()) {
     upload.store_local(options.local, options.nodes);
   } else {
     files.store(upload);
   }
-  upload.commit(options.name);
+  upload.commit();
   tell("loaded {}: {}, {}, in {}", options.name, format_count(upload.totals().keys, "line"),
        format_size(upload.totals().bytes), format_duration(steady_ms() - start_ms));
 }

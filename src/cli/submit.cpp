@@ -85,7 +85,7 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
   announce(upload.job());
   if (upload.is_repeat()) return true;
   if (removals) upload.store_removals(*removals, upload_options());
-  if (files) files->store_new(upload);
+  if (files) files->store(upload);
   announce(upload.submit());
   return announced != upload.job();
 }

@@ -8,25 +8,20 @@
 
 namespace prefixsort {
 
-NewFiles find_new_files(ClusterClient& client, const pb::JobSpec& spec, const std::vector<Path>& paths,
-                        size_t threads, std::optional<Pin>& pin) {
-  pb::Request request;
-  *request.mutable_get_base_files() = spec;
-  const auto base = client.ask<pb::BaseFiles>(request);
-  NewFiles files{.secret = base.job() != 0 ? base.files().secret() : KeyedHash::new_secret()};
+NewFiles find_new_files(const pb::BaseFiles& base, const std::vector<Path>& paths, size_t threads) {
+  NewFiles files;
   Ids sizes;
   for (const Path& path : paths) sizes.push_back(File::open(path).size());
 
   std::optional<std::map<uint64_t, uint64_t>> known;
   const std::optional<Ids> candidates = find_candidates(base.files(), sizes);
-  if (!spec.merge() && candidates && !candidates->empty()) {
-    pin.emplace(client, base.job());
+  if (candidates && !candidates->empty()) {
     std::mutex mutex;
     pb::FileDigests digests;
     Crew().share(candidates->size(), threads, [&](size_t at) {
       const uint64_t position = (*candidates)[at];
       const InputFile file = File::open(paths[position]);
-      const PieceDigest digest{position, file.size(), FileDigester(file, files.secret).finish()};
+      const PieceDigest digest{position, file.size(), FileDigester(file, base.files().secret()).finish()};
       const std::lock_guard lock(mutex);
       add_digest(digest, digests);
     });

@@ -1,6 +1,7 @@
 #include "client/upload.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/copy_sets.h"
 #include "client/jobs.h"
@@ -23,6 +24,10 @@ constexpr int64_t kFarewellPatienceMs = 2'000;
 
 bool is_up(const pb::StatusReply& status, NodeId node) {
   return node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
+}
+
+uint64_t most_files(const ClusterFile& cluster) {
+  return most_listed_files(cluster.nodes.size(), cluster.memory_bytes);
 }
 
 std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusReply& status) {
@@ -84,8 +89,12 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec)
       pin_(client, job_),
       placement_(place_on(client, targets_)) {}
 
+Upload::Upload(ClusterClient& client, std::string dataset) : Upload(client, pb::JobSpec()) {
+  dataset_ = std::move(dataset);
+}
+
 Totals Upload::totals() const {
-  Totals totals;
+  Totals totals = submit_.base_job() == 0 ? Totals() : to_totals(base_.files().input().totals());
   for (const pb::Chunk& chunk : submit_.upload().chunks()) totals += to_totals(chunk.totals());
   return totals;
 }
@@ -131,20 +140,42 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   store_chunks(std::move(pieces), options, pb::Chunk::INPUT);
 }
 
+// The base's secret serves for the new files too, so that later loads can compare all of them.
+void Upload::fetch_base() {
+  pb::Request request;
+  if (dataset_.empty()) {
+    *request.mutable_get_base_files() = spec_;
+  } else {
+    request.set_get_dataset_files(dataset_);
+  }
+  base_ = client_.ask<pb::BaseFiles>(request);
+  if (base_.job() == 0) base_.mutable_files()->set_secret(KeyedHash::new_secret());
+  if (spec_.merge()) base_.mutable_files()->clear_files();
+  if (!base_.files().files().empty()) base_pin_.emplace(client_, base_.job());
+}
+
+void Upload::list_files(const pb::FileDigests& digests) {
+  for (const pb::FileDigests::Part& part : digests.parts()) {
+    if (part.file().text_bytes() > 0) *submit_.mutable_files()->add_files() = part.file();
+  }
+}
+
 void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) {
   NewFiles files;
-  run_or_fail([&] { files = find_new_files(client_, spec_, paths, options.threads, base_pin_); });
+  run_or_fail([&] {
+    fetch_base();
+    files = find_new_files(base_, paths, options.threads);
+  });
   pb::FileDigests digests;
-  if (paths.size() <= most_listed_files(client_.cluster().nodes.size(), client_.cluster().memory_bytes)) {
-    options.reading.secret = files.secret;
+  if (paths.size() <= most_files(client_.cluster())) {
+    options.reading.secret = base_.files().secret();
     options.reading.take_digest = [&](const PieceDigest& file) { add_digest(file, digests); };
   }
   options.expected_bytes = files.bytes;
   if (!files.paths.empty()) store(open_files(files.paths), options);
   submit_.set_base_job(files.base_job);
   submit_.mutable_files()->set_secret(options.reading.secret);
-  for (const pb::FileDigests::Part& part : digests.parts())
-    *submit_.mutable_files()->add_files() = part.file();
+  list_files(digests);
 }
 
 void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
@@ -163,6 +194,40 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
   run_or_fail([&] { gather_local(patterns, select_nodes(names, nodes)); });
 }
 
+void Upload::call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take) {
+  const auto nodes = std::views::keys(requests);
+  Liveness liveness(client_.network(), {nodes.begin(), nodes.end()});
+  Calls calls(client_.network(), [&] {
+    check();
+    liveness.check();
+  });
+  for (const auto& [node, request] : requests) calls.start(node, node, request, {{job_, Counter::kLoad}});
+  while (calls.in_flight() > 0) {
+    const auto [tag, reply] = calls.next_success();
+    take(static_cast<NodeId>(tag), reply.body);
+    liveness.release(static_cast<NodeId>(tag));
+  }
+}
+
+void Upload::leave_out_known(pb::SortSplits files, Listings& listings) {
+  std::map<NodeId, pb::Request> requests;
+  for (const pb::FileListing& listing :
+       listings_to_digest(base_.files(), listings, most_files(client_.cluster()))) {
+    *files.mutable_listing() = listing;
+    *requests[listing.node()].mutable_digest_splits() = files;
+  }
+  DigestSum digests;
+  try {
+    call_nodes(requests, [&](NodeId node, const std::string& body) {
+      digests.add(parse<pb::FileDigests>(body), offset_of(node));
+    });
+  } catch (const Error& error) {
+    // A new leader calls off the nodes' tasks, and all files are then loaded.
+    if (error.fault() != Fault::kCancelled) throw;
+  }
+  if (!requests.empty() && mark_known(base_.files(), digests, listings)) submit_.set_base_job(base_.job());
+}
+
 void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& origins) {
   const ClusterFile& cluster = client_.cluster();
   if (static_cast<size_t>(status_.nodes_size()) > cluster.nodes.size()) {
@@ -176,35 +241,51 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
          "--nodes",
          cluster.nodes[node].name);
   }
-  const CopySets copy_sets(cluster);
-  Liveness liveness(client_.network(), nodes);
-  Calls calls(client_.network(), [&] {
-    check();
-    liveness.check();
-  });
+  fetch_base();
+  std::map<NodeId, pb::Request> requests;
   for (const NodeId node : nodes) {
-    pb::Request request;
-    request.mutable_load_local()->set_job(job_);
-    request.mutable_load_local()->mutable_patterns()->Assign(patterns.begin(), patterns.end());
-    add_partners(cluster, copy_sets, targets_, node, *request.mutable_load_local());
-    calls.start(node, node, request, {{job_, Counter::kLoad}});
+    pb::ListInput& list = *requests[node].mutable_list_input();
+    list.mutable_patterns()->Assign(patterns.begin(), patterns.end());
+    list.set_local(true);
+    list.set_most_sizes(kMostSizesOfANode);
+  }
+  Listings listings;
+  uint64_t count = 0;
+  call_nodes(requests, [&](NodeId node, const std::string& body) {
+    const pb::ListedInput& listed = listings[node] = parse<pb::ListedInput>(body);
+    if (!listed.unmatched().empty())
+      throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
+    count += listed.listing().files();
+  });
+
+  pb::SortSplits files;
+  files.mutable_patterns()->Assign(patterns.begin(), patterns.end());
+  files.set_input_kind(pb::INPUT_LOCAL);
+  if (count <= most_files(cluster)) files.set_secret(base_.files().secret());
+  leave_out_known(files, listings);
+  const CopySets copy_sets(cluster);
+  for (const NodeId node : nodes) {
+    pb::LoadLocal& load = *requests[node].mutable_load_local();
+    load.set_job(job_);
+    *load.mutable_files() = files;
+    *load.mutable_files()->mutable_listing() = listings[node].listing();
+    add_partners(cluster, copy_sets, targets_, node, load);
   }
   std::map<NodeId, pb::Loaded> loads;
-  while (calls.in_flight() > 0) {
-    const auto [tag, reply] = calls.next_success();
-    const auto node = static_cast<NodeId>(tag);
-    loads[node] = parse<pb::Loaded>(reply.body);
-    if (!loads[node].unmatched().empty())
-      throw Error(Fault::kBadInput, describe_unmatched(loads[node].unmatched(), {cluster.nodes[node].name}));
-    liveness.release(node);
+  call_nodes(requests, [&](NodeId node, const std::string& body) { loads[node] = parse<pb::Loaded>(body); });
+  submit_.mutable_files()->set_secret(files.secret());
+  for (const auto& [node, load] : loads) {
+    submit_.mutable_upload()->mutable_chunks()->MergeFrom(load.chunks());
+    list_files(load.digests());
   }
-  for (const auto& [node, load] : loads) submit_.mutable_upload()->mutable_chunks()->MergeFrom(load.chunks());
 }
 
-void Upload::commit(const std::string& dataset_name) {
+void Upload::commit() {
   pb::Request request;
   request.mutable_commit_load()->set_job(job_);
-  request.mutable_commit_load()->set_name(dataset_name);
+  request.mutable_commit_load()->set_name(dataset_);
+  request.mutable_commit_load()->set_base_job(submit_.base_job());
+  *request.mutable_commit_load()->mutable_files() = submit_.files();
   *request.mutable_commit_load()->mutable_dataset() = submit_.upload();
   run_or_fail([&] {
     for (int round = 0; round < kCommitRounds; ++round) {

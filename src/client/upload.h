@@ -5,6 +5,7 @@
 #include "client/cluster_client.h"
 #include "client/removal_lists.h"
 #include "input/line_reader.h"
+#include "job/known_files.h"
 #include "load/placement.h"
 #include "protocol/ids.h"
 #include "strings/entry.h"
@@ -23,8 +24,10 @@ struct UploadOptions {
 // gets deleted again.
 class Upload {
  public:
-  // With a `spec`, the job takes its place among its table's now.
-  explicit Upload(ClusterClient& client, const pb::JobSpec& spec = {});
+  // The job takes its place among its table's now.
+  Upload(ClusterClient& client, const pb::JobSpec& spec);
+  // To make or replace the dataset of this name.
+  Upload(ClusterClient& client, std::string dataset);
 
   uint64_t job() const { return job_; }
   // Whether `job` is an earlier one with the same request id, so that nothing is left to do.
@@ -33,20 +36,25 @@ class Upload {
 
   // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
-  // Stores regular files, but for those that the table's current version holds already.
+  // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<Path>& paths, UploadOptions options);
   // Must come before the input.
   void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void store_local(const std::vector<std::string>& patterns, std::string_view nodes);
 
   // And then one of these two.
-  void commit(const std::string& dataset_name);
+  void commit();
   uint64_t submit();  // returns the job
 
  private:
   void check() const;
   void store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role);
   void run_or_fail(const std::function<void()>& step);
+  void fetch_base();
+  void list_files(const pb::FileDigests& digests);
+  using TakeReply = std::function<void(NodeId, const std::string& body)>;
+  void call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take);
+  void leave_out_known(pb::SortSplits files, Listings& listings);
   void gather_local(const std::vector<std::string>& patterns, const Ids& origins);
 
   ClusterClient& client_;
@@ -58,6 +66,8 @@ class Upload {
   Pin pin_;
   Placement placement_;
   pb::Submit submit_;  // its chunks, and its files
+  std::string dataset_;
+  pb::BaseFiles base_;
   std::optional<Pin> base_pin_;
 };
 

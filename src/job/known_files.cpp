@@ -3,6 +3,12 @@
 #include "base/keyed_hash.h"
 
 namespace prefixsort {
+namespace {
+
+// It goes to every node that sorts.
+constexpr size_t kMostKnownSetBytes = 8 << 10;
+
+}  // namespace
 
 pb::InputSummary with_dropped_lines(pb::InputSummary summary, const pb::InputSummary& more) {
   summary.set_header_lines(summary.header_lines() + more.header_lines());
@@ -48,6 +54,48 @@ std::optional<std::map<uint64_t, uint64_t>> find_known(const pb::InputFiles& bas
   }
   if (!wanted.empty()) return std::nullopt;
   return known;
+}
+
+std::vector<pb::FileListing> listings_to_digest(const pb::InputFiles& base, const Listings& listings,
+                                                uint64_t most_files) {
+  Ids sizes;
+  for (const auto& [node, listed] : listings) {
+    if (static_cast<uint64_t>(listed.sizes_size()) != listed.listing().files()) return {};
+    sizes.insert(sizes.end(), listed.sizes().begin(), listed.sizes().end());
+  }
+  const std::optional<Ids> candidates = find_candidates(base, sizes);
+  if (!candidates || sizes.size() > most_files) return {};
+  std::vector<pb::FileListing> wanted;
+  uint64_t at = 0;
+  for (const auto& [node, listed] : listings) {
+    Ids others;
+    for (uint64_t position = 0; position < listed.listing().files(); ++position) {
+      if (!std::ranges::binary_search(*candidates, at++)) others.push_back(position);
+    }
+    if (others.size() == listed.listing().files()) continue;
+    *wanted.emplace_back(listed.listing()).mutable_known() = to_id_set(others);
+    if (wanted.back().known().ByteSizeLong() > kMostKnownSetBytes) return {};
+  }
+  return wanted;
+}
+
+bool mark_known(const pb::InputFiles& base, const DigestSum& digests, Listings& listings) {
+  const auto known = find_known(base, digests);
+  if (!known) return false;
+  Listings marked = listings;
+  for (auto& [node, listed] : marked) {
+    pb::FileListing& listing = *listed.mutable_listing();
+    Ids own;
+    const auto end = known->lower_bound(offset_of(node) + listing.files());
+    for (auto file = known->lower_bound(offset_of(node)); file != end; ++file) {
+      own.push_back(file->first - offset_of(node));
+      listing.set_known_bytes(listing.known_bytes() + file->second);
+    }
+    *listing.mutable_known() = to_id_set(own);
+    if (listing.known().ByteSizeLong() > kMostKnownSetBytes) return false;
+  }
+  listings = std::move(marked);
+  return true;
 }
 
 }  // namespace prefixsort

@@ -29,9 +29,7 @@ void FileListBuilder::collect(const Ids& sources, const NodeRegistry::Done& done
     collected_ += to_totals(found->second.input().totals());
     pb::Request request;
     request.set_get_digests(source);
-    // Positions count within one listing.
-    const uint64_t offset =
-        record_.spec().input_kind() == pb::INPUT_LOCAL ? uint64_t{origin_of(source)} << 32 : 0;
+    const uint64_t offset = record_.spec().input_kind() == pb::INPUT_LOCAL ? offset_of(origin_of(source)) : 0;
     ++*left;
     context_.registry.call(origin_of(source), request, {record_.id(), Counter::kSort}, 0,
                            [=, this](const Reply& reply) {

@@ -1,26 +1,9 @@
 #include "leader/input_survey.h"
 
-#include <numeric>
-
 #include "base/keyed_hash.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
-
-namespace {
-
-// It goes to every node that sorts.
-constexpr size_t kMostKnownSetBytes = 8 << 10;
-
-Ids all_but(const Ids& some, uint64_t count) {
-  Ids rest;
-  for (uint64_t position = 0; position < count; ++position) {
-    if (!std::ranges::binary_search(some, position)) rest.push_back(position);
-  }
-  return rest;
-}
-
-}  // namespace
 
 InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
                          bool inherited)
@@ -44,15 +27,16 @@ uint64_t InputSurvey::most_files() const {
   return most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes);
 }
 
-// A dataset never changes, so it counts as one file that its load's id stands for.
+// A load never changes, so it counts as one file that its id stands for.
 void InputSurvey::fix_datasets() {
-  const Ids loads = loads_of(record_);
+  const Ids loads = context_.records.loads_of(record_);
   pb::FileDigests files;
   for (uint64_t position = 0; position < loads.size(); ++position) {
     pb::FileDigests::Part& part = *files.add_parts();
     part.set_position(position);
     part.mutable_file()->set_digest(to_bytes(loads[position]));
-    part.mutable_file()->set_text_bytes(1);
+    const auto stored = context_.records.get<pb::Dataset>("chunks", loads[position]);
+    part.mutable_file()->set_text_bytes(stored && stored->chunks().empty() ? 0 : 1);
   }
   DigestSum datasets;
   datasets.add(files);
@@ -86,7 +70,8 @@ bool InputSurvey::advance(int64_t now_ms, const Hooks& hooks) {
   // A file may have moved to any node, so none is known until all have listed theirs.
   if (!listed_.empty() && (unlisted_.empty() || !base_files_)) {
     if (base_files_ && !digests_ && start_digests(hooks)) return false;
-    if (base_files_ && digests_) mark_known();
+    if (base_files_ && digests_ && !digests_->files().empty())
+      input_.set_reuses_files(mark_known(*base_files_, *digests_, listed_));
     store();
     return true;
   }
@@ -100,7 +85,6 @@ void InputSurvey::ask(NodeId node, const Hooks& hooks) {
   pb::ListInput& list = *request.mutable_list_input();
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
-  constexpr uint64_t kMostSizesOfANode = 4096;
   if (base_files_) list.set_most_sizes(local() ? std::min(kMostSizesOfANode, most_files()) : most_files());
   Lister& lister = unlisted_.at(node);
   if (lister.calls > 0 && !hooks.pay(request.ByteSizeLong() + kReplyBytes)) return;
@@ -143,47 +127,30 @@ void InputSurvey::check_matches() {
 
 // Returns false if the sizes alone show that some file of the base is gone.
 bool InputSurvey::start_digests(const Hooks& hooks) {
-  Ids sizes;
-  for (const auto& [node, listed] : listed_) {
-    if (static_cast<uint64_t>(listed.sizes_size()) != listed.listing().files()) return false;
-    sizes.insert(sizes.end(), listed.sizes().begin(), listed.sizes().end());
-  }
-  const std::optional<Ids> candidates = find_candidates(*base_files_, sizes);
-  if (!candidates || candidates->empty() || sizes.size() > most_files()) return false;
   digests_.emplace();
   pb::SortSplits command;
   for (const std::string& pattern : inputs_of(record_.spec())) command.add_patterns(pattern);
   command.set_input_kind(record_.spec().input_kind());
   command.set_secret(input_.secret());
-  auto next = candidates->begin();
-  uint64_t offset = 0;
-  for (const auto& [node, listed] : listed_) {
-    Ids own;
-    for (; next != candidates->end() && *next < offset + listed.listing().files(); ++next)
-      own.push_back(*next - offset);
-    *command.mutable_listing() = listed.listing();
-    *command.mutable_listing()->mutable_known() = to_id_set(all_but(own, listed.listing().files()));
-    if (command.listing().known().ByteSizeLong() > kMostKnownSetBytes) {
-      base_files_.reset();
-    } else if (local()) {
-      if (!own.empty()) digest(node, command, offset, hooks);
-    } else {
-      std::vector<NodeId> readers = context_.registry.nodes_up();
+  for (const pb::FileListing& listing : listings_to_digest(*base_files_, listed_, most_files())) {
+    *command.mutable_listing() = listing;
+    std::vector<NodeId> readers = {listing.node()};
+    if (!local()) {
+      readers = context_.registry.nodes_up();
       std::erase_if(readers, [&](NodeId one) { return !context_.registry.world().keeps(one); });
-      command.set_split_count(static_cast<uint32_t>(readers.size()));
-      for (uint64_t share = 0; share < readers.size(); ++share) {
-        *command.mutable_splits() = to_id_set({share});
-        digest(readers[share], command, 0, hooks);
-      }
     }
-    offset += listed.listing().files();
+    command.set_split_count(static_cast<uint32_t>(readers.size()));
+    for (uint64_t share = 0; share < readers.size(); ++share) {
+      *command.mutable_splits() = to_id_set({share});
+      digest(readers[share], command, hooks);
+    }
   }
   return open_calls_ > 0;
 }
 
 // Shared files that a node fails to read are read here. After that they stay unknown, and the job compares
 // keys.
-void InputSurvey::digest(NodeId node, const pb::SortSplits& command, uint64_t offset, const Hooks& hooks) {
+void InputSurvey::digest(NodeId node, const pb::SortSplits& command, const Hooks& hooks) {
   pb::Request request;
   *request.mutable_digest_splits() = command;
   hooks.charge(request.ByteSizeLong());
@@ -192,32 +159,11 @@ void InputSurvey::digest(NodeId node, const pb::SortSplits& command, uint64_t of
     --open_calls_;
     hooks.charge(reply.body.size());
     if (!reply.error) {
-      digests_->add(parse<pb::FileDigests>(reply.body), offset);
+      digests_->add(parse<pb::FileDigests>(reply.body), offset_of(command.listing().node()));
     } else if (!local() && node != context_.host.self && hooks.pay(command.ByteSizeLong())) {
-      digest(context_.host.self, command, offset, hooks);
+      digest(context_.host.self, command, hooks);
     }
   });
-}
-
-void InputSurvey::mark_known() {
-  const auto known = find_known(*base_files_, *digests_);
-  if (!known) return;
-  std::map<NodeId, pb::ListedInput> marked = listed_;
-  auto next = known->begin();
-  uint64_t offset = 0;
-  for (auto& [node, listed] : marked) {
-    pb::FileListing& listing = *listed.mutable_listing();
-    Ids own;
-    for (; next != known->end() && next->first < offset + listing.files(); ++next) {
-      own.push_back(next->first - offset);
-      listing.set_known_bytes(listing.known_bytes() + next->second);
-    }
-    *listing.mutable_known() = to_id_set(own);
-    if (listing.known().ByteSizeLong() > kMostKnownSetBytes) return;
-    offset += listing.files();
-  }
-  listed_ = std::move(marked);
-  input_.set_reuses_files(true);
 }
 
 void InputSurvey::store() {

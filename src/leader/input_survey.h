@@ -39,8 +39,7 @@ class InputSurvey {
   void take(NodeId node, const Reply& reply);
   void check_matches();
   bool start_digests(const Hooks& hooks);
-  void digest(NodeId node, const pb::SortSplits& command, uint64_t offset, const Hooks& hooks);
-  void mark_known();
+  void digest(NodeId node, const pb::SortSplits& command, const Hooks& hooks);
   void store();
 
   LeaderContext& context_;
@@ -48,8 +47,8 @@ class InputSurvey {
   pb::JobInput input_;
   std::optional<pb::InputFiles> base_files_;  // while they may yet be found
   std::map<NodeId, Lister> unlisted_;         // for shared files, any one of these will do
-  std::map<NodeId, pb::ListedInput> listed_;  // and not yet stored
-  std::optional<DigestSum> digests_;          // positions count through all listings
+  Listings listed_;                           // and not yet stored
+  std::optional<DigestSum> digests_;
   size_t open_calls_ = 0;
   std::string failure_;
 };

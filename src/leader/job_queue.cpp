@@ -32,24 +32,24 @@ std::vector<const pb::JobRecord*> oldest_first(const Records& records) {
   return all;
 }
 
-pb::Shortfall find_shortfall(NodeRegistry& registry, const pb::CommitLoad& load) {
+void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dataset,
+                   pb::Shortfall& shortfall) {
   const World& world = registry.world();
-  const auto& chunks = registry.file_index().of_job(load.job()).chunks;
+  const auto& chunks = registry.file_index().of_job(load).chunks;
   const auto is_up = [&](NodeId node) { return world.up(node); };
-  pb::Shortfall shortfall;
-  for (const pb::Chunk& chunk : load.dataset().chunks()) {
+  for (const pb::Chunk& chunk : dataset.chunks()) {
     const auto found = chunks.find(chunk.id());
     if (found == chunks.end() || std::ranges::none_of(found->second, is_up)) {
       fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
     }
     if (machines_keeping(world, found->second) >= 2) continue;
     pb::Shortfall::Single& single = *shortfall.add_singles();
+    single.set_job(load);
     single.set_chunk(chunk.id());
     // The next copy goes to another machine than this holder's, and one on a drained node does not count.
     const auto keeper = std::ranges::find_if(found->second, [&](NodeId node) { return world.keeps(node); });
     single.set_holder(keeper != found->second.end() ? *keeper : *std::ranges::find_if(found->second, is_up));
   }
-  return shortfall;
 }
 
 }  // namespace
@@ -165,7 +165,7 @@ TableManager::Jobs JobQueue::jobs_in_use() const {
     jobs.open.insert(open.job);
     const pb::JobRecord& record = context_.records.job(open.job);
     jobs.read.insert(record.base_job());
-    for (const uint64_t load : loads_of(record)) jobs.read.insert(load);
+    for (const uint64_t load : context_.records.loads_of(record)) jobs.read.insert(load);
     if (open.run && open.run->uses_base()) jobs.updated.insert(record.base_job());
   }
   return jobs;
@@ -223,7 +223,14 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
     answer_or_refuse(*call, [&] {
       if (context_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
       pb::JobRecord record = loading_record(request.job());
-      pb::Shortfall shortfall = find_shortfall(context_.registry, request);
+      pb::Shortfall shortfall;
+      add_shortfall(context_.registry, record.id(), request.dataset(), shortfall);
+      for (const uint64_t load :
+           request.base_job() == 0 ? Ids() : context_.records.loads_in(request.base_job())) {
+        const pb::Dataset& earlier = tables_.repairer(load).subject().dataset;  // throws if it is gone
+        add_shortfall(context_.registry, load, earlier, shortfall);
+        if (!earlier.chunks().empty()) record.add_earlier_loads(load);
+      }
       if (!shortfall.singles().empty()) return shortfall;
       record.set_state(pb::JOB_COMMITTED);
       record.set_ended_unix_ms(context_.host.unix_ms());
@@ -231,6 +238,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
       change.put_job(record)
           .put("chunks", record.id(), request.dataset())
           .put_dataset(request.name(), record.id());
+      if (!request.files().secret().empty()) change.put("files", record.id(), request.files());
       context_.records.write(change, charge);
       loading_.erase(record.id());
       tables_.unpin(record.id());
@@ -272,7 +280,8 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     record.set_chunks_job(context_.records.dataset(spec.input()));
     for (const std::string& name : spec.more_inputs()) {
       const uint64_t load = context_.records.dataset(name);
-      if (std::ranges::count(loads_of(record), load) == 0) record.add_more_chunks_jobs(load);
+      if (load != record.chunks_job() && std::ranges::count(record.more_chunks_jobs(), load) == 0)
+        record.add_more_chunks_jobs(load);
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
     // A node that is down or drained may have files too, so only the user can leave it out.

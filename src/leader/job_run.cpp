@@ -42,7 +42,7 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
   const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
   std::vector<LoadedInput> loads;
-  for (const uint64_t load : loads_of(record)) {
+  for (const uint64_t load : context.records.loads_of(record)) {
     if (const auto dataset = context.records.get<pb::Dataset>("chunks", load))
       loads.push_back({load, *dataset, &file_index.of_job(load)});
   }
@@ -339,7 +339,11 @@ void JobRun::note_base(const pb::JobRecord& base) {
   const auto files =
       survey_.input().reuses_files() ? tables_.reusable_files(base.id(), record_.spec()) : std::nullopt;
   if (!files) return;
-  report_.set_files_reused(files->files_size());
+  report_.set_files_reused(survey_.input().known_loads().empty() ? files->files_size() : 0);
+  for (const uint64_t load : survey_.input().known_loads()) {
+    const auto listed = context_.records.get<pb::InputFiles>("files", load);
+    report_.set_files_reused(report_.files_reused() + (listed ? listed->files_size() : 1));
+  }
   *report_.mutable_input() = with_dropped_lines(report_.input(), files->input());
 }
 

@@ -133,6 +133,8 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
       return answer([&] { return locate_spread_copy(context_, tables_, request.locate_spread()); });
     case pb::Request::kGetBaseFiles:
       return answer([&] { return offer_base_files(request.get_base_files()); });
+    case pb::Request::kGetDatasetFiles:
+      return answer([&] { return tables_.offer_dataset(request.get_dataset_files()); });
     case pb::Request::kLocateRemovals:
       return answer([&] { return locate_removals(context_, call->charge.job); });
     case pb::Request::kListVersions:

@@ -127,6 +127,19 @@ pb::Table Records::table_or_empty(const std::string& name) const {
 
 uint64_t Records::dataset(const std::string& name) const { return find_named(datasets_, "dataset", name); }
 
+Ids Records::loads_in(uint64_t load) const {
+  Ids loads(job(load).earlier_loads().begin(), job(load).earlier_loads().end());
+  loads.push_back(load);
+  return loads;
+}
+
+Ids Records::loads_of(const pb::JobRecord& record) const {
+  Ids loads = record.chunks_job() == 0 ? Ids() : loads_in(record.chunks_job());
+  for (const uint64_t named : record.more_chunks_jobs())
+    std::ranges::copy(loads_in(named), std::back_inserter(loads));
+  return loads;
+}
+
 Ids Records::jobs_with(std::string_view kind) const {
   const std::string prefix = std::string(kind) + "/";
   Ids jobs;

@@ -62,6 +62,10 @@ class Records {
   pb::Table table_or_empty(const std::string& name) const;
   const std::map<std::string, uint64_t>& datasets() const { return datasets_; }
   uint64_t dataset(const std::string& name) const;  // throws kMissing
+  // The loads whose chunks make up the dataset that this load stored. It is the last.
+  Ids loads_in(uint64_t load) const;
+  // Those whose chunks are a job's input.
+  Ids loads_of(const pb::JobRecord& record) const;
   // The jobs that have a record of this kind.
   Ids jobs_with(std::string_view kind) const;
 

@@ -99,8 +99,10 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
     tend_versions(table, most, now_ms);
   }
   for (const auto& [name, job] : context_.records.datasets()) {
-    needed.insert(job);
-    tend(job, most, now_ms);
+    for (const uint64_t load : context_.records.loads_in(job)) {
+      needed.insert(load);
+      tend(load, most, now_ms);
+    }
   }
   // What a job reads must stay readable even if its name is gone.
   for (const uint64_t job : jobs_.read) {
@@ -109,7 +111,9 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
            now_ms);
   }
   for (const auto& [job, at_ms] : pins_.all()) {
-    if (needed.insert(job).second && has(job)) tend(job, RepairLevel::kReadable, now_ms);
+    for (const uint64_t held : context_.records.loads_in(job)) {
+      if (needed.insert(held).second && has(held)) tend(held, RepairLevel::kReadable, now_ms);
+    }
   }
   if (now_ms < next_clearing_ms_) {
     has_work_ = true;
@@ -130,7 +134,9 @@ LiveFiles TableManager::live_files() {
     for (const pb::Table::Version& version : table.versions())
       add(version.job(), current_version(table).job());
   }
-  for (const auto& [name, job] : context_.records.datasets()) add(job, job);
+  for (const auto& [name, job] : context_.records.datasets()) {
+    for (const uint64_t load : context_.records.loads_in(job)) add(load, load);
+  }
   return live;
 }
 
@@ -202,6 +208,27 @@ std::optional<pb::InputFiles> TableManager::reusable_files(uint64_t job, const p
   if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
     return std::nullopt;
   return files;
+}
+
+pb::BaseFiles TableManager::offer_dataset(const std::string& name) {
+  // Every job on the dataset names each of its loads.
+  constexpr size_t kMostLoads = 32;
+  const auto found = context_.records.datasets().find(name);
+  const Ids loads =
+      found == context_.records.datasets().end() ? Ids() : context_.records.loads_in(found->second);
+  if (loads.empty() || loads.size() == kMostLoads) return {};
+  pb::BaseFiles offer;
+  Totals totals;
+  for (const uint64_t load : loads) {
+    const auto files = context_.records.get<pb::InputFiles>("files", load);
+    if (!files || repairer(load).health().unreadable > 0) return {};
+    offer.mutable_files()->MergeFrom(*files);
+    totals += repairer(load).subject().totals();
+  }
+  *offer.mutable_files()->mutable_input()->mutable_totals() = to_message(totals);
+  offer.set_job(loads.back());
+  pin(offer.job());
+  return offer;
 }
 
 uint64_t TableManager::choose_base(const pb::JobSpec& spec) {

@@ -36,6 +36,23 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   return summary;
 }
 
+pb::TableSummary summarize_dataset(LeaderContext& context, TableManager& tables, uint64_t job,
+                                   const std::string& name) {
+  pb::TableSummary all = summarize(context, tables.repairer(job), name);
+  Totals totals = to_totals(all.totals());
+  for (const uint64_t load : context.records.job(job).earlier_loads()) {
+    const pb::TableSummary one = summarize(context, tables.repairer(load), name);
+    totals += to_totals(one.totals());
+    all.set_mirrored(all.mirrored() && one.mirrored());
+    if (all.has_rack_safe()) all.set_rack_safe(all.rack_safe() && one.rack_safe());
+    all.set_ranges_at_risk(all.ranges_at_risk() + one.ranges_at_risk());
+    all.set_ranges_unreadable(all.ranges_unreadable() + one.ranges_unreadable());
+    all.set_stored_bytes(all.stored_bytes() + one.stored_bytes());
+  }
+  *all.mutable_totals() = to_message(totals);
+  return all;
+}
+
 const pb::Manifest::Range& range_of(const ReplicaRepairer::Subject& table, uint32_t number) {
   if (number >= static_cast<uint32_t>(table.manifest.ranges_size()))
     fail(Fault::kUsage, "the table has no such range");
@@ -77,7 +94,7 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
     *list.add_tables() = summarize(context, tables.repairer(current.job()), name, current.number());
   }
   for (const auto& [name, job] : context.records.datasets())
-    *list.add_datasets() = summarize(context, tables.repairer(job), name);
+    *list.add_datasets() = summarize_dataset(context, tables, job, name);
   return list;
 }
 

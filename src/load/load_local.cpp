@@ -1,5 +1,6 @@
 #include "load/load_local.h"
 
+#include "load/digests.h"
 #include "load/store_chunks.h"
 
 namespace prefixsort {
@@ -16,10 +17,10 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
                       const Path& scratch, const std::function<void()>& check, uint64_t max_window_bytes) {
   if (request.partners().empty()) fail(Fault::kFailed, "no node on another machine can hold a second copy");
   pb::Loaded loaded;
-  loaded.set_unmatched(files.unmatched());
-  if (!files.unmatched().empty()) return loaded;
-  ChunkCutter cutter(files.shares({0}, 1),
-                     {scratch, files.bytes(), kChunksPerNode, {.max_window_bytes = max_window_bytes}});
+  LineReaderOptions reading{.max_window_bytes = max_window_bytes, .secret = request.files().secret()};
+  if (!reading.secret.empty())
+    reading.take_digest = [&](const PieceDigest& file) { add_digest(file, *loaded.mutable_digests()); };
+  ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, reading});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
   pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});

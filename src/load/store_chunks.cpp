@@ -141,7 +141,7 @@ void copy_again(Network& network, const pb::Shortfall& shortfall, Placement& pla
   Crew().share(shortfall.singles().size(), options.threads, [&](size_t at) {
     const pb::Shortfall::Single& single = shortfall.singles(static_cast<int>(at));
     Delivery(network, placement, options.job, kMostChunkBytes, options.check)
-        .add_copy(file_name(options.job, pb::KIND_CHUNK, single.chunk()), single.holder());
+        .add_copy(file_name(single.job(), pb::KIND_CHUNK, single.chunk()), single.holder());
   });
 }
 

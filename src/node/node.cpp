@@ -369,7 +369,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
           if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
           watch.check();
         };
-        return load_local(context_.network, context_.self.node, list_files(context_, load.patterns(), true),
+        return load_local(context_.network, context_.self.node, list_fixed_input(context_, load.files()),
                           load, context_.store.scratch(), check, context_.limits.window_bytes);
       });
       return true;

@@ -56,12 +56,6 @@ std::vector<uint64_t> select_nodes(const std::vector<std::string>& names, std::s
   return nodes;
 }
 
-std::vector<uint64_t> loads_of(const pb::JobRecord& record) {
-  std::vector<uint64_t> loads = {record.chunks_job()};
-  loads.insert(loads.end(), record.more_chunks_jobs().begin(), record.more_chunks_jobs().end());
-  return loads;
-}
-
 std::vector<std::string> inputs_of(const pb::JobSpec& spec) {
   std::vector<std::string> inputs = {spec.input()};
   inputs.insert(inputs.end(), spec.more_inputs().begin(), spec.more_inputs().end());

@@ -26,8 +26,6 @@ std::vector<uint64_t> select_nodes(const std::vector<std::string>& names, std::s
 
 // The datasets or patterns of a job.
 std::vector<std::string> inputs_of(const pb::JobSpec& spec);
-// The jobs whose chunks are its input.
-std::vector<uint64_t> loads_of(const pb::JobRecord& record);
 // The error for nodes on which a pattern matches nothing.
 std::string describe_unmatched(const std::string& pattern, const std::vector<std::string>& nodes);
 
