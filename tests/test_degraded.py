@@ -93,3 +93,21 @@ def test_a_rebuild_after_commit_counts_as_mirror_bytes(cluster):
     wait_until(lambda: not is_at_risk(cluster), "the repair")
     wait_until(reported_in_full, "the report to have the repair's bytes")
     assert sent("replication").items() <= before.items()
+
+
+@pytest.mark.parametrize("mirror", ["before-commit", "never"])
+def test_a_repair_does_not_wait_for_a_job(cluster, mirror):
+    submit(cluster, "t", "--mirror", mirror, "--part-size", "100K", keys=KEYS)
+    victim = victim_of(cluster, "t")
+    for node in range(4):
+        (cluster.inputs / f"n{node}").write_bytes(as_lines(KEYS))
+    cluster.pause(victim)
+    done = cluster.run("submit", "u", "--local", cluster.inputs / "{node}", "--patience", "1h", "--detach")
+    job = done.stdout.decode().strip()
+    wait_until(lambda: cluster.states()[victim] != "up", "the node to be missed")
+    wait_until(lambda: not is_at_risk(cluster), "the repair", timeout=60)
+    assert victim not in holders_of(cluster, "t")
+    assert cluster.json("job", "status", job, "--json")["state"] == "running"
+    assert read(cluster, "t") == sorted(KEYS)
+    cluster.resume(victim)
+    cluster.run("job", "wait", job)
