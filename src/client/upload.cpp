@@ -126,7 +126,8 @@ void Upload::store_chunks(InputPieces pieces, const UploadOptions& options, pb::
   // Every node fetches all chunks of removals, so those are few.
   constexpr size_t kRemovalChunks = 16;
   const size_t wanted = role == pb::Chunk::INPUT ? kChunksPerNode * targets_.size() : kRemovalChunks;
-  ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes, wanted, options.reading});
+  ChunkCutter cutter(std::move(pieces),
+                     {options.scratch, options.expected_bytes, wanted, options.reading, options.readers});
   pb::Dataset stored;
   run_or_fail([&] {
     stored = prefixsort::store_chunks(client_.network(), cutter, placement_,

@@ -17,6 +17,7 @@ struct UploadOptions {
   uint64_t expected_bytes = 0;  // a lower bound, if one is known
   size_t threads = 1;
   LineReaderOptions reading;
+  size_t readers = 1;                                                  // see CutOptions
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};  // called from all threads
 };
 

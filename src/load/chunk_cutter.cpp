@@ -1,64 +1,82 @@
 #include "load/chunk_cutter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kLeastChunkBytes = 64 << 10;
-constexpr uint64_t kFrameBytes = 1 << 20;
+constexpr uint64_t kFrameBytes = kMaxKeyBytes + 1;  // the least that a reader takes
 
-LineReaderOptions with_headers(LineReaderOptions reading, std::function<void(std::string_view)> take) {
-  reading.take_header = std::move(take);
-  return reading;
+std::vector<LineReader*> open_readers(std::deque<LineReader>& readers, InputPieces pieces,
+                                      const CutOptions& options,
+                                      std::function<void(std::string_view)> take_header) {
+  LineReaderOptions reading = options.reading;
+  reading.take_header = std::move(take_header);
+  std::vector<LineReader*> all = {&readers.emplace_back(std::move(pieces), std::move(reading))};
+  while (all.size() < options.readers) all.push_back(&readers.emplace_back(LineReader::SiblingOf{*all[0]}));
+  return all;
 }
 
 }  // namespace
 
 ChunkCutter::ChunkCutter(InputPieces pieces, CutOptions options)
     : options_(std::move(options)),
-      reader_(std::move(pieces),
-              with_headers(options_.reading, [this](std::string_view line) { add_header(line); })),
-      buffer_(2 * kMaxKeyBytes, '\0') {}
+      pool_(open_readers(readers_, std::move(pieces), options_, [this](auto line) { add_header(line); })) {}
 
-// Chunks grow with what has been read, so input of any size is spread evenly.
 std::optional<ChunkFile> ChunkCutter::next(const std::function<void()>& check) {
-  const uint64_t known_bytes = std::max(options_.expected_bytes, taken_bytes_.load());
-  const uint64_t goal_bytes =
-      std::clamp(known_bytes / options_.wanted_chunks, kLeastChunkBytes, kMostChunkBytes);
-  std::optional<ChunkFile> chunk;
-  std::string lines;
-  for (uint64_t bytes = 0; bytes < goal_bytes; bytes += lines.size()) {
-    if (!take_lines(std::min(goal_bytes - bytes, kFrameBytes), lines, check)) break;
-    if (!chunk) chunk.emplace(options_.scratch);
-    chunk->add(lines);
+  for (std::string lines;;) {
+    check();
+    Held chunk = take_leftover(lines);
+    if (!chunk) chunk = read_lines(lines);
+    if (!chunk) return std::nullopt;
+    if (!lines.empty()) chunk->file.add(lines);
+    if (--chunk->holders > 0) continue;
+    chunk->file.finish();
+    return std::move(chunk->file);
   }
-  return chunk;
 }
 
-// One hold of the lock, so that threads do not deal a pipe's short reads out among their chunks.
-bool ChunkCutter::take_lines(uint64_t bytes, std::string& lines, const std::function<void()>& check) {
+// The loan lasts until the lines are placed, so whoever sees the input's end also sees all leftovers.
+ChunkCutter::Held ChunkCutter::read_lines(std::string& lines) {
+  ReaderPool::Loan reader(pool_);
+  lines.resize(kFrameBytes);
+  lines.resize(reader.read(lines.data(), lines.size()));
   const std::lock_guard lock(mutex_);
+  if (lines.empty() && leftovers_.empty()) return std::exchange(open_, nullptr);
+  return place(lines);
+}
+
+ChunkCutter::Held ChunkCutter::take_leftover(std::string& lines) {
+  const std::lock_guard lock(mutex_);
+  if (leftovers_.empty()) return nullptr;
   lines.clear();
-  while (lines.size() < bytes) {
-    check();
-    if (!refill()) break;
-    const uint64_t wanted_bytes = std::min<uint64_t>(bytes - lines.size(), unread_.size());
-    const size_t size = unread_.find('\n', wanted_bytes - 1) + 1;
-    lines.append(unread_.substr(0, size));
-    unread_.remove_prefix(size);
+  return place(lines);
+}
+
+// Keeps as many of the lines, or else of a leftover, as the open chunk has room for. Chunks grow with what
+// has been read, so input of any size is spread evenly.
+ChunkCutter::Held ChunkCutter::place(std::string& lines) {
+  if (lines.empty()) {
+    lines.swap(leftovers_.back());
+    leftovers_.pop_back();
+  }
+  if (!open_) {
+    const uint64_t even_bytes = std::max(options_.expected_bytes, taken_bytes_) / options_.wanted_chunks;
+    open_ = std::make_shared<OpenChunk>(ChunkFile(options_.scratch),
+                                        std::clamp(even_bytes, kLeastChunkBytes, kMostChunkBytes));
+  }
+  if (lines.size() > open_->room_bytes) {
+    const size_t size = lines.find('\n', open_->room_bytes - 1) + 1;
+    if (size < lines.size()) leftovers_.push_back(lines.substr(size));
+    lines.resize(size);
   }
   taken_bytes_ += lines.size();
-  return !lines.empty();
-}
-
-bool ChunkCutter::refill() {
-  if (unread_.empty() && !ended_) {
-    ended_ = true;  // stays so if the reader throws, which must not be called again
-    unread_ = {buffer_.data(), reader_.read(buffer_.data(), buffer_.size())};
-    ended_ = unread_.empty();
-  }
-  return !ended_;
+  if (lines.size() >= open_->room_bytes) return std::exchange(open_, nullptr);
+  open_->room_bytes -= lines.size();
+  ++open_->holders;
+  return open_;
 }
 
 void ChunkCutter::add_header(std::string_view line) {
@@ -75,6 +93,7 @@ void ChunkCutter::flush_headers() {
 
 std::optional<ChunkFile> ChunkCutter::take_headers() {
   flush_headers();
+  if (headers_) headers_->finish();
   return std::move(headers_);
 }
 

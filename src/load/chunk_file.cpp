@@ -3,10 +3,20 @@
 #include <zstd.h>
 
 #include <memory>
+#include <utility>
 
 #include "base/error.h"
+#include "format/fixed_record.h"
+#include "input/line_reader.h"
 
 namespace prefixsort {
+namespace {
+
+constexpr std::string_view kTrailerStart("\x5c\x2a\x4d\x18\x08\0\0\0", 8);
+
+std::string trailer_of(uint64_t sum) { return std::string(kTrailerStart).append(bytes_of(sum)); }
+
+}  // namespace
 
 std::string_view pack_frame(std::string_view lines) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -40,15 +50,48 @@ std::string unpack_frame(std::string_view frame) {
   return lines;
 }
 
-void ChunkFile::add(std::string_view lines) {
-  const std::string_view frame = pack_frame(lines);
-  file_.write_at(size_, frame);
-  size_ += frame.size();
-  while (!lines.empty()) {
-    const size_t end = lines.find('\n');
-    totals_.add(lines.substr(0, end), 1);
-    lines.remove_prefix(end + 1);
+bool is_trailer(std::string_view frame) { return frame.substr(1).starts_with(kTrailerStart.substr(1, 3)); }
+
+void check_chunk(File chunk) {
+  const std::string damaged = fmt::format("{} is damaged", chunk.path().string());
+  if (chunk.size() == 0) throw Error(Fault::kCorrupt, damaged);
+  uint64_t sum = 0;
+  for (uint64_t offset = 0; offset < chunk.size();) {
+    const std::string frame = read_frame(chunk, offset);
+    if (is_trailer(frame)) {
+      if (frame == trailer_of(sum) && offset + frame.size() == chunk.size()) return;
+      throw Error(Fault::kCorrupt, damaged);
+    }
+    sum += checksum(frame, offset);
+    offset += frame.size();
+  }
+  LineReader lines([&]() -> std::optional<InputPiece> {
+    if (!chunk.is_open()) return std::nullopt;
+    return InputPiece{.file = std::exchange(chunk, {}), .is_chunk = true};
+  });
+  try {
+    std::string buffer(kMaxKeyBytes + 1, '\0');
+    while (lines.read(buffer.data(), buffer.size()) > 0) continue;
+  } catch (const Error& error) {
+    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
   }
 }
+
+void ChunkFile::add(std::string_view lines) {
+  const std::string_view frame = pack_frame(lines);
+  Totals totals;
+  while (!lines.empty()) {
+    const size_t end = lines.find('\n');
+    totals.add(lines.substr(0, end), 1);
+    lines.remove_prefix(end + 1);
+  }
+  const std::lock_guard lock(*mutex_);
+  file_.write_at(size_, frame);
+  checksum_ += checksum(frame, size_);
+  size_ += frame.size();
+  totals_ += totals;
+}
+
+void ChunkFile::finish() { file_.write_at(size_, trailer_of(checksum_)); }
 
 }  // namespace prefixsort

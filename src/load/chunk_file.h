@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <string_view>
 
 #include "base/file.h"
@@ -14,21 +16,29 @@ std::string_view pack_frame(std::string_view lines);
 // These throw kCorrupt.
 std::string read_frame(const File& chunk, uint64_t offset);
 std::string unpack_frame(std::string_view frame);
+void check_chunk(File chunk);
+bool is_trailer(std::string_view frame);
 
-// A chunk being built in a nameless file: whole lines, as zstd frames with checksums.
+// A chunk being built in a nameless file: whole lines, as zstd frames with checksums. The *trailer* lets a
+// node check it without unpacking it. It is a frame that zstd skips, and chunks of release 0.3.0 lack it:
+//
+//   5c 2a 4d 18 | 8:4 | sum of each frame's checksum, seeded with its offset:8
 class ChunkFile {
  public:
   explicit ChunkFile(const Path& scratch) : file_(File::temporary(scratch)) {}
 
-  // Appends one frame. Every line ends with LF.
+  // Appends one frame. Every line ends with LF. Thread-safe.
   void add(std::string_view lines);
+  void finish();  // appends the trailer
 
   const File& file() const { return file_; }
   const Totals& totals() const { return totals_; }
 
  private:
   File file_;
+  std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();
   uint64_t size_ = 0;
+  uint64_t checksum_ = 0;
   Totals totals_;
 };
 

@@ -1,17 +1,19 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <sstream>
 
 #include "input/test_support.h"
 #include "load/chunk_cutter.h"
 #include "load/placement.h"
+#include "sorter/crew.h"
 
 namespace prefixsort {
 namespace {
 
-std::string unpack(const ChunkFile& chunk) {
-  return read_all(open_files({fmt::format("/proc/self/fd/{}", chunk.file().descriptor())}));
-}
+Path path_of(const ChunkFile& chunk) { return fmt::format("/proc/self/fd/{}", chunk.file().descriptor()); }
+
+std::string unpack(const ChunkFile& chunk) { return read_all(open_files({path_of(chunk)})); }
 
 using ChunkCutterTest = InputTest;
 
@@ -33,6 +35,59 @@ TEST_F(ChunkCutterTest, ChunksOfInputOfUnknownSizeStartSmallAndGrow) {
   EXPECT_LT(sizes.front(), 200 << 10);
   EXPECT_GT(std::ranges::max(sizes), 700 << 10);
   EXPECT_EQ(unpack(cutter.take_headers().value()), "!header\n");
+}
+
+std::multiset<std::string> lines_in(const std::string& text) {
+  std::multiset<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.insert(line);
+  return lines;
+}
+
+TEST_F(ChunkCutterTest, ThreadsThatShareChunksAndFilesLoseNoLine) {
+  std::mt19937_64 random(1);
+  std::string text;
+  std::vector<Path> paths;
+  for (const size_t bytes : {3 << 20, 10, 5 << 20, 100 << 10, 1 << 20}) {
+    const std::string lines = "first\n" + random_lines(random, bytes) + "\n";
+    paths.push_back(write(std::to_string(bytes), lines));
+    text += lines;
+  }
+  for (const uint64_t wanted_chunks : {3, 100}) {
+    ChunkCutter cutter(
+        open_files(paths),
+        {.scratch = folder_, .expected_bytes = text.size(), .wanted_chunks = wanted_chunks, .readers = 3});
+    std::mutex mutex;
+    std::string seen;
+    uint64_t chunks = 0;
+    Crew().run(8, [&] {
+      while (const std::optional<ChunkFile> chunk = cutter.next([] {})) {
+        const std::lock_guard lock(mutex);
+        check_chunk(File::open(path_of(*chunk)));
+        const std::string lines = unpack(*chunk);
+        EXPECT_EQ(chunk->totals().bytes, lines.size());
+        seen += lines;
+        ++chunks;
+      }
+    });
+    EXPECT_TRUE(lines_in(seen) == lines_in(text));
+    EXPECT_LE(chunks, wanted_chunks + 1);
+  }
+}
+
+TEST_F(ChunkCutterTest, AnyFlippedBitOfAChunkIsFound) {
+  ChunkFile chunk(folder_);
+  chunk.add("ant\nbee\n");
+  chunk.add("cat\n");
+  EXPECT_NO_THROW(check_chunk(File::open(path_of(chunk)))) << "without a trailer";
+  chunk.finish();
+  const std::string stored = read_file(path_of(chunk));
+  EXPECT_NO_THROW(check_chunk(File::open(write("chunk", stored))));
+  for (size_t bit = 0; bit < 8 * stored.size(); ++bit) {
+    std::string damaged = stored;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+    EXPECT_THROW(check_chunk(File::open(write("chunk", damaged))), Error) << bit;
+  }
 }
 
 Placement on_three_machines() {

@@ -37,6 +37,7 @@ CopyPage ChunkPager::page_at(uint64_t offset) {
   if (next_frame_ > offset) return {next_frame_};
   const std::string frame = read_frame(chunk_, offset);
   next_frame_ += frame.size();
+  if (is_trailer(frame)) return {next_frame_};
   std::string page(bytes_of(checksum(frame)));
   pack(folded_lines_of(frame), Codec::kSmall, page, model_);
   return {next_frame_, std::move(page)};

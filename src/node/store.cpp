@@ -8,7 +8,7 @@
 
 #include "base/log.h"
 #include "exchange/recovery_file.h"
-#include "input/line_reader.h"
+#include "load/chunk_file.h"
 
 namespace prefixsort {
 namespace {
@@ -409,21 +409,8 @@ pb::Inventory Store::inventory(uint64_t since) {
 
 void check_file(File file, pb::Kind kind) {
   if (kind == pb::KIND_DAMAGED) return;
-  if (kind != pb::KIND_CHUNK) {
-    KeyFile(std::move(file)).check();
-    return;
-  }
-  if (file.size() == 0) fail(Fault::kCorrupt, "{} is damaged", file.path().string());
-  LineReader lines([&]() -> std::optional<InputPiece> {
-    if (!file.is_open()) return std::nullopt;
-    return InputPiece{.file = std::exchange(file, {}), .is_chunk = true};
-  });
-  try {
-    std::string buffer(kMaxKeyBytes + 1, '\0');
-    while (lines.read(buffer.data(), buffer.size()) > 0) continue;
-  } catch (const Error& error) {
-    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
-  }
+  if (kind == pb::KIND_CHUNK) return check_chunk(std::move(file));
+  KeyFile(std::move(file)).check();
 }
 
 }  // namespace prefixsort
