@@ -428,3 +428,32 @@ def test_of_racing_conditional_writers_one_wins(api):
         states = list(pool.map(create, range(8)))
     assert states.count("committed") == 1
     assert api.get("/v1/tables/http-raced/keys") == b"%d\n" % states.index("committed")
+
+
+def test_a_long_body_is_stored_as_it_comes_and_commits_only_if_it_is_whole(cluster):
+    api = Api(cluster)
+    api.run_job("PUT", "/v1/tables/t", b"old\n")
+    body, target = as_lines(KEYS * 8), "/v1/tables/t?request_id=r"
+
+    def states():
+        return sorted(job["state"] for job in api.get("/v1/jobs")["jobs"])
+
+    def chunks():
+        return set(cluster.folder.glob("n*/**/*chunk*"))
+
+    # Each ends between two lines, or two gzip members, so only HTTP can tell that more was to come.
+    for sent in [body, gzip.compress(body, 0) * 2]:
+        before = chunks()
+        with contextlib.closing(api.connect()) as connection:
+            headers = {"Authorization": f"Bearer {api.token}", "Content-Length": len(sent) + 1}
+            connection.request("PUT", target, sent, headers)
+            wait_until(lambda: chunks() - before, "chunks of the unfinished body")
+            assert states() == ["committed", "loading"]
+        wait_until(lambda: states() == ["committed"], "the load to end")
+        assert read(cluster, "t") == [b"old"]
+
+    job = api.run_job("PUT", target, body)
+    assert job["state"] == "committed" and read(cluster, "t") == sorted(KEYS * 8)
+    # These two are answered without reading the keys, but only once all of the body is in.
+    assert api.call("PUT", target, body, status=202)["job"] == job["job"]
+    api.call("PUT", "/v1/tables/t", body, {"If-None-Match": "*"}, 412)

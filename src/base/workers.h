@@ -11,6 +11,9 @@
 
 namespace prefixsort {
 
+// Look-ups and heartbeats get the cores before a job's heavy work: see journal/serving.md.
+constexpr int kJobNiceness = 5;
+
 // Gives this thread, and those that it starts, short time slices. From Linux 6.12 on, such a thread takes a
 // busy core as soon as it wakes. Its share of the core stays the same.
 void use_short_time_slices();

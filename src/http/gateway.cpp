@@ -42,7 +42,8 @@ Gateway::Gateway(const ClusterFile& cluster, NodeId self)
       turns_(turns_of(cluster)),
       lookup_turns_(turns_of(cluster)),
       long_stays_(max_connections_ * 7 / 8),
-      transfers_(max_connections_ * 3 / 4) {
+      transfers_(max_connections_ * 3 / 4),
+      most_upload_threads_(std::min<size_t>(2 * (cluster.threads + 1), turns_of(cluster) / 2)) {
   read_budget_->batch_bytes = kBatchBytes;
   read_budget_->merge_bytes = static_cast<int64_t>(std::max(cluster.memory_bytes / 32, kLeastMergeBytes));
 }
@@ -78,6 +79,12 @@ Gateway::Slot Gateway::take_turn() {
 Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTurn, "look-ups"); }
 
 Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
+
+// While some threads pack, others wait for the chunks that they send.
+Gateway::Threads Gateway::take_upload_threads() {
+  std::unique_lock right(large_upload_, std::try_to_lock);
+  return {std::max<size_t>(2, right ? most_upload_threads_ : 0), std::move(right)};
+}
 
 Gateway::Slot Gateway::Quota::take(std::chrono::seconds patience, std::string_view rivals) {
   std::unique_lock lock(mutex_);

@@ -36,6 +36,13 @@ class Gateway {
   // The right to keep a connection for long. Some connections are always left for look-ups.
   Slot take_long_stay();
 
+  // For an upload that has a turn. One at a time gets more than a turn's memory pays for.
+  struct Threads {
+    size_t count = 0;
+    std::unique_lock<std::mutex> right;
+  };
+  Threads take_upload_threads();
+
  private:
   class Quota {
    public:
@@ -59,6 +66,8 @@ class Gateway {
   Quota lookup_turns_;
   Quota long_stays_;
   Quota transfers_;  // that have a turn or wait for one
+  size_t most_upload_threads_;
+  std::mutex large_upload_;
   LookupStatistics lookups_;
   std::mutex mutex_;
   std::shared_ptr<ClusterClient> client_;

@@ -184,6 +184,11 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
   body.finish();
 }
 
+std::optional<uint64_t> HttpConnection::stated_body_bytes() const {
+  const auto bytes = state_->parser->content_length();
+  return bytes ? std::optional(*bytes) : std::nullopt;
+}
+
 void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
   const std::string text = state_->format_head(head, body.size());
   if (state_->omits_body()) body = {};

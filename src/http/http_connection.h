@@ -33,6 +33,7 @@ class HttpConnection {
   const RequestHead& request() const;
   // Throws HttpError unless the body is whole, and is what its headers say.
   void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
+  std::optional<uint64_t> stated_body_bytes() const;
 
   // A response to HEAD loses its body here. Either one whole response,
   void respond(const ResponseHead& head, std::string_view body);

@@ -7,6 +7,7 @@
 #include "client/upload.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
+#include "http/streamed_body.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -15,7 +16,6 @@ namespace {
 constexpr uint64_t kMaxJsonBytes = 16 << 10;
 constexpr uint64_t kMaxUploadBytes = uint64_t{1} << 30;
 constexpr uint64_t kMaxWindowBytes = 8 << 20;
-constexpr size_t kUploadThreads = 2;
 constexpr uint64_t kMaxWaitMs = 60'000;
 
 // A job's options, by their names in a JSON body or a query.
@@ -96,10 +96,12 @@ InputPieces one_piece(const File& spool, const char* name) {
 }
 
 // Stores the removals and the body, if there are any, and returns the job.
-uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& spec, const File* body) {
-  if (body == nullptr && job.removed_keys.empty() && job.removed_prefixes.empty())
-    return submit_job(call.client, spec);
-  UploadOptions options{call.gateway.scratch(), 0, kUploadThreads, {.max_window_bytes = kMaxWindowBytes}};
+uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& spec,
+                   InputPieces body = nullptr, uint64_t body_bytes = 0) {
+  if (!body && job.removed_keys.empty() && job.removed_prefixes.empty()) return submit_job(call.client, spec);
+  const Gateway::Threads threads = call.gateway.take_upload_threads();
+  const UploadOptions options{
+      call.gateway.scratch(), body_bytes, threads.count, {.max_window_bytes = kMaxWindowBytes}};
   const File keys = File::temporary(options.scratch);
   for (const std::string& key : job.removed_keys) {
     if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
@@ -110,10 +112,7 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
   Upload upload(call.client, spec);
   if (upload.is_repeat()) return upload.job();
   upload.store_removals(removals, options);
-  if (body != nullptr) {
-    options.expected_bytes = body->size();
-    upload.store(one_piece(*body, "the request's body"), options);
-  }
+  if (body) upload.store(std::move(body), options);
   return upload.submit();
 }
 
@@ -137,10 +136,9 @@ void submit(const ApiCall& call) {
   if (job.request.input_kind == pb::INPUT_UPLOAD && !(job.request.merge && removes))
     fail(Fault::kUsage, "give one of dataset, shared and local, or PUT the keys to /v1/tables/NAME");
   const Gateway::Slot turn = removes ? call.gateway.take_turn() : nullptr;
-  answer_accepted(call, start_job(call, job, job.request.to_spec(), nullptr));
+  answer_accepted(call, start_job(call, job, job.request.to_spec()));
 }
 
-// The body goes to disk first, so that one that breaks off starts no job.
 void submit_body(const ApiCall& call, bool merge) {
   HttpJob job{{.table = call.names[0], .merge = merge},
               call.target.texts("remove"),
@@ -153,13 +151,11 @@ void submit_body(const ApiCall& call, bool merge) {
   if (const auto version = expected_version(call)) spec.set_if_version(*version);
 
   const Gateway::Slot turn = call.gateway.take_turn();
-  const File spool = File::temporary(call.gateway.scratch());
-  uint64_t bytes = 0;
-  call.connection.read_body(kMaxUploadBytes, [&](std::string_view piece) {
-    spool.write_at(bytes, piece);
-    bytes += piece.size();
+  uint64_t started = 0;
+  stream_body(call.connection, kMaxUploadBytes, [&](InputPieces body, uint64_t bytes) {
+    started = start_job(call, job, spec, std::move(body), bytes);
   });
-  answer_accepted(call, start_job(call, job, spec, &spool));
+  answer_accepted(call, started);
 }
 
 void replace(const ApiCall& call) { submit_body(call, false); }

@@ -51,9 +51,6 @@ class Node {
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
 
-  // Look-ups and heartbeats get the cores before a job's heavy work: see journal/serving.md.
-  static constexpr int kJobNiceness = 5;
-
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
   // `sort_memory`, so whoever holds that waits for no pool above `files_`.
