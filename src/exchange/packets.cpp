@@ -10,6 +10,7 @@ constexpr size_t kMaxStreamBytes = kMaxPacketBytes + kMaxKeyBytes + 64;
 
 void append_packed(std::string_view raw, Codec codec, std::string& out) {
   std::string packed;
+  if (codec == Codec::kSmall) codec = Codec::kNumbers;
   if (!raw.empty()) pack(raw, codec == Codec::kBalanced ? Codec::kLight : codec, packed);
   append_varint(out, packed.size());
   out += packed;

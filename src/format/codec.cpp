@@ -14,6 +14,7 @@
 
 #include "base/varint.h"
 #include "format/codec_zstd.h"
+#include "format/field_repeats.h"
 #include "format/text_model_tables.h"
 #include "text/byte_counts.h"
 
@@ -93,6 +94,17 @@ class Packer {
     attempt(Method::kZstd);
   }
 
+  void pack_fields() {
+    has_fields_ = raw_.size() <= kMostFieldTextBytes;
+    pack_quickly();
+  }
+
+  void pack_numbers() {
+    if (!repeats()) return attempt(Method::kHuffman);
+    attempt(Method::kZstd);
+    if (16 * packed_bytes() > raw_.size()) attempt(Method::kCounts, packed_bytes() / 32);
+  }
+
   void pack_lightly() {
     if (repeats()) return pack_quickly();
     attempt(Method::kHuffman);
@@ -141,7 +153,8 @@ class Packer {
         return LZ4_compress_fast(raw_.data(), room.data(), static_cast<int>(raw_.size()),
                                  static_cast<int>(room.size()), kLz4Acceleration);
       case Method::kZstd:
-        return zstd_pack(raw_, zstd_level_, room);
+        return has_fields_ ? zstd_pack(raw_, find_field_repeats(raw_), room)
+                           : zstd_pack(raw_, zstd_level_, room);
       case Method::kHuffman:
         return zstd_pack(raw_, kZstdLevelWithoutRepeats, room);
       case Method::kChain:
@@ -160,6 +173,7 @@ class Packer {
   std::string& out_;
   size_t start_;
   int zstd_level_ = 1;
+  bool has_fields_ = false;
 };
 
 }  // namespace
@@ -172,6 +186,10 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
     packer.pack_quickly();
   } else if (codec == Codec::kLight) {
     packer.pack_lightly();
+  } else if (codec == Codec::kFields) {
+    packer.pack_fields();
+  } else if (codec == Codec::kNumbers) {
+    packer.pack_numbers();
   } else if (codec == Codec::kBalanced) {
     packer.pack_balanced();
   } else if (codec == Codec::kFast) {

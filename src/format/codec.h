@@ -16,6 +16,8 @@ enum class Codec : uint8_t {
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
   kLight,     // Huffman codes alone, in a quarter of that time; but kQuick if the text repeats itself
+  kFields,    // as kQuick, in three quarters of its time, for lines of many fields
+  kNumbers,   // as kSmall, for lengths and counts, which seldom repeat themselves
 };
 
 // Appends `raw`, packed, to `out`. Grows incompressible bytes by 1 at most.

@@ -11,8 +11,8 @@
 namespace prefixsort {
 namespace {
 
-constexpr std::array kCodecs = {Codec::kNone,  Codec::kFast,  Codec::kBalanced,
-                                Codec::kSmall, Codec::kQuick, Codec::kLight};
+constexpr std::array kCodecs = {Codec::kNone,  Codec::kFast,  Codec::kBalanced, Codec::kSmall,
+                                Codec::kQuick, Codec::kLight, Codec::kFields,   Codec::kNumbers};
 constexpr std::string_view kBase64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
 using Random = std::mt19937_64;

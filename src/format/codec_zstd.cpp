@@ -23,9 +23,7 @@ ZSTD_DCtx* thread_unpacker() {
   return context.get();
 }
 
-}  // namespace
-
-size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
+ZSTD_CCtx* packer_at(int level) {
   ZSTD_CCtx* context = thread_packer();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
@@ -37,7 +35,25 @@ size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
   ZSTD_CCtx_setParameter(context, ZSTD_c_format, ZSTD_f_zstd1_magicless);
   ZSTD_CCtx_setParameter(context, ZSTD_c_contentSizeFlag, 0);
   ZSTD_CCtx_setParameter(context, ZSTD_c_dictIDFlag, 0);
-  const size_t size = ZSTD_compress2(context, out.data(), out.size(), raw.data(), raw.size());
+  return context;
+}
+
+}  // namespace
+
+size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
+  const size_t size = ZSTD_compress2(packer_at(level), out.data(), out.size(), raw.data(), raw.size());
+  return ZSTD_isError(size) ? 0 : size;
+}
+
+size_t zstd_pack(std::string_view raw, std::span<const Repeat> repeats, std::span<char> out) {
+  static_assert(sizeof(Repeat) == sizeof(ZSTD_Sequence) &&
+                offsetof(Repeat, literal_bytes) == offsetof(ZSTD_Sequence, litLength) &&
+                offsetof(Repeat, copied_bytes) == offsetof(ZSTD_Sequence, matchLength));
+  ZSTD_CCtx* context = packer_at(-1);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_blockDelimiters, ZSTD_sf_explicitBlockDelimiters);
+  const size_t size = ZSTD_compressSequences(context, out.data(), out.size(),
+                                             reinterpret_cast<const ZSTD_Sequence*>(repeats.data()),
+                                             repeats.size(), raw.data(), raw.size());
   return ZSTD_isError(size) ? 0 : size;
 }
 

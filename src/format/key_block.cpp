@@ -13,6 +13,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "format/cdx_fold.h"
 #include "format/fixed_record.h"
 #include "strings/lcp.h"
 
@@ -54,6 +55,7 @@ std::string_view BlockEncoder::finish_block(Codec codec, std::string& out) {
   std::memcpy(suffixes_.data() + suffix_bytes_ + number_bytes, &number_bytes, sizeof number_bytes);
 
   const std::string_view body(suffixes_.data(), body_bytes);
+  if ((codec == Codec::kLight || codec == Codec::kQuick) && is_cdx_line(first_key_)) codec = Codec::kFields;
   append_block(first_ordinal_, first_key_, out, [&] { pack(body, codec, out); });
 
   first_key_.clear();

@@ -119,8 +119,8 @@ std::string KeyPageWriter::finish(const TextModel* model) const {
   std::string page;
   append_varint(page, blocks_.size());
   page += blocks_;
-  pack_sized(counts_, Codec::kSmall, page);
-  pack_sized(lcps_, Codec::kSmall, page);
+  pack_sized(counts_, Codec::kNumbers, page);
+  pack_sized(lcps_, Codec::kNumbers, page);
   pack(text_, Codec::kSmall, page, model);
   return page;
 }
