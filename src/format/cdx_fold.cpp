@@ -4,8 +4,13 @@
 #include "format/cdx_fold.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
+#include <utility>
+
+#include "text/window.h"
 
 namespace prefixsort {
 namespace {
@@ -16,7 +21,8 @@ constexpr char kHostMark = '\xfe';
 constexpr char kUrlMark = '\xff';  // host and path
 
 constexpr size_t kTimestampBytes = 14;
-constexpr size_t kReachBytes = 48;  // from the timestamp to the host, at most
+constexpr size_t kMostHostBytes = 64;  // a line with a longer one is not folded
+constexpr size_t kReachBytes = 48;     // from the timestamp to the host, at most
 
 struct Line {
   std::string_view host;  // as in a SURT: "org,example"
@@ -42,12 +48,30 @@ size_t find_mark(std::string_view key, const Line& line, size_t known) {
   return key.size();
 }
 
-void append_host(std::string_view surt_host, std::string& out) {
-  for (size_t comma = 0; (comma = surt_host.rfind(',')) != std::string_view::npos;
-       surt_host = surt_host.substr(0, comma))
-    out.append(surt_host.substr(comma + 1)) += '.';
-  out += surt_host;
-}
+// A SURT's host, as a URL has it: "example.org" for "org,example".
+class Host {
+ public:
+  explicit Host(std::string_view surt_host) : size_(surt_host.size()) {
+    std::array<char, 2 * kMostHostBytes> labels{};
+    surt_host.copy(labels.data(), size_);
+    // Each label is written with all that follows it, which the next one overwrites.
+    char* out = bytes_.data();
+    size_t end = size_;
+    for (uint64_t commas = text::Window<uint64_t>(labels.data()).equal(','); commas != 0;) {
+      const size_t comma = std::bit_width(commas) - 1;
+      commas ^= uint64_t{1} << comma;
+      std::memcpy(out, &labels[comma + 1], kMostHostBytes);
+      out += std::exchange(end, comma) - comma;
+      out[-1] = '.';
+    }
+    std::memcpy(out, labels.data(), kMostHostBytes);
+  }
+  std::string_view view() const { return {bytes_.data(), size_}; }
+
+ private:
+  size_t size_;
+  std::array<char, 2 * kMostHostBytes> bytes_;
+};
 
 // Where the URL's host starts, after any "www." that the SURT has dropped. 0 if it is not found.
 size_t find_host(std::string_view key, const Line& line, std::string_view host) {
@@ -69,10 +93,7 @@ void append_folded(std::string_view key, size_t known, std::string& out) {
     out += key.substr(known);
     return;
   }
-  const size_t start = out.size();
-  append_host(line->host, out);
-  const size_t at = find_host(key, *line, std::string_view(out).substr(start));
-  out.resize(start);
+  const size_t at = line->host.size() <= kMostHostBytes ? find_host(key, *line, Host(line->host).view()) : 0;
   const size_t own_mark = find_mark(key.substr(0, at > known ? at : key.size()), *line, known);
   if (at > known && own_mark == at) {
     const std::string_view rest = key.substr(at + line->host.size());
@@ -94,7 +115,7 @@ void append_unfolded(std::string_view folded, std::string& key) {
   if (!line || at == key.size()) return;
   const char mark = key[at];
   key.resize(at);
-  if (mark != kEscapeMark) append_host(line->host, key);
+  if (mark != kEscapeMark) key += Host(line->host.substr(0, kMostHostBytes)).view();
   if (mark == kUrlMark) key += line->path;
   key += folded.substr(at + 1 - known);
 }

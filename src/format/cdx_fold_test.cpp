@@ -30,6 +30,18 @@ TEST(CdxFoldTest, FoldsWhatTheSurtRepeats) {
   EXPECT_EQ(expect_round_trip("https://example.org/a b\xff", 8), "example.org/a b\xff");
 }
 
+TEST(CdxFoldTest, RoundTripsHostsOfAnyLength) {
+  std::string surt = "org";
+  std::string host = "org";
+  while (host.size() < 200) {
+    const std::string label(host.size() % 3, 'a' + (host.size() % 26));
+    surt += ',' + label;
+    host.insert(0, label + '.');
+    const std::string folded = expect_round_trip(surt + ")/ 20240101120000 http://" + host + "/ -", 0);
+    EXPECT_EQ(folded.ends_with("//\xff -"), host.size() <= 64) << host;
+  }
+}
+
 TEST(CdxFoldTest, RoundTripsNearMissesFromEveryPlace) {
   std::mt19937_64 random(1);
   const std::string_view odd = "\xfd\xfe\xff ),./a";

@@ -110,7 +110,8 @@ struct KeyFile::State {
   }
 
   std::string first_key(const Slot& slot) const {
-    return content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+    std::string stored = content(slot, slot.offset + kBlockHeaderBytes, slot.first_key_bytes);
+    return is_tight() ? loosened_first_key(stored, *model()) : stored;
   }
 
   bool is_tight() const { return contents.footer.version == kTightVersion; }

@@ -1,4 +1,8 @@
-// A tight block has the header and first key of an ordinary one (key_block.cpp), and in place of its body
+// A tight block has the header of an ordinary one (key_block.cpp). In place of its first key it may have
+//
+//   LF | low half of the key's checksum:4 | the key, folded and packed
+//
+// and in place of its body it has
 //
 //   7:1 | checksum of the ordinary body:8 | is folded:1 | sized packed counts | sized packed LCPs | packed
 //   text
@@ -23,6 +27,9 @@ namespace {
 
 // Longer keys would take too much memory at both ends.
 constexpr size_t kMostStreamBytes = 256 << 10;
+
+// No key has it.
+constexpr char kPackedKeyMark = '\n';
 
 // Kept by each thread, so that a block costs no allocation.
 struct Streams {
@@ -67,6 +74,17 @@ bool take_apart(std::string_view stored_block, Streams& streams) {
 
 [[noreturn]] void fail_to_loosen() { fail(Fault::kCorrupt, "a tight block does not give its keys back"); }
 
+// A long line would otherwise be a thirtieth of its block.
+std::string packed_first_key(std::string_view key, const TextModel& model) {
+  if (key.size() >= kMostStreamBytes) return std::string(key);
+  std::string folded;
+  append_folded(key, 0, folded);
+  std::string packed(1, kPackedKeyMark);
+  packed += bytes_of(static_cast<uint32_t>(checksum(key)));
+  pack(folded, Codec::kSmall, packed, &model);
+  return packed.size() < key.size() ? packed : std::string(key);
+}
+
 void put_together(const Streams& streams, std::string key, BlockEncoder& block) {
   ByteReader counts(streams.counts);
   ByteReader text(streams.text);
@@ -95,12 +113,12 @@ void append_tightened(std::string_view stored_block, const TextModel& model, std
   Streams& streams = thread_streams();
   const size_t start = out.size();
   if (parts.packed_body.size() <= kMostStreamBytes && take_apart(stored_block, streams)) {
-    append_block(parts.first_ordinal, parts.first_key, out, [&] {
+    append_block(parts.first_ordinal, packed_first_key(parts.first_key, model), out, [&] {
       out += kForeignMethod;
       out += bytes_of(streams.body_checksum);
       out += static_cast<char>(streams.is_folded);
-      pack_sized(streams.counts, Codec::kSmall, out);
-      pack_sized(streams.lcps, Codec::kSmall, out);
+      pack_sized(streams.counts, Codec::kNumbers, out);
+      pack_sized(streams.lcps, Codec::kNumbers, out);
       pack(streams.text, Codec::kSmall, out, &model);
     });
     if (out.size() - start < stored_block.size()) return;
@@ -111,6 +129,18 @@ void append_tightened(std::string_view stored_block, const TextModel& model, std
 
 bool is_tight_block(std::string_view stored_block) {
   return parts_of(stored_block).packed_body.starts_with(kForeignMethod);
+}
+
+std::string loosened_first_key(std::string_view stored_key, const TextModel& model) {
+  if (!stored_key.starts_with(kPackedKeyMark)) return std::string(stored_key);
+  ByteReader fields(stored_key.substr(1));
+  const auto sum = take_record<uint32_t>(fields);
+  std::string folded;
+  unpack(fields.rest(), kMostStreamBytes, folded, &model);
+  std::string key;
+  append_unfolded(folded, key);
+  if (static_cast<uint32_t>(checksum(key)) != sum) fail_to_loosen();
+  return key;
 }
 
 void append_loosened(std::string_view tight_block, const TextModel& model, Codec codec, std::string& out) {
@@ -126,7 +156,7 @@ void append_loosened(std::string_view tight_block, const TextModel& model, Codec
   // The encoder has room for as many bytes of numbers as its blocks have. Two lengths take seven at most.
   BlockEncoder block(std::max(streams.text.size(), streams.counts.size() + (7 * streams.lcps.size())),
                      parts.first_ordinal);
-  put_together(streams, std::string(parts.first_key), block);
+  put_together(streams, loosened_first_key(parts.first_key, model), block);
   if (checksum(block.finish_block(codec, out)) != streams.body_checksum) fail_to_loosen();
 }
 

@@ -14,6 +14,8 @@ namespace prefixsort {
 void append_tightened(std::string_view stored_block, const TextModel& model, std::string& out);
 
 bool is_tight_block(std::string_view stored_block);
+// The key that a block of a tight file starts with, from what it stores in that place. Throws kCorrupt.
+std::string loosened_first_key(std::string_view stored_key, const TextModel& model);
 // Appends the ordinary block that a tight one was made from, packed with `codec`. Throws kCorrupt.
 void append_loosened(std::string_view tight_block, const TextModel& model, Codec codec, std::string& out);
 

@@ -38,6 +38,8 @@ struct Mirror {
     std::string blocks;
     for (uint64_t block = 0; block < copy.blocks(); ++block) copy.read_block(block, blocks);
     EXPECT_TRUE(entries_in(BlockCursor(blocks)) == expected);
+    for (uint64_t block = 0; block < copy.blocks(); ++block)
+      EXPECT_TRUE(copy.first_key(block) == segment->first_key(block));
     for (const Section section : kSections) {
       EXPECT_EQ(copy.records(section), segment->records(section));
       for (uint64_t number = 0; number < segment->records(section); ++number)
@@ -101,8 +103,8 @@ TEST(TightCopy, NeverGivesWrongKeys) {
   append_tightened(mirror.segment->view_block(1, buffer), *model, tight);
   ASSERT_TRUE(is_tight_block(tight));
   const auto expected = entries_in(BlockCursor(mirror.segment->view_block(1, buffer)));
-  for (size_t bit = 8 * (tight.size() - parts_of(tight).packed_body.size()); bit < 8 * tight.size();
-       bit += 7) {
+  ASSERT_TRUE(parts_of(tight).first_key.starts_with('\n'));
+  for (size_t bit = 8 * kBlockHeaderBytes; bit < 8 * tight.size(); bit += 7) {
     std::string damaged = tight;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
     try {
