@@ -23,7 +23,8 @@ inline CpuLevel cpu_level = best_cpu_level();
 
 #ifdef __x86_64__
 template <auto kLoop, typename... Arguments>
-[[gnu::target("arch=x86-64-v4")]] auto run_with_avx512(Arguments&&... arguments) {
+[[gnu::target("arch=x86-64-v4"), clang::min_vector_width(512)]] auto run_with_avx512(
+    Arguments&&... arguments) {
   return kLoop(std::forward<Arguments>(arguments)...);
 }
 

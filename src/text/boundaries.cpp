@@ -100,6 +100,10 @@ class Inspector {
 
   [[gnu::always_inline]] size_t inspect_run(size_t at) {
     const Shape shape(text_ + at);
+    if (const int digits = std::countr_one(shape.digit);
+        digits >= int{kLongNumberDigits} &&
+        digits == std::countr_one(shape.digit | shape.lower | shape.upper))
+      return split_number(at, low_or_all(shape.digit, digits), digits);
     LetterRun run = shape.find_identifier();
     if (run.alphabet == kAlphabets) return split_number(at, low_or_all(shape.digit, run.size), run.size);
     while (run.size > 0) {

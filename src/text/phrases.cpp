@@ -42,7 +42,7 @@ struct Progress {
     if (plain_bytes == sizeof bytes) continue;
 
     const Bytes ahead(at.in);
-    uint32_t candidates = Window<uint32_t, uint64_t>(tables.starts.data()).equal(bits_at(at.in, 0));
+    uint32_t candidates = tables.candidates[Phrases::Tables::hash_of(bits_at(at.in, 0))];
     for (; candidates != 0; candidates &= candidates - 1) {
       const int code = std::countr_zero(candidates);
       if (std::countr_one(ahead.equal(Bytes(tables.texts[code].data()))) >= tables.sizes[code]) break;
@@ -95,7 +95,7 @@ Phrases::Phrases(std::vector<std::string> phrases) : count_(phrases.size()) {
     const int code = std::countr_zero(free);
     free &= free - 1;
     std::ranges::copy(phrase, tables_.texts.at(code).begin());
-    tables_.starts[code] = bits_at(tables_.texts[code].data(), 0);
+    tables_.candidates[Tables::hash_of(bits_at(phrase.data(), 0))] |= 1U << code;
     tables_.sizes[code] = phrase.size();
   }
 }

@@ -39,7 +39,9 @@ class Phrases {
   size_t expand(std::span<char> room, size_t short_bytes) const;
 
   struct Tables {
-    std::array<uint64_t, 32> starts{};  // by code, the first 8 bytes; a lower code is never shorter
+    static size_t hash_of(uint64_t first_bytes) { return first_bytes * 0x9e3779b97f4a7c15 >> 56; }
+
+    std::array<uint32_t, 256> candidates{};  // by hash, a bit for each code; a lower code is never shorter
     std::array<std::array<char, kMostBytes>, 32> texts{};
     std::array<uint8_t, 32> sizes{};
   };

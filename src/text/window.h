@@ -5,24 +5,24 @@
 
 namespace prefixsort::text {
 
-// Tests many elements at once, and answers with a bit of `Mask` for each.
-template <typename Mask, typename Element = uint8_t>
+// Tests many bytes at once, and answers with a bit of `Mask` for each.
+template <typename Mask>
 class Window {
  public:
   [[gnu::always_inline]] explicit Window(const void* elements) {
     std::memcpy(&elements_, elements, sizeof elements_);
   }
 
-  [[gnu::always_inline]] Mask equal(Element value) const { return mask_of(elements_ == value); }
+  [[gnu::always_inline]] Mask equal(uint8_t value) const { return mask_of(elements_ == value); }
   [[gnu::always_inline]] Mask equal(const Window& other) const {
     return mask_of(elements_ == other.elements_);
   }
-  [[gnu::always_inline]] Mask within(Element first, Element last) const {
-    return mask_of(elements_ - first <= static_cast<Element>(last - first));
+  [[gnu::always_inline]] Mask within(uint8_t first, uint8_t last) const {
+    return mask_of(elements_ - first <= static_cast<uint8_t>(last - first));
   }
 
  private:
-  using Elements __attribute__((ext_vector_type(8 * sizeof(Mask)))) = Element;
+  using Elements __attribute__((ext_vector_type(8 * sizeof(Mask)))) = uint8_t;
   using Bits __attribute__((ext_vector_type(8 * sizeof(Mask)))) = bool;
 
   [[gnu::always_inline]] static Mask mask_of(const auto& answers) {
