@@ -38,6 +38,8 @@ class File {
   // Writes dirty pages and waits for them. They are not yet durable.
   void write_back() const;
   void sync() const;
+  // Frees the pages that the kernel has cached and written.
+  void drop_cache() const;
 
  private:
   int descriptor_ = -1;

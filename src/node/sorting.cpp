@@ -33,11 +33,10 @@ void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
   metadata.set_last_key(*edges.rbegin());
 }
 
-// About one chunk ahead. Runs are read again and input is not, so input that is much of the machine's memory
-// gives its pages to them. On a virtual machine, pages that have not been used lately cost as much as sorting.
+// About one chunk ahead. Runs are read again and input is not, so it is the input that leaves the cache.
 ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, uint64_t free_bytes) {
   return {.distance_bytes = std::min({expected_bytes / 5, limits.sort_bytes, free_bytes / 8}),
-          .drop_behind = 10 * expected_bytes > free_bytes};
+          .drop_behind = crowds_cache(expected_bytes, free_bytes)};
 }
 
 // Merges the runs into one that lacks the removed keys.

@@ -140,9 +140,17 @@ std::vector<Path> Store::paths_of(const pb::FileInfo& info) const {
   return paths;
 }
 
+bool Store::is_cache_crowded() const {
+  const std::lock_guard lock(mutex_);
+  return crowds_cache(listed_bytes_, memory_bytes_);
+}
+
 void Store::publish(const Path& draft, const pb::FileName& name, bool replaces) {
   pb::FileInfo info = read_info(draft, name);
-  File::open(draft).sync();
+  const File file = File::open(draft);
+  file.sync();
+  // A chunk is about to be sorted. The mirror reads a segment too, but has time to fetch it.
+  if (name.kind() != pb::KIND_CHUNK && is_cache_crowded()) file.drop_cache();
   const std::lock_guard lock(folders_mutex_);
   // This throws if it has been set aside or removed meanwhile.
   const pb::FileInfo replaced = replaces ? this->info(name) : pb::FileInfo();
@@ -374,6 +382,7 @@ void Store::list(pb::FileInfo info, WriteBacks write_backs) {
   added_.erase(listed.version);
   deltas_.erase({to_key(listed.info.segment().parent()), key});
   if (info.segment().has_parent()) deltas_.emplace(to_key(info.segment().parent()), key);
+  listed_bytes_ += info.bytes() - listed.info.bytes();
   listed = {std::move(info), ++version_, std::move(write_backs)};
   added_[version_] = key;
 }
@@ -383,6 +392,7 @@ std::optional<pb::FileInfo> Store::unlist(const pb::FileName& name, std::optiona
   if (fence && *fence != fence_) fail(Fault::kStale, "the order to delete rests on an old inventory");
   auto entry = files_.extract(to_key(name));
   if (!entry) return std::nullopt;
+  listed_bytes_ -= entry.mapped().info.bytes();
   added_.erase(entry.mapped().version);
   deltas_.erase({to_key(entry.mapped().info.segment().parent()), entry.key()});
   removed_[++version_] = entry.key();

@@ -12,6 +12,7 @@
 #include "exchange/source_runs.h"
 #include "protocol/ids.h"
 #include "protocol/messages.pb.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 
@@ -109,6 +110,7 @@ class Store {
   void delete_files(const pb::FileInfo& info);
   void drop_unused_layer(pb::FileName name);
   void keep_as_damaged(uint64_t job, const Path& path);
+  bool is_cache_crowded() const;
   WriteBacks write_backs_of(const pb::FileName& source) const;
   void list(pb::FileInfo info, WriteBacks write_backs = {});
   std::optional<pb::FileInfo> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
@@ -124,6 +126,8 @@ class Store {
   std::set<std::pair<FileKey, FileKey>> deltas_;  // each after its parent, which is named as a segment
   std::map<uint64_t, FileKey> added_;             // by version
   std::map<uint64_t, FileKey> removed_;           // by version, until the leader has seen it
+  uint64_t listed_bytes_ = 0;
+  const uint64_t memory_bytes_ = usable_memory_bytes();
   uint64_t version_ = 1;
   uint64_t fence_ = random_id();
 };

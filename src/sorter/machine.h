@@ -9,6 +9,9 @@ namespace prefixsort {
 size_t usable_cores();
 uint64_t usable_memory_bytes();
 uint64_t physical_memory_bytes();
+// Whether files of this size should pass through the page cache and not stay in it. The next ones then reuse
+// their pages, while on a virtual machine a page that has not been used lately costs as much as sorting it.
+inline bool crowds_cache(uint64_t file_bytes, uint64_t free_bytes) { return 10 * file_bytes > free_bytes; }
 // How many inputs may be open at once, leaving room for scratch files.
 size_t spare_descriptors();
 
