@@ -1,9 +1,11 @@
 """Later nights: `merge`, removals, and rebuilds that reuse the table's current version."""
 
+import ctypes
 import gzip
 import os
 import random
 import subprocess
+import time
 from collections import Counter
 
 import pytest
@@ -137,6 +139,31 @@ def test_only_new_keys_are_sent_wherever_the_old_ones_went(nights, source):
     assert report["changed"] == {"added": 2000, "removed": 1000}
     assert share_sent(report) < 0.06
     assert read(nights.cluster, f"{nights.name}@1") == sorted(pages(100_000))
+
+
+def is_read_by(action, path):
+    libc, in_access = ctypes.CDLL(None), 1
+    with open(libc.inotify_init1(os.O_NONBLOCK), "rb") as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(path), in_access) >= 0
+        action()
+        return bool(events.read())
+
+
+def test_old_files_are_read_again_only_once_they_change(nights):
+    nights.write("keys", keys := pages(20_000))
+    path = nights.folder / f"n{nights.cluster.nodes - 1}.keys"
+    wait_until(lambda: time.time() > path.stat().st_ctime + 2, "the files to be old enough")
+    assert is_read_by(lambda: nights.submit(keys), path)
+    remembers = subprocess.check_output(["stat", "-fc", "%T", path]).strip() in (b"ext2/ext3", b"xfs")
+    assert is_read_by(lambda: nights.submit(keys), path) != remembers
+
+    status, key = path.stat(), path.read_bytes().split(b"\n")[0]
+    with path.open("r+b") as file:
+        file.write(b"X")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    wait_until(lambda: time.time() > path.stat().st_ctime + 2, "the edit to be old enough")
+    keys[keys.index(key)] = b"X" + key[1:]
+    assert nights.submit(keys)["changed"] == {"added": 1, "removed": 1}
 
 
 def test_a_dataset_is_compared_key_by_key(nights):

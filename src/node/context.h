@@ -7,6 +7,7 @@
 #include "catalog/cluster_watch.h"
 #include "delta/removals.h"
 #include "exchange/segment_writer.h"
+#include "input/digest_cache.h"
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
@@ -58,6 +59,7 @@ struct NodeContext {
   Plans plans{network};
   GatheredRanges gathered;
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
+  DigestCache digest_cache{cluster.get()->nodes[self.node].dir / "digests"};
   PerJob<std::shared_ptr<const Removals>> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<std::map<uint64_t, pb::FileDigests>> file_digests;   // by source

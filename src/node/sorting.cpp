@@ -5,7 +5,6 @@
 #include <deque>
 #include <set>
 
-#include "input/file_digest.h"
 #include "input/read_ahead.h"
 #include "load/digests.h"
 #include "node/input_files.h"
@@ -78,8 +77,10 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   }
   pb::FileDigests digests;
   reading.secret = command.secret();
-  if (!command.secret().empty())
+  if (!command.secret().empty()) {
     reading.take_digest = [&](const PieceDigest& piece) { add_digest(piece, digests); };
+    node.digest_cache.watch(pieces, reading);
+  }
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
   std::unique_lock memory(node.sort_memory);
@@ -185,8 +186,8 @@ pb::FileDigests digest_splits(NodeContext& node, const pb::SortSplits& command, 
   pb::FileDigests digests;
   const InputPieces pieces = files.shares(split.numbers, split.count);
   while (const std::optional<InputPiece> piece = pieces()) {
-    FileDigester digester(piece->file, command.secret(), piece->begin, piece->end);
-    add_digest({piece->position, piece->file.size(), digester.finish([&] { task.check(); })}, digests);
+    const Hash128 digest = node.digest_cache.digest(*piece, command.secret(), [&] { task.check(); });
+    add_digest({piece->position, piece->file.size(), digest}, digests);
   }
   files.check_unchanged(split.numbers, split.count);
   return digests;
