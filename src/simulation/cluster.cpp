@@ -255,8 +255,12 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
                       .counter = charge.counter,
                       .repeated = charge.repeated};
   if (!command.request.has_repeated_for()) hooks_.called(charge.job, command);
-  for (const pb::FileName& name : command.request.delete_files().names())
+  for (const pb::FileName& name : command.request.delete_files().names()) {
     newly_doomed_.push_back({node, name});
+    if (is_traced())
+      env_->log("delete", "on n{}: job {}, kind {}, {:x}", node, name.job(), static_cast<int>(name.kind()),
+                name.id());
+  }
   const uint64_t number = ++last_call_;
   if (is_traced()) {
     const pb::RunRange& run = command.request.run_range();

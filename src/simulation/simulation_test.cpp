@@ -116,10 +116,7 @@ class Schedule {
 
   void check_deletion(const std::function<void()>& order) {
     coverage_.deletions += segments_.empty() ? 0 : 1;
-    const auto before = judge_.survivals(segments_);
-    order();
-    EXPECT_EQ(judge_.survivals(segments_), before)
-        << "a deletion at " << time_.now_ms() << " ms made a range less safe";
+    EXPECT_EQ(judge_.harm_of(order, segments_), "") << "at " << time_.now_ms() << " ms";
   }
 
   bool at_rest() {

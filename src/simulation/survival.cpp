@@ -72,6 +72,26 @@ SurvivalJudge::Survivals SurvivalJudge::survivals(const std::vector<FileKey>& se
   return found;
 }
 
+std::string SurvivalJudge::harm_of(const std::function<void()>& order,
+                                   const std::vector<FileKey>& segments) const {
+  const Survivals before = survivals(segments);
+  order();
+  const Survivals after = survivals(segments);
+  for (const auto& [segment, machine] : before) {
+    if (after.contains({segment, machine})) continue;
+    std::string text =
+        fmt::format("segment {:x} of job {} no longer survives the loss of machine {} of {}; it is on",
+                    std::get<2>(segment), std::get<0>(segment), machine, nodes_.machines());
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      if (!nodes_[node].disk.files().contains(segment)) continue;
+      text += fmt::format(" n{}{}{}", node, cluster_.is_up(node) ? "" : " (down)",
+                          cluster_.is_doomed(node, segment) ? " (deleted)" : "");
+    }
+    return text;
+  }
+  return "";
+}
+
 bool SurvivalJudge::survives_any_one_loss(uint64_t job) const {
   const std::vector<FileKey> segments = segments_of(job);
   return survivals(segments).size() == (nodes_.machines() + 1) * segments.size();

@@ -25,6 +25,8 @@ class SurvivalJudge {
   // Those of the job's version that have keys.
   std::vector<FileKey> segments_of(uint64_t job) const;
   Survivals survivals(const std::vector<FileKey>& segments) const;
+  // Carries out the order, and names a segment that it has made less safe. Nothing if there is none.
+  std::string harm_of(const std::function<void()>& order, const std::vector<FileKey>& segments) const;
   bool survives_any_one_loss(uint64_t job) const;
   // How many machines have the segment, whatever the leader knows.
   size_t machines_with(const FileKey& segment) const;

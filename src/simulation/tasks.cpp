@@ -217,7 +217,7 @@ pb::Receipt SimulatedNodes::copy(NodeId from, NodeId to, const pb::FileName& nam
     info.mutable_segment()->clear_parent();
     store(from, name, info);
   } else {
-    copy(from, to, parent->name());
+    copy(from, to, info.segment().parent());
   }
   return store(to, name, info);
 }

@@ -1,0 +1,319 @@
+// Seeded chains of nights, merges, rollbacks, cancellations and readers on one table, among faults. The real
+// leader plans each night, and every version is compared with what the test knows that it must hold.
+#include "job/tally.h"
+#include "job/versions.h"
+#include "simulation/faults.h"
+#include "simulation/test_seeds.h"
+
+namespace prefixsort {
+namespace {
+
+enum class Night : uint8_t { kRewritten, kAppended, kMerged, kUnchanged, kAllNew, kFromScratch };
+
+// How often each thing has happened, over all seeds.
+using Tallies = std::map<std::string, size_t>;
+
+class Chain {
+ public:
+  Chain(uint64_t seed, Tallies& seen) : seen_(seen), time_(seed) {
+    nodes_.set_costs({0, 5, 400, 100, 300, count_ % 3 == 0 ? 2000 : 100});
+    cluster_.set_jitter(time_.below(2) == 0 ? 0 : 20);
+  }
+
+  void run() {
+    constexpr int64_t kSpanMs = 40'000;
+    cluster_.elect(0);
+    submit(Night::kAllNew);
+    for (uint64_t left = 3 + time_.below(8); left > 0; --left)
+      time_.after(time_.between_ms(0, kSpanMs), [this] { act(); });
+    for (uint64_t left = time_.below(9); left > 0; --left)
+      time_.after(time_.between_ms(0, kSpanMs), [this] { strike(); });
+    // Readers go on for a while, and then their pins must lapse.
+    const int64_t limit_ms = kSpanMs + (2 * RandomFaults::kLongestMs) + kReadingMs + kPinMs + 120'000;
+    std::string mess = "the chain has not ended";
+    for (int64_t next_look_ms = kSpanMs; !mess.empty(); time_.step()) {
+      if (time_.now_ms() < next_look_ms) continue;
+      next_look_ms += 1000;
+      mess = find_mess();
+      ASSERT_LT(time_.now_ms(), limit_ms) << "no progress: " << mess << "\n" << cluster_.last_log_lines();
+    }
+    for (const pb::Table::Version& version : table().versions())
+      EXPECT_TRUE(judge_.survives_any_one_loss(version.job()));
+  }
+
+ private:
+  static constexpr uint64_t kBuckets = 256;
+  static constexpr int64_t kReadingMs = 45'000;
+  struct Job {
+    Buckets input;
+    bool merge = false;
+    bool cancelled = false;
+    bool ended = false;
+  };
+
+  const pb::Table& table() {
+    static const pb::Table none;
+    return cluster_.records().tables().contains("table") ? cluster_.records().table("table") : none;
+  }
+
+  // ---- Clients ----
+
+  // Tonight's keys are in one of several disjoint sets of buckets.
+  Buckets new_keys(uint64_t one_in, uint64_t bytes) {
+    Buckets keys;
+    for (uint64_t bucket = 0; bucket < kBuckets; ++bucket) {
+      const uint64_t size = (bytes / 2) + time_.below(bytes);
+      if (time_.below(one_in) == 0)
+        keys[(bucket << 8) + key_set_] = {1 + (size / 100), size, time_.below(UINT64_MAX)};
+    }
+    return keys;
+  }
+
+  std::vector<Buckets> files_for(Night night) {
+    const uint64_t bucket_bytes = count_ * (uint64_t{8} << 20) / kBuckets;
+    // Some additions flood one range, which is then split.
+    const auto additions = [&] {
+      return time_.below(4) == 0 ? new_keys(64, 40 * bucket_bytes) : new_keys(16, bucket_bytes / 4);
+    };
+    if (night == Night::kMerged) return {additions()};
+    if (night == Night::kAppended) files_.push_back(additions());
+    if (night == Night::kRewritten) {
+      for (const auto& [bucket, totals] : new_keys(16, bucket_bytes)) files_.front()[bucket] = totals;
+    }
+    if (night == Night::kAllNew) {
+      ++key_set_;
+      files_ = {new_keys(1, bucket_bytes)};
+    }
+    return files_;
+  }
+
+  void submit(Night night) {
+    const uint64_t id = 100 + jobs_.size();
+    const std::vector<Buckets> files = files_for(night);
+    Job& job = jobs_[id] = {.merge = night == Night::kMerged};
+    for (const Buckets& file : files) add_buckets(job.input, file);
+    nodes_.set_input(id, {files, uint64_t{64} * count_, 0.3});
+    pb::JobSpec spec = spec_of(pb::INPUT_SHARED);
+    spec.set_merge(job.merge);
+    spec.set_from_scratch(night == Night::kFromScratch);
+    spec.set_keep(keep_);
+    spec.set_mirror(time_.below(2) == 0 ? pb::MIRROR_AFTER_COMMIT
+                                        : static_cast<pb::MirrorMode>(time_.below(3)));
+    ++open_requests_;
+    cluster_.submit(id, spec, [=, this](const Reply& reply) {
+      --open_requests_;
+      if (!reply.error) return;
+      EXPECT_TRUE(jobs_[id].merge && reply.error->fault() == Fault::kMissing) << reply.error->what();
+      jobs_[id].ended = true;
+    });
+  }
+
+  void cancel_last_job() {
+    pb::Request request;
+    request.set_cancel_job(jobs_.rbegin()->first);
+    jobs_.rbegin()->second.cancelled = true;
+    cluster_.ask(request, [](const Reply&) {});
+  }
+
+  // However often the request is sent, and whatever becomes of the leader, it goes back once.
+  void roll_back() {
+    if (table().versions_size() < 2) return;
+    const bool is_alone = open_requests_ == 0 && open_jobs().empty();
+    const uint64_t before = current_version(table()).replaced();
+    pb::Request request;
+    request.mutable_rollback()->set_name("table");
+    request.mutable_rollback()->set_request(time_.below(UINT64_MAX));
+    if (time_.below(2) == 0) cluster_.fail_next_write(true);
+    ++open_requests_;
+    cluster_.ask(request, [=, this, acts = acts_](const Reply& reply) {
+      --open_requests_;
+      if (reply.error) return;
+      ++seen_[is_alone ? "rollbacks" : "rollbacks beside a job"];
+      const auto list = parse<pb::VersionList>(reply.body);
+      if (is_alone && acts == acts_ &&
+          std::ranges::count(list.versions(), before, &pb::TableSummary::version) > 0)
+        EXPECT_EQ(list.current(), before);
+    });
+  }
+
+  void open_table() {
+    pb::Request request;
+    request.mutable_open_table()->set_name("table");
+    cluster_.ask(request, [this](const Reply& reply) {
+      if (reply.error) return;
+      const auto view = parse<pb::TableView>(reply.body);
+      const uint64_t job = view.summary().job();
+      Buckets keys;
+      for (const pb::RangeView& range : view.ranges()) add_buckets(keys, nodes_.keys_in(range.segment()));
+      EXPECT_TRUE(keys == versions_.at(job).keys) << "a reader got other keys than job " << job << " had";
+      readers_.insert(job);
+      keep_pin(job, time_.now_ms() + kReadingMs);
+    });
+  }
+
+  void keep_pin(uint64_t job, int64_t until_ms) {
+    if (time_.now_ms() >= until_ms) {
+      if (std::ranges::count(table().versions(), job, &pb::Table::Version::job) == 0)
+        ++seen_["readers of dropped versions"];
+      readers_.erase(readers_.find(job));
+      return;
+    }
+    pb::Request request;
+    request.set_pin(job);
+    cluster_.ask(request, [=, this](const Reply& reply) {
+      EXPECT_FALSE(reply.error) << "a version was cleared away under its reader";
+      time_.after(kPinRenewalMs, [=, this] { keep_pin(job, until_ms); });
+    });
+  }
+
+  void act() {
+    ++acts_;
+    const uint64_t kind = time_.below(14);
+    if (kind < 9) return submit(static_cast<Night>(kind % 6));
+    if (kind < 11) return roll_back();
+    if (kind < 13) return open_table();
+    cancel_last_job();
+  }
+
+  void strike() {
+    if (time_.below(8) == 0) return cluster_.fail_next_write(time_.below(2) == 0);
+    faults_.strike(true);
+  }
+
+  // ---- Checks ----
+
+  void check_verdict(const pb::JobRecord& record, const JobMachine& machine) {
+    Job& job = jobs_.at(record.id());
+    EXPECT_FALSE(std::exchange(job.ended, true)) << "a job has one verdict";
+    if (record.state() != pb::JOB_COMMITTED) {
+      const bool rolled_back = job.merge && record.error().find("was rolled back") != std::string::npos;
+      const bool has_no_table = job.merge && table().versions().empty();
+      EXPECT_TRUE(record.state() == pb::JOB_CANCELLED ? job.cancelled : rolled_back || has_no_table)
+          << record.error() << "\n"
+          << cluster_.last_log_lines();
+      ++seen_[rolled_back ? "merges stopped by a rollback" : "cancellations"];
+      return;
+    }
+    const pb::Table::Version version = current_version(table());
+    EXPECT_EQ(version.job(), record.id());
+    EXPECT_EQ(version.number(), versions_.size() + 1);
+    EXPECT_GT(record.sequence(), std::exchange(last_sequence_, record.sequence()))
+        << "jobs commit in their order";
+    Buckets expected = job.input;
+    for (const auto& [id, earlier] : versions_) {
+      if (job.merge && earlier.number == version.replaced()) add_buckets(expected, earlier.keys);
+    }
+    Buckets keys;
+    const std::vector<FileKey> segments = judge_.segments_of(record.id());
+    for (const FileKey& segment : segments) add_buckets(keys, nodes_.keys_in(to_name(segment)));
+    EXPECT_TRUE(keys == expected) << "job " << record.id() << " has committed the wrong keys";
+    EXPECT_TRUE(judge_.survives_any_one_loss(record.id())) << "at the commit of job " << record.id();
+    if (machine.crashed(false).empty())
+      EXPECT_LE(nodes_.sort_bytes(record.id()), sort_bound(nodes_.prefix_sum(totals_of(keys).bytes), count_));
+    versions_[record.id()] = {version.number(), expected, segments};
+
+    const JobSetting& setting = machine.setting();
+    ++seen_[record.base_job() == 0   ? "first nights"
+            : job.merge              ? "merges"
+            : setting.extends_base() ? "appended nights"
+                                     : "rewritten nights"];
+    seen_["bases given up"] += setting.base && record.base_job() == 0 ? 1 : 0;
+    seen_["shared segments"] += machine.scheduler()->shared_segments().size();
+    seen_["inherited updates"] += setting.inherited && record.base_job() != 0 ? 1 : 0;
+  }
+
+  void check_deletion(const std::function<void()>& order) {
+    std::set<uint64_t> needed(readers_.begin(), readers_.end());
+    for (const pb::Table::Version& version : table().versions()) needed.insert(version.job());
+    std::vector<FileKey> segments;
+    for (const uint64_t job : needed)
+      segments.insert(segments.end(), versions_.at(job).segments.begin(), versions_.at(job).segments.end());
+    EXPECT_EQ(judge_.harm_of(order, segments), "") << "at " << time_.now_ms() << " ms";
+  }
+
+  Ids open_jobs() {
+    Ids open;
+    for (const auto& [id, record] : cluster_.records().jobs()) {
+      if (record.state() <= pb::JOB_RUNNING) open.push_back(id);
+    }
+    return open;
+  }
+
+  // In the end, the disks and the catalogue hold the kept versions and nothing else. Nothing if that is so.
+  std::string find_mess() {
+    if (!faults_.healed() || open_requests_ > 0 || !readers_.empty()) return "clients or faults are at work";
+    if (const Ids open = open_jobs(); !open.empty()) {
+      pb::JobView view;
+      if (const JobMachine* machine = cluster_.machine(open.front())) machine->describe_progress(view);
+      return fmt::format("job {} is open: {}", open.front(), view.phase());
+    }
+    std::set<FileKey> segments;
+    std::set<uint64_t> unmirrored;
+    for (const pb::Table::Version& version : table().versions()) {
+      const pb::JobRecord& record = cluster_.records().job(version.job());
+      if (record.spec().mirror() == pb::MIRROR_NEVER && record.base_job() == 0)
+        unmirrored.insert(record.id());
+      if (!judge_.survives_any_one_loss(record.id())) return fmt::format("job {} is at risk", record.id());
+      for (const FileKey& segment : versions_.at(record.id()).segments) {
+        segments.insert(segment);
+        if (!unmirrored.contains(record.id()) && judge_.machines_with(segment) != 2)
+          return fmt::format("a segment of job {} has {} copies", record.id(), judge_.machines_with(segment));
+      }
+    }
+    if (table().versions_size() > static_cast<int>(keep_ + (unmirrored.empty() ? 0 : 1)))
+      return "too many versions are kept";
+    if (std::ssize(cluster_.records().jobs_with("plan")) != table().versions_size())
+      return "a dead job's plan is kept";
+    for (NodeId node = 0; node < count_; ++node) {
+      for (const auto& [file, info] : nodes_[node].disk.files()) {
+        const bool is_needed = segments.contains(file) || info.name().kind() == pb::KIND_LAYER ||
+                               unmirrored.contains(info.name().job());
+        if (!is_needed || node == faults_.drained())
+          return fmt::format("n{} keeps a file of kind {} of job {}", node,
+                             static_cast<int>(info.name().kind()), info.name().job());
+      }
+    }
+    return "";
+  }
+
+  struct Version {
+    uint64_t number = 0;
+    Buckets keys;
+    std::vector<FileKey> segments;
+  };
+
+  Tallies& seen_;
+  Timeline time_;
+  const uint32_t count_ = 3 + time_.below(6);
+  const uint32_t keep_ = 1 + time_.below(3);
+  SimulatedNodes nodes_{time_, count_, static_cast<uint32_t>(3 + time_.below(count_ - 2))};
+  SimulatedCluster cluster_{
+      time_,
+      nodes_,
+      uint64_t{256} << 20,
+      {.ended = [this](const auto& record, const auto& machine) { check_verdict(record, machine); },
+       .deleting = [this](const auto& order) { check_deletion(order); }}};
+  SurvivalJudge judge_{nodes_, cluster_};
+  RandomFaults faults_{time_, nodes_, cluster_, judge_};
+  std::vector<Buckets> files_;
+  uint64_t key_set_ = 0;
+  std::map<uint64_t, Job> jobs_;
+  std::map<uint64_t, Version> versions_;  // all that were ever committed, by job
+  std::multiset<uint64_t> readers_;       // the jobs whose versions they read
+  uint64_t last_sequence_ = 0;
+  unsigned open_requests_ = 0;
+  unsigned acts_ = 0;
+};
+
+TEST(Simulation, EveryVersionOfAChainOfNightsIsRightAndSafeAndThenClearedAway) {
+  Tallies seen;
+  for_each_seed(500, [&](uint64_t seed) { Chain(seed, seen).run(); });
+  for (const char* event : {"first nights", "rewritten nights", "appended nights", "merges", "bases given up",
+                            "shared segments", "inherited updates", "rollbacks", "rollbacks beside a job",
+                            "cancellations", "readers of dropped versions"})
+    EXPECT_GT(seen[event], 10U) << "the chains no longer lead to " << event;
+  for (const auto& [event, count] : seen) RecordProperty(event, static_cast<int>(count));
+}
+
+}  // namespace
+}  // namespace prefixsort
