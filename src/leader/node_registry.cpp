@@ -142,6 +142,8 @@ void NodeRegistry::lose(NodeId node, std::string_view why) {
   ++member.generation;
   member.asking = false;
   member.version = 0;
+  member.doomed.clear();
+  member.relisted.clear();
   for (Done& done : std::exchange(member.asked, {})) mailbox_->post(std::move(done));
   for (Done& done : std::exchange(member.waiting, {})) mailbox_->post(std::move(done));
   env_.disconnect(node);
@@ -284,11 +286,18 @@ void NodeRegistry::take_inventory(NodeId node, const pb::Inventory& inventory) {
     ++world_.version;
   }
   member.version = inventory.version();
-  for (const pb::FileName& name : inventory.removed()) file_index_.remove(node, name);
+  for (const pb::FileName& name : inventory.removed()) {
+    member.relisted.erase(to_key(name));
+    file_index_.remove(node, name);
+  }
   for (const pb::FileInfo& info : inventory.added()) add_file(node, info);
 }
 
 void NodeRegistry::add_file(NodeId node, const pb::FileInfo& info) {
+  if (Member& member = members_[node]; member.doomed.contains(to_key(info.name()))) {
+    member.relisted[to_key(info.name())] = info;
+    return;
+  }
   file_index_.add(node, std::ranges::count(open_jobs_, info.name().job()) > 0 ? info : abridged(info));
 }
 
@@ -393,17 +402,31 @@ void NodeRegistry::order_deletion(NodeId node, pb::Request order, Charge charge)
   order.mutable_delete_files()->set_fence(members_[node].fence);
   ++members_[node].changes_due;
   ++deletions_[charge.job].orders;
-  call_with_retry(node, std::move(order), charge,
-                  [=, this, generation = members_[node].generation](const Reply& reply) {
-                    --members_[node].changes_due;
-                    if (reply.error && members_[node].generation == generation)
-                      lose(node, reply.error->what());
-                    refresh({node}, charge, [this, job = charge.job] {
-                      if (--deletions_[job].orders > 0) return;
-                      const auto ended = deletions_.extract(job);
-                      for (const Done& done : ended.mapped().waiting) done();
-                    });
-                  });
+  std::vector<FileKey> files;
+  for (const pb::FileName& name : order.delete_files().names())
+    members_[node].doomed.insert(files.emplace_back(to_key(name)));
+  const uint64_t generation = members_[node].generation;
+  const Done listed = [=, this, files = std::move(files), job = charge.job] {
+    if (members_[node].generation == generation) end_deletion(node, files);
+    invariant(deletions_[job].orders > 0, "an order to delete ends once");
+    if (--deletions_[job].orders > 0) return;
+    const auto ended = deletions_.extract(job);
+    for (const Done& done : ended.mapped().waiting) done();
+  };
+  call_with_retry(node, std::move(order), charge, [=, this](const Reply& reply) {
+    --members_[node].changes_due;
+    if (reply.error && members_[node].generation == generation) lose(node, reply.error->what());
+    refresh({node}, charge, listed);
+  });
+}
+
+// What is still listed has arrived again since, or could not be deleted.
+void NodeRegistry::end_deletion(NodeId node, const std::vector<FileKey>& files) {
+  Member& member = members_[node];
+  for (const FileKey& file : files) {
+    invariant(!member.doomed.extract(file).empty(), "a file is doomed until its order has ended");
+    if (const auto held = member.relisted.extract(file)) add_file(node, held.mapped());
+  }
 }
 
 void NodeRegistry::after_deletions(uint64_t job, Done done) {

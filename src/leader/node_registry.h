@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "catalog/cluster_file.h"
 #include "job/file_index.h"
@@ -93,6 +94,10 @@ class NodeRegistry {
     std::vector<Done> waiting;                               // need a later one
     std::map<std::pair<uint64_t, Counter>, unsigned> tasks;  // by job and counter
     unsigned changes_due = 0;  // orders under way that change its files, and will have them listed
+    // The files that it has been told to delete, until it has listed the outcome. If it lists one anew
+    // meanwhile, that may be older news than the order, and so is held back.
+    std::multiset<FileKey> doomed;
+    std::map<FileKey, pb::FileInfo> relisted;
   };
   struct Deletions {
     size_t orders = 0;
@@ -109,6 +114,7 @@ class NodeRegistry {
   bool pay(Charge charge, uint64_t bytes);
   void announce_losses();
   void order_deletion(NodeId node, pb::Request order, Charge charge);
+  void end_deletion(NodeId node, const std::vector<FileKey>& files);
 
   LeaderEnv& env_;
   std::shared_ptr<Mailbox> mailbox_;
