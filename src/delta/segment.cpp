@@ -43,7 +43,8 @@ bool SegmentCursor::next_of_deltas() { return deltas_.next(whole_, entry_); }
 
 void flatten(const Segment& segment, File out, const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;
-  KeyFileWriter whole(std::move(out), {.codec = Codec::kBalanced, .start_sync = true});
+  // As a first night packs it, since every later night unpacks it twice.
+  KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true});
   Totals totals;
   SegmentCursor keys(segment);
   for (uint64_t done = 0; keys.next(); ++done) {
