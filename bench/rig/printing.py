@@ -91,17 +91,29 @@ def _spread(values: Sequence[float]) -> str:
     return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
 
 
-def _print_growth(second: Sequence[Trial], last: Sequence[Trial]) -> None:
+def _print_growth(nights: dict[int, list[Trial]]) -> None:
     costs: dict[str, Callable[[Trial], float]] = {
+        "input": lambda trial: trial.input_bytes,
         "time": lambda trial: trial.seconds,
         "bytes": lambda trial: _count(trial.final_report),
         "CPU": lambda trial: trial.cpu_seconds or 0,
     }
-    ratios = (
-        f"{name} {statistics.median(map(cost, last)) / statistics.median(map(cost, second)):.2f}"
-        for name, cost in costs.items()
-    )
-    print("  the last night over the second:", ", ".join(ratios))
+    # One night's time is noisy, so a long series is also judged by three at each end.
+    spans = {"the last night over the second": 1}
+    if len(nights) > 6:
+        spans["the last three over nights 2 to 4"] = 3
+    for title, span in spans.items():
+        early = [trial for step in range(span) for trial in nights[2 + step]]
+        late = [trial for step in range(span) for trial in nights[len(nights) - step]]
+        ratios = (
+            f"{name} {statistics.median(map(cost, late)) / statistics.median(map(cost, early)):.2f}"
+            for name, cost in costs.items()
+        )
+        print(f"  {title}:", ", ".join(ratios))
+    trials = [trial for runs in nights.values() for trial in runs]
+    fullest = max(max(trial.disk_bytes) / statistics.mean(trial.disk_bytes) for trial in trials)
+    disk = max(sum(trial.disk_bytes) / trial.input_bytes for trial in trials)
+    print(f"  the most of any night: disk {disk:.2f} N, fullest node over the mean {fullest:.2f}")
 
 
 def print_medians(trials: Sequence[Trial], testbed: Testbed | None, floor_s: float | None) -> None:
@@ -124,7 +136,7 @@ def print_medians(trials: Sequence[Trial], testbed: Testbed | None, floor_s: flo
             times = _spread([run.seconds for run in runs])
             print(f"  {night:<3}{runs[0].night_kind:23}{times:24}", *cells, sep="  ")
         if len(nights) > 2 and nights[2][0].night_kind == nights[len(nights)][0].night_kind:
-            _print_growth(nights[2], nights[len(nights)])
+            _print_growth(nights)
 
 
 def print_reads(reads: Sequence[tuple[str, dict[str, Reads]]]) -> None:
