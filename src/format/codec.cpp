@@ -13,6 +13,7 @@
 #include <span>
 
 #include "base/varint.h"
+#include "format/ascii_frame.h"
 #include "format/codec_zstd.h"
 #include "format/field_repeats.h"
 #include "format/text_model_tables.h"
@@ -40,6 +41,15 @@ size_t unrepeated_thousandths(std::string_view raw) {
   const size_t left_bytes = LZ4_compress_default(raw.data() + (raw.size() - bytes) / 2, room.data(),
                                                  static_cast<int>(bytes), room.size());
   return left_bytes * 1000 / std::max<size_t>(bytes, 1);
+}
+
+size_t pack_without_repeats(std::string_view raw, std::span<char> room) {
+  const size_t ascii_bytes = ascii_frame_reach(raw);
+  if (ascii_bytes == 0) return zstd_pack(raw, kZstdLevelWithoutRepeats, room);
+  const size_t first_bytes = write_ascii_frame(raw.substr(0, ascii_bytes), room);
+  const size_t rest_bytes =
+      zstd_pack(raw.substr(ascii_bytes), kZstdLevelWithoutRepeats, room.subspan(first_bytes));
+  return first_bytes > 0 && rest_bytes > 0 ? first_bytes + rest_bytes : 0;
 }
 
 bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
@@ -156,7 +166,7 @@ class Packer {
         return has_fields_ ? zstd_pack(raw_, find_field_repeats(raw_), room)
                            : zstd_pack(raw_, zstd_level_, room);
       case Method::kHuffman:
-        return zstd_pack(raw_, kZstdLevelWithoutRepeats, room);
+        return pack_without_repeats(raw_, room);
       case Method::kChain:
         return model_->tables().chain->pack(raw_, room);
       case Method::kModel:

@@ -3,10 +3,14 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "base/cpu.h"
 #include "base/varint.h"
+#include "format/ascii_frame.h"
+#include "format/codec_zstd.h"
 #include "format/text_model_tables.h"
+#include "gen/test_keys.h"
 
 namespace prefixsort {
 namespace {
@@ -208,6 +212,57 @@ TEST(CodecTest, TheLightCodecLeavesRepeatsToZstdAndCanBeRepeated) {
     std::string again;
     pack(text, codec, again);
     EXPECT_TRUE(again == packed);
+  }
+}
+
+// Returns the packed size, having seen that every processor gives the same bytes.
+size_t expect_same_everywhere(std::string_view text, Codec codec) {
+  std::set<std::string> results;
+  for (const CpuLevel level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+    cpu_level = std::min(level, best_cpu_level());
+    std::string packed;
+    pack(text, codec, packed);
+    results.insert(packed);
+  }
+  EXPECT_EQ(results.size(), 1U);
+  return expect_round_trip(text, codec);
+}
+
+TEST(CodecTest, ZstdReadsAsciiFramesHoweverLopsidedTheirLetters) {
+  Random random(17);
+  for (int round = 0; round < 300; ++round) {
+    SCOPED_TRACE(round);
+    const size_t letters = 1 + (random() % 128);
+    const size_t first = random() % 128;
+    std::string text((16 << 10) + (random() % (round % 8 == 0 ? 200'000 : 300)), '\0');
+    for (char& letter : text) {
+      size_t choice = random() % letters;
+      for (int skews = round % 7; skews > 0; --skews) choice = random() % (choice + 1);
+      letter = static_cast<char>((first + choice) % 128);
+    }
+    const std::string_view start = std::string_view(text).substr(0, 128 << 10);
+    std::string frame(text.size(), '\0');
+    frame.resize(write_ascii_frame(start, frame));
+    std::string back(start.size(), '\0');
+    ASSERT_TRUE(zstd_unpack(frame, back) && back == start);
+    expect_same_everywhere(text + noise(random, random() % 3 * 100), Codec::kLight);
+  }
+}
+
+TEST(CodecTest, RepeatsOfFieldsPackAboutAsWellAsZstdsOwn) {
+  Random random(18);
+  for (const std::string_view kind : {"cdx", "captures"}) {
+    const std::string text = generated_lines(kind, 140'000);
+    for (const size_t size : {20'000, 65'536, 70'000, 131'072}) {
+      const std::string_view some = std::string_view(text).substr(0, size);
+      EXPECT_LT(expect_same_everywhere(some, Codec::kFields),
+                expect_round_trip(some, Codec::kQuick) * 11 / 10);
+    }
+  }
+  for (size_t size = 0; size < 700; ++size) {
+    const std::string text = draw(random, size % 2 == 0 ? "a " : "aaaaaaab ", size);
+    const std::vector<char> exact(text.begin(), text.end());  // so that a sanitizer sees a read past the end
+    expect_same_everywhere({exact.data(), size}, Codec::kFields);
   }
 }
 

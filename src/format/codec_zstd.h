@@ -23,7 +23,7 @@ struct Repeat {
 // Likewise, for up to 128 KiB whose repeats the caller has found.
 size_t zstd_pack(std::string_view raw, std::span<const Repeat> repeats, std::span<char> out);
 
-// Whether `packed` was a frame of exactly `raw.size()` bytes.
+// Whether `packed` was frames of exactly `raw.size()` bytes.
 bool zstd_unpack(std::string_view packed, std::span<char> raw);
 
 }  // namespace prefixsort
