@@ -49,6 +49,7 @@ size_t zstd_pack(std::string_view raw, std::span<const Repeat> repeats, std::spa
   static_assert(sizeof(Repeat) == sizeof(ZSTD_Sequence) &&
                 offsetof(Repeat, literal_bytes) == offsetof(ZSTD_Sequence, litLength) &&
                 offsetof(Repeat, copied_bytes) == offsetof(ZSTD_Sequence, matchLength));
+  if (out.size() < 2 * ZSTD_FRAMEHEADERSIZE_MAX) return 0;  // zstd 1.5.4 would write past it
   ZSTD_CCtx* context = packer_at(-1);
   ZSTD_CCtx_setParameter(context, ZSTD_c_blockDelimiters, ZSTD_sf_explicitBlockDelimiters);
   const size_t size = ZSTD_compressSequences(context, out.data(), out.size(),
