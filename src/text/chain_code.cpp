@@ -17,6 +17,7 @@
 #include "base/cpu.h"
 #include "base/varint.h"
 #include "text/bits.h"
+#include "text/prefetch.h"
 #include "text/room.h"
 
 namespace prefixsort::text {
@@ -255,6 +256,7 @@ size_t ChainCode::pack(std::string_view raw, std::span<char> room) const {
   char* const starts = space.make(kLanes * lane_room);
   std::array writers = {BitWriter(starts), BitWriter(starts + lane_room), BitWriter(starts + 2 * lane_room),
                         BitWriter(starts + 3 * lane_room)};
+  prefetch_table(codes_, raw.size() / 4);
   run_fastest<pack_lanes>(codes_.data(), raw, writers);
   char* out = room.data();
   for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -276,6 +278,7 @@ bool ChainCode::unpack(std::string_view packed, std::span<char> raw) const {
     lanes[lane] = {8 * static_cast<size_t>(bits.data() - packed.data()), raw.data() + lane * each,
                    raw.data() + (last ? raw.size() : (lane + 1) * each)};
   }
+  prefetch_table(steps_, raw.size() / 4);
   run_fastest<unpack_together>(steps_.data(), packed, lanes);
   return std::ranges::all_of(
       lanes, [&](const UnpackingLane& lane) { return unpack_rest(steps_.data(), packed, lane); });

@@ -10,6 +10,7 @@
 
 #include <numeric>
 
+#include "text/prefetch.h"
 #include "text/rans.h"
 
 namespace prefixsort::text {
@@ -142,6 +143,17 @@ ContextTree::ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_
   leaves_.shrink_to_fit();
   slots_.shrink_to_fit();
   entries_.shrink_to_fit();
+}
+
+void ContextTree::prefetch_for_writing(size_t symbols) const {
+  prefetch_table(leaves_, symbols);
+  prefetch_table(by_key_, symbols);
+}
+
+void ContextTree::prefetch_for_reading(size_t symbols) const {
+  prefetch_table(leaves_, symbols);
+  prefetch_table(slots_, symbols);
+  prefetch_table(entries_, symbols);
 }
 
 size_t ContextTree::memory_bytes() const {

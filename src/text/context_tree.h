@@ -106,6 +106,8 @@ class ContextTree {
     return high * kScale + low;
   }
 
+  void prefetch_for_writing(size_t symbols) const;
+  void prefetch_for_reading(size_t symbols) const;
   size_t memory_bytes() const;
 
  private:

@@ -46,6 +46,7 @@ template <typename History>
 [[gnu::always_inline]] inline void put_stream(std::span<const typename History::Symbol> symbols, size_t lanes,
                                               const ContextTree& tree, const Marks& marks, Workspace& space,
                                               LaneWriter& shared_writer) {
+  tree.prefetch_for_writing(symbols.size());
   uint32_t* steps = space.steps.make(symbols.size());
   const size_t each = symbols.size() / lanes;
   for (size_t lane = 0; lane < lanes; ++lane)

@@ -3,6 +3,7 @@
 
 #include "base/cpu.h"
 #include "text/model.h"
+#include "text/prefetch.h"
 #include "text/text_builder.h"
 
 namespace prefixsort::text {
@@ -23,6 +24,7 @@ template <typename History>
 [[gnu::always_inline]] inline void take_symbols(LaneReader& shared_reader, const char* end, size_t lanes,
                                                 std::span<typename History::Symbol> symbols,
                                                 const ContextTree& tree, const Marks& marks) {
+  tree.prefetch_for_reading(symbols.size());
   LaneReader reader = shared_reader;  // a copy that can live in registers
   const ContextTree::View view = tree.view();
   const uint32_t line_ends = marks.line_ends();
@@ -95,6 +97,7 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
   run_fastest<take_spelling>(model, lane_count, spelling, parts);
   if (parts.numbers.at > parts.end) return 0;
   std::fill_n(spelling.data() + spelling.size(), 32, kEndOfWord);
+  prefetch_table(model.lexicon.words, fields);
   return build_text(model, parts, text.first(std::min(text.size(), kMostSegmentBytes)),
                     space.places.make(kMostSegmentFields + 1), space.line_starts.make(fields + 2));
 }
