@@ -13,6 +13,7 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = Path(os.environ.get("PREFIXSORT_BINARY", REPOSITORY / "build" / "prefixsort"))
+PIN_SECONDS = 30  # how long a version's files stay after its last read
 NETWORK_CLAIMS: list[socket.socket] = []  # held until the process ends
 
 

@@ -6,11 +6,10 @@ import subprocess
 import time
 
 import pytest
-from cluster_fixture import wait_until
+from cluster_fixture import PIN_SECONDS, wait_until
 from sorted_keys import as_lines, read, submit, urls
 
 ENTRIES = 2800
-PIN_SECONDS = 30
 
 
 @pytest.fixture

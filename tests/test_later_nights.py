@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 import pytest
-from cluster_fixture import freeze_when, wait_until
+from cluster_fixture import PIN_SECONDS, freeze_when, wait_until
 from http_client import Api
 from placed_input import OVERHEAD_BYTES, deal, report_of
 from sorted_keys import as_lines, distinguishing_prefix_sum, job_of, odd_keys, read
@@ -383,7 +383,7 @@ def test_old_versions_give_their_disk_back(cluster):
         nights.rewrite(nights.keys[::-1][5000:] + pages(5000, seed))
     wait_until(lambda: stored_bytes(cluster) < 1.6 * len(as_lines(nights.keys)), "old layers to go")
     cluster.run("rm", "t")
-    wait_until(lambda: stored_bytes(cluster) == 0, "the table's files to go")
+    wait_until(lambda: stored_bytes(cluster) == 0, "the table's files to go", PIN_SECONDS + 10)
 
 
 def test_a_table_that_took_all_the_ranges_it_could_afford_is_still_updated(nights):
