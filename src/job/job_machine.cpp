@@ -1,6 +1,7 @@
 #include "job/job_machine.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "protocol/timing.h"
@@ -80,10 +81,10 @@ void JobMachine::watch_nodes() {
 }
 
 // The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
-// throw away, and for the sources that take its place.
-bool JobMachine::can_restart(size_t new_splits, bool replaceable) {
+// throw away, and for the sources that take its place. A straggler may be lost next, with its ranges.
+bool JobMachine::can_restart(size_t new_splits, bool replaceable, NodeId straggler) {
   const size_t new_sources = replaceable ? std::min(new_splits, job_.world.nodes.size() - 1) : 0;
-  const bool paid = job_.budget.can_restart(scheduler_->lost_ranges(), new_sources, replaceable);
+  const bool paid = job_.budget.can_restart(scheduler_->lost_ranges(straggler), new_sources, replaceable);
   job_.short_of_bytes |= !paid && new_sources > 0;
   return paid;
 }
@@ -144,7 +145,7 @@ void JobMachine::find_straggler() {
     its_splits += to_ids(metadata->second.splits()).size();
   }
   if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
-      !sourcing_.can_do_without(named) || !can_restart(its_splits, true)) {
+      !sourcing_.can_do_without(named) || !can_restart(its_splits, true, named)) {
     return;
   }
   scheduler_->stop_waiting_for(named);
@@ -187,7 +188,7 @@ bool JobMachine::can_commit() const {
 }
 
 // Nothing while the work is spread over the cluster.
-std::string JobMachine::describe_wait() const {
+JobMachine::Wait JobMachine::find_wait() const {
   const auto names = [&](const auto& nodes) {
     constexpr size_t kMostNames = 3;
     std::string text;
@@ -200,15 +201,29 @@ std::string JobMachine::describe_wait() const {
   const auto few = [&](const auto& nodes) {
     return !nodes.empty() && 4 * nodes.size() <= job_.world.nodes.size() + 1;
   };
-  if (!waiting_for_.empty()) return waiting_for_;
+  if (!waiting_for_.empty()) return {waiting_for_};
   if (!job_.awaited.empty())
-    return fmt::format("no word from {}, and the bound on sorting bytes cannot pay to redo its work",
-                       names(job_.awaited));
+    return {fmt::format("no word from {}, and the bound on sorting bytes cannot pay to redo its work",
+                        names(job_.awaited))};
   if (const std::set<NodeId> sorters = sourcing_.sorters(); few(sorters))
-    return "the sort on " + names(sorters);
-  if (holdups_.suspect() != kNoNode) return "keys from " + job_.world.nodes[holdups_.suspect()].name;
-  if (few(owners()) && !scheduler_->needs_source_set()) return "the last ranges, on " + names(owners());
-  return "";
+    return {"the sort on " + names(sorters), {sorters.begin(), sorters.end()}};
+  if (const NodeId origin = holdups_.suspect(); origin != kNoNode)
+    return {"keys from " + job_.world.nodes[origin].name, {origin}};
+  if (few(owners()) && !scheduler_->needs_source_set())
+    return {"the last ranges, on " + names(owners()), owners()};
+  return {};
+}
+
+// That of most of these nodes, or of all if none is given. Idle and silent ones have no say.
+pb::Bottleneck JobMachine::bottleneck(std::vector<NodeId> nodes) const {
+  for (NodeId node = nodes.empty() ? 0 : kNoNode; node < job_.world.nodes.size(); ++node)
+    nodes.push_back(node);
+  std::array<size_t, pb::Bottleneck_ARRAYSIZE> votes{};
+  for (const NodeId node : nodes) {
+    const NodeView& view = job_.world.nodes[node];
+    if (view.up && !view.overdue && view.bottleneck != pb::BOTTLENECK_NONE) ++votes.at(view.bottleneck);
+  }
+  return static_cast<pb::Bottleneck>(std::ranges::max_element(votes) - votes.begin());
 }
 
 void JobMachine::describe_progress(pb::JobView& view) const {
@@ -216,8 +231,11 @@ void JobMachine::describe_progress(pb::JobView& view) const {
   std::set<NodeId> slow = sourcing_.sorters(true);
   slow.insert(stragglers_.begin(), stragglers_.end());
   for (const NodeId node : holdups_.slow_nodes()) slow.insert(node);
+  if (scheduler_) std::ranges::copy(scheduler_->health().laggards(), std::inserter(slow, slow.end()));
   view.mutable_stragglers()->Assign(slow.begin(), slow.end());
-  view.set_waiting_for(describe_wait());
+  const Wait wait = find_wait();
+  view.set_waiting_for(wait.text);
+  if (wait.text.empty() || !wait.nodes.empty()) view.set_bottleneck(bottleneck(wait.nodes));
   if (current) view.set_input_bytes(current->input.totals().bytes());
   if (scheduler_ && current) {
     view.set_phase(scheduler_->all_safe() ? "committing" : "exchanging");

@@ -60,10 +60,15 @@ class JobMachine {
  private:
   bool goes_ahead() const;
   std::vector<NodeId> owners() const;
-  std::string describe_wait() const;
+  struct Wait {
+    std::string text;
+    std::vector<NodeId> nodes{};  // that are at work on it
+  };
+  Wait find_wait() const;
+  pb::Bottleneck bottleneck(std::vector<NodeId> nodes) const;
   void watch_nodes();
   void weigh_absences();
-  bool can_restart(size_t new_splits, bool replaceable);
+  bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
   void find_straggler();
   void watch_patience();
 

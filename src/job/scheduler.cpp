@@ -61,13 +61,13 @@ uint32_t Scheduler::kept_ranges() const {
 
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.world.nodes.size());
-  pace_.update(total_weight_ - safe_weight_, total_weight_);
+  health_.update();
   const std::tuple versions(job_.world.version, job_.files.sources_removed,
                             job_.may_use_base ? job_.base->version.files_version() : 0);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
-    new_world_ms_ = job_.now_ms;
+    health_.forgive_delays();
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {
     for (const uint32_t number : numbers) review(number, false);
@@ -207,7 +207,7 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   command.repeated |= work.protects;
   if (work.holds_slot) {
     ++load_[work.node];
-    pace_.note_start(work.node, ranges_[number].weight);
+    health_.note_start(work.node, ranges_[number].weight);
   }
   const uint64_t task = job_.issue(std::move(command));
   ranges_[number].tasks.push_back(task);
@@ -323,7 +323,7 @@ void Scheduler::hand_out(const SourceSet& source_set) {
       next = std::find_if(next, pending_.end(), unclaimed);
       if (next == pending_.end()) return;
       const uint64_t weight = ranges_[queue_[*next]].weight;
-      if (load_[node] > level || !intake_->may_own(node, weight) || !pace_.may_own(node, load_[node], weight))
+      if (load_[node] > level || !intake_->may_own(node, weight) || !health_.may_own(node, load_[node]))
         continue;
       const bool paid = start_attempt(queue_[*next], node, source_set, first ? load_[node] * range_bytes : 0);
       next = paid ? pending_.erase(next) : std::next(next);
@@ -369,7 +369,7 @@ void Scheduler::free_slot(uint64_t task) {
   if (found == work_.end() || !std::exchange(found->second.holds_slot, false)) return;
   const Work& work = found->second;
   --load_[work.node];
-  pace_.note_end(work.node, ranges_[work.range].weight);
+  health_.note_end(work.node, ranges_[work.range].weight);
 }
 
 void Scheduler::settle(const Outcome& outcome) {
@@ -391,8 +391,7 @@ void Scheduler::settle(const Outcome& outcome) {
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
-    if (work.is_attempt) pace_.note_finish(work.node, range.weight);
-    if (!work.protects) measure(work);
+    if (work.is_attempt) health_.note_finish(work.node, range.weight);
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && !work.precaution && job_.world.up(outcome.culprit))

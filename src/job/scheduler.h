@@ -7,7 +7,7 @@
 #include "job/auditor.h"
 #include "job/head_start.h"
 #include "job/intake.h"
-#include "job/owner_pace.h"
+#include "job/node_health.h"
 #include "job/safety.h"
 #include "job/sourcing.h"
 
@@ -36,8 +36,8 @@ class Scheduler {
   // Why no range can move just now, or nothing if some can.
   std::string obstacle() const;
   void stop_attempts();
-  // Those that were finished, but cannot be had back without the nodes that are down.
-  Ids lost_ranges();
+  // Those that were finished, but cannot be had back without the nodes that are down, and this one.
+  Ids lost_ranges(NodeId doubted) const;
   void free_slot(uint64_t task);
   void settle(const Outcome& outcome);
 
@@ -51,6 +51,7 @@ class Scheduler {
   uint32_t kept_ranges() const;  // whose winner an earlier leader started
   double share_done() const { return static_cast<double>(safe_weight_) / static_cast<double>(total_weight_); }
   uint32_t races() const { return races_; }
+  const NodeHealth& health() const { return health_; }
 
  private:
   struct Range {
@@ -60,7 +61,6 @@ class Scheduler {
     Ids tasks;
     unsigned failures = 0;
     unsigned races = 0;
-    bool measured = false;
     bool updates = false;  // a holder of its base makes a delta; otherwise any owner sorts it anew
     std::optional<Base::Overlap> base;
     unsigned failed_recoveries = 0;
@@ -93,6 +93,7 @@ class Scheduler {
   void hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
+  std::vector<std::pair<double, uint64_t>> last_tasks() const;
   void race(const SourceSet& source_set);
   bool may_own(NodeId node) const;
 
@@ -107,7 +108,6 @@ class Scheduler {
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
   void add_base(uint32_t number, bool update, pb::RunRange& run) const;
 
-  void measure(const Work& work);
   void take_precautions(NodeId node);
 
   JobSetting& job_;
@@ -115,7 +115,7 @@ class Scheduler {
   KeyList splitters_;
   std::optional<Intake> intake_;
   HeadStart head_start_{job_};
-  OwnerPace pace_{job_};
+  NodeHealth health_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
   bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
@@ -141,15 +141,10 @@ class Scheduler {
   uint64_t safe_weight_ = 0;
   uint64_t total_weight_ = 0;
 
-  // Of the ranges that finished without a race.
-  uint64_t measured_ranges_ = 0;
-  uint64_t measured_weight_ = 0;
-  uint64_t measured_ms_ = 0;
   uint32_t races_ = 0;
+  NodeId holdup_ = kNoNode;
   NodeId doubted_ = kNoNode;
-  int64_t started_ms_ = job_.now_ms;
   int64_t next_race_ms_ = 0;
-  int64_t new_world_ms_ = 0;
 };
 
 }  // namespace prefixsort

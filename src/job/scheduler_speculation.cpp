@@ -1,11 +1,20 @@
 // Work that may prove needless: races, doing without a straggler, and recovery files for a node that is not
 // down yet.
 #include <algorithm>
+#include <cmath>
 
 #include "job/scheduler.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
+namespace {
+
+World world_without(World world, NodeId node) {
+  if (node != kNoNode) world.nodes[node].up = false;
+  return world;
+}
+
+}  // namespace
 
 bool Scheduler::mostly_idle() const {
   std::vector<bool> working(load_.size());
@@ -13,45 +22,48 @@ bool Scheduler::mostly_idle() const {
   return std::ranges::count(working, true) <= std::max<ptrdiff_t>(1, std::ssize(working) / 4);
 }
 
-void Scheduler::race(const SourceSet& source_set) {
-  next_race_ms_ = job_.now_ms + survey_ms(load_.size());
-  if (measured_weight_ == 0) return;
+// The tasks that may be raced, each with the time that it is likely to need yet, the longest first.
+std::vector<std::pair<double, uint64_t>> Scheduler::last_tasks() const {
   constexpr unsigned kMostRaces = 2;
-  const auto patience_ms = static_cast<uint64_t>(silence_limit_ms(load_.size()) / 4);
-  // Usual times are those of a busy cluster. Once it is mostly idle, a sound owner is well within them.
   const bool quiet = mostly_idle();
-  const uint64_t slack = quiet ? 1 : 2;
-  // A node's first ranges end at about the same time, so in a short job a sound one may seem far behind.
-  const bool paces_tell = job_.now_ms - started_ms_ > silence_limit_ms(load_.size());
-  std::vector<NodeId> idle = owners();
-  // An origin that an owner waits on may be the other end of a dead link, and would fare no better.
-  std::set<NodeId> awaited;
-  for (const NodeView& node : job_.world.nodes) awaited.insert(node.up ? node.waiting_on : kNoNode);
-  std::erase_if(idle,
-                [&](NodeId node) { return load_[node] > 0 || pace_.lags(node) || awaited.contains(node); });
-  for (uint32_t number = 0; number < ranges_.size(); ++number) {
-    Range& range = ranges_[number];
-    if (range.winner != 0 || range.tasks.empty() || range.races == kMostRaces) continue;
-    const Work& latest = work_.at(range.tasks.back());
+  std::vector<std::pair<double, uint64_t>> found;
+  for (const auto& [task, work] : work_) {
+    const Range& range = ranges_[work.range];
+    // A racer would wait on the same origin, and add to its load.
+    const bool held_up = holdup_ != kNoNode && holdup_ != work.node;
+    if (range.winner != 0 || task != range.tasks.back() || range.races == kMostRaces || held_up) continue;
     // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
-    if (!latest.holds_slot && !quiet && !job_.picker.slow(latest.node)) continue;
-    const uint64_t usual_ms =
-        std::max(measured_ms_ * range.weight / measured_weight_, measured_ms_ / measured_ranges_ / 2);
-    const bool lagging =
-        job_.picker.slow(latest.node) || (paces_tell && latest.holds_slot && pace_.lags(latest.node));
-    const uint64_t limit_ms = lagging ? 0 : patience_ms + (slack * usual_ms);
-    // Time spent waiting for an absent node says nothing about an owner.
-    if (static_cast<uint64_t>(job_.now_ms - std::max(latest.started_ms, new_world_ms_)) < limit_ms) continue;
+    double left_ms = quiet ? static_cast<double>(job_.now_ms - work.started_ms) / job_.range_slots : 0;
+    if (work.holds_slot) left_ms = health_.busy_for_ms(work.node);
+    found.emplace_back(job_.picker.slow(work.node) ? INFINITY : left_ms, task);
+  }
+  std::ranges::sort(found, std::greater());
+  return found;
+}
 
-    const auto racer = std::ranges::find_if(idle, [&](NodeId node) {
-      return node != latest.node && (!range.updates || holds_base(number, node));
+// The range that would end last is raced, for as long as an idle node would finish it sooner.
+void Scheduler::race(const SourceSet& source_set) {
+  constexpr double kLeastGainMs = 1000;
+  next_race_ms_ = job_.now_ms + survey_ms(load_.size());
+  if (!health_.measured()) return;
+  std::vector<NodeId> racers = owners();
+  std::erase_if(racers, [&](NodeId node) { return load_[node] > 0 || health_.is_strained(node); });
+  if (racers.empty()) return;
+  std::ranges::sort(racers, {}, [&](NodeId node) { return health_.range_ms(node, 0); });
+  for (const auto& [left_ms, task] : last_tasks()) {
+    const uint32_t number = work_.at(task).range;
+    Range& range = ranges_[number];
+    const auto racer = std::ranges::find_if(racers, [&](NodeId node) {
+      const auto is_there = [&](uint64_t other) { return work_.at(other).node == node; };
+      return std::ranges::none_of(range.tasks, is_there) && (!range.updates || holds_base(number, node));
     });
-    if (racer == idle.end()) continue;
+    if (racer == racers.end()) continue;
+    if (left_ms < kLeastGainMs + health_.range_ms(*racer, range.weight)) return;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;
     ++range.races;
     ++races_;
-    idle.erase(racer);
+    racers.erase(racer);
   }
 }
 
@@ -72,10 +84,12 @@ void Scheduler::stop_waiting_for(NodeId origin) {
   }
 }
 
-Ids Scheduler::lost_ranges() {
+Ids Scheduler::lost_ranges(NodeId doubted) const {
+  const World world = world_without(job_.world, doubted);
+  SafetyJudge judge(world, job_.files);
   Ids lost;
   for (const auto& [range, attempts] : job_.files.attempts_of_range) {
-    const auto is_lost = [&](uint64_t attempt) { return judge_.assess(attempt).safety == Safety::kLost; };
+    const auto is_lost = [&](uint64_t attempt) { return judge.assess(attempt).safety == Safety::kLost; };
     if (!attempts.empty() && std::ranges::all_of(attempts, is_lost)) lost.push_back(range);
   }
   return lost;
@@ -88,16 +102,8 @@ void Scheduler::stop_attempts() {
   }
 }
 
-void Scheduler::measure(const Work& work) {
-  Range& range = ranges_[work.range];
-  if (range.races > 0 || !job_.files.attempts.contains(work.attempt) || std::exchange(range.measured, true))
-    return;
-  ++measured_ranges_;
-  measured_weight_ += range.weight;
-  measured_ms_ += static_cast<uint64_t>(job_.now_ms - work.started_ms);
-}
-
 void Scheduler::note_holdup(NodeId origin) {
+  holdup_ = origin;
   const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
   if (silent(doubted_)) return;
   if (job_.world.up(doubted_)) {
@@ -116,8 +122,7 @@ void Scheduler::note_holdup(NodeId origin) {
 // Every range waits for a silent origin, so the links are idle until it is declared lost. They can carry
 // the recovery files that would then be needed.
 void Scheduler::take_precautions(NodeId node) {
-  World without = job_.world;
-  without.nodes[node].up = false;
+  const World without = world_without(job_.world, node);
   SafetyJudge judge(without, job_.files);
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     const Range& range = ranges_[number];

@@ -174,30 +174,41 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   }
 }
 
-// When few sorts are left and they take far longer than the rest did, others race them.
-void Sourcing::mark_overdue() {
-  if (splits_.local() || ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return;
-  if (job_.crashed.empty() && generation_ >= kFreeGenerations) return;
-  const auto middle = ms_per_weight_.begin() + (std::ssize(ms_per_weight_) / 2);
-  std::ranges::nth_element(ms_per_weight_, middle);
-  // One race at a time: if the racers are as slow, the input is to blame.
-  if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
-  for (auto& [task, sort] : sorts_) {
-    double weight = 0;
+// The tasks that take far longer than the rest did, once few are left.
+std::vector<uint64_t> Sourcing::late_sorts() const {
+  if (ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return {};
+  std::vector<double> paces = ms_per_weight_;
+  const auto middle = paces.begin() + (std::ssize(paces) / 2);
+  std::ranges::nth_element(paces, middle);
+  std::vector<uint64_t> tasks;
+  for (const auto& [task, sort] : sorts_) {
+    double weight = 1;
     for (const uint64_t split : sort.splits) weight += static_cast<double>(splits_.weight(split));
     const int64_t limit_ms =
         static_cast<int64_t>(2 * *middle * weight) + (silence_limit_ms(job_.world.nodes.size()) / 2);
-    sort.overdue = job_.now_ms - sort.started_ms > limit_ms &&
-                   (splits_.shared() || std::ranges::all_of(sort.splits, [&](uint64_t split) {
-                      return other_holder(split, sort.node).has_value();
-                    }));
+    if (job_.now_ms - sort.started_ms > limit_ms) tasks.push_back(task);
+  }
+  return tasks;
+}
+
+// Others race the late sorts, if they can read their splits.
+void Sourcing::mark_overdue() {
+  if (splits_.local() || (job_.crashed.empty() && generation_ >= kFreeGenerations)) return;
+  // One race at a time: if the racers are as slow, the input is to blame.
+  if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
+  for (const uint64_t task : late_sorts()) {
+    Sort& sort = sorts_.at(task);
+    sort.overdue = splits_.shared() || std::ranges::all_of(sort.splits, [&](uint64_t split) {
+                     return other_holder(split, sort.node).has_value();
+                   });
   }
 }
 
-std::set<NodeId> Sourcing::sorters(bool overdue) const {
+std::set<NodeId> Sourcing::sorters(bool late) const {
+  const std::vector<uint64_t> tasks = late ? late_sorts() : std::vector<uint64_t>();
   std::set<NodeId> nodes;
   for (const auto& [task, sort] : sorts_) {
-    if (sort.overdue || !overdue) nodes.insert(sort.node);
+    if (!late || sort.overdue || std::ranges::binary_search(tasks, task)) nodes.insert(sort.node);
   }
   return nodes;
 }

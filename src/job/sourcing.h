@@ -30,7 +30,7 @@ class Sourcing {
   // Whether the splits that are missing now could be.
   bool can_replace() const { return can_replace_; }
   // The nodes that are sorting, or only those that are taking far longer than others did.
-  std::set<NodeId> sorters(bool overdue = false) const;
+  std::set<NodeId> sorters(bool late = false) const;
   size_t splits() const { return splits_.count(); }
   size_t splits_sorted() const { return splits_sorted_; }
 
@@ -57,6 +57,7 @@ class Sourcing {
   bool join_sources(const Ids& sources);
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
+  std::vector<uint64_t> late_sorts() const;
   void mark_overdue();
   void sync_sources();
 

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "job/job_setting.h"
+
+namespace prefixsort {
+
+// How long each node needs for its ranges, by the pace that it has shown. That decides both how many it
+// may hold, and which are raced. Units of work are the plan's weights.
+//
+// Every range needs every origin, so the slowest origin sets the pace of all. A node whose callers wait is
+// therefore *strained*: its core is better spent on serving, and it gets no ranges for a while.
+class NodeHealth {
+ public:
+  explicit NodeHealth(const JobSetting& job) : job_(job) {}
+
+  // Call before the rest, each time that ranges are to be handed out.
+  void update();
+  void note_start(NodeId node, uint64_t weight);
+  void note_end(NodeId node, uint64_t weight);
+  void note_finish(NodeId node, uint64_t weight);
+  // Time spent waiting for an absent node says nothing about an owner.
+  void forgive_delays();
+
+  // No pace is known before the first range is finished.
+  bool measured() const { return usual_ms_per_weight_ > 0; }
+  // Until it has done its ranges.
+  double busy_for_ms(NodeId node) const;
+  // What it would need for one range, if it had no other.
+  double range_ms(NodeId node, uint64_t weight) const;
+
+  // Whether a node with `load` ranges may have one more.
+  bool may_own(NodeId node, unsigned load) const;
+  bool is_strained(NodeId node) const { return calm_periods(node) == 0; }
+  // Those that have done under a third of what the others did in the same time.
+  std::vector<NodeId> laggards() const;
+
+ private:
+  struct Owner {
+    uint64_t open_weight = 0;
+    uint64_t finished_weight = 0;
+    int64_t worked_ms = 0;    // before `progress_ms`
+    int64_t progress_ms = 0;  // when it last finished a range, or got one after it was idle
+    std::optional<int64_t> strained_ms;
+
+    // Open ranges count as half done.
+    double done_weight() const { return static_cast<double>((2 * finished_weight) + open_weight) / 2; }
+  };
+
+  void find_strained(bool first);
+  int64_t calm_periods(NodeId node) const;
+  double ms_per_weight(NodeId node) const;
+  int64_t stalled_ms(const Owner& owner) const;
+
+  const JobSetting& job_;
+  std::vector<Owner> owners_;
+  int64_t next_survey_ms_ = 0;
+  size_t finished_ranges_ = 0;
+  uint64_t finished_weight_ = 0;
+  int64_t finished_ms_ = 0;         // when the latest range was
+  double usual_ms_per_weight_ = 0;  // as of the latest survey
+};
+
+}  // namespace prefixsort
