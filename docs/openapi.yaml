@@ -365,6 +365,7 @@ components:
         total: {type: integer}
         input_bytes: {type: integer, description: "While the job runs, once it is known"}
         waiting_for: {type: string}
+        limited_by: {enum: [links, cores, disks, ""]}
         stragglers: {type: array, items: {type: string}}
     Bytes:
       type: object

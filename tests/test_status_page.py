@@ -98,6 +98,8 @@ def as_thousand_nodes(api, job):
     report |= {"input_bytes": 1 << 30, "total_bytes": 1 << 25}
     ended = api.get(f"/v1/jobs/{job}")
     running = {"job": "1" * 12, "state": "running", "phase": "exchanging", "done": 2, "total": 5}
+    running |= {"waiting_for": "keys from n777", "limited_by": "cores"}
+    cluster["nodes"][5]["tasks"] = 19
     return answers | {"v1/jobs": {"jobs": [ended, ended | running | {"stragglers": ["n777"]}]}}
 
 
@@ -114,7 +116,8 @@ def test_trouble_stands_out_among_a_thousand_nodes(browser, shared_cluster):
         assert words in text_of(browser, "alerts")
     for words in ["Built on version 6: 2,000 keys added and 1,000 removed. 40 files needed", "96.8% less"]:
         assert words in text_of(browser, "bytes")
-    assert "exchanging 40%" in text_of(browser, "jobs")
+    assert "exchanging 40%, waiting for keys from n777, limited by cores" in text_of(browser, "jobs")
+    assert count(browser, "#node-map .busy[data-name=n5]") == 1
     assert count(browser, "#node-map i") == count(browser, ".columns > div") == 1000
     assert [row.split()[0] for row in text_of(browser, "nodes").splitlines()[1:4]] == ["n399", "n799", "n777"]
     assert browser.execute_script("return document.body.scrollWidth <= innerWidth")

@@ -44,7 +44,7 @@ void raise_open_file_limit() {
 CoreTicks core_ticks() {
   cpu_set_t allowed{};
   ::sched_getaffinity(0, sizeof allowed, &allowed);
-  CoreTicks ticks;
+  CoreTicks ticks{.cores = static_cast<unsigned>(CPU_COUNT(&allowed))};
   std::ifstream stat("/proc/stat");
   std::string line;
   std::getline(stat, line);  // the sum of all cores
@@ -57,6 +57,7 @@ CoreTicks core_ticks() {
     for (int field = 0; CPU_ISSET(core, &allowed) && field < 8 && fields >> value; ++field) {
       ticks.all += value;
       if (field == 3 || field == 4) ticks.idle += value;
+      if (field == 4) ticks.on_disk += value;
     }
   }
   return ticks;

@@ -16,6 +16,8 @@ void raise_open_file_limit();
 struct CoreTicks {
   uint64_t idle = 0;
   uint64_t all = 0;
+  uint64_t on_disk = 0;  // of the idle ones, while a thread waited for a disk
+  unsigned cores = 0;
 };
 CoreTicks core_ticks();
 

@@ -25,6 +25,7 @@ std::string describe_detail(const Json& job) {
     detail += fmt::format(" {:.0f}%", 100 * job["done"].get<double>() / job["total"].get<double>());
   if (job["waiting_for"] != "" && !detail.starts_with("waiting"))
     detail += ", waiting for " + job["waiting_for"].get<std::string>();
+  if (job["limited_by"] != "") detail += ", limited by " + job["limited_by"].get<std::string>();
   for (const Json& node : job["stragglers"]) detail += fmt::format(", {} is slow", node.get<std::string>());
   return detail;
 }

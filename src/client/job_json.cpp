@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::array kStateNames = {"loading", "queued", "running", "committed", "failed", "cancelled"};
 constexpr std::array kMirrorStateNames = {"none", "running", "done", "off"};
+constexpr std::array kBottleneckNames = {"", "links", "cores", "disks"};
 constexpr std::array kInputKindNames = {"upload", "dataset", "shared", "local"};
 
 template <typename Number>
@@ -163,8 +164,8 @@ Json job_json(const ClusterClient& client, const pb::JobView& job) {
   json.update({{"phase", job.phase()},
                {"done", job.done()},
                {"total", job.total()},
-
                {"waiting_for", job.waiting_for()},
+               {"limited_by", kBottleneckNames.at(job.bottleneck())},
                {"stragglers", Json::array()}});
   if (job.input_bytes() > 0) json["input_bytes"] = job.input_bytes();
   for (const NodeId node : job.stragglers()) json["stragglers"].push_back(client.node_name(node));

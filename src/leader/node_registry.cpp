@@ -43,6 +43,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
       heartbeat.cut_from() < members_.size() && heartbeat.has_cut_from() ? heartbeat.cut_from() : kNoNode;
   world_.nodes[peer.node].sent_bytes = std::reduce(heartbeat.sent().begin(), heartbeat.sent().end());
   world_.nodes[peer.node].serving_wait_ms = heartbeat.serving_wait_ms();
+  world_.nodes[peer.node].bottleneck = heartbeat.bottleneck();
   // A running task's changes are fetched when it ends, and charged to its job.
   const bool behind = heartbeat.inventory_version() > member.version && member.changes_due == 0;
   if (!member.asking && (!world_.up(peer.node) || behind)) {

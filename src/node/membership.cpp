@@ -42,7 +42,22 @@ void Membership::note_summons(NodeId from) {
   next_heartbeat_ms_ = 0;
 }
 
+// Called at each tick, so a longer gap shows that the process was not run.
+void Membership::measure_usage() {
+  constexpr int64_t kPeriodMs = 1000;
+  const int64_t now_ms = steady_ms();
+  const int64_t gap_ms = now_ms - std::exchange(ticked_ms_, now_ms);
+  stopped_ms_ += std::max<int64_t>(0, gap_ms - tick_ms(node_.cluster.get()->nodes.size()));
+  if (now_ms - usage_.at_ms < kPeriodMs) return;
+  const Traffic traffic = node_.network.meter().total();
+  const uint64_t moved_bytes = std::reduce(traffic.sent.begin(), traffic.sent.end()) +
+                               std::reduce(traffic.received.begin(), traffic.received.end());
+  const UsageReading now{now_ms, process_cpu_ms(), core_ticks(), moved_bytes, stopped_ms_};
+  bottleneck_ = find_bottleneck(std::exchange(usage_, now), now, node_.limits.threads);
+}
+
 void Membership::send_heartbeat() {
+  measure_usage();
   const NodeId leader = leader_;
   const size_t nodes = pace(*node_.cluster.get());
   if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
@@ -56,6 +71,7 @@ void Membership::send_heartbeat() {
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
   beat.set_cut_from(node_.cut_from.exchange(kNoNode));
   beat.set_serving_wait_ms(static_cast<uint32_t>(node_.serving_wait_ms.exchange(0)));
+  beat.set_bottleneck(bottleneck_);
   beat.set_tasks(static_cast<uint32_t>(node_.tasks.count()));
   beat.set_connections(static_cast<uint32_t>(node_.network.statistics().connections));
   beat.set_memory_bytes(resident_bytes());

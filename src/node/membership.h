@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "leader/leader.h"
+#include "node/bottleneck.h"
 #include "node/context.h"
 
 namespace prefixsort {
@@ -32,6 +33,7 @@ class Membership {
  private:
   size_t pace(const ClusterFile& cluster) const;
   bool may_campaign(const ClusterFile& cluster) const;
+  void measure_usage();
   bool campaign(int64_t silence_ms);
   size_t tell_all(const pb::HandOver& news);
   void replace_own_leader(std::unique_ptr<Leader> leader);
@@ -49,6 +51,10 @@ class Membership {
   std::atomic<int64_t> next_election_ms_ = 0;
   std::atomic<NodeId> departed_ = kNoNode;  // the leader that said that it is stopping
   std::atomic<bool> stopping_ = false;
+  int64_t ticked_ms_ = steady_ms();
+  int64_t stopped_ms_ = 0;
+  UsageReading usage_{ticked_ms_, process_cpu_ms(), core_ticks()};
+  pb::Bottleneck bottleneck_ = pb::BOTTLENECK_NONE;
   std::mutex election_mutex_;
   int64_t next_campaign_ms_ = 0;
   std::mutex mutex_;

@@ -13,7 +13,12 @@ function detail(job) {
   if (job.state === "committed") return job.mirror_state === "none" ? "" : `mirror ${job.mirror_state}`;
   if (hasEnded(job) || job.total === 0) return job.phase;
   const percent = Math.floor((100 * job.done) / job.total);
-  return styled("", element("progress", { max: job.total, value: job.done }), `${job.phase} ${percent}%`);
+  const notes = [
+    `${job.phase} ${percent}%`,
+    job.waiting_for && !job.phase.startsWith("waiting") && `waiting for ${job.waiting_for}`,
+    job.limited_by && `limited by ${job.limited_by}`,
+  ];
+  return styled("", element("progress", { max: job.total, value: job.done }), notes.filter(Boolean).join(", "));
 }
 
 export function showJobs(jobs) {

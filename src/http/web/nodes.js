@@ -40,9 +40,9 @@ function square(node, topRate) {
     Object.assign(made, { className: "down", textContent: "×" });
   } else if (node.slow) {
     Object.assign(made, { className: "slow", textContent: "!" });
-  } else if (node.sendRate > IDLE_BYTES_PER_SECOND) {
+  } else if (node.up && (node.tasks > 0 || node.sendRate > IDLE_BYTES_PER_SECOND)) {
     made.className = "busy";
-    made.style.opacity = (0.3 + (0.7 * node.sendRate) / topRate).toFixed(1);
+    made.style.opacity = (0.3 + (0.7 * node.sendRate) / Math.max(topRate, IDLE_BYTES_PER_SECOND)).toFixed(1);
   }
   return made;
 }
