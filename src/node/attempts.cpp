@@ -40,6 +40,13 @@ void Attempts::detach_all() {
   }
 }
 
+void Attempts::resume_awaited(uint64_t job) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, attempt] : attempts_) {
+    if (name.first == job && attempt->task && attempt->call) attempt->task->resume();
+  }
+}
+
 void Attempts::list(uint64_t job, pb::AuditReply& reply) {
   const std::lock_guard lock(mutex_);
   for (const auto& [name, attempt] : attempts_) {

@@ -29,6 +29,8 @@ class Attempts {
   void await(uint64_t id, const Call& call);
   // No leader waits for them now, so they send nothing more for sorting until one does.
   void detach_all();
+  // Lets those go on that a leader waits for. An origin that was away may have refused them by an old audit.
+  void resume_awaited(uint64_t job);
   void list(uint64_t job, pb::AuditReply& reply);
   void forget(uint64_t job);
 

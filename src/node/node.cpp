@@ -100,6 +100,7 @@ pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
   const Ids down = to_ids(request.down());
   pb::AuditReply reply;
   if (request.counts()) {
+    context_.attempts.resume_awaited(job);  // by now, every origin that is up has had the first round
     reply.set_sort_bytes(context_.accounts.sort_bytes(job, down));
     return reply;
   }
