@@ -49,7 +49,8 @@ struct NodeContext {
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};
   SpillBudget buffers;
-  CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4};
+  CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4,
+                           [this] { return window.links_are_busy(); }};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
   CallWindow window{network, limits.open_calls};

@@ -57,17 +57,16 @@ Codec CompressionEffort::next_codec(int64_t now_ms, const Packing& packing) {
 void CompressionEffort::adjust(int64_t now_ms, const Packing& packing) {
   const CoreTicks before = std::exchange(ticks_, core_ticks());
   const int64_t passed_ms = now_ms - std::exchange(read_ms_, now_ms);
-  const uint64_t cpu_before_ms = std::exchange(cpu_ms_, process_cpu_ms());
+
   if (passed_ms > 20 * period_ms_ || ticks_.all <= before.all) {
     level_ = EffortLevel(packing);
     return;
   }
-  // Cores that others keep busy are no reason to hurry, if this node itself needs little of one and gets it.
-  const bool needs_little = 3 * (cpu_ms_ - cpu_before_ms) < static_cast<uint64_t>(passed_ms) && !has_queue();
+  // More bytes would only wait for the links, however busy the cores are.
   constexpr double kSomeIdle = 0.25;
   const double idle =
       static_cast<double>(ticks_.idle - before.idle) / static_cast<double>(ticks_.all - before.all);
-  level_.follow(needs_little ? std::max(idle, kSomeIdle) : idle, packing);
+  level_.follow(links_are_busy_() ? std::max(idle, kSomeIdle) : idle, packing);
 }
 
 }  // namespace prefixsort

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 
 #include "base/usage.h"
@@ -25,12 +26,13 @@ class EffortLevel {
   double busy_periods_ = 0;  // in a row
 };
 
-// Chooses the codec of each reply and recovery file. While the link is the limit, cores idle and all get the
-// text model, which saves a third of the bytes and costs the most CPU. When the cores are the limit, just
-// enough get less to keep the link full. Thread-safe.
+// Chooses the codec of each reply and recovery file. While replies queue for links, or cores idle, all get
+// the text model, which saves a quarter of the bytes and costs the most CPU. When the cores alone are the
+// limit, just enough get less to leave them a little idle time. Thread-safe.
 class CompressionEffort {
  public:
-  explicit CompressionEffort(int64_t period_ms) : period_ms_(period_ms) {}
+  CompressionEffort(int64_t period_ms, std::function<bool()> links_are_busy)
+      : period_ms_(period_ms), links_are_busy_(std::move(links_are_busy)) {}
 
   Codec next_codec(int64_t now_ms, const Packing& packing);
   // For each request: how long it waited for a thread.
@@ -41,10 +43,11 @@ class CompressionEffort {
   bool has_queue() const;
 
   int64_t period_ms_;
+  std::function<bool()> links_are_busy_;
   std::atomic<int64_t> last_wait_ms_ = 0;
   std::mutex mutex_;
   int64_t read_ms_ = INT64_MIN / 2;
-  uint64_t cpu_ms_ = 0;
+
   CoreTicks ticks_;
   EffortLevel level_;
   double owed_ = 0;

@@ -15,7 +15,7 @@ Packing trained_on(const char* kind, Fallback expected) {
 }
 
 TEST(CompressionEffort, ALongQueueGetsNoTextModelUntilItIsGone) {
-  CompressionEffort effort(1000);
+  CompressionEffort effort(1000, [] { return false; });
   EXPECT_EQ(effort.next_codec(1, {}), Codec::kSmall);
   effort.note_wait(3000);
   for (int reply = 0; reply < 20; ++reply) EXPECT_EQ(effort.next_codec(2, {}), Codec::kBalanced);
@@ -24,7 +24,7 @@ TEST(CompressionEffort, ALongQueueGetsNoTextModelUntilItIsGone) {
 }
 
 TEST(CompressionEffort, NothingStopsAModelThatIsAboutAsFastAsZstd) {
-  CompressionEffort effort(1000);
+  CompressionEffort effort(1000, [] { return false; });
   EXPECT_EQ(effort.next_codec(1, {.fast_network = true}), Codec::kNone);
   effort.note_wait(3000);
   EXPECT_EQ(effort.next_codec(2, trained_on("captures", Fallback::kNone)), Codec::kSmall);

@@ -16,6 +16,11 @@ void CallWindow::note_held(int64_t held_ms) {
   size_.note_held(held_ms);
 }
 
+bool CallWindow::links_are_busy() {
+  const std::lock_guard lock(mutex_);
+  return size_.links_are_busy();
+}
+
 void CallWindow::start(Priority turn, Call call) {
   {
     const std::lock_guard lock(mutex_);

@@ -33,6 +33,7 @@ class CallWindow {
   // Starts what there is room for. Call it now and then while waiting, since stuck calls lapse with time.
   void pump();
   void note_held(int64_t held_ms);
+  bool links_are_busy();
 
  private:
   struct Open {

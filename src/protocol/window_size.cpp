@@ -24,6 +24,14 @@ double WindowSize::bytes() const {
   return path_bytes / travelling_share;
 }
 
+bool WindowSize::links_are_busy() const {
+  // A reply makes under 1 MB/s where the links are two thirds full, and over 5 MB/s where the cores are the
+  // limit by far: see journal/link-or-cores.md.
+  constexpr double kQueuedBytesPerMs = 3000;
+  const double travel_ms = took_ms_ - held_ms_ - static_cast<double>(round_trip_ms_);
+  return any_reply_bytes_ > 0 && travel_ms * kQueuedBytesPerMs > any_reply_bytes_;
+}
+
 double WindowSize::expected_bytes(int kind) const {
   constexpr double kFirstGuessBytes = 24 << 10;
   const auto found = reply_bytes_.find(kind);

@@ -15,6 +15,9 @@ class WindowSize {
 
   // What the replies to all open calls may be expected to add up to.
   double bytes() const;
+  // Whether replies queue for links, by how slowly each crosses the network. At first they do not.
+  bool links_are_busy() const;
+
   // Calls of one kind get replies of about one size.
   double expected_bytes(int kind) const;
 

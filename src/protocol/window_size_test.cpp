@@ -38,6 +38,15 @@ TEST(WindowSize, BusyOriginsWidenIt) {
   EXPECT_NEAR(after_replies(2, 0, 63).bytes() / after_replies(2, 0, 0).bytes(), 4, 0.1);
 }
 
+TEST(WindowSize, OnlyTimeInTheLinksQueuesShowsThatTheyAreBusy) {
+  EXPECT_FALSE(WindowSize().links_are_busy());
+  EXPECT_TRUE(after_replies(2, 0, 0).links_are_busy());
+  for (const int64_t round_trip_ms : {0, 80}) {
+    for (const int64_t held_ms : {0, 200})
+      EXPECT_FALSE(after_replies(2, round_trip_ms, held_ms, 10 * kReplyBytes).links_are_busy());
+  }
+}
+
 TEST(WindowSize, EachKindOfCallHasItsOwnSize) {
   WindowSize size = after_replies(2, 0, 0);
   for (int left = 300; left > 0; --left) size.note_reply(1, 500, 20'000, 20'001);
