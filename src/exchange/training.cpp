@@ -80,8 +80,9 @@ bool should_heads_be_long(const SourceRuns& runs, bool wanted) {
   }
   std::string packed;
   pack(heads, Codec::kBalanced, packed);
-  // A model sends about two thirds of what zstd does.
-  return (wanted || 8 * repeats > keys) && slice_budget.covers(packed.size() * 3 / 4);
+  // A model sends about two thirds of what zstd does. Where rounds are dear, it is enough if many slices pay.
+  if (wanted) return slice_budget.covers(packed.size() / 2);
+  return 8 * repeats > keys && slice_budget.covers(packed.size() * 3 / 4);
 }
 
 // Stretches of heads and of tails in turn, cut as they will be sent.

@@ -33,7 +33,7 @@ struct Limits {
     long_key_bytes = merge_bytes / 12;
     chunk_bytes = std::clamp<uint64_t>(per_peer_bytes / 32, 2 << 10, 64 << 10);
     // Among many nodes a call is dear, so a packet may hold a whole slice.
-    const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 11, 64 << 10, 256 << 10);
+    const uint64_t most_packet_bytes = std::clamp<uint64_t>(cluster.nodes.size() << 12, 64 << 10, 256 << 10);
     packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 10, 16 << 10, most_packet_bytes);
     fast_packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 64, packet_bytes, 256 << 10);
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
