@@ -6,23 +6,61 @@
 
 namespace prefixsort {
 
-BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, KeyHasher& hasher,
-                         Scratch& scratch)
+namespace {
+
+// The table has two cells a key.
+constexpr size_t home_of(uint64_t fingerprint) { return fingerprint >> (kSpareFingerprintBits - 1); }
+constexpr uint32_t tag_of(uint64_t fingerprint) { return fingerprint % 128; }
+
+// How many keys ahead memory is prefetched, since nearly every access misses the cache.
+constexpr size_t kAhead = 16;
+
+}  // namespace
+
+// Nearly every claim is of one copy that matches one key, and is stored as that match alone.
+inline void BaseMatcher::Claim::write(SpillBuffer& claims) const {
+  const uint32_t plain = count == 1 && words == 0 ? match : kSeveral;
+  claims.add_bytes(bytes_of(plain));
+  if (plain == kSeveral) claims.add_bytes(bytes_of(*this));
+}
+
+inline BaseMatcher::Claim BaseMatcher::Claim::read(SpillBuffer::Reader& claims) {
+  const auto plain = take_record<uint32_t>(claims.fields());
+  if (plain != kSeveral) return {.count = 1, .match = plain};
+  invariant(claims.more(), "a claim follows its mark");
+  return take_record<Claim>(claims.fields());
+}
+
+BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer& copy,
+                         KeyHasher& hasher, Scratch& scratch)
     : hasher_(hasher), scratch_(scratch), has_more_(has_any) {
-  std::vector<uint32_t> counts;
-  hasher.reserve(most_keys);
-  counts.reserve(most_keys);
-  for (; has_more_ && counts.size() < most_keys; has_more_ = base.next()) {
-    hasher.add(base.entry().key);
-    counts.push_back(static_cast<uint32_t>(std::min<uint64_t>(base.entry().count, UINT32_MAX)));
+  keys_.reserve(most_keys);
+  while (has_more_ && keys_.size() < most_keys) {
+    const size_t first = keys_.size();
+    const size_t end = std::min<size_t>(first + KeyHasher::kBatchKeys, most_keys);
+    for (; has_more_ && keys_.size() < end; has_more_ = base.next()) {
+      const Entry& entry = base.entry();
+      KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(copy);
+      hasher.add(entry.key);
+      keys_.push_back({.count = std::min<uint64_t>(entry.count, UINT8_MAX)});
+    }
+    for (size_t at = first; const Hash128 hash : hasher.take()) keys_[at++].hash = hash;
   }
-  const std::vector<Hash128> hashes = hasher.take();
-  HashOrder order(hashes);
-  keys_.reserve(hashes.size());
-  for (const uint32_t index : order.indexes) keys_.push_back({hashes[index], 0, index, counts[index]});
-  starts_ = std::move(order.starts);
   overclaimed_.resize(keys_.size());
   modulus_ = keys_.size() << kSpareFingerprintBits;
+  fill_table();
+}
+
+void BaseMatcher::fill_table() {
+  table_.resize(home_of(modulus_) + 1);
+  for (size_t at = 0; at < keys_.size(); ++at) {
+    if (at + kAhead < keys_.size())
+      __builtin_prefetch(&table_[home_of(fingerprint_of(keys_[at + kAhead].hash, modulus_))]);
+    const uint64_t fingerprint = fingerprint_of(keys_[at].hash, modulus_);
+    size_t cell = home_of(fingerprint);
+    while (table_[cell].number != 0) cell = cell + 1 < table_.size() ? cell + 1 : 0;
+    table_[cell] = {static_cast<uint32_t>(at + 1), tag_of(fingerprint)};
+  }
 }
 
 // A slice with more keys than that has mostly new ones.
@@ -31,13 +69,14 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   opening.set_most_keys(2 * keys_.size());
 }
 
+// A key far from its home may have the tag of another fingerprint. That is one more, and rare, wrong match.
 [[gnu::always_inline]] inline uint32_t BaseMatcher::find(const Claim& claim) const {
-  const uint64_t bucket = claim.fingerprint >> kSpareFingerprintBits;
   uint32_t found = kNone;
-  for (uint32_t at = starts_[bucket]; at < starts_[bucket + 1]; ++at) {
-    const Hash128 hash = keys_[at].hash;
-    if (fingerprint_of(hash, modulus_) == claim.fingerprint &&
-        more_of(hash, 0, claim.more_bytes) == claim.more)
+  for (size_t cell = home_of(claim.fingerprint); table_[cell].number != 0;
+       cell = cell + 1 < table_.size() ? cell + 1 : 0) {
+    const uint32_t at = table_[cell].number - 1;
+    if (table_[cell].tag == tag_of(claim.fingerprint) &&
+        (claim.words == 0 || more_of(keys_[at].hash, kHashWordBits * claim.words) == claim.more))
       found = found == kNone ? at : kSeveral;
   }
   return found;
@@ -48,6 +87,8 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
     keys_[claim.match].claims -= claim.count;
     slice.unexplained += keys_[claim.match].hash * claim.count;
   }
+  slice.unmatched += (match > kFetched ? 1 : 0);
+  slice.unmatched -= (claim.match > kFetched ? 1 : 0);
   claim.match = match;
   if (match < kFetched) {
     keys_[match].claims += claim.count;
@@ -56,40 +97,10 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   }
 }
 
-template <typename Visit>
-void BaseMatcher::for_each_claim(const Slice& slice, Visit visit) {
-  uint64_t place = 0;
-  for (SpillBuffer::Reader claims(slice.claims); claims.more(); ++place)
-    visit(place, take_record<Claim>(claims.fields()));
-}
-
-// Calls `change` for the claims that the slice's asks name.
-template <typename Change>
-void BaseMatcher::change_claims(Slice& slice, Change change) {
-  SpillBuffer changed(scratch_);
-  SpillBuffer::Reader packets(slice.asks);
-  std::vector<uint64_t> asked;
-  size_t next = 0;
-  for_each_claim(slice, [&](uint64_t place, Claim claim) {
-    if (next == asked.size() && packets.more()) {
-      ByteReader packet(packets.fields().sized());
-      packet.varint();
-      read_rice(packet, asked);
-      next = 0;
-    }
-    if (next < asked.size() && asked[next] == place) {
-      change(claim);
-      ++next;
-    }
-    changed.add_bytes(bytes_of(claim));
-  });
-  changed.seal();
-  slice.claims = std::move(changed);
-}
-
 void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
   std::vector<uint64_t> fingerprints;
   std::vector<uint64_t> repeated;
+  std::vector<uint32_t> matches;
   bool first = true;
   for (SpillBuffer::Reader packets(reply); packets.more(); first = false) {
     ByteReader packet(packets.fields().sized());
@@ -98,107 +109,121 @@ void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
     read_rice(packet, repeated);
     if (std::ranges::any_of(fingerprints, [&](uint64_t one) { return one >= modulus_; }))
       fail(Fault::kCorrupt, "an origin sent a fingerprint that is too large");
+    matches.resize(fingerprints.size());
+    for (size_t at = 0; at < fingerprints.size(); ++at) {
+      if (at + kAhead < fingerprints.size()) __builtin_prefetch(&table_[home_of(fingerprints[at + kAhead])]);
+      matches[at] = find({.fingerprint = static_cast<uint32_t>(fingerprints[at])});
+    }
     auto next_repeated = repeated.begin();
     for (size_t at = 0; at < fingerprints.size(); ++at) {
-      // A slice's keys lie far apart among those of all slices.
-      constexpr size_t kAhead = 12;
-      if (at + (2 * kAhead) < fingerprints.size()) {
-        __builtin_prefetch(&starts_[fingerprints[at + (2 * kAhead)] >> kSpareFingerprintBits]);
-        const BaseKey* const bucket =
-            keys_.data() + starts_[fingerprints[at + kAhead] >> kSpareFingerprintBits];
-        __builtin_prefetch(bucket);
-        __builtin_prefetch(reinterpret_cast<const char*>(bucket) + 64);
+      if (at + kAhead < matches.size() && matches[at + kAhead] < kFetched) {
+        const BaseKey* const key = &keys_[matches[at + kAhead]];
+        __builtin_prefetch(key);
+        __builtin_prefetch(reinterpret_cast<const char*>(key + 1) - 1);
       }
-      Claim claim{.count = 1, .fingerprint = static_cast<uint32_t>(fingerprints[at]), .match = kNone};
+      Claim claim{.count = 1, .fingerprint = static_cast<uint32_t>(fingerprints[at]), .match = kFetched};
       if (next_repeated != repeated.end() && *next_repeated == at) {
         claim.count = packet.varint();
         ++next_repeated;
       }
-      rematch(claim, slice, find(claim));
-      slice.claims.add_bytes(bytes_of(claim));
+      rematch(claim, slice, matches[at]);
+      claim.write(slice.claims);
     }
   }
   if (first) fail(Fault::kCorrupt, "an origin sent no digest");
   slice.claims.seal();
 }
 
-template <typename Wanted>
-SliceStep BaseMatcher::ask(const std::vector<size_t>& positions, unsigned hash_bytes, Wanted wanted) {
-  SliceStep step{.step = pb::SliceRequest::MORE};
-  for (const size_t at : positions) {
-    Slice& slice = slices_[at];
-    slice.asks.clear();
-    AskWriter asks(slice.asks, hash_bytes);
-    for_each_claim(slice, [&](uint64_t place, const Claim& claim) {
-      if (claim.match != kFetched && wanted(claim)) asks.add(place);
-    });
-    if (asks.finish()) step.positions.push_back(at);
-  }
-  step.asks = [this](size_t at) -> const SpillBuffer& { return slices_[at].asks; };
-  return step;
-}
-
-void BaseMatcher::take_hash_bytes(Slice& slice, unsigned hash_bytes, const SpillBuffer& reply) {
-  SpillBuffer::Reader packets(reply);
-  ByteReader packet;
-  change_claims(slice, [&](Claim& claim) {
-    if (packet.done() && packets.more()) packet = ByteReader(packets.fields().sized());
-    for (const char byte : packet.bytes(hash_bytes))
-      claim.more |= uint64_t{static_cast<uint8_t>(byte)} << (8 * claim.more_bytes++);
-    rematch(claim, slice, find(claim));
-  });
-}
-
 // Most wrong matches show at once: a new key takes an old one's fingerprint, so that one is claimed too
 // often. The rest show in the digest, and then all of that slice's matches are in doubt.
+bool BaseMatcher::write_asks(Slice& slice, bool first_round) {
+  // To fetch both claimants costs fewer bytes than the round in which the false one would follow.
+  constexpr uint64_t kFewClaims = 2;
+  const bool doubts_all = !first_round && slice.unmatched == 0;
+  slice.asks.clear();
+  AskWriter asks(slice.asks);
+  uint64_t place = 0;
+  for (SpillBuffer::Reader claims(slice.claims); claims.more(); ++place) {
+    const Claim claim = Claim::read(claims);
+    if (claim.match == kNone) {
+      asks.add({place, true});
+    } else if (claim.match == kSeveral || (claim.match != kFetched && doubts_all)) {
+      asks.add({place, claim.words == kHashWords});
+    } else if (claim.match != kFetched && first_round && overclaimed_[claim.match]) {
+      asks.add({place, keys_[claim.match].count < kFewClaims});
+    }
+  }
+  return asks.finish();
+}
+
+void BaseMatcher::take_words(Slice& slice, PacketReader& reply) {
+  SpillBuffer changed(scratch_);
+  AskReader asks(slice.asks);
+  std::optional<Ask> ask = asks.next();
+  uint64_t place = 0;
+  for (SpillBuffer::Reader claims(slice.claims); claims.more(); ++place) {
+    Claim claim = Claim::read(claims);
+    if (ask && ask->place == place) {
+      if (!ask->key) {
+        if (claim.match < kFetched)
+          claim.fingerprint = static_cast<uint32_t>(fingerprint_of(keys_[claim.match].hash, modulus_));
+        reply.expect_next();
+        claim.more |= reply.number() << (kHashWordBits * claim.words++);
+      }
+      rematch(claim, slice, ask->key ? kFetched : find(claim));
+      ask = asks.next();
+    }
+    claim.write(changed);
+  }
+  changed.seal();
+  slice.claims = std::move(changed);
+}
+
+void BaseMatcher::take_fetched(Slice& slice, const SpillBuffer& keys) {
+  std::vector<uint64_t> counts;
+  for (KeyRecordCursor key(keys); key.next(); counts.push_back(key.entry().count))
+    hasher_.add(key.entry().key);
+  slice.unexplained -= sum_of(hasher_.take(), counts);
+}
+
 void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, const Packing& packing,
                         std::string_view from, std::deque<OwnerSlice>& fetched) {
-  const auto take_keys = [&](const SpillBuffer& reply) -> const SpillBuffer& {
-    fetched.emplace_back(scratch_).take_whole({reply, packing.model.get()}, from, packing.fold_cdx);
+  const auto take_keys = [&](PacketReader&& keys) -> const SpillBuffer& {
+    fetched.emplace_back(scratch_).take_whole(std::move(keys), from, packing.fold_cdx);
     return fetched.back().keys();
   };
   while (slices_.size() < positions.size()) slices_.emplace_back(scratch_);
-  run_step(channel, scratch_,
-           {.step = pb::SliceRequest::FINGERPRINTS,
-            .positions = positions,
-            .take = [&](size_t at, const SpillBuffer& reply) { take_fingerprints(slices_[at], reply); },
-            .take_whole = [&](size_t, const SpillBuffer& reply) { take_keys(reply); }});
+  run_step(
+      channel, scratch_,
+      {.step = pb::SliceRequest::FINGERPRINTS,
+       .positions = positions,
+       .take = [&](size_t at, const SpillBuffer& reply) { take_fingerprints(slices_[at], reply); },
+       .take_whole = [&](size_t, const SpillBuffer& reply) { take_keys({reply, packing.model.get()}); }});
 
-  // The last of these asks for the keys themselves.
-  constexpr std::array<unsigned, 5> kHashBytes = {2, 1, 2, 3, 0};
-  for (size_t round = 0; !positions.empty(); ++round) {
-    if (round == kHashBytes.size()) fail(Fault::kCorrupt, "an origin's keys do not add up to its digest");
-    if (const unsigned hash_bytes = kHashBytes.at(round); hash_bytes > 0) {
-      SliceStep more = ask(positions, hash_bytes, [&](const Claim& claim) {
-        if (claim.match == kNone || claim.match == kSeveral) return claim.match == kSeveral;
-        return round > 0 || overclaimed_[claim.match];
-      });
-      more.take = [&](size_t at, const SpillBuffer& reply) {
-        take_hash_bytes(slices_[at], hash_bytes, reply);
-      };
-      run_step(channel, scratch_, more);
+  const auto is_explained = [&](size_t at) { return slices_[at].unexplained == 0; };
+  for (bool first = true; std::erase_if(positions, is_explained), !positions.empty(); first = false) {
+    SliceStep more{.step = pb::SliceRequest::MORE};
+    for (const size_t at : positions) {
+      if (write_asks(slices_[at], first)) {
+        more.positions.push_back(at);
+      } else if (!first) {
+        fail(Fault::kCorrupt, "an origin's keys do not add up to its digest");
+      }
     }
-    SliceStep keys = ask(positions, 0, [&](const Claim& claim) {
-      return claim.match > kFetched || kHashBytes.at(round) == 0;
-    });
-    keys.take = [&](size_t at, const SpillBuffer& reply) {
-      Slice& slice = slices_[at];
-      change_claims(slice, [&](Claim& claim) { rematch(claim, slice, kFetched); });
-      std::vector<uint64_t> counts;
-      for (KeyRecordCursor key(take_keys(reply)); key.next(); counts.push_back(key.entry().count))
-        hasher_.add(key.entry().key);
-      slice.unexplained -= sum_of(hasher_.take(), counts);
+    more.asks = [&](size_t at) -> const SpillBuffer& { return slices_[at].asks; };
+    more.take = [&](size_t at, const SpillBuffer& packets) {
+      PacketReader reply(packets, packing.model.get());
+      take_words(slices_[at], reply);
+      take_fetched(slices_[at], take_keys(std::move(reply)));
+      if (is_explained(at)) slices_[at].claims.clear();
     };
-    run_step(channel, scratch_, keys);
-    std::erase_if(positions, [&](size_t at) { return slices_[at].unexplained == 0; });
+    run_step(channel, scratch_, more);
   }
   slices_.clear();
 }
 
 void BaseMatcher::write_counts(SpillBuffer& counts) const {
-  std::vector<uint64_t> claims(keys_.size());
-  for (const BaseKey& key : keys_) claims[key.index] = key.claims;
-  for (const uint64_t count : claims) counts.add_number(count);
+  for (const BaseKey& key : keys_) counts.add_number(key.claims);
 }
 
 }  // namespace prefixsort

@@ -14,12 +14,13 @@ namespace prefixsort {
 class BaseMatcher {
  public:
   // What it holds for each key of the base, at most.
-  static constexpr uint64_t kBytesPerKey = 64;
+  static constexpr uint64_t kBytesPerKey = 33;
   static constexpr uint64_t kMostKeys = 1 << 24;
 
   // Takes up to `most_keys` entries from the cursor, which stands on the first of them. It is left standing
-  // on the next, if `has_more`.
-  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, KeyHasher& hasher, Scratch& scratch);
+  // on the next, if `has_more`. The entries are appended to `copy`, which is quicker to read than the base.
+  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer& copy, KeyHasher& hasher,
+              Scratch& scratch);
 
   bool has_more() const { return has_more_; }
   // Fills in the terms of the request that opens a slice.
@@ -33,11 +34,15 @@ class BaseMatcher {
   void write_counts(SpillBuffer& counts) const;
 
  private:
-  struct BaseKey {
+  struct [[gnu::packed]] BaseKey {
     Hash128 hash = 0;
-    uint64_t claims = 0;
-    uint32_t index = 0;
-    uint32_t count = 0;  // at most 2^32 - 1
+    uint64_t claims : 56 = 0;
+    uint64_t count : 8 = 0;  // at most 255
+  };
+  // A cell of a hash table with linear probing. Its home is its key's fingerprint, scaled to the table.
+  struct Cell {
+    uint32_t number : 25 = 0;  // one more than a position in `keys_`; 0 if it is free
+    uint32_t tag : 7 = 0;      // the fingerprint's low bits
   };
   // What is known of one of an origin's keys.
   struct Claim {
@@ -45,7 +50,11 @@ class BaseMatcher {
     uint64_t more = 0;  // of its hash
     uint32_t fingerprint = 0;
     uint32_t match : 28 = 0;  // a position in `keys_`, or one of the three below
-    uint32_t more_bytes : 4 = 0;
+    uint32_t words : 4 = 0;   // in `more`
+
+    [[gnu::always_inline]] void write(SpillBuffer& claims) const;
+    // It lacks its fingerprint if that is its match's.
+    [[gnu::always_inline]] static Claim read(SpillBuffer::Reader& claims);
   };
   static constexpr uint32_t kNone = (1 << 28) - 1;
   static constexpr uint32_t kSeveral = kNone - 1;
@@ -56,23 +65,21 @@ class BaseMatcher {
     SpillBuffer claims;
     SpillBuffer asks;
     Hash128 unexplained = 0;  // its digest, less all keys that are matched or fetched
+    uint64_t unmatched = 0;   // claims that fit no key, or several
   };
 
+  void fill_table();
   void rematch(Claim& claim, Slice& slice, uint32_t match);
   uint32_t find(const Claim& claim) const;
-  template <typename Visit>
-  static void for_each_claim(const Slice& slice, Visit visit);
-  template <typename Change>
-  void change_claims(Slice& slice, Change change);
   void take_fingerprints(Slice& slice, const SpillBuffer& reply);
-  template <typename Wanted>
-  SliceStep ask(const std::vector<size_t>& positions, unsigned hash_bytes, Wanted wanted);
-  void take_hash_bytes(Slice& slice, unsigned hash_bytes, const SpillBuffer& reply);
+  bool write_asks(Slice& slice, bool first_round);
+  void take_words(Slice& slice, PacketReader& reply);
+  void take_fetched(Slice& slice, const SpillBuffer& keys);
 
   KeyHasher& hasher_;
   Scratch& scratch_;
-  std::vector<BaseKey> keys_;  // by fingerprint
-  std::vector<uint32_t> starts_;
+  std::vector<BaseKey> keys_;  // in key order
+  std::vector<Cell> table_;
   std::vector<bool> overclaimed_;  // by position: the key has had more claims than copies
   uint64_t modulus_ = 0;
   bool has_more_;

@@ -38,10 +38,11 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   SpillBuffer& counts = counts_.emplace(scratch_);
   KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);
+  first_ordinal_ = base.ordinal();
   Bounds window = options_.bounds;
   for (bool first = true, more = base.next(); first || more; first = false) {
     options_.check();
-    BaseMatcher matcher(base, more, window_keys, hasher, scratch_);
+    BaseMatcher matcher(base, more, window_keys, base_keys_, hasher, scratch_);
     more = matcher.has_more();
     window.to = more ? std::string(base.entry().key.substr(0, base.entry().lcp + 1)) : options_.bounds.to;
     pb::SliceRequest opening;
@@ -52,6 +53,7 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
     join_fetched();
     window.from = window.to.value_or("");
   }
+  base_keys_.seal();
   counts.seal();
 }
 
@@ -99,18 +101,26 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
     for (uint64_t record = 0; record < base_.top().records(Section::kParts); ++record)
       delta.add_record(Section::kParts, base_.top().record(Section::kParts, record));
   } else {
-    apply(delta, removals, metadata);
+    if (counts_) {
+      KeyRecordCursor base(base_keys_);
+      apply(base, first_ordinal_, delta, removals, metadata);
+    } else {
+      SegmentCursor base(base_, options_.bounds);
+      apply(base, base.ordinal(), delta, removals, metadata);
+    }
     const bool same_keys = metadata.change().added_keys() == 0 && metadata.kept().keys() == base_.keys();
     metadata.mutable_change()->set_none(same_shape && same_keys);
   }
   finish_segment(delta, metadata);
 }
 
-void RangeUpdate::apply(KeyFileWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata) {
+// `ordinal` is that of the key that `base` gives first.
+template <typename Cursor>
+void RangeUpdate::apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, const Removals* removals,
+                        pb::SegmentMetadata& metadata) {
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   constexpr size_t kMostBoundBytes = 200;
   const Bounds& bounds = options_.bounds;
-  SegmentCursor base(base_, bounds);
   KeyRecordCursor added(added_);
   std::optional<SpillBuffer::Reader> counts;
   if (counts_) counts.emplace(*counts_);
@@ -123,8 +133,8 @@ void RangeUpdate::apply(KeyFileWriter& delta, const Removals* removals, pb::Segm
   SkippingLcp delta_lcp;
   Totals left_out;
   uint64_t added_keys = 0;
-  removed.add(0, base.ordinal());
-  if (base.ordinal() > 0) metadata.mutable_change()->set_from(bounds.from.substr(0, kMostBoundBytes));
+  removed.add(0, ordinal);
+  if (ordinal > 0) metadata.mutable_change()->set_from(bounds.from.substr(0, kMostBoundBytes));
   PairMerge merge;
   for (uint64_t step = 0; merge.next(base, added); ++step) {
     if (step % kKeysPerCheck == 0) options_.check();
@@ -142,13 +152,14 @@ void RangeUpdate::apply(KeyFileWriter& delta, const Removals* removals, pb::Segm
     if (count > 0) summary.add({merge.key(), summary_lcp.take(), count});
 
     const uint64_t kept = options_.layout.unique() ? std::min<uint64_t>(count, 1) : count;
-    if (kept < held) removed.add(base.ordinal() + kept, base.ordinal() + held);
+    if (kept < held) removed.add(ordinal + kept, ordinal + held);
+    ordinal += held;
     if (kept > held) {
       delta.add({merge.key(), delta_lcp.take(), kept - held});
       added_keys += kept - held;
     }
   }
-  removed.add(base.ordinal(), base_.keys());
+  removed.add(ordinal, base_.keys());
   removed.finish();
   summary.finish(metadata);
   metadata.mutable_change()->set_added_keys(added_keys);

@@ -37,7 +37,9 @@ class RangeUpdate {
 
  private:
   bool leaves_base_as_it_is() const;
-  void apply(KeyFileWriter& delta, const Removals* removals, pb::SegmentMetadata& metadata);
+  template <typename Cursor>
+  void apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, const Removals* removals,
+             pb::SegmentMetadata& metadata);
   void join_fetched();
 
   const Segment& base_;
@@ -45,8 +47,12 @@ class RangeUpdate {
   Scratch scratch_;
   std::vector<size_t> positions_;
   std::deque<OwnerSlice> fetched_;
-  SpillBuffer added_{scratch_};        // all fetched keys, merged
-  std::optional<SpillBuffer> counts_;  // after `compare`, tonight's of each of the base's keys
+  SpillBuffer added_{scratch_};  // all fetched keys, merged
+  // After `compare`: the base's keys within the bounds, the ordinal of the first, and tonight's count of
+  // each.
+  SpillBuffer base_keys_{scratch_};
+  uint64_t first_ordinal_ = 0;
+  std::optional<SpillBuffer> counts_;
   KeyBuffer last_added_;
 };
 

@@ -166,6 +166,26 @@ TEST(RangeUpdate, AKeyThatStaysCostsUnderTwoBytes) {
   EXPECT_EQ(nights.current().metadata().change().added_keys(), 0);
 }
 
+TEST(RangeUpdate, NearlyEverySliceNeedsOneRoundOfAsks) {
+  constexpr size_t kOrigins = 100;
+  std::mt19937_64 random(2);
+  KeyCounts keys;
+  Origins origins(kOrigins);
+  for (size_t count = 0; count < 2000 * kOrigins; ++count) {
+    const std::string key = std::to_string(random());
+    if (count % 50 != 0) keys[key] = 1;
+    if (count % 100 != 1) origins[random() % kOrigins][key] = 1;
+  }
+  Nights nights(keys);
+  size_t rounds = 0;
+  const auto count = [&](const TestChannel::Call& call, pb::SliceReply&) {
+    rounds += call.request.step() == pb::SliceRequest::MORE ? 1 : 0;
+  };
+  nights.run({.origins = origins, .change_reply = count});
+  EXPECT_TRUE(keys_of(nights.current()) == keys_within(origins));
+  EXPECT_LT(rounds, kOrigins * 5 / 4);
+}
+
 // Only one who knows the secret can do this.
 std::string find_collision(std::string_view key, unsigned more_bytes) {
   constexpr uint64_t kModulus = 1 << kSpareFingerprintBits;
@@ -178,7 +198,7 @@ std::string find_collision(std::string_view key, unsigned more_bytes) {
     const std::vector<Hash128> hashes = hasher.take();
     for (uint64_t at = 0; at < kBatch; ++at) {
       if (fingerprint_of(hashes[at], kModulus) == fingerprint_of(wanted, kModulus) &&
-          more_of(hashes[at], 0, more_bytes) == more_of(wanted, 0, more_bytes))
+          more_of(hashes[at], 8 * more_bytes) == more_of(wanted, 8 * more_bytes))
         return std::to_string(first + at);
     }
   }

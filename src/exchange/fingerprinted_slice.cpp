@@ -22,14 +22,13 @@ struct Place {
 }  // namespace
 
 bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer& reply) {
-  constexpr size_t kBatchKeys = 1024;
   KeyHasher hasher(terms.secret);
   SpillBuffer hashed(scratch_);
   std::vector<uint64_t> counts;
   Hash128 digest = 0;
   uint64_t key_count = 0;
   for (bool more = keys.next(); more;) {
-    for (counts.clear(); more && counts.size() < kBatchKeys; more = keys.next()) {
+    for (counts.clear(); more && counts.size() < KeyHasher::kBatchKeys; more = keys.next()) {
       const Entry& entry = keys.entry();
       KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(keys_);
       hasher.add(entry.key);
@@ -43,7 +42,7 @@ bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer&
   }
   keys_.seal();
   hashed.seal();
-  sent_bytes_.resize(key_count);
+  sent_words_.resize(key_count);
 
   // The digest shares the first packet with fingerprints, which saves a call.
   std::string packet = to_bytes(digest);
@@ -73,8 +72,7 @@ bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer&
       taken.push_back(key);
       within_band.push_back(key.hash * bands);
     }
-    const HashOrder order(within_band);
-    for (const uint32_t at : order.indexes) {
+    for (const uint32_t at : order_by_fingerprint(within_band)) {
       const Hashed& key = taken[at];
       if (fingerprints.size() == kPlacesPerPacket) flush();
       if (key.count > 1) {
@@ -82,7 +80,7 @@ bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer&
         append_varint(repeats, key.count);
       }
       fingerprints.push_back(fingerprint_of(key.hash, terms.modulus));
-      places_.add_bytes(bytes_of(Place{key.index, more_of(key.hash, 0, kMoreHashBytes)}));
+      places_.add_bytes(bytes_of(Place{key.index, more_of(key.hash, kHashWords * kHashWordBits)}));
     }
   }
   flush();
@@ -90,29 +88,24 @@ bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer&
   return true;
 }
 
-void FingerprintedSlice::answer(const SpillBuffer& asks, SpillBuffer& reply,
+void FingerprintedSlice::answer(const SpillBuffer& asks, const std::function<void(uint64_t)>& take_word,
                                 const std::function<void(const Entry&)>& take_key) {
-  std::vector<uint64_t> asked;
   std::vector<bool> wanted;
   SpillBuffer::Reader places(places_);
   uint64_t next_place = 0;
-  for (SpillBuffer::Reader packets(asks); packets.more();) {
-    ByteReader packet(packets.fields().sized());
-    const uint64_t hash_bytes = packet.varint();
-    read_rice(packet, asked);
-    if (hash_bytes == 0) wanted.resize(sent_bytes_.size());
-    std::string bytes;
-    for (const uint64_t number : asked) {
-      if (number < next_place || number >= sent_bytes_.size() ||
-          sent_bytes_[number] + hash_bytes > kMoreHashBytes)
-        fail(Fault::kCorrupt, "an owner asked for a key or a hash that the slice does not have");
-      Place place{};
-      for (; next_place <= number && places.more(); ++next_place) place = take_record<Place>(places.fields());
-      if (hash_bytes == 0) wanted[place.index] = true;
-      bytes += bytes_of(place.more).substr(sent_bytes_[number], hash_bytes);
-      sent_bytes_[number] += hash_bytes;
+  for (AskReader reader(asks); const std::optional<Ask> ask = reader.next();) {
+    if (ask->place < next_place || ask->place >= sent_words_.size() ||
+        (!ask->key && sent_words_[ask->place] == kHashWords))
+      fail(Fault::kCorrupt, "an owner asked for a key or a hash that the slice does not have");
+    Place place{};
+    for (; next_place <= ask->place && places.more(); ++next_place)
+      place = take_record<Place>(places.fields());
+    if (ask->key) {
+      wanted.resize(sent_words_.size());
+      wanted[place.index] = true;
+    } else {
+      take_word((place.more >> (kHashWordBits * sent_words_[ask->place]++)) % (1 << kHashWordBits));
     }
-    if (!bytes.empty()) reply.add_text(bytes);
   }
   KeyRecordCursor keys(keys_);
   SkippingLcp lcp;

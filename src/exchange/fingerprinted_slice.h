@@ -19,14 +19,15 @@ class FingerprintedSlice {
 
   // Writes the packets of the first reply. Returns false, and writes none, if the slice has too many keys.
   bool open(SliceCursor keys, const Terms& terms, SpillBuffer& reply);
-  // Writes the asked bytes of hashes to `reply`, or gives the asked keys to `take_key`.
-  void answer(const SpillBuffer& asks, SpillBuffer& reply, const std::function<void(const Entry&)>& take_key);
+  // Gives all the asked words of hashes to `take_word`, and then the asked keys to `take_key`.
+  void answer(const SpillBuffer& asks, const std::function<void(uint64_t)>& take_word,
+              const std::function<void(const Entry&)>& take_key);
 
  private:
   Scratch& scratch_;
   SpillBuffer keys_;
   SpillBuffer places_;               // for each: the key's index, and the unused half of its hash
-  std::vector<uint8_t> sent_bytes_;  // of that half, by place
+  std::vector<uint8_t> sent_words_;  // of that half, by place
 };
 
 }  // namespace prefixsort

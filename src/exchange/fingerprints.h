@@ -1,6 +1,7 @@
 #pragma once
 
 #include <numeric>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,22 +19,30 @@ namespace prefixsort {
 //
 //   FINGERPRINTS  packets of  fingerprints | places in the packet of keys that repeat | their counts
 //                 The first starts with the slice's digest:16, which is the sum of its keys' hashes.
-//   MORE          asks: packets of  how many more bytes of hash, or 0 for the key | places
-//                 reply: those bytes, end to end; or whole keys in key order, as for HEADS
+//   MORE          asks: packets of places, each doubled, plus one if the key itself is wanted
+//                 reply: a record with the next *word* of hash for each of the others; then the wanted keys,
+//                 in key order, as for HEADS
 //
 // Lists are Rice-coded (rice.h). A wrong match shows as a wrong digest, and costs only another round.
 constexpr unsigned kSpareFingerprintBits = 5;
-constexpr unsigned kMoreHashBytes = 8;
+constexpr unsigned kHashWordBits = 14;  // two bytes as a varint
+constexpr unsigned kHashWords = 4;
 constexpr size_t kPlacesPerPacket = 1 << 14;
 
 inline uint64_t fingerprint_of(Hash128 hash, uint64_t modulus) {
   return static_cast<uint64_t>((static_cast<Hash128>(static_cast<uint64_t>(hash)) * modulus) >> 64);
 }
 
-// `count` bytes from byte `first` of the half of the hash that the fingerprint does not use.
-inline uint64_t more_of(Hash128 hash, unsigned first, unsigned count) {
-  return static_cast<uint64_t>((hash >> (64 + (8 * first))) & ((Hash128{1} << (8 * count)) - 1));
+// The first bits of the half of the hash that the fingerprint does not use.
+inline uint64_t more_of(Hash128 hash, unsigned bits) {
+  return static_cast<uint64_t>(hash >> 64) & ((uint64_t{1} << bits) - 1);
 }
+
+// What an owner wants to know about the key at a place.
+struct Ask {
+  uint64_t place = 0;
+  bool key = false;  // or else the next word of its hash
+};
 
 // The digest of keys with these hashes and counts.
 inline Hash128 sum_of(std::span<const Hash128> hashes, std::span<const uint64_t> counts) {
@@ -41,20 +50,15 @@ inline Hash128 sum_of(std::span<const Hash128> hashes, std::span<const uint64_t>
 }
 
 // The indexes of some hashes by ascending fingerprint, whatever the modulus. It is a bucket sort.
-struct HashOrder {
-  explicit HashOrder(std::span<const Hash128> hashes);
-
-  std::vector<uint32_t> indexes;
-  // Where each fingerprint starts in them, for a modulus of their number; and then their end.
-  std::vector<uint32_t> starts;
-};
+std::vector<uint32_t> order_by_fingerprint(std::span<const Hash128> hashes);
 
 // Writes one round's asks.
 class AskWriter {
  public:
-  AskWriter(SpillBuffer& packets, unsigned hash_bytes) : packets_(packets), hash_bytes_(hash_bytes) {}
+  explicit AskWriter(SpillBuffer& packets) : packets_(packets) {}
 
-  void add(uint64_t place);
+  // Places ascend.
+  void add(Ask ask);
   // Returns whether there were any.
   bool finish();
 
@@ -62,8 +66,18 @@ class AskWriter {
   void flush();
 
   SpillBuffer& packets_;
-  unsigned hash_bytes_;
-  std::vector<uint64_t> places_;
+  std::vector<uint64_t> numbers_;
+};
+
+class AskReader {
+ public:
+  explicit AskReader(const SpillBuffer& packets) : packets_(packets) {}
+  std::optional<Ask> next();
+
+ private:
+  SpillBuffer::Reader packets_;
+  std::vector<uint64_t> numbers_;
+  size_t next_ = 0;
 };
 
 }  // namespace prefixsort

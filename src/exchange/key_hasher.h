@@ -17,6 +17,8 @@ namespace prefixsort {
 // four times as fast as SipHash, if keys come in batches.
 class KeyHasher {
  public:
+  static constexpr size_t kBatchKeys = 256;
+
   explicit KeyHasher(std::string_view secret);  // as for KeyedHash
   ~KeyHasher();
   KeyHasher(const KeyHasher&) = delete;
@@ -25,10 +27,8 @@ class KeyHasher {
   void add(std::string_view key);
   // The hashes of all keys that were added since the last call.
   std::vector<Hash128> take();
-  void reserve(size_t keys) { hashes_.reserve(keys); }
 
  private:
-  static constexpr size_t kBatchKeys = 256;
   static constexpr size_t kMostPaddedBytes = 4096;
   struct Cipher;
 

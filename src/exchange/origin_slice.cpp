@@ -58,6 +58,7 @@ void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
   if (packing_.long_heads) {
     if (!local_) packing_.codec = Codec::kSmall;  // or they would not be paid for
     write_heads(runs, bounds, true);
+
     if (local_ || slice_budget_.covers(spent_bytes_)) return;
     slice_budget_ = {};
     unsent_.clear();
@@ -124,7 +125,11 @@ void OriginSlice::open_fingerprints(const SourceRuns& runs, const Bounds& bounds
 void OriginSlice::answer_about_fingerprints() {
   asks_.seal();
   PacketWriter out = start_reply();
-  fingerprinted_->answer(asks_, reply_,
+  const auto add_word = [&](uint64_t word) {
+    out.add_number(word);
+    out.end_record(false);
+  };
+  fingerprinted_->answer(asks_, add_word,
                          [&](const Entry& key) { add_whole_key(out, key, key.lcp, packing_.fold_cdx); });
   out.finish();
   asks_.clear();

@@ -147,7 +147,7 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
   growth_.clear();
 }
 
-void OwnerSlice::take_whole(PacketReader keys, std::string_view lower_bound, bool fold_cdx) {
+void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound, bool fold_cdx) {
   Unfolder unfolder(lower_bound);
   const auto read = [&]() __attribute__((always_inline)) {
     KeyRecord key{keys.number(), read_count(keys), keys.text()};

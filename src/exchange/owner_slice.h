@@ -48,7 +48,7 @@ class OwnerSlice {
   void take_growth(PacketReader growth);
 
   void take_tails(PacketReader tails, bool fold_cdx);
-  void take_whole(PacketReader keys, std::string_view lower_bound = {}, bool fold_cdx = false);
+  void take_whole(PacketReader&& keys, std::string_view lower_bound = {}, bool fold_cdx = false);
   const SpillBuffer& keys() const { return keys_; }
   PlacedBuffer placed_keys(size_t position) const {
     return {&keys_, positions_.empty() ? nullptr : &positions_, position};

@@ -65,6 +65,7 @@ class PacketWriter {
   SpillBuffer& packets_;
   size_t piece_bytes_;
   size_t packet_bytes_;
+
   Codec codec_;
   const TextModel* model_;
   std::function<bool(uint64_t)> is_paid_;
@@ -79,6 +80,7 @@ class PacketWriter {
 class PacketReader {
  public:
   PacketReader(const SpillBuffer& packets, const TextModel* model) : packets_(packets), model_(model) {}
+  PacketReader(PacketReader&&) = delete;  // its fields point into its own strings
 
   bool next() { return ++record_ < records_ || load(); }
   void expect_next() {
