@@ -9,8 +9,8 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kPageBytes = 40 << 10;
-constexpr uint64_t kWindowBytes = 4 * kPageBytes;
+constexpr uint64_t kLeastPageBytes = 40 << 10;
+constexpr uint64_t kMostPageBytes = 256 << 10;
 constexpr size_t kLeastPagesInFlight = 2;
 constexpr size_t kMostPagesInFlight = 16;
 
@@ -58,10 +58,17 @@ class Upload {
     uint64_t sent_bytes = 0;
   };
 
+  // On a fast link a page costs more in thread switches than in bytes. So it takes about 2 ms at the rate so
+  // far, and the window of four pages still makes no long queue. The added time hides a link's first burst.
+  uint64_t page_bytes() const {
+    const auto elapsed_ms = static_cast<uint64_t>(steady_ms() - started_ms_) + 10;
+    return std::clamp(2 * delivered_bytes_ / elapsed_ms, kLeastPageBytes, kMostPageBytes);
+  }
+
   // Returns where it has got to.
   uint64_t send_next(uint64_t offset) {
     std::optional<CopyPage> stretch = repacker_ != nullptr ? repacker_->page_at(id_, offset) : std::nullopt;
-    const uint64_t end = std::min(size_, stretch ? stretch->end : offset + kPageBytes);
+    const uint64_t end = std::min(size_, stretch ? stretch->end : offset + page_bytes());
     if (stretch && !stretch->repacked.empty()) {
       send(offset, end, std::move(stretch->repacked), true);
     } else {
@@ -71,8 +78,9 @@ class Upload {
   }
 
   void send_stored(uint64_t begin, uint64_t end) {
-    for (uint64_t offset = begin; offset < end; offset += kPageBytes) {
-      const uint64_t bytes = std::min(kPageBytes, end - offset);
+    const uint64_t most_bytes = page_bytes();
+    for (uint64_t offset = begin; offset < end; offset += most_bytes) {
+      const uint64_t bytes = std::min(most_bytes, end - offset);
       send(offset, offset + bytes, file_.read_at(offset, bytes), false);
     }
   }
@@ -95,13 +103,14 @@ class Upload {
 
   bool has_room(uint64_t bytes) const {
     return open_.size() < kLeastPagesInFlight ||
-           (open_.size() < kMostPagesInFlight && open_bytes_ + bytes <= kWindowBytes);
+           (open_.size() < kMostPagesInFlight && open_bytes_ + bytes <= 4 * page_bytes());
   }
 
   void take_reply() {
     const Calls::Finished finished = calls_.next_success();
     const Page page = open_.extract(finished.tag).mapped();
     open_bytes_ -= page.sent_bytes;
+    delivered_bytes_ += page.sent_bytes;
     if (repacker_ == nullptr || !parse<pb::Written>(finished.reply.body).not_restored()) return;
     repacker_->note_refusal();
     refused_[finished.tag] = page.end;
@@ -116,6 +125,8 @@ class Upload {
   Calls calls_;
   std::map<uint64_t, Page> open_;  // by offset
   uint64_t open_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+  const int64_t started_ms_ = steady_ms();
   std::map<uint64_t, uint64_t> refused_;  // the end of each
 };
 
