@@ -15,7 +15,7 @@ constexpr int64_t kRebuildLimitMs = 1'800'000;
 constexpr int64_t kLeastOverdueMs = 400;
 
 // Holders are listed with the copy first that is cheapest to read, so a later one must be much quicker. One
-// that is untried gets its turn when the first has lost a hedge or is slow in itself.
+// that is untried gets its turn when the first keeps losing hedges or is slow in itself.
 bool is_worth_leaving(double delay, double later_delay) {
   constexpr double kQuickMsPerByte = 1e-4;
   constexpr double kMuchQuicker = 4;

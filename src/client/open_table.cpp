@@ -87,12 +87,13 @@ pb::SpreadView OpenTable::locate_spread(size_t range, const std::function<void()
 double OpenTable::delay_of(NodeId node) const {
   const std::lock_guard lock(mutex_);
   const auto found = delays_.find(node);
-  return found == delays_.end() ? 0 : found->second;
+  return found == delays_.end() ? 0 : found->second.lasting;
 }
 
 void OpenTable::record_delay(NodeId node, double ms_per_byte) {
   const std::lock_guard lock(mutex_);
-  delays_[node] = ms_per_byte;
+  Delay& delay = delays_[node];
+  delay = {ms_per_byte, ms_per_byte == kNoAnswer ? kNoAnswer : std::min(delay.last, ms_per_byte)};
 }
 
 }  // namespace prefixsort

@@ -43,7 +43,8 @@ class OpenTable {
   // Asks where its spread copy is. Throws if no leader answers at once, or if that copy cannot be read.
   pb::SpreadView locate_spread(size_t range, const std::function<void()>& check);
 
-  // How long a reader last had to wait for this node, for each byte. 0 if it has not been tried.
+  // How long a reader has had to wait for this node, for each byte: the shorter of the last two times, since
+  // a node that seems slow is not asked again. 0 until it has been tried twice, unless it has failed.
   static constexpr double kNoAnswer = std::numeric_limits<double>::max();
   double delay_of(NodeId node) const;
   void record_delay(NodeId node, double ms_per_byte);
@@ -56,7 +57,11 @@ class OpenTable {
   mutable std::mutex mutex_;
   std::mutex cutting_;
   pb::TableView view_;
-  std::map<NodeId, double> delays_;
+  struct Delay {
+    double last = 0;
+    double lasting = 0;
+  };
+  std::map<NodeId, Delay> delays_;
   Pin pin_;
 };
 
