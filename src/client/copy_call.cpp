@@ -13,6 +13,7 @@ constexpr int64_t kUnreadableLimitMs = 15'000;
 constexpr int64_t kSilenceLimitMs = 60'000;
 constexpr int64_t kRebuildLimitMs = 1'800'000;
 constexpr int64_t kLeastOverdueMs = 400;
+constexpr uint32_t kHedgeBytes = 64 << 10;
 
 // Holders are listed with the copy first that is cheapest to read, so a later one must be much quicker. One
 // that is untried gets its turn when the first keeps losing hedges or is slow in itself.
@@ -78,6 +79,9 @@ void CopyCall::ask(NodeId holder) {
   pb::FileName& name = request_.has_read_blocks() ? *request_.mutable_read_blocks()->mutable_name()
                                                   : *request_.mutable_read_parts()->mutable_name();
   name = table_.range(range_).segment();
+  // A hedge usually goes to a tight copy, which is dear to read, and usually loses.
+  if (!asked_ms_.empty() && request_.has_read_blocks())
+    request_.mutable_read_blocks()->set_max_bytes(std::min(request_.read_blocks().max_bytes(), kHedgeBytes));
   asked_ms_[holder] = steady_ms();
   calls_.start(holder, holder, request_, {.timeout_ms = kReplyTimeoutMs});
 }
