@@ -25,8 +25,12 @@ PROGRAM = Path(__file__).resolve().parent.parent / "build/prefixsort"
 MOST_ANSWER_BYTES = 64 << 10
 
 
+def command(*words: object) -> list[str]:
+    return [os.environ.get("PREFIXSORT_BINARY", str(PROGRAM)), *map(str, words)]
+
+
 def run(*words: object) -> bytes:
-    return subprocess.run([PROGRAM, *map(str, words)], check=True, stdout=subprocess.PIPE).stdout
+    return subprocess.run(command(*words), check=True, stdout=subprocess.PIPE).stdout
 
 
 def nodes_cpu_seconds(pids: list[int]) -> float:
@@ -41,7 +45,7 @@ def run_cat(output: Path) -> dict[str, float]:
     with output.open("wb") as file:
         nodes_before, before = nodes_cpu_seconds(pids), resource.getrusage(resource.RUSAGE_CHILDREN)
         start = time.perf_counter()
-        subprocess.run(["taskset", "-c", core, PROGRAM, "cat", "bench"], stdout=file, check=True)
+        subprocess.run(["taskset", "-c", core, *command("cat", "bench")], stdout=file, check=True)
         wall = time.perf_counter() - start
     after = resource.getrusage(resource.RUSAGE_CHILDREN)
     cpu = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
@@ -128,12 +132,14 @@ def benchmark(options: argparse.Namespace, work: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("input", metavar="INPUT", type=lambda text: Path(text).resolve())
+    parser.add_argument("--binary", default=str(PROGRAM))
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--memory", default="512M", help="of each node")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--look-ups", type=int, default=1000, help="in each round")
     parser.add_argument("--work", default="/dev/shm", help="needs room for three times the input")
     options = parser.parse_args()
+    os.environ["PREFIXSORT_BINARY"] = options.binary
     with tempfile.TemporaryDirectory(dir=options.work) as folder:
         cluster = Path(folder) / "cluster"
         os.environ["PREFIXSORT_CLUSTER"] = str(cluster / "cluster.json")
