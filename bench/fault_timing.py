@@ -212,6 +212,55 @@ def _uneven(case: Case) -> None:
     _no_fault_on_own_files(case)
 
 
+def _seldom_runs(from_start: bool, case: Case) -> None:
+    """One node runs for 10 ms in each 500, until the job's status has named it."""
+    victim = case.pick(leader=False)
+    pids = case.testbed.nodes[victim].pids()
+    case.submit(local=True)
+    if not from_start:
+        case.wait_for_share(case.moment)
+    with ThreadPoolExecutor(1) as pool:
+
+        def is_named() -> bool:
+            view = case.product.ask("job", "status", case.job, "--json")
+            case.figures["status"] = {key: view[key] for key in ("phase", "waiting_for", "limited_by", "stragglers")}
+            return f"n{victim}" in view["stragglers"]
+
+        naming = pool.submit(wait_until, is_named, "the node to be named")
+        while not naming.done():
+            for number, seconds in ((signal.SIGSTOP, 0.49), (signal.SIGCONT, 0.01)):
+                for pid in pids:
+                    os.kill(pid, number)
+                time.sleep(seconds)
+        naming.result()
+    case.note_time("named_s")
+    case.wait_for_commit()
+
+
+def _cold_paths(case: Case) -> None:
+    """Followers drop each other's packets for 1.5 s from the first, as some overlay networks hold them up."""
+    status = case.product.ask("cluster", "status", "--json")
+    hosts = {member["machine"] for member in status["etcd"]}
+    followers = [
+        host
+        for host, node in zip(case.testbed.nodes, status["nodes"])
+        if node["name"] != status["leader"] and node["machine"] not in hosts
+    ]
+    rules = f"""table ip faults {{
+        set seen {{ type ipv4_addr; flags dynamic; }}
+        set cold {{ type ipv4_addr; flags dynamic, timeout; timeout 1500ms; }}
+        chain input {{
+            type filter hook input priority 0
+            ip saddr != {{ {", ".join(host.address for host in followers)} }} accept
+            ip saddr != @seen add @seen {{ ip saddr }} add @cold {{ ip saddr }}
+            ip saddr @cold drop
+        }}
+    }}\n"""
+    for host in followers:
+        run(host.wrap(["nft", "-f", "-"]), rules)
+    _no_fault_on_own_files(case)
+
+
 def _no_fault_on_own_files(case: Case) -> None:
     case.submit(local=True)
     case.wait_for_commit()
@@ -322,6 +371,9 @@ CASES: dict[str, Callable[[Case], None]] = {
     "lossy-third": partial(_cut_third, False, which_packets="numgen random mod 100 < 60"),
     "flap-third": _flap_third,
     "uneven": _uneven,
+    "seldom-runs": partial(_seldom_runs, False),
+    "seldom-runs-from-start": partial(_seldom_runs, True),
+    "cold-paths": _cold_paths,
     "cut-pair": _cut_pair,
     "cannot-be-dialled": _cannot_be_dialled,
     "only-copy-away": _only_copy_away,
