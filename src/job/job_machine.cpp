@@ -214,14 +214,15 @@ JobMachine::Wait JobMachine::find_wait() const {
   return {};
 }
 
-// That of most of these nodes, or of all if none is given. Idle and silent ones have no say.
+// That of most of these nodes, or of all if none is given. Only a lack of cores explains a late heartbeat.
 pb::Bottleneck JobMachine::bottleneck(std::vector<NodeId> nodes) const {
   for (NodeId node = nodes.empty() ? 0 : kNoNode; node < job_.world.nodes.size(); ++node)
     nodes.push_back(node);
   std::array<size_t, pb::Bottleneck_ARRAYSIZE> votes{};
   for (const NodeId node : nodes) {
     const NodeView& view = job_.world.nodes[node];
-    if (view.up && !view.overdue && view.bottleneck != pb::BOTTLENECK_NONE) ++votes.at(view.bottleneck);
+    const bool current = !view.overdue || view.bottleneck == pb::BOTTLENECK_CORES;
+    if (view.up && current && view.bottleneck != pb::BOTTLENECK_NONE) ++votes.at(view.bottleneck);
   }
   return static_cast<pb::Bottleneck>(std::ranges::max_element(votes) - votes.begin());
 }

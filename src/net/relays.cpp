@@ -22,7 +22,7 @@ namespace {
 enum class Kind : uint8_t { kForward, kDeliver, kPing };
 
 // Where thousands of first packets are held up at once, pings would add to the jam. So a node earns one
-// search a second, and gets back each that finds a dead link.
+// search a second, and gets one back for each link that then stays dead.
 constexpr int64_t kSearchPriceMs = 1000;
 constexpr int64_t kSearchCreditMs = 12 * kSearchPriceMs;
 // The waits between searches for one peer, and between tries of its link, double up to the longest.
@@ -73,7 +73,8 @@ void Relays::call(NodeId peer, std::string request, CallOptions options, Network
   // The caller chose the direct way before it was given up, and must price the other.
   if (relay == kNoNode && relays_to(peer)) {
     return done({.error = Error(Fault::kUnreachable, fmt::format("the link to node {} is dead", peer)),
-                 .outage = Outage::kSilence, .rerouted = true});
+                 .outage = Outage::kSilence,
+                 .rerouted = true});
   }
   if (relay == kNoNode) {
     // A request that never left can still take the other way.
@@ -133,19 +134,24 @@ void Relays::call_through(NodeId relay, NodeId peer, std::string_view envelope, 
        });
 }
 
+Relays::Route& Relays::route_to(NodeId peer) {
+  const std::lock_guard lock(mutex_);
+  return routes_[peer];
+}
+
 void Relays::doubt(NodeId peer) {
   if (relays_to(peer)) {
     links_.close_doubted(peer);
   } else if (direct_calls_[peer] > 0) {
-    search(peer, false);
+    // The peer may have found a way already.
+    const NodeId relay = std::exchange(route_to(peer).came_through, kNoNode);
+    relay == kNoNode ? search(peer, false) : add_relay(peer, relay);
   }
 }
 
 void Relays::search(NodeId peer, bool failed) {
   if (!options_.node_count) return;
-  std::unique_lock lock(mutex_);
-  Route& route = routes_[peer];
-  lock.unlock();
+  Route& route = route_to(peer);
   route.failed = failed;
   if (!route.relays.empty() || now_ms_ < route.next_search_ms) return;
   if (!failed && searches_paid_ms_ > now_ms_ + kSearchCreditMs) return;
@@ -182,7 +188,7 @@ void Relays::add_relay(NodeId peer, NodeId relay) {
   for (auto& [other, its] : routes_) std::erase(its.relays, peer);
   lock.unlock();
   log("relaying", "the link to node {} is dead, so calls to it go through other nodes", peer);
-  searches_paid_ms_ -= kSearchPriceMs;
+  ++route.outages;
   route.next_search_ms = 0;
   route.rest_ms = kFirstWaitMs;
   route.next_ping_ms = now_ms_ + route.rest_ms;
@@ -199,7 +205,8 @@ bool Relays::accept(const std::shared_ptr<Incoming>& incoming) {
   ByteReader reader(body);
   const auto kind = static_cast<Kind>(reader.varint());
   if (kind == Kind::kDeliver) {
-    incoming->from.node = static_cast<NodeId>(reader.varint());
+    const auto sender = static_cast<NodeId>(reader.varint());
+    route_to(sender).came_through = std::exchange(incoming->from.node, sender);
     incoming->from.incarnation = reader.varint();
     incoming->body = reader.rest();
     return true;
@@ -239,7 +246,7 @@ void Relays::tick(int64_t now_ms) {
   for (auto& [peer, route] : routes_) {
     if (route.relays.empty() || now_ms < route.next_ping_ms) continue;
     route.next_ping_ms = INT64_MAX;
-    try_link(peer, kPingsInARow, 0);
+    try_link(peer, route.outages == 1 ? 1 : kPingsInARow, 0);
   }
 }
 
@@ -252,6 +259,7 @@ void Relays::try_link(NodeId peer, unsigned pings, int64_t timeout_ms) {
          if (!reply.error && pings > 1)
            return try_link(peer, pings - 1, timeout_ms > 0 ? std::min(timeout_ms, next_ms) : next_ms);
          Route& route = routes_.at(peer);
+         if (reply.error && route.rest_ms == kFirstWaitMs) searches_paid_ms_ -= kSearchPriceMs;
          route.rest_ms = std::min(2 * route.rest_ms, kLongestWaitMs);
          route.next_ping_ms = now_ms_ + route.rest_ms;
          if (reply.error) return;

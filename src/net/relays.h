@@ -40,6 +40,8 @@ class Relays {
   struct Route {
     std::vector<NodeId> relays;
     size_t turn = 0;
+    NodeId came_through = kNoNode;  // the peer's own latest call, if that was relayed
+    unsigned outages = 0;
     bool failed = false;  // the last direct call met silence to its end
     int64_t search_gap_ms = 0;
     int64_t next_search_ms = 0;
@@ -51,6 +53,7 @@ class Relays {
   void send(bool pings, NodeId peer, std::string request, CallOptions options, Network::Callback done);
   void call_through(NodeId relay, NodeId peer, std::string_view envelope, CallOptions options,
                     Network::Callback done);
+  Route& route_to(NodeId peer);
   void search(NodeId peer, bool failed);
   void ask_candidates(NodeId peer, size_t count);
   void try_link(NodeId peer, unsigned pings, int64_t timeout_ms);

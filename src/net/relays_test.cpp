@@ -132,8 +132,12 @@ TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
 
 TEST_F(RelaysTest, ALinkThatPassesOnlySomePingsStaysOutOfUse) {
   call("keys");
+  const auto cut = std::exchange(cut_, {});
+  pass(1000);
+  cut_ = cut;
+  call("keys");
   cut_.clear();
-  relays_[0].tick(1000);
+  relays_[0].tick(2000);
   for (int steps = 0; steps < 3; ++steps, events_.pop_front()) events_.front()();
   cut_ = {{0, 1}};
   run();
@@ -164,6 +168,14 @@ TEST_F(RelaysTest, ARequestThatNeverLeftGoesRoundByItself) {
   relays_[0].doubt(1);
   run();
   EXPECT_EQ(reply->body, "keys from 0/100");
+}
+
+TEST_F(RelaysTest, TheWayThatThePeerHasFoundNeedsNoSearch) {
+  for (int tries = 0; tries < 2; ++tries, run()) relays_[1].call(0, "keys", {kCharge}, [](const Reply&) {});
+  patient_ = true;
+  call("keys");
+  relays_[0].doubt(1);
+  EXPECT_EQ(relays_[0].relay_for(1), 3U);
 }
 
 TEST_F(RelaysTest, ALinkThatAnswersBeforeTheThirdNodeIsKept) {
