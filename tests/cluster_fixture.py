@@ -44,17 +44,22 @@ def wait_until(condition, what, timeout=30):
     return value
 
 
-def freeze_when(pid, condition, what):
-    """Like `wait_until`, but the process runs only for moments between the looks, and is left stopped.
+def send_signal(pids, number):
+    for pid in pids:
+        os.kill(pid, number)
 
-    So it is caught in a state that may last for less time than a look takes."""
+
+def freeze_when(pids, condition, what):
+    """Like `wait_until`, but the processes run only for moments between the looks, and are left stopped.
+
+    So they are caught in a state that may last for less time than a look takes."""
     deadline = time.monotonic() + 60
-    os.kill(pid, signal.SIGSTOP)
+    send_signal(pids, signal.SIGSTOP)
     while not (value := condition()):
-        os.kill(pid, signal.SIGCONT)
+        send_signal(pids, signal.SIGCONT)
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.005)
-        os.kill(pid, signal.SIGSTOP)
+        send_signal(pids, signal.SIGSTOP)
     return value
 
 
@@ -153,8 +158,7 @@ class Cluster:
 
     def kill(self, *names):
         pids = [self.pid(name) for name in names]
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
+        send_signal(pids, signal.SIGKILL)
         wait_until(lambda: all(map(is_gone, pids)), f"{names} to end")
 
     def destroy(self, *names):
@@ -164,12 +168,10 @@ class Cluster:
             shutil.rmtree(self.dir(name))
 
     def pause(self, *names):
-        for name in names:
-            os.kill(self.pid(name), signal.SIGSTOP)
+        send_signal(map(self.pid, names), signal.SIGSTOP)
 
     def resume(self, *names):
-        for name in names:
-            os.kill(self.pid(name), signal.SIGCONT)
+        send_signal(map(self.pid, names), signal.SIGCONT)
 
     def restart(self, *names):
         """Kills the processes, then starts them and any others that are down."""

@@ -13,7 +13,7 @@ import time
 from functools import partial
 
 import pytest
-from cluster_fixture import run, wait_until
+from cluster_fixture import freeze_when, run, wait_until
 from http_client import Api
 from kernel_counts import KernelCounts, received_by, sent_by
 from placed_input import deal, gnu_sort, place, random_bytes, report_of, sort_placed, turn_on_tls
@@ -60,7 +60,8 @@ class Audit:
         """
         readings: dict[str, list[tuple[int, int]]] = {name: [] for name in self.followers}
         end = time.monotonic() + 2
-        while time.monotonic() < end:
+        # On a busy machine the time may allow so few readings that all have that call in them.
+        while time.monotonic() < end or len(readings[self.followers[0]]) < 10:
             for name, leads in readings.items():
                 leads.append(wait_until(partial(self.lead_of, name), "a quiet moment"))
         return [min(leads) for leads in readings.values()]
@@ -166,7 +167,10 @@ def test_receivers_report_what_a_dead_node_sent(cluster):
     # The bound on these keys may be too tight to redo the node's work, and then the job waits this long.
     options = ["--patience", "10s", "--detach"]
     job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", *options).stdout.decode().strip()
-    wait_until(lambda: sent_by(kernel.read(), victim) > 4 << 20, "the node to send")
+    names = {f"n{node}" for node in range(cluster.nodes)}
+    pids = list(map(cluster.pid, names))
+    freeze_when(pids, lambda: sent_by(kernel.read(), victim) > 4 << 20, "the node to send")
+    cluster.resume(*names - {victim})
     cluster.kill(victim)
     cluster.run("job", "wait", job)
     report = report_of(cluster, job)
@@ -181,10 +185,12 @@ def test_load_cuts_the_input_without_looking_at_keys(shared_cluster):
     chunks = set(shared_cluster.folder.glob("n*/data/*/chunk-*")) - before
     line_of = {key: line for line, key in enumerate(keys)}
     assert len(chunks) > 2
+    steps = []
     for chunk in chunks:
         lines = sorted(line_of[key] for key in run("sort", chunk).stdout.split(b"\n")[:-1])
-        # Whole stretches of the input. Placing random keys by value would scatter single lines.
-        assert sum(after != line + 1 for line, after in itertools.pairwise(lines)) < len(lines) / 500
+        steps += [after - line for line, after in itertools.pairwise(lines)]
+    # Whole stretches of the input. Placing random keys by value would scatter single lines.
+    assert sum(step != 1 for step in steps) < len(steps) / 1000
 
 
 @contextlib.contextmanager

@@ -415,7 +415,7 @@ def test_a_night_that_waits_for_a_node_holds_up_no_other_table(make_cluster):
     nights.write("keys", keys[1:])
     absent = next(name for name in ["n3", "n2"] if name != cluster.leader())
     job = cluster.run("submit", "t", *nights.words("local"), "--detach").stdout.decode().strip()
-    freeze_when(cluster.pid(absent), lambda: "range_updated" in cluster.log(absent), "the update to begin")
+    freeze_when([cluster.pid(absent)], lambda: "range_updated" in cluster.log(absent), "the update to begin")
     cluster.run("submit", "other", "--local", nights.folder / "n0.keys", f"--nodes=^{absent}", timeout=60)
     assert cluster.json("job", "status", job, "--json")["state"] == "running"
     cluster.resume(absent)

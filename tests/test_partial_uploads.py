@@ -30,7 +30,7 @@ def freeze_in_mid_upload(cluster, pid, uploads):
         wait_until(lambda: is_idle(cluster) and is_idle(cluster), "uploads that have all their pages to end")
         return uploads()
 
-    freeze_when(pid, lambda: uploads() and have_pages_to_come(), "an upload")
+    freeze_when([pid], lambda: uploads() and have_pages_to_come(), "an upload")
 
 
 def test_those_of_a_killed_client_go_at_once(cluster):

@@ -125,7 +125,7 @@ def test_nodes_write_only_below_their_output_roots(site, make_cluster, tmp_path)
 def test_a_killed_export_shows_nothing_and_resumes(site, kind):
     options = ["--format", "zipnum", "--parts", 200]
     client = site.cluster.start("export", "keys", *site.target(kind, "resumed"), *options)
-    kept = freeze_when(client.pid, lambda: site.finished_parts(kind, "resumed"), "a finished part")
+    kept = freeze_when([client.pid], lambda: site.finished_parts(kind, "resumed"), "a finished part")
     client.kill()
     client.communicate()
     assert not site.files(kind, "resumed")
@@ -151,7 +151,7 @@ def test_the_export_outlives_the_leader(site, kind, fault):
     options = ["--format", "gzip", "--parts", 200]
     leader = site.cluster.leader()
     client = site.cluster.start("export", "keys", *site.target(kind, fault), *options)
-    freeze_when(client.pid, lambda: site.finished_parts(kind, fault), "a finished part")
+    freeze_when([client.pid], lambda: site.finished_parts(kind, fault), "a finished part")
     getattr(site.cluster, fault)(leader)
     try:
         assert not site.files(kind, fault)
