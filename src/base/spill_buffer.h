@@ -98,7 +98,12 @@ class SpillBuffer {
    public:
     explicit Reader(const SpillBuffer& buffer) : buffer_(&buffer) {}
     // Whether another record follows. Its fields are then in `fields()` until the next call.
-    bool more() { return !fields_.done() || load(); }
+    bool more() {
+      // What was written a while ago has left the cache, and the processor fetches ahead only within a page.
+      __builtin_prefetch(fields_.rest().data() + 512);
+      __builtin_prefetch(fields_.rest().data() + 576);
+      return !fields_.done() || load();
+    }
     ByteReader& fields() { return fields_; }
     // The opposite of `more`, without reading anything.
     bool at_end() const {
