@@ -217,11 +217,16 @@ void pack_sized(std::string_view raw, Codec codec, std::string& out) {
   out += packed;
 }
 
-void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model) {
+uint64_t unpacked_bytes_of(std::string_view packed) {
   ByteReader reader(packed);
   const uint64_t header = reader.varint();
-  const auto method = static_cast<Method>(header % (1U << kMethodBits));
-  const uint64_t size = method == Method::kPlain ? reader.rest().size() : header >> kMethodBits;
+  return header % (1U << kMethodBits) == 0 ? reader.rest().size() : header >> kMethodBits;
+}
+
+void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model) {
+  ByteReader reader(packed);
+  const auto method = static_cast<Method>(reader.varint() % (1U << kMethodBits));
+  const uint64_t size = unpacked_bytes_of(packed);
   if (size > max_bytes) fail(Fault::kCorrupt, "a packed block claims {} bytes, over {}", size, max_bytes);
   if (method == Method::kPlain) {
     raw.assign(reader.rest());

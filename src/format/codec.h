@@ -29,6 +29,9 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
 // `max_bytes`, throws kCorrupt or gives wrong bytes, but never overruns: checksums are the caller's.
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model = nullptr);
 
+// What a packed block claims to hold.
+uint64_t unpacked_bytes_of(std::string_view packed);
+
 // The same as `pack` without a model, after the packed size as a varint.
 void pack_sized(std::string_view raw, Codec codec, std::string& out);
 

@@ -101,6 +101,12 @@ void append_block(uint64_t first_ordinal, std::string_view first_key, std::strin
 void BlockDecoder::load(std::string_view stored_block) {
   skip_rest();
   const auto [sum, first_ordinal, first_key, packed_body] = parts_of(stored_block);
+  const size_t room_bytes =
+      std::min(unpacked_bytes_of(packed_body), uint64_t{kMaxStoredBlockBytes}) + kStepBytes;
+  if (body_.capacity() < room_bytes) {
+    std::string().swap(body_);  // or `reserve` would double it
+    body_.reserve(room_bytes + 1024);
+  }
   unpack(packed_body, kMaxStoredBlockBytes, body_);
 
   uint32_t number_bytes = 0;
@@ -108,11 +114,6 @@ void BlockDecoder::load(std::string_view stored_block) {
   const size_t end = body_.size() - sizeof number_bytes;
   std::memcpy(&number_bytes, &body_[end], sizeof number_bytes);
   if (number_bytes == 0 || number_bytes > end) fail_to_parse();
-  if (body_.capacity() < body_.size() + kStepBytes) {
-    std::string roomier;  // `reserve` on a full string would double it
-    roomier.reserve(body_.size() + 1024);
-    body_ = std::move(roomier.append(body_));
-  }
   body_.append(kStepBytes, '\0');
 
   const size_t lcp = common_prefix(entry_.key, first_key);

@@ -28,7 +28,10 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& n
   const std::lock_guard turn(training_);
   const std::unique_lock memory(sort_memory_, std::try_to_lock);
   auto known = find(name);
-  if (!memory.owns_lock()) return known;
+  const uint64_t most_bytes = most_sample_bytes_ / kSampleBytesPerModelByte;
+  // Files may be copied as they come, and then the first few cannot pay for a good model.
+  const auto is_good_enough = [&](uint64_t bytes) { return known && bytes <= 3 * known->allowed_bytes; };
+  if (!memory.owns_lock() || is_good_enough(most_bytes)) return known;
   const std::vector<pb::FileInfo> held = store_.infos(name.job(), name.kind());
   uint64_t held_bytes = 0;
   std::vector<pb::FileName> sampled;
@@ -36,10 +39,8 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& n
     held_bytes += held[at].bytes();
     if (at % (1 + (held.size() / kMostSampledFiles)) == 0) sampled.push_back(held[at].name());
   }
-  const uint64_t allowed_bytes =
-      std::min(held_bytes / kStoredBytesPerModelByte, most_sample_bytes_ / kSampleBytesPerModelByte);
-  // Files may be copied as they come, and then the first few cannot pay for a good model.
-  if (known && allowed_bytes <= 3 * known->allowed_bytes) return known;
+  const uint64_t allowed_bytes = std::min(held_bytes / kStoredBytesPerModelByte, most_bytes);
+  if (is_good_enough(allowed_bytes)) return known;
 
   auto trained = std::make_shared<Trained>(name.job(), name.kind(), allowed_bytes);
   if (allowed_bytes >= kLeastModelBytes) {
