@@ -1,5 +1,6 @@
 #include "format/cdx_fold.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -37,7 +38,8 @@ TEST(CdxFoldTest, RoundTripsHostsOfAnyLength) {
     const std::string label(host.size() % 3, 'a' + (host.size() % 26));
     surt += ',' + label;
     host.insert(0, label + '.');
-    const std::string folded = expect_round_trip(surt + ")/ 20240101120000 http://" + host + "/ -", 0);
+    const std::string folded =
+        expect_round_trip(fmt::format("{})/ 20240101120000 http://{}/ -", surt, host), 0);
     EXPECT_EQ(folded.ends_with("//\xff -"), host.size() <= 64) << host;
   }
 }

@@ -255,8 +255,7 @@ TEST(CodecTest, RepeatsOfFieldsPackAboutAsWellAsZstdsOwn) {
     const std::string text = generated_lines(kind, 140'000);
     for (const size_t size : {20'000, 65'536, 70'000, 131'072}) {
       const std::string_view some = std::string_view(text).substr(0, size);
-      EXPECT_LT(expect_same_everywhere(some, Codec::kFields),
-                expect_round_trip(some, Codec::kQuick) * 9 / 8);
+      EXPECT_LT(expect_same_everywhere(some, Codec::kFields), expect_round_trip(some, Codec::kQuick) * 9 / 8);
     }
   }
   for (size_t size = 0; size < 700; ++size) {
