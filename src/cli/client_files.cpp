@@ -23,7 +23,6 @@ UploadOptions ClientFiles::options(ProgressBar& bar) const {
   options.expected_bytes = bytes_on_disk_;
   // Unpacking gzip is over twice as fast as packing.
   if (regular_) options.readers = std::min(paths_.size(), options.threads / 2);
-  options.reading.unpacks_ahead = true;
   options.stored = [&bar, total = bytes_on_disk_,
                     stored = std::make_shared<std::atomic<uint64_t>>()](uint64_t bytes) {
     const uint64_t done = *stored += bytes;

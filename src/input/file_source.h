@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -28,7 +27,7 @@ class FileSource final : public Source {
   // Narrows a seekable file to the lines that start in [begin, end). Call it before reading.
   void keep_lines(uint64_t begin, uint64_t end);
   size_t read(char* out, size_t size) override;
-  uint64_t position() const { return position_; }  // thread-safe
+  uint64_t position() const { return position_; }
 
   // The rest is for seekable files only.
   uint64_t begin() const { return begin_; }
@@ -47,7 +46,7 @@ class FileSource final : public Source {
   uint64_t origin_ = 0;
   std::string head_;
   uint64_t begin_ = 0;
-  std::atomic<uint64_t> position_ = 0;
+  uint64_t position_ = 0;
   uint64_t end_ = UINT64_MAX;
 };
 

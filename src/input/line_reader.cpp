@@ -14,7 +14,6 @@
 #include "input/file_digest.h"
 #include "input/file_source.h"
 #include "input/foreign_formats.h"
-#include "input/threaded_source.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -62,7 +61,7 @@ struct Buffer {
 // Appends the lines of one piece to buffers.
 class PieceReader {
  public:
-  PieceReader(InputPiece piece, const LineReaderOptions& options, bool is_first_reader)
+  PieceReader(InputPiece piece, const LineReaderOptions& options)
       : file_(std::move(piece.file), std::move(piece.note_read)),
         options_(options),
         position_(piece.position) {
@@ -70,9 +69,6 @@ class PieceReader {
     is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
     if (options.take_digest) start_digest(piece);
-    constexpr uint64_t kWorthAThreadBytes = 4 << 20;
-    if (options.unpacks_ahead && is_first_reader && is_packed_ && file_.file().size() >= kWorthAThreadBytes)
-      ahead_.emplace(*decoder_);
   }
 
   // How much of the input's stated size has been read, and how much text that was.
@@ -81,7 +77,7 @@ class PieceReader {
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
   bool append(Buffer& buffer) {
-    Source& source = ahead_ ? *ahead_ : decoder_ ? *decoder_ : file_;
+    Source& source = decoder_ ? *decoder_ : file_;
     const size_t known_bytes = buffer.unfinished().size();
     // Stopping one byte past the limit means that every line which ends in this step is short enough.
     const size_t step_bytes = std::min(buffer.capacity - buffer.filled_bytes, kMaxKeyBytes + 1 - known_bytes);
@@ -139,7 +135,6 @@ class PieceReader {
   bool is_packed_ = false;
   uint64_t accepted_bytes_ = 0;
   uint64_t accepted_lines_ = 0;
-  std::optional<ThreadedSource> ahead_;  // last, since its thread uses the members above
 };
 
 bool is_users_zstd(const InputPiece& piece) {
@@ -200,7 +195,7 @@ struct LineReader::State {
     if (!piece) {
       std::optional<InputPiece> next = shared->next(is_first);
       if (!next) return false;
-      piece.emplace(std::move(*next), shared->options(), is_first);
+      piece.emplace(std::move(*next), shared->options());
     }
     const uint64_t stored_before = piece->stored_bytes();
     const uint64_t text_before = piece->text_bytes();

@@ -46,8 +46,6 @@ struct LineReaderOptions {
   // If set, each piece's digest under the secret comes here once it is read. All must be regular files.
   std::function<void(const PieceDigest&)> take_digest;
   std::string secret;
-  // Whether one more thread, and 2 MiB, may unpack a large file ahead of the first reader.
-  bool unpacks_ahead = false;
 };
 
 // Reads pieces as one stream of whole lines. A damaged file, one of another format, or a key over the limit
