@@ -28,7 +28,7 @@ ChunkCutter::ChunkCutter(InputPieces pieces, CutOptions options)
 std::optional<ChunkFile> ChunkCutter::next(const std::function<void()>& check) {
   for (std::string lines;;) {
     check();
-    Held chunk = take_leftover(lines);
+    Held chunk = take_unplaced(lines);
     if (!chunk) chunk = read_lines(lines);
     if (!chunk) return std::nullopt;
     if (!lines.empty()) chunk->file.add(lines);
@@ -38,30 +38,26 @@ std::optional<ChunkFile> ChunkCutter::next(const std::function<void()>& check) {
   }
 }
 
-// The loan lasts until the lines are placed, so whoever sees the input's end also sees all leftovers.
+// The loan lasts until the lines are placed, so whoever sees the input's end also sees all lines.
 ChunkCutter::Held ChunkCutter::read_lines(std::string& lines) {
   ReaderPool::Loan reader(pool_);
   lines.resize(kFrameBytes);
   lines.resize(reader.read(lines.data(), lines.size()));
   const std::lock_guard lock(mutex_);
-  if (lines.empty() && leftovers_.empty()) return std::exchange(open_, nullptr);
-  return place(lines);
+  if (!lines.empty()) unplaced_.push_back(std::move(lines));
+  return unplaced_.empty() ? std::exchange(open_, nullptr) : place(lines);
 }
 
-ChunkCutter::Held ChunkCutter::take_leftover(std::string& lines) {
+ChunkCutter::Held ChunkCutter::take_unplaced(std::string& lines) {
   const std::lock_guard lock(mutex_);
-  if (leftovers_.empty()) return nullptr;
-  lines.clear();
-  return place(lines);
+  return unplaced_.empty() ? nullptr : place(lines);
 }
 
-// Keeps as many of the lines, or else of a leftover, as the open chunk has room for. Chunks grow with what
+// Takes as many of the next lines as the open chunk has room for. Chunks grow with what
 // has been read, so input of any size is spread evenly.
 ChunkCutter::Held ChunkCutter::place(std::string& lines) {
-  if (lines.empty()) {
-    lines.swap(leftovers_.back());
-    leftovers_.pop_back();
-  }
+  lines = std::move(unplaced_.front());
+  unplaced_.pop_front();
   if (!open_) {
     const uint64_t even_bytes = std::max(options_.expected_bytes, taken_bytes_) / options_.wanted_chunks;
     open_ = std::make_shared<OpenChunk>(ChunkFile(options_.scratch),
@@ -69,7 +65,7 @@ ChunkCutter::Held ChunkCutter::place(std::string& lines) {
   }
   if (lines.size() > open_->room_bytes) {
     const size_t size = lines.find('\n', open_->room_bytes - 1) + 1;
-    if (size < lines.size()) leftovers_.push_back(lines.substr(size));
+    if (size < lines.size()) unplaced_.push_front(lines.substr(size));
     lines.resize(size);
   }
   taken_bytes_ += lines.size();

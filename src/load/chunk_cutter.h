@@ -44,7 +44,7 @@ class ChunkCutter {
 
   // These give the chunk that `lines` are for, which the caller then holds.
   Held read_lines(std::string& lines);
-  Held take_leftover(std::string& lines);
+  Held take_unplaced(std::string& lines);
   Held place(std::string& lines);
   void add_header(std::string_view line);
   void flush_headers();
@@ -55,7 +55,7 @@ class ChunkCutter {
   std::mutex mutex_;
   uint64_t taken_bytes_ = 0;
   Held open_;
-  std::vector<std::string> leftovers_;  // lines that did not fit their chunk
+  std::deque<std::string> unplaced_;  // lines, in the order of reading
   std::string header_lines_;
   std::optional<ChunkFile> headers_;
 };
