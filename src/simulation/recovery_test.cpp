@@ -30,6 +30,7 @@ class Recovery : public testing::Test {
   void elect() { cluster_.elect(0); }
 
   void note_verdict(const pb::JobRecord& record, const JobMachine& machine) {
+    during_verdict_();
     failure_ = record.error();
     committed_ = record.state() == pb::JOB_COMMITTED;
     crashed_ = machine.crashed(true);
@@ -114,11 +115,31 @@ class Recovery : public testing::Test {
   uint64_t credit_bytes_per_split_ = 0;
   std::vector<NodeCommand> commands_;
   int64_t started_ms_ = 0;
+  std::function<void()> during_verdict_ = [] {};  // while the leader waits for its write
   bool committed_ = false;
   std::string failure_;
   std::set<NodeId> crashed_;
   uint32_t kept_ranges_ = 0;
 };
+
+TEST_F(Recovery, ATableIsOpenedAsItWasWhileItsCommitIsWritten) {
+  struct Opening : Incoming {
+    void answer(std::string /*view*/) override { outcome = "opened"; }
+    void refuse(const Error& error) override { outcome = error.fault() == Fault::kMissing ? "missing" : "?"; }
+    std::string outcome = "unanswered";
+  };
+  const auto open = [&] {
+    pb::Request request;
+    request.mutable_open_table()->set_name(spec_.table());
+    const auto call = std::make_shared<Opening>();
+    cluster_.leader()->open_table(request, call);
+    return call->outcome;
+  };
+  during_verdict_ = [&] { EXPECT_EQ(open(), "missing"); };
+  start(pb::INPUT_SHARED);
+  run_to_commit();
+  EXPECT_EQ(open(), "opened");
+}
 
 TEST_F(Recovery, OnlyAnOwnersFirstRangesAreStaggered) {
   start(pb::INPUT_LOCAL);
