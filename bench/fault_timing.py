@@ -223,7 +223,7 @@ def _seldom_runs(from_start: bool, case: Case) -> None:
 
         def is_named() -> bool:
             view = case.product.ask("job", "status", case.job, "--json")
-            case.figures["status"] = {key: view[key] for key in ("phase", "waiting_for", "limited_by", "stragglers")}
+            case.figures["status"] = {key: view[key] for key in ("waiting_for", "limited_by", "stragglers")}
             return f"n{victim}" in view["stragglers"]
 
         naming = pool.submit(wait_until, is_named, "the node to be named")

@@ -91,7 +91,6 @@ also come from all that is proven: 15/8 of C or of the finished ranges' prefixes
 | A command, a node's fourth sort, an audit | The surplus |
 | A source that the plan did not know | The surplus: 33 KiB, and its slice of each open range |
 | A race against a slow owner | A prepaid attempt, from half of the surplus at most |
-| Whole keys, gathered while the only copy of some input is away | Prepaid attempts: the same, or all that is proven if that covers every key |
 | Tails, recovery files and rebuilds | Nothing: they are `replication` |
 
 ### Attempts are not thrown away

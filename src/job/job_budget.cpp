@@ -244,10 +244,6 @@ uint64_t JobBudget::estimate_bytes(uint32_t range, Rate rate) const {
          static_cast<uint64_t>(ranges_[range].slices * kUsualSliceBytes);
 }
 
-bool JobBudget::covers_all_keys() const {
-  return lifted_ || (audited_ && raw_.bytes + (raw_.bytes / 4) <= proven_bound_bytes());
-}
-
 bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const {
   if (lifted_ || !audited_ || command_bytes_ == 0) return lifted_;
   uint64_t waste_bytes = 0;

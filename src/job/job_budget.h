@@ -60,8 +60,6 @@ class JobBudget {
   int64_t spendable_bytes() const;
   // For work that may prove needless. It leaves as much again for work that must be done.
   bool can_spare(uint64_t bytes) const { return 2 * static_cast<int64_t>(bytes) <= free_bytes(); }
-  // Whether all keys could go whole, and unpacked.
-  bool covers_all_keys() const;
   // Whether the job is likely to finish if all open attempts are stopped, the `lost` ranges are done again,
   // and it gets that many more sources. The surplus must cover that, unless `may_overdraw`.
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;

@@ -48,18 +48,9 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   if (look && scheduler_) weigh_absences();
   auditor_.advance(scheduler_.has_value());
   const bool may_start = job_.plan_epoch != 0 && auditor_.current();
-  if (scheduler_ && job_.failure.empty()) {
+  if (scheduler_ && job_.failure.empty())
     scheduler_->advance(may_start && source_set() ? &*source_set() : nullptr);
-    if (const auto& present = sourcing_.present(); present && may_start && goes_ahead())
-      scheduler_->gather(*present);
-  }
   return std::exchange(job_.commands, {});
-}
-
-// A node that was away when the job began gets as long as any other before it counts as lost.
-bool JobMachine::goes_ahead() const {
-  const int64_t wait_ms = silence_limit_ms(job_.world.nodes.size()) / (job_.lost_a_node ? 8 : 1);
-  return sourcing_.present() && waiting() && job_.now_ms - waiting_since_ms_ >= wait_ms;
 }
 
 void JobMachine::watch_nodes() {

@@ -36,12 +36,8 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   const std::string& failure() const { return job_.failure; }
-  // What to plan by: the source set, or what is there of it if the rest stays away.
-  const std::optional<SourceSet>& plan_basis() const {
-    return goes_ahead() ? sourcing_.present() : source_set();
-  }
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && job_.budget.audited() && plan_basis() &&
+    return job_.plan_epoch == 0 && job_.budget.audited() && source_set() &&
            (!scheduler_ || scheduler_->needs_source_set());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
@@ -58,7 +54,6 @@ class JobMachine {
   void describe_progress(pb::JobView& view) const;
 
  private:
-  bool goes_ahead() const;
   std::vector<NodeId> owners() const;
   struct Wait {
     std::string text;

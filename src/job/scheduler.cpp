@@ -74,10 +74,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   }
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
-  if (source_set == nullptr) {
-    source_set_since_ms_ = job_.now_ms;
-    return;
-  }
+  if (source_set == nullptr) return;
   hand_out(*source_set);
   hand_out_updates(*source_set);
   if (!needs_source_set() && job_.now_ms >= next_race_ms_) race(*source_set);
@@ -92,11 +89,6 @@ void Scheduler::resume(const Auditor::Found& found) {
 }
 
 void Scheduler::note_begun(uint64_t range) { ranges_.at(range).moved = everything(); }
-
-void Scheduler::gather(const SourceSet& present) {
-  intake_->update(present);
-  head_start_.advance(present, pending_, queue_, owners());
-}
 
 void Scheduler::review(uint32_t number, bool new_world) {
   Range& range = ranges_.at(number);
@@ -285,31 +277,9 @@ std::vector<NodeId> Scheduler::owners() const {
   return nodes;
 }
 
-// A range goes to the node that has gathered keys for it, unless that node is in trouble or far behind.
-void Scheduler::hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners) {
-  if (head_start_.claims().empty()) return;
-  const std::set<NodeId> with_room(owners.begin(), owners.end());
-  const bool quiet = mostly_idle();
-  std::vector<uint32_t> released;
-  for (const auto& [turn, claim] : head_start_.claims()) {
-    const bool sound = job_.picker.trusted(claim.node) && job_.picker.reaches_all(claim.node);
-    const bool full = load_[claim.node] >= job_.range_slots;
-    if (sound && !claim.gathering && !full && with_room.contains(claim.node) && pending_.contains(turn) &&
-        start_attempt(queue_[turn], claim.node, source_set)) {
-      pending_.erase(turn);
-    }
-    const bool behind = quiet && (full || claim.gathering) &&
-                        job_.now_ms > source_set_since_ms_ + silence_limit_ms(load_.size());
-    if (!sound || behind || !pending_.contains(turn)) released.push_back(turn);
-  }
-  for (const uint32_t turn : released) head_start_.release(turn);
-}
-
 void Scheduler::hand_out(const SourceSet& source_set) {
   if (pending_.empty()) return;
   const std::vector<NodeId> nodes = owners();
-  hand_out_gathered(source_set, nodes);
-  const auto unclaimed = [&](uint32_t turn) { return !head_start_.claims().contains(turn); };
   auto next = pending_.begin();
   // A range in flight is held at its origins and again at its owner, on spill buffers that spill beyond a
   // quarter of the memory.
@@ -320,7 +290,6 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   const bool first = job_.last_attempt == 0;
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
-      next = std::find_if(next, pending_.end(), unclaimed);
       if (next == pending_.end()) return;
       const uint64_t weight = ranges_[queue_[*next]].weight;
       if (load_[node] > level || !intake_->may_own(node, weight) || !health_.may_own(node, load_[node]))
@@ -334,11 +303,10 @@ void Scheduler::hand_out(const SourceSet& source_set) {
 bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
   const auto found =
       std::ranges::find_if(work_, [&](const auto& one) { return one.second.attempt == attempt; });
-  // A race or a head start is not worth the last of the budget.
+  // A race is not worth the last of the budget.
   const bool needed = found != work_.end() && ranges_[found->second.range].tasks.front() == found->first;
   const bool updates = found != work_.end() && found->second.updates;
-  const bool paid = (!updates || may_spend_on_update(bytes)) &&
-                    (needed || job_.budget.can_spare(bytes) || job_.budget.covers_all_keys()) &&
+  const bool paid = (!updates || may_spend_on_update(bytes)) && (needed || job_.budget.can_spare(bytes)) &&
                     job_.budget.extend(attempt, bytes);
   if (found != work_.end()) found->second.starved = !paid;
   // If no other attempt can earn it the rest, the range's own keys can still pay to sort it anew.
@@ -373,7 +341,6 @@ void Scheduler::free_slot(uint64_t task) {
 }
 
 void Scheduler::settle(const Outcome& outcome) {
-  if (head_start_.settle(outcome)) return;
   free_slot(outcome.task);
   const auto entry = work_.extract(outcome.task);
   if (!entry) return;

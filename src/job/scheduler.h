@@ -5,7 +5,6 @@
 #include <set>
 
 #include "job/auditor.h"
-#include "job/head_start.h"
 #include "job/intake.h"
 #include "job/node_health.h"
 #include "job/safety.h"
@@ -29,8 +28,6 @@ class Scheduler {
   void note_holdup(NodeId origin);
   // Stops the attempts that still need the origin.
   void stop_waiting_for(NodeId origin);
-  // Has the pending ranges' slices of these sources fetched ahead.
-  void gather(const SourceSet& present);
   // An owner has run out of allowance. Returns whether it gets this much more.
   bool extend(uint64_t attempt, uint64_t bytes);
   // Why no range can move just now, or nothing if some can.
@@ -90,7 +87,6 @@ class Scheduler {
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set, uint64_t bytes_ahead = 0);
   void hand_out(const SourceSet& source_set);
-  void hand_out_gathered(const SourceSet& source_set, const std::vector<NodeId>& owners);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   std::vector<std::pair<double, uint64_t>> last_tasks() const;
@@ -114,7 +110,6 @@ class Scheduler {
   SafetyJudge judge_;
   KeyList splitters_;
   std::optional<Intake> intake_;
-  HeadStart head_start_{job_};
   NodeHealth health_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
@@ -136,7 +131,6 @@ class Scheduler {
   std::map<uint64_t, Work> work_;                                    // by task
   std::vector<unsigned> load_;                                       // by node
   std::tuple<uint64_t, uint64_t, uint64_t> reviewed_versions_;
-  int64_t source_set_since_ms_ = 0;
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;
   uint64_t total_weight_ = 0;

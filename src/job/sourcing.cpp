@@ -77,15 +77,6 @@ SourceSet Sourcing::line_up(Ids sources) const {
   return source_set;
 }
 
-// A plan from a small part of the input could leave the rest in one range.
-void Sourcing::note_present(Cover found) {
-  constexpr uint64_t kLeastBytesPerNode = 256 << 10;
-  if (job_.may_use_base || job_.blocked.empty() || !sorts_.empty() || 3 * found.splits < 2 * splits_.count())
-    return;
-  SourceSet present = line_up(found.sources);
-  if (present.front_coded_bytes >= kLeastBytesPerNode * job_.record.nodes()) present_ = std::move(present);
-}
-
 void Sourcing::adopt(Ids sources) {
   std::ranges::sort(sources);
 
@@ -234,7 +225,6 @@ void Sourcing::advance(bool wanted) {
   seen_versions_ = versions;
   next_look_ms_ = job_.now_ms + survey_ms(job_.world.nodes.size());
   job_.blocked.clear();
-  present_.reset();
   sync_sources();
   // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
   if (source_set_ && generation_ > 1 && job_.budget.surplus_bytes() < 0) {
@@ -265,7 +255,6 @@ void Sourcing::advance(bool wanted) {
   if (wanted && job_.awaited.empty()) {
     mark_overdue();
     assign(newest.covered);
-    note_present(std::move(newest));
   }
 }
 

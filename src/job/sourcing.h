@@ -22,8 +22,6 @@ class Sourcing {
   bool settle(const Outcome& outcome);
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
-  // The sources that are there, while the rest of the input cannot be read, if they are enough to plan by.
-  const std::optional<SourceSet>& present() const { return present_; }
   const Ids& members() const { return members_; }
   // Whether the node's part of the source set could be sorted elsewhere.
   bool can_do_without(NodeId node) const;
@@ -53,7 +51,6 @@ class Sourcing {
   Cover cover(bool newest_first) const;
   SourceSet line_up(Ids sources) const;
   void adopt(Ids sources);
-  void note_present(Cover found);
   bool join_sources(const Ids& sources);
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
@@ -65,7 +62,6 @@ class Sourcing {
   Splits splits_;
   Ids members_;  // of the source set, with the empty sources
   std::optional<SourceSet> source_set_;
-  std::optional<SourceSet> present_;
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
   std::map<uint64_t, Sort> sorts_;      // by task

@@ -129,7 +129,7 @@ void JobRun::advance(int64_t now_ms) {
   const auto& scheduler = machine_.scheduler();
   if (!machine_.failure().empty()) {
     end(pb::JOB_FAILED, machine_.failure(), {});
-  } else if (const auto& source_set = machine_.plan_basis();
+  } else if (const auto& source_set = machine_.source_set();
              source_set && machine_.wants_plan() && !planning_) {
     start_planning(*source_set);
   } else if (!plan_ && !planning_ && machine_.budget().audited()) {
@@ -166,7 +166,7 @@ ModelTraining::Answered JobRun::resume_planning() {
 // A failed call costs only balance or bytes, so the plan is made from whatever comes back.
 void JobRun::start_planning(const SourceSet& source_set) {
   report_.set_sorted_ms(age_ms());
-  if (machine_.source_set()) *report_.mutable_input() = source_set.input;
+  *report_.mutable_input() = source_set.input;
   const bool optimize_cpu = record_.spec().optimize_cpu();
   const JobSetting& job = machine_.setting();
   Planning& planning = planning_.emplace(source_set);

@@ -344,7 +344,7 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
   const Charge charge{job, command.counter, false, command.repeated};
   const NodeId node = command.node;
   const pb::Request& order = command.request;
-  const bool is_range = order.has_run_range() || order.has_await_range() || order.has_gather_range();
+  const bool is_range = order.has_run_range() || order.has_await_range();
   const bool is_audit = order.has_audit();
   // Only the first round of an audit needs the inventory, for attempts that ended unheard.
   const bool changes_nothing = order.has_cancel() || order.audit().counts();

@@ -14,7 +14,6 @@
 #include "node/attempts.h"
 #include "node/copy_models.h"
 #include "node/effort.h"
-#include "node/gathered.h"
 #include "node/limits.h"
 #include "node/per_job.h"
 #include "node/plans.h"
@@ -58,7 +57,6 @@ struct NodeContext {
   Attempts attempts;
   WriteBack write_back;
   Plans plans{network};
-  GatheredRanges gathered;
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   DigestCache digest_cache{cluster.get()->nodes[self.node].dir / "digests"};
   PerJob<std::shared_ptr<const Removals>> removals;

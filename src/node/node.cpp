@@ -8,7 +8,6 @@
 #include "load/load_watch.h"
 #include "node/compactor.h"
 #include "node/file_service.h"
-#include "node/gathering.h"
 #include "node/input_files.h"
 #include "node/owning.h"
 #include "node/reading.h"
@@ -88,7 +87,6 @@ void Node::end_job(uint64_t job) {
   context_.tasks.cancel_job(job);
   context_.attempts.forget(job);
   context_.plans.forget(job);
-  context_.gathered.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
   context_.file_digests.forget(job);
@@ -218,7 +216,6 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.attempts.detach_all();
           context_.tasks.cancel_all(open_jobs);
           context_.plans.forget_all_but(open_jobs);
-          context_.gathered.forget_all_but(open_jobs);
           context_.removals.forget_all_but(open_jobs);
           context_.unclosed_sessions.forget_all_but(open_jobs);
           context_.file_digests.forget_all_but(open_jobs);
@@ -303,11 +300,6 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       return true;
     case pb::Request::kAudit:
       answer(call, [&] { return audit(job, request->audit()); });
-      return true;
-    case pb::Request::kGatherRange:
-      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job, request->gather_range().attempt())] {
-        return gather_range(context_, job, request->gather_range(), *task);
-      });
       return true;
     case pb::Request::kCancel:
       answer(call, [&] { context_.tasks.cancel(job, request->cancel()); });

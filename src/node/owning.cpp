@@ -55,8 +55,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
   {
     RemoteSlices channel(node, task, job, source_set, opening,
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
-    GatheredSlices slices(node.gathered.take({job, epoch, command.range()}), source_set, channel);
-    BaseSlices with_base(command, slices);
+    BaseSlices with_base(command, channel);
     RangePull pull(with_base, node.buffers, packing, source_set.size(), command.attempt());
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
@@ -125,23 +124,18 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                            AttemptBudget& budget) {
-  return run_attempt(node, job, command.plan_epoch(), task, budget, [&](pb::RangeOutcome& outcome) {
-    if (command.has_update()) return update_range(node, job, command, task, budget, outcome);
-    own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
-  });
-}
-
-pb::RangeOutcome run_attempt(NodeContext& node, uint64_t job, uint64_t plan_epoch, const Task& task,
-                             const AttemptBudget& budget,
-                             const std::function<void(pb::RangeOutcome&)>& work) {
   pb::RangeOutcome outcome;
   bool lacks_plan = false;
   try {
     task.check();
     lacks_plan = true;
-    node.plan(job, plan_epoch);
+    node.plan(job, command.plan_epoch());
     lacks_plan = false;
-    work(outcome);
+    if (command.has_update()) {
+      update_range(node, job, command, task, budget, outcome);
+    } else {
+      own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
+    }
   } catch (const std::exception& error) {
     const auto* ours = dynamic_cast<const Error*>(&error);
     outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));

@@ -31,7 +31,6 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
   OriginSlice& slice = session.slice.emplace(node_.buffers, std::move(packing), packet_bytes);
 
   if (local) slice.stay_local();
-  if (request.whole_keys()) slice.waive_budget();
   choose_codec(session);
   const auto open_slice = [&](const SourceRuns& runs) {
     switch (request.step()) {

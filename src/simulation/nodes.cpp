@@ -50,8 +50,7 @@ pb::KeyPage first_key(const Buckets& keys, const std::string& from) {
 
 bool is_task(const pb::Request& request) {
   return request.has_sort_splits() || request.has_sync_source() || request.has_run_range() ||
-         request.has_gather_range() || request.has_protect() || request.has_rebuild() ||
-         request.has_copy_file();
+         request.has_protect() || request.has_rebuild() || request.has_copy_file();
 }
 
 }  // namespace

@@ -383,25 +383,15 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
   run_until([&] { return commands(pb::Request::kRebuild) > kRanges / kNodes / 2; });
 }
 
-TEST_F(Recovery, RangesAreGatheredWhileInputIsAwayAndThenOwnedWhereTheyLie) {
+TEST_F(Recovery, NoRangeStartsWhileInputIsAwayAndNoneIsRepeatedAfter) {
   credit_bytes_per_split_ = 1 << 20;
   nodes_.kill(3);
   start(pb::INPUT_LOCAL);
   run_until([&] { return time_.now_ms() - started_ms_ > 30'000; });
-  std::map<uint32_t, NodeId> gatherers;
-  for (const NodeCommand& command : std::exchange(commands_, {})) {
-    EXPECT_FALSE(command.request.has_run_range());
-    if (!command.request.has_gather_range()) continue;
-    EXPECT_EQ(command.counter, Counter::kSort);
-    EXPECT_TRUE(gatherers.emplace(command.request.gather_range().range(), command.node).second);
-  }
-  ASSERT_EQ(gatherers.size(), machine().scheduler()->splitters().size() + 1);
+  EXPECT_EQ(commands(pb::Request::kRunRange), 0U);
   nodes_.restart(3);
   run_to_commit();
-  for (const NodeCommand& command : commands_) {
-    if (!command.request.has_run_range()) continue;
-    EXPECT_EQ(command.node, gatherers.at(command.request.run_range().range()));
-  }
+  EXPECT_FALSE(repeats_a_range());
   EXPECT_EQ(crashed_, std::set<NodeId>{3});
 }
 

@@ -15,16 +15,13 @@ Totals totals_of_split(const Totals& all, uint64_t splits, uint64_t split) {
 
 }  // namespace
 
-const pb::Funds& SimulatedNodes::funds_of(const Task& task) {
-  return task.request.has_run_range() ? task.request.run_range().funds()
-                                      : task.request.gather_range().funds();
-}
+const pb::Funds& SimulatedNodes::funds_of(const Task& task) { return task.request.run_range().funds(); }
 
 void SimulatedNodes::start(const Shared& task) {
   const pb::Request& request = task->request;
   const pb::RunRange& run = request.run_range();
   task->id = request.sort_splits().source() | run.attempt() | request.protect().attempt() |
-             request.copy_file().name().id() | request.rebuild().attempt() | request.gather_range().attempt();
+             request.copy_file().name().id() | request.rebuild().attempt();
   if (run.has_recovery_target()) task->target = run.recovery_target();
   if (request.has_protect()) task->target = request.protect().target();
   if (request.has_copy_file()) task->target = request.copy_file().target();
@@ -48,7 +45,7 @@ int64_t SimulatedNodes::begin(Task& task) {
     }
     task.pulling = &*jobs_.at(task.job).uncovered.insert(std::move(sources)).first;
   }
-  if (task.pulling != nullptr || request.has_gather_range()) return costs_.range_ms;
+  if (task.pulling != nullptr) return costs_.range_ms;
   if (request.has_sync_source()) return costs_.sync_ms;
   return request.has_copy_file() ? costs_.copy_ms : costs_.protect_ms;
 }
@@ -340,7 +337,7 @@ void SimulatedNodes::end(const Shared& task, std::optional<Fault> fault, NodeId 
   if (!nodes_[task->node].alive) return task->respond(broken_connection());
   const std::string error = fault ? fmt::format("fault {} on n{}", static_cast<int>(*fault), task->node) : "";
   pb::RangeOutcome& outcome = task->outcome;
-  if (!task->request.has_run_range() && !task->request.has_gather_range()) {
+  if (!task->request.has_run_range()) {
     if (fault) return task->respond({.error = Error(*fault, error)});
     return task->respond({.body = outcome.receipts().empty() ? "" : outcome.receipts(0).SerializeAsString()});
   }

@@ -4,7 +4,6 @@ from . import (
     audited,
     counted,
     degraded,
-    gathered,
     later,
     missing,
     moving,
@@ -12,9 +11,10 @@ from . import (
     replacing,
     retried,
     scenarios,
+    waiting,
 )
 
-SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | gathered.CASES | retried.CASES
+SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | waiting.CASES | retried.CASES
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
