@@ -293,6 +293,34 @@ def holder_is_down(change: str) -> Scenario:
     return play
 
 
+def dataset_holder_is_down(bed: Testbed, client: Client) -> None:
+    """A load that keeps the dataset's chunks ends only once those have two copies again."""
+    recipe, holder = ("url", 40, SIZE), follower(bed)
+    client.load(recipe)
+    others = [machine for machine in bed.machines if machine != holder.machine]
+    partner = min(others, key=bed.has_etcd)
+    bed.destroy(holder.machine)
+    client.load(recipe, changes=("appended",))
+    lose_power_and_machine(bed, client, partner, Random(0), holder.machine)
+    expect_table(client, "t", client.submit("t", recipe, "dataset", changes=("appended",))["job"])
+
+
+def dataset_is_partly_lost(bed: Testbed, client: Client) -> None:
+    """The files are the same, but loading them again must store them again."""
+    recipe = ("url", 40, SIZE)
+    client.load(recipe, True)
+    with strike(bed, power_loss_everywhere, bed.leader(), Random(0)):
+        bed.kill(bed.nodes)
+        bed.record.add("fault", name="chunks_deleted", machines=list(bed.machines))
+        chunks = [path for node in bed.nodes for path in node.disk.files() if path.name.startswith("chunk")]
+        for path in chunks:
+            if path.name == chunks[0].name:
+                path.unlink()
+    client.await_everyone()
+    client.load(recipe, True)
+    expect_table(client, "t", client.submit("t", recipe, "dataset")["job"])
+
+
 def holder_missed_some_nights(restore: Fault | None) -> Scenario:
     """It returns with last week's disk, restored or because it was away, just as the next night begins."""
 
@@ -416,6 +444,8 @@ def struck_in_mid_night(change: str, fault: Fault, bait: str) -> Scenario:
 
 WAYS = ("merge", "appended", "rewritten")
 CASES: dict[str, Scenario] = {f"night_chain_{kind}": every_change(kind) for kind in INPUT_KINDS}
+CASES["night_holder_down_dataset"] = dataset_holder_is_down
+CASES["night_dataset_partly_lost"] = dataset_is_partly_lost
 CASES["night_chain_gzip"] = every_change("local", packed=True)
 CASES |= {f"night_options_{shape}": options_vary(shape) for shape in ("url", "cdx", "hot")}
 CASES |= {f"night_merges_{kind}": merges_and_rollbacks(kind) for kind in INPUT_KINDS}
