@@ -100,7 +100,7 @@ leader does so only if the job can probably pay to go on without that origin. Un
 
 Attempts also outlive their leader. When a leader takes over, or a node goes or comes, the leader holds an **audit**
 (`src/job/auditor.h`). It has all origins stop serving heads to the nodes that are down, lists the attempts under way, and reads
-every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known. It also
+every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known, unless what was set aside for them has been spent since. It also
 audits when it is short of bytes, since the counters are usually lower than the prices.
 
 ### If nothing can pay
@@ -121,7 +121,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
   after their return does.
 - The cluster has at most 100 keepers.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
-  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound.
+  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound. So can a job whose datasets have over a thousand loads of a few keys each.
 - A stored report cannot hold the bytes of its own storing, nor of later deletions. The leader adds them from its meter, so after a
   change of leader the report lacks them.
 

@@ -421,8 +421,8 @@ Only the first of these gave wrong keys. No run lost a table or passed the bound
 | Seed 202 | A leader that had been cut off named a healthy node as crashed | Fixed: it asks first |
 | Seed 315 | The same, 1.3 s after an election | **Open.** It depends on timing, so the seed can pass |
 | `night_holder_down_appended` | With a holder gone, no file was recognised and all keys were sent | Fixed |
-| `night_holder_down_rewritten` | All keys are sent, since the bound cannot pay for the base's ranges | **Open.** The case fails |
-| `night_chain_dataset` | A dataset that is loaded again is not recognised by its files | **Open.** The case fails |
+| `night_holder_down_rewritten` | All keys are sent, since the bound cannot pay for the base's ranges | Fixed since |
+| `night_chain_dataset` | A dataset that is loaded again is not recognised by its files | Fixed since |
 | `night_most_is_removed` | Each node fetches the whole list of removals, counted as `load` | **Open** |
 
 Runs with no kill are not all crash-free. A job that ends while a node is paused or cut off names it, as `crashed` is defined to,
@@ -456,7 +456,7 @@ By a checker that wrote none of the product, and none of the changes that it jud
 | `add_and_drain` with `cluster replace` | No, and for no reason: five machines may have two down | The old case is back, and passes |
 | `>=` for kept ranges, in `recovery_test.cpp` | No. Any count that was too high would pass | It must also be exactly the ranges that the new leader did not begin again. Passes |
 | The gathering test there ignored races | No, and no race happens | The exemption is gone. Passes |
-| Under 30 failed jobs in the simulation with nothing over | A new test, with its limit set after the result. Five of 3,000 fail, each after five to eight faults that all healed | At most five. Such work should wait and not fail, so this is a fault of the product, listed as a known limit |
+| Under 30 failed jobs in the simulation with nothing over | A new test, with its limit set after the result. Five of 3,000 fail, each after five to eight faults that all healed | At most five. Such work should wait and not fail, so this was a fault of the product. It is fixed, and the test allows none |
 | `--patience 10s` in `test_honesty.py` | Its assertion is stricter, but it no longer demands that the job goes on at once | Kept. The bound with no escape allows the wait, which is now a known limit. With the default patience, six of six tries committed within 2.1 s of the kill |
 | Doubled keys in `test_recovery.py`, and credit in the gathering test | No: keys now move early only if the bound can pay | Kept for that reason. The old input has a test of its own, and both demand the bound |
 | `--sanitized` | It drops only the check of memory, which a sanitizer makes meaningless | Kept. Plain runs check it |
@@ -487,8 +487,8 @@ and 7,305 reads. They held a commit back for a fault 238 times.
 
 | Failure | At fault | Outcome |
 |---|---|---|
-| `night_chain_dataset` | The product: a reloaded dataset is compared by key, not by file | **Open.** The case fails |
-| `night_holder_down_rewritten`, on six machines and on four | The product: the job is too small to pay for the base's ranges, and sends all keys | **Open.** Both fail |
+| `night_chain_dataset` | The product: a reloaded dataset is compared by key, not by file | Fixed since |
+| `night_holder_down_rewritten`, on six machines and on four | The product: the job is too small to pay for the base's ranges, and sends all keys | Fixed since |
 | Seeds 5023 and 5065 | The harness. A drain had moved a keeper's duty, and it waited for the former keeper to catch up | It reads the list again, and demands no fewer keepers. Both then passed, but only 5065 moved a keeper again, so `drained_keeper_hands_over` always does. Nobody else has checked this change yet |
 
 The harness still does not follow an etcd member that a drain has moved, so later disk faults miss that member's new folder.

@@ -35,7 +35,7 @@ Only the last was built. The others were weighed on paper.
 
 A refused connection is not taken for a crash, because a firewall refuses too. So a small job on tight keys whose node is killed
 for good can wait for all of `--patience`. Keeping the other origins' slices when one origin is replaced would cut the waste to
-one node's share, and is the next thing to build.
+one node's share, and is the next thing to build. Opening fewer ranges at first would also do, but would slow every small job that has no fault.
 
 The redesign was meant to leave less code. It did not: the budget's commit has about 620 more lines outside tests. `RangeAccounts`,
 `condemn`, owed tails and the call about cut links went, but audits and attempts that outlive a leader came.
@@ -44,7 +44,7 @@ The redesign was meant to leave less code. It did not: the budget's commit has a
 
 Spending is checked with exact figures. Whether to stop waiting rests on estimates, and a wrong one can fail a job but not pass the
 bound. The simulation pauses and slows nodes and changes leaders, 3,000 seeds each way. With keys that earn half as much again as they
-cost, every job commits. With keys that earn only their cost, 4 fail for want of bytes. The first version failed about 60 in 1,000:
+cost, or only their cost, every job commits. The first version failed about 60 in 1,000:
 
 | Cause | Fix |
 |---|---|
@@ -52,6 +52,19 @@ cost, every job commits. With keys that earn only their cost, 4 fail for want of
 | A new leader had no prices while an origin was away, so stopping seemed free | Price by the sources that it has seen |
 | Ranges were handed out before the audit had listed a returning node's attempts | Wait for the audit |
 | A small range's weight was far too low | Estimate no range below the mean |
+
+That left 5 of 3,000, which looked like lost bets. Wider runs showed plain faults, and some jobs that hung even with bytes to spare:
+
+| Cause | Fix | Then failed or hung |
+|---|---|---|
+| | | 53 of 32,000 |
+| An attempt of a node that came back was stopped if anything had been paid beyond the surplus, and resumed even if its range was finished. Attempts that had sent nothing yet made stopping seem free | Resume exactly those that can be paid for. Estimate from attempts that have sent something | 12 of 32,000 |
+| A new leader with no range to hand out never priced the job. One that heard no node used up its free audits | Price at once, and ask only if someone is up | 1 of 60,000 |
+| An attempt was resumed on a node that had gone during the audit | Leave it to the next audit | 0 of 60,000 |
+| With up to 24 faults a job in place of 8, 3 of 32,000 failed. In two, an audit's own fee forfeited the attempts of absent nodes | Use the free audits first | 1 of 60,000 with 24 |
+
+The mean time to commit rose by under 1%. The one job that is left lost its bet: it stopped for one silent node with 1 MB to spare, and three more leaders and pauses used that up.
+Never spending beyond the surplus would end such failures, but far more small jobs would then wait all of `--patience` for a dead node.
 
 ## One bad node
 

@@ -17,7 +17,7 @@ range on both holders before the commit".
 | Look-ups: median, 99th percentile | 1.07, 0.98 | 0.96, 0.80 |
 
 Rewriting doubles the night and passes the limit of 0.86 N on disk, for slightly cheaper reads. Deltas stay, and idle holders flatten them.
-A flattened file is packed harder than a first night's, which is why it can take fewer bytes to read.
+A flattened file was then packed harder than a first night's, which is why it could take fewer bytes to read.
 
 ## Who merges
 
@@ -55,3 +55,23 @@ and the disk reached 1.05 N. Now such a range waits until those versions' pins w
 
 Bold figures miss their limits: 0.86 N, and 1.3. The input grows by over a fifth in the thirty nights. In the last run, other processes took 46% of the cores
 on night 30, and nights 28 and 29 took 1.03 and 1.08 times the second. The CPU of `cat` includes whatever the nodes flatten meanwhile. The times need a run on a quiet machine.
+
+### What grows
+
+`bench.thirty_nights` on 512 MB and 8 nodes, at a load of 30 to 300. The input itself grows 1.22 to 1.24 times, and a night's CPU with it, since every key is still sorted and hashed.
+Profiles of each night showed only two other costs:
+
+| Cost | Of a night's CPU | Outcome |
+|---|---|---|
+| Merging the base's deltas | About 1% | Left |
+| Unpacking flattened files, which were packed with zstd level 1 | 4% | They are packed as a first night's now. `cat` moves 1.04 times a fresh table's bytes in place of 0.85, and disk peaks at 0.65 N in place of 0.63 |
+
+| Last night over the second | Time | CPU | Bytes | `cat` | Look-ups: median | Fullest node |
+|---|---|---|---|---|---|---|
+| Before that change | **1.54** | **1.65** | 1.12 | 1.04 | 1.12 | 1.11 |
+| After | 1.15 | 1.27 | 1.12 | 1.12 | **1.37** | 1.06 |
+| After, one host | **1.57** | **1.54** | 1.18 | 1.27 | 0.90 | 1.14 |
+
+The first guess was that deltas made those differences. But CPU seconds move with the load too: in a run during which the load fell, night 16 took 0.79 times the second's. So nights 14 to 29 were run beside a
+second night of a fresh table, on the same input and cluster. Six such pairs gave 0.92, 0.94, 0.99, 1.02, 1.29 and 1.43 times the CPU. Nights that come a few seconds apart, as on
+a quiet machine, leave more pinned versions and deeper deltas than these did.

@@ -26,8 +26,8 @@ Each file's stored bytes get a keyed digest while they are sorted. The next nigh
 | libsodium's Poly1305 | 0.29 |
 | OpenSSL's Poly1305, of blocks of 64 KiB, with the tags hashed and summed | 0.09 |
 
-A sum over blocks lets nodes that share one file add up their parts. An unchanged night of 8 GB on 16 machines commits in 0.8 s from the page
-cache, so there is no cache by inode and ctime: it would save a read, and would have to be proven safe on every file system.
+A sum over blocks lets nodes that share one file add up their parts. [digest-cache.md](digest-cache.md) says when the read is skipped, and
+[reloading-datasets.md](reloading-datasets.md) how a dataset's files are recognised.
 
 ## Wrong guesses
 
@@ -37,12 +37,20 @@ cache, so there is no cache by inode and ctime: it would save a read, and would 
   ranges leave, and a first night leaves an eighth unspent.
 - **That a merge's `changed` follows from the totals.** With `-u` and a range sorted anew it does not, so it is then an upper bound.
 
+## A node that is lost during the sort
+
+Its share went to all the others, so each had two sources. Ten sources of 28 ranges, at 4 KB a slice, cost 1,147 KB against a budget of 805 KB, and the job started
+from scratch. The fault case `night_holder_down_rewritten` failed for that.
+
+| Option | Verdict |
+|---|---|
+| Accept the ranges whenever whole keys fit the bound | Built, and taken out again: that case's keys do not fit |
+| Price a slice's rounds by the longest key | On paper about 820 KB for keys of 100 bytes, and one long key undoes it |
+| Join the base's ranges | A delta has one parent, so joined ranges must be sorted anew |
+| Give the lost share to one node | It would then hold up every range, and a dataset's chunks cannot go just anywhere |
+| **Nodes with two sources sort them again as one** | Kept. It costs one more sort, and is done only if the base's ranges could not be paid for otherwise |
+
 ## Left
 
-A dataset is known by its load, so one that is loaded again is compared key by key. Removal lists go whole to every node, which suits takedowns and
-not lists of gigabytes: origins must filter before they sort, or their proof of D would count keys that are gone.
-
-A small job that loses a node while it sorts has twice the sources, and may then no longer afford the base's ranges: 1,147 KB against 805 KB
-in the fault case `night_holder_down_rewritten`, which fails for that reason. It starts from scratch, with the right keys. Accepting the ranges
-whenever whole keys fit the bound was tried and taken out again, since that case's keys do not fit and no other needed it. The price of a slice,
-4 KB, assumes ties of 900 bytes; a price that follows the longest key is the next thing to try.
+Removal lists go whole to every node, which suits takedowns and not lists of gigabytes. Origins must filter before they sort, or their proof of D would count keys that
+are gone, and each has keys of every range. Only a merge's holders could do with a share, and that needs the list sorted and cut by range first.
