@@ -1,6 +1,6 @@
 #include "base/workers.h"
 
-#include <sys/syscall.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
@@ -10,27 +10,7 @@ namespace {
 
 thread_local Workers* own_pool = nullptr;
 
-// On Linux each thread has its own niceness. A slice of 0 is the kernel's default.
-void schedule_thread(int added_niceness, uint64_t slice_ns) {
-  struct {  // sched_attr, which glibc declares only from 2.41 on
-    uint32_t size;
-    uint32_t policy;
-    uint64_t flags;
-    int32_t niceness;
-    uint32_t priority;
-    uint64_t runtime_ns;
-    uint64_t deadline_ns;
-    uint64_t period_ns;
-  } settings{};
-  ::syscall(SYS_sched_getattr, ::getpid(), &settings, sizeof settings, 0);  // of the first thread
-  settings.niceness += added_niceness;
-  settings.runtime_ns = slice_ns;
-  ::syscall(SYS_sched_setattr, 0, &settings, 0);
-}
-
 }  // namespace
-
-void use_short_time_slices() { schedule_thread(0, 100'000); }
 
 Workers::Workers(unsigned max_threads, int niceness) : max_threads_(max_threads), niceness_(niceness) {
   ::sem_init(&wake_, 0, 0);
@@ -74,7 +54,9 @@ void Workers::Waiting::shift(int running) {
 void Workers::run() {
   own_pool = this;
   ::pthread_setname_np(::pthread_self(), niceness_ > 0 ? "job" : "pool");
-  if (niceness_ > 0) schedule_thread(niceness_, 0);
+  // On Linux each thread has its own, and the process's id names its first thread.
+  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),
+                ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
     while (!stopping_ && (queue_.empty() || running_ >= max_threads_)) {

@@ -14,16 +14,11 @@ namespace prefixsort {
 // Look-ups and heartbeats get the cores before a job's heavy work: see journal/serving.md.
 constexpr int kJobNiceness = 5;
 
-// Gives this thread, and those that it starts, short time slices. From Linux 6.12 on, such a thread takes a
-// busy core as soon as it wakes. Its share of the core stays the same.
-void use_short_time_slices();
-
 // Runs work in order of arrival on a bounded number of threads. They start only when needed, since a
 // thousand nodes may share a machine. Work must not throw.
 class Workers {
  public:
-  // Threads with a higher `niceness` get the cores only when the process's others do not want them, and
-  // have ordinary time slices.
+  // Threads with a higher `niceness` get the cores only when the process's others do not want them.
   explicit Workers(unsigned max_threads, int niceness = 0);
   ~Workers();  // drops what has not started, and waits for the rest
 

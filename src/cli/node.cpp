@@ -6,7 +6,6 @@
 #include <future>
 
 #include "base/usage.h"
-#include "base/workers.h"
 #include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -21,9 +20,6 @@ void prepare_process(const ClusterFile& cluster) {
   // A node has two connections for each peer.
   raise_open_file_limit();
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
-
-  // Look-ups wake many threads, each for a moment: see journal/serving.md.
-  use_short_time_slices();
 
   // The memory budget counts what is in use. An arena for each thread would keep the peak of each, and
   // handing pages back after every range would cost more in page faults than the merge itself.
