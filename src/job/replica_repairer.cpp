@@ -8,10 +8,21 @@ namespace {
 
 constexpr unsigned kTasksPerNode = 3;
 
+size_t count_sources(const JobFiles::Attempt& attempt) {
+  const auto& stretches = attempt.metadata.source_set().stretches();
+  size_t count = 0;
+  for (int length = 1; length < stretches.size(); length += 2) count += stretches[length];
+  return count;
+}
+
 }  // namespace
 
 ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& files)
-    : subject_(std::move(subject)), world_(world), files_(files), judge_(world, files), in_work_(items()) {
+    : subject_(std::move(subject)),
+      world_(world),
+      files_(files),
+      judge_(std::in_place, world, files),
+      in_work_(items()) {
   subject_.files[subject_.record.id()] = &files;
 }
 
@@ -40,7 +51,7 @@ Assessment ReplicaRepairer::assess(size_t item) {
     if (subject_.range(item).parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
     // Only a segment that had two copies is shared with a later version, so its runs are gone.
     return subject_.range(item).job() != 0 ? assess_copies(world_, subject_.holders(item))
-                                           : judge_.assess(name.id());
+                                           : judge_->assess(name.id());
   }
   return assess_copies(world_, holders(item));
 }
@@ -95,7 +106,7 @@ NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
     const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
     if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) == 0)
       return 2 * incoming_[node];
-    return (2 * incoming_[node]) - (to_ids(attempt.metadata.source_set()).size() <= kFewSources ? 5 : 1);
+    return (2 * incoming_[node]) - (count_sources(attempt) <= kFewSources ? 5 : 1);
   };
   NodeId best = picker_->mirror_target(from);
   for (int draw = 1; draw < kDraws && best != kNoNode; ++draw) {
@@ -113,7 +124,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
   // While most of the runs remain, a recovery file makes a range safe for a fraction of a whole copy's bytes.
   if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
       name.job() == subject_.record.id() &&
-      2 * state.needed.size() < to_ids(files_.attempts.at(name.id()).metadata.source_set()).size()) {
+      2 * state.needed.size() < count_sources(files_.attempts.at(name.id()))) {
     return protect_command(name.id(), state, *picker_, Counter::kMirror);
   }
   const NodeId target = choose_partner(name, state.node);
@@ -132,13 +143,18 @@ std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel ef
     scanned_ = now;
     queues_.clear();
     for (size_t item = 0; item < items(); ++item) enqueue(item);
-    files_.changed_ranges.clear();
+    files_.changed_ranges = std::vector<uint32_t>();
   }
   for (const uint32_t range : std::exchange(files_.changed_ranges, {})) {
     if (range < items()) enqueue(range);
   }
   if (!to_visit_.empty()) return start_work(now_ms);
-  if (work_.empty()) picker_.reset();
+  if (!work_.empty()) return {};
+  // These grow with the cluster, and there may be thousands of tables.
+  picker_.reset();
+  load_.clear();
+  incoming_.clear();
+  if (files_.sources.empty()) judge_.emplace(world_, files_);
   return {};
 }
 

@@ -64,8 +64,8 @@ class ReplicaRepairer {
   Subject subject_;
   const World& world_;
   JobFiles& files_;
-  SafetyJudge judge_;
-  std::optional<NodePicker> picker_;  // only while there is work, as it grows with the cluster
+  std::optional<SafetyJudge> judge_;  // always has a value
+  std::optional<NodePicker> picker_;  // only while there is work
   RepairLevel effort_ = RepairLevel::kReadable;
   std::map<NodeId, std::deque<size_t>> queues_;
   std::set<NodeId> to_visit_;  // may have both work and room for it

@@ -182,7 +182,7 @@ JobQueue::Open* JobQueue::find_open(uint64_t job) {
 
 const JobRun* JobQueue::find_run(uint64_t job) const {
   const auto found = std::ranges::find(open_, job, &Open::job);
-  return found == open_.end() ? nullptr : found->run.get();
+  return found == open_.end() || !found->run || found->run->over() ? nullptr : found->run.get();
 }
 
 void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
@@ -335,14 +335,19 @@ void JobQueue::cancel(uint64_t job, const Call& call) {
   watchers_.push_back({verdict, call, INT64_MAX});
 }
 
+// The verdict is shown only with its full report. But whoever cancels a job need not wait for that.
+pb::JobState JobQueue::shown_state(uint64_t job) const {
+  const pb::JobState state = context_.records.job(job).state();
+  return state != pb::JOB_CANCELLED && find_run(job) != nullptr ? pb::JOB_RUNNING : state;
+}
+
 pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   pb::JobView view;
   *view.mutable_record() = context_.records.job(job);
-  if (const Open* open = find_open(job); open != nullptr && open->run && !open->run->over()) {
-    // The verdict is shown only with its full report. But whoever cancels a job need not wait for that.
-    if (view.record().state() != pb::JOB_CANCELLED) view.mutable_record()->set_state(pb::JOB_RUNNING);
-    open->run->describe_progress(view);
-    if (with_report) *view.mutable_report() = open->run->report();
+  view.mutable_record()->set_state(shown_state(job));
+  if (const JobRun* run = find_run(job)) {
+    run->describe_progress(view);
+    if (with_report) *view.mutable_report() = run->report();
     return view;
   }
   view.set_mirror_state(tables_.mirror_state(view.record()));
@@ -379,14 +384,13 @@ void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
 
 void JobQueue::answer_watchers(int64_t now_ms) {
   watchers_.remove_if([&](const Watcher& watcher) {
-    const pb::JobView now = view(watcher.request.job(), false);
-    const bool waits = now.record().state() <= pb::JOB_RUNNING ||
-                       (watcher.request.mirrored() && now.mirror_state() == pb::MIRROR_STATE_RUNNING);
-    if (waits && now_ms < watcher.deadline_ms) return false;
-    const Open* open = find_open(watcher.request.job());
-    if (!waits && watcher.request.report() && open != nullptr && open->run && !open->run->over())
-      return false;
-    watcher.call->answer(view(watcher.request.job(), watcher.request.report()).SerializeAsString());
+    const uint64_t job = watcher.request.job();
+    const bool is_running = find_run(job) != nullptr;
+    const bool waits = shown_state(job) <= pb::JOB_RUNNING ||
+                       (watcher.request.mirrored() && !is_running &&
+                        tables_.mirror_state(context_.records.job(job)) == pb::MIRROR_STATE_RUNNING);
+    if (waits ? now_ms < watcher.deadline_ms : watcher.request.report() && is_running) return false;
+    watcher.call->answer(view(job, watcher.request.report()).SerializeAsString());
     return true;
   });
 }

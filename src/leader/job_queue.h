@@ -21,7 +21,7 @@ class JobQueue {
   void answer_watchers(int64_t now_ms);
   TableManager::Jobs jobs_in_use() const;
   bool busy() const;
-  const JobRun* find_run(uint64_t job) const;  // null unless it runs
+  const JobRun* find_run(uint64_t job) const;  // null unless it runs, or its report is being completed
 
   pb::Accepted begin_load(const pb::BeginLoad& request);
   void commit_load(const pb::CommitLoad& request, const Call& call);
@@ -56,6 +56,7 @@ class JobQueue {
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);
+  pb::JobState shown_state(uint64_t job) const;
   pb::JobView view(uint64_t job, bool with_report);
 
   LeaderContext& context_;
