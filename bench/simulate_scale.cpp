@@ -72,8 +72,8 @@ class ScaleRun {
                   .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
   void run() {
-    fmt::print("{:<34}{:>12}{:>8}{:>8}{:>17}{:>10}{:>10}\n", "phase", "simulated s", "CPU s", "share",
-               "longest step ms", "calls", "peak MiB");
+    fmt::print("{:<34}{:>12}{:>8}{:>8}{:>17}{:>10}{:>10}{:>13}\n", "phase", "simulated s", "CPU s", "share",
+               "longest step ms", "calls", "peak MiB", "counted MiB");
     cluster_.elect(0);
     scrape();
     phase("assemble", [&] { return cluster_.leader()->context().registry.assembled(); });
@@ -195,10 +195,11 @@ class ScaleRun {
     }
     const auto elapsed_ms = static_cast<double>(time_.now_ms() - start_ms);
     const double busy_ms = busy_ms_ - start_busy_ms;
-    fmt::print("{:<34}{:>12.0f}{:>8.1f}{:>7.1f}%{:>17.0f}{:>10}{:>10.1f}\n", name, elapsed_ms / 1000,
+    fmt::print("{:<34}{:>12.0f}{:>8.1f}{:>7.1f}%{:>17.0f}{:>10}{:>10.1f}{:>13.1f}\n", name, elapsed_ms / 1000,
                busy_ms / 1000, 100 * busy_ms / elapsed_ms, std::exchange(longest_step_ms_, 0),
                std::exchange(calls_, 0),
-               static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20));
+               static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20),
+               static_cast<double>(cluster_.take_most_memory_bytes()) / (1 << 20));
     static_cast<void>(std::fflush(stdout));
   }
 

@@ -8,6 +8,7 @@ void FileIndex::add(NodeId node, const pb::FileInfo& info) {
   OnNode& held = nodes_[node];
   JobFiles& files = jobs_[info.name().job()];
   const Entry entry{info.bytes(), info.segment().parent().job(), info.segment().parent().id()};
+  files.count += held.files.contains(to_key(info.name())) ? 0 : 1;
   const uint64_t growth = info.bytes() - std::exchange(held.files[to_key(info.name())], entry).bytes;
   ++version_;
   held.bytes += growth;
@@ -22,6 +23,7 @@ void FileIndex::remove(NodeId node, const pb::FileName& name) {
   ++version_;
   JobFiles& files = jobs_[name.job()];
   held.bytes -= entry.mapped().bytes;
+  --files.count;
   files.stored_bytes -= entry.mapped().bytes;
   files.remove(node, name);
 }

@@ -26,7 +26,7 @@ struct JobFiles {
   // Once the job has ended, gives up the metadata that repairs and readers do not need.
   void abridge();
   bool empty() const {
-    return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty() && stored_bytes == 0;
+    return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty() && count == 0;
   }
 
   std::map<uint64_t, pb::SourceMetadata> sources;
@@ -35,6 +35,7 @@ struct JobFiles {
   std::map<uint32_t, Ids> attempts_of_range;
   std::set<std::pair<NodeId, uint64_t>> damaged;
 
+  uint64_t count = 0;  // of files, with each copy and layer
   uint64_t stored_bytes = 0;
   uint64_t version = 1;
   uint64_t inputs_version = 1;  // rises when sources or chunks come or go

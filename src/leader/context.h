@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/env.h"
+#include "leader/memory_budget.h"
 #include "leader/node_registry.h"
 #include "leader/records.h"
 
@@ -11,6 +12,7 @@ struct LeaderContext {
   LeaderEnv& host;
   Records records;
   NodeRegistry registry;
+  MemoryBudget memory{host, records, registry};
 };
 
 }  // namespace prefixsort

@@ -27,6 +27,9 @@ class LeaderEnv {
   virtual void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) = 0;
   virtual uint64_t held_plan_epoch(uint64_t job) = 0;  // 0 if this node has no plan for the job
 
+  // The leader holds so much now, which its node must do without.
+  virtual void take_memory(uint64_t bytes) = 0;
+
   virtual void write_log(std::string_view event, std::string_view message) = 0;
   template <typename... Args>
   void log(std::string_view event, fmt::format_string<Args...> format, Args&&... args) {

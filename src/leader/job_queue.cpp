@@ -108,6 +108,14 @@ void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::Job
   if (job_ahead_of(record) == 0) check_expectations(context_.records.table_or_empty(spec.table()), spec);
 }
 
+// Spares the client the sort. A night has about as many ranges as its base, and a first one about one a node.
+void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) {
+  const uint64_t base =
+      spec.from_scratch() ? 0 : current_version(context_.records.table_or_empty(spec.table())).job();
+  const uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
+  context_.memory.check(context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(upload));
+}
+
 // The base is fixed once, so that a later leader goes on from the same one whatever was rolled back
 // meanwhile. A job of release 0.3.0, which has no sequence number, may have begun without.
 void JobQueue::start(Open& open) {
@@ -148,7 +156,11 @@ void JobQueue::start_jobs() {
 }
 
 void JobQueue::advance(int64_t now_ms) {
-  open_.remove_if([](const Open& open) { return open.run && open.run->over(); });
+  open_.remove_if([&](const Open& open) {
+    if (!open.run || !open.run->over()) return false;
+    context_.memory.release(open.job);
+    return true;
+  });
   start_jobs();
   for (const Open& open : open_) {
     if (open.run) open.run->advance(now_ms);
@@ -203,6 +215,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
   check_expected_version(record, request.spec());
+  context_.memory.check(context_.memory.job_bytes(0));
   context_.records.write(Records::Change().put_job(record), {job, Counter::kLoad});
   loading_.insert(job);
   tables_.pin(job);
@@ -223,6 +236,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
     answer_or_refuse(*call, [&] {
       if (context_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
       pb::JobRecord record = loading_record(request.job());
+      context_.memory.check(MemoryBudget::dataset_bytes(request.dataset()) + request.files().ByteSizeLong());
       pb::Shortfall shortfall;
       add_shortfall(context_.registry, record.id(), request.dataset(), shortfall);
       for (const uint64_t load :
@@ -253,6 +267,10 @@ void JobQueue::fail_load(const pb::FailLoad& request) {
     end_unstarted(request.job(), pb::JOB_FAILED, request.error().substr(0, kMaxErrorBytes));
 }
 
+void JobQueue::fail_loads(const std::string& error) {
+  for (const uint64_t job : std::set(loading_)) end_unstarted(job, pb::JOB_FAILED, error);
+}
+
 pb::Accepted JobQueue::submit(const pb::Submit& request) {
   const uint64_t job = request.job();
   const pb::JobSpec& spec = request.spec();
@@ -271,6 +289,7 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
   record.mutable_spec()->clear_nodes();
   record.clear_loading_for();
   check_expected_version(record, spec);
+  check_memory(spec, request.upload());
   record.set_state(pb::JOB_QUEUED);
   const World& world = context_.registry.world();
   record.set_nodes(static_cast<uint32_t>(world.nodes.size()));

@@ -26,6 +26,7 @@ class JobQueue {
   pb::Accepted begin_load(const pb::BeginLoad& request);
   void commit_load(const pb::CommitLoad& request, const Call& call);
   void fail_load(const pb::FailLoad& request);
+  void fail_loads(const std::string& error);  // all that are under way
   pb::Accepted submit(const pb::Submit& request);
   void watch(const pb::WatchJob& request, const Call& call);
   // The running job that an owner's call is charged to.
@@ -51,6 +52,7 @@ class JobQueue {
   uint64_t find_request(const pb::JobSpec& spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
+  void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
   void start(Open& open);
   void start_jobs();
   Open* find_open(uint64_t job);

@@ -75,6 +75,7 @@ JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord
       plan_(context.records.get<pb::Plan>("plan", record.id())),
       cpu_at_start_ms_(thread_cpu_ms()) {
   if (plan_) machine_.set_plan(*plan_);
+  if (plan_) context.memory.reserve(record.id(), context.memory.job_bytes(plan_->weights_size()));
   // The nodes still have the last leader's text models, so none need be trained and sent anew.
   if (const uint64_t epoch = context.host.held_plan_epoch(record.id()); plan_ && epoch != 0)
     machine_.plan_is_shared(epoch);
@@ -106,6 +107,8 @@ bool JobRun::advance_input(int64_t now_ms) {
 void JobRun::advance(int64_t now_ms) {
   if (phase_ >= Phase::kReporting) return count_finally(now_ms);
   if (!advance_input(now_ms)) return;
+  if (waits_for_memory()) finish_planning();
+  if (phase_ >= Phase::kReporting) return;
   askers_.remove_if([&](const Asker& asker) {
     if (asker.call->from.node != context_.host.self && asker.call->connection.expired()) return true;
     const bool paid = machine_.extend(asker.request.attempt(), asker.request.bytes());
@@ -252,9 +255,21 @@ void JobRun::choose_plan() {
 
 // Before any range starts, so every segment on any disk belongs to this plan.
 void JobRun::store_plan() {
-  plan_ = planning_->update
-              ? *planning_->update
-              : context_.host.planner(planning_->source_set, shape(), planning_->sizing, planning_->sample);
+  MemoryBudget& memory = context_.memory;
+  Planning& planning = *planning_;
+  if (!planning.made) {
+    // Fewer and larger ranges cost only time. With under one a node, some nodes would own nothing.
+    planning.sizing.ranges =
+        std::min(planning.sizing.ranges, std::max<uint64_t>(record_.nodes(), memory.most_ranges()));
+    planning.made = planning.update ? *planning.update
+                                    : context_.host.planner(planning.source_set, shape(), planning.sizing,
+                                                            planning.sample);
+  }
+  const uint64_t bytes = memory.job_bytes(planning.made->weights_size());
+  if (!memory.fits(bytes)) return end(pb::JOB_FAILED, memory.describe_lack(bytes), {});
+  if (!memory.fits_now(bytes)) return;
+  memory.reserve(record_.id(), bytes);
+  plan_ = std::exchange(planning.made, std::nullopt);
   report_.set_etcd_bytes(
       context_.records.write(Records::Change().put("plan", record_.id(), *plan_), charge()));
   machine_.set_plan(*plan_);
@@ -267,7 +282,7 @@ void JobRun::finish_planning() {
   // Ranges get what the models leave over, but a job that could pay for a guess need not wait for that.
   if (models && !planning_->trained_early) planning_->sizing.model_bytes = models->text_model().size();
   if (!plan_ && (models || planning_->trained_early)) store_plan();
-  if (!models) return;
+  if (!models || !plan_) return;
   pb::SharedPlan shared;
   *shared.mutable_models() = std::move(*models);
   shared.set_splitters(plan_->splitters());
@@ -289,7 +304,10 @@ void JobRun::confirm() {
     self->phase_ = Phase::kConfirmed;
     self->advance(self->context_.host.steady_ms());
   };
-  if (machine_.pay(file_list_.cost_bytes(machine_.sources().size()))) {
+  uint64_t files = survey_.input().own_files().files_size();
+  for (const pb::FileListing& listing : survey_.input().listings()) files += listing.files();
+  if (context_.memory.fits_now(MemoryBudget::file_list_bytes(files)) &&
+      machine_.pay(file_list_.cost_bytes(machine_.sources().size()))) {
     file_list_.collect(machine_.sources(), confirmed);
   } else {
     confirmed();
@@ -438,6 +456,11 @@ void JobRun::count_finally(int64_t now_ms) {
 
 bool JobRun::waiting() const { return machine_.waiting(); }
 
-void JobRun::describe_progress(pb::JobView& view) const { machine_.describe_progress(view); }
+void JobRun::describe_progress(pb::JobView& view) const {
+  machine_.describe_progress(view);
+  if (!waits_for_memory()) return;
+  view.set_waiting_for("other jobs to end, since the leader's memory is full");
+  view.set_phase("waiting: " + view.waiting_for());
+}
 
 }  // namespace prefixsort

@@ -42,6 +42,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool with_base = false;  // as far as is known
     std::optional<double> new_share;
     std::optional<pb::Plan> update;
+    std::optional<pb::Plan> made;  // and not yet stored
   };
 
   struct Asker {
@@ -58,6 +59,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void take_sample(const Reply& reply);
   void choose_plan();
   void store_plan();
+  bool waits_for_memory() const { return planning_ && planning_->made; }
   void finish_planning();
   void check_guards(std::optional<uint64_t> keys);
   void note_inputs();

@@ -15,6 +15,11 @@ int64_t NodeEnv::steady_ms() const { return prefixsort::steady_ms(); }
 
 int64_t NodeEnv::unix_ms() const { return prefixsort::unix_ms(); }
 
+void NodeEnv::take_memory(uint64_t bytes) {
+  const auto held_bytes = static_cast<int64_t>(bytes);
+  host_.buffers.free_bytes -= held_bytes - std::exchange(taken_bytes_, held_bytes);
+}
+
 void NodeEnv::write_log(std::string_view event, std::string_view message) {
   prefixsort::write_log(event, message);
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/spill_buffer.h"
 #include "base/workers.h"
 #include "catalog/cluster_watch.h"
 #include "leader/leader_machine.h"
@@ -18,12 +19,14 @@ struct LeaderHost {
   std::function<void(uint64_t job, uint64_t epoch, const std::string& plan)> share_plan;
   std::function<uint64_t(uint64_t job)> held_plan_epoch;
   NodeId silent_leader = kNoNode;
+  SpillBudget& buffers;  // that give up what the leader holds
 };
 
 // The real clock and network.
 class NodeEnv : public LeaderEnv {
  public:
   explicit NodeEnv(LeaderHost host);
+  ~NodeEnv() override { NodeEnv::take_memory(0); }
 
   void follow_cluster() { cluster = host_.cluster.get(); }
 
@@ -38,10 +41,12 @@ class NodeEnv : public LeaderEnv {
     host_.share_plan(job, epoch, plan);
   }
   uint64_t held_plan_epoch(uint64_t job) override { return host_.held_plan_epoch(job); }
+  void take_memory(uint64_t bytes) override;
   void write_log(std::string_view event, std::string_view message) override;
 
  private:
   LeaderHost host_;
+  int64_t taken_bytes_ = 0;
 };
 
 // One term of one node as leader: its machine, on a thread of its own.

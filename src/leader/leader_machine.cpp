@@ -74,11 +74,19 @@ void LeaderMachine::turn(int64_t now_ms) {
     }
   }
   if (!context_.registry.assembled()) return;
+  if (now_ms >= next_weighing_ms_) weigh_memory(now_ms);
   for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));
   jobs_.advance(now_ms);
   check_term();
   jobs_.answer_watchers(now_ms);
   tables_.advance(now_ms, jobs_.jobs_in_use());
+}
+
+void LeaderMachine::weigh_memory(int64_t now_ms) {
+  next_weighing_ms_ = now_ms + heartbeat_ms(1);
+  const uint64_t held_bytes = context_.memory.held_bytes();
+  context_.host.take_memory(held_bytes);
+  if (held_bytes > context_.memory.limit_bytes()) jobs_.fail_loads(context_.memory.describe_lack(0));
 }
 
 void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Incoming>& call) {

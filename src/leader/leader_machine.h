@@ -32,6 +32,7 @@ class LeaderMachine {
  private:
   void check_term();
   void turn(int64_t now_ms);
+  void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   void remove(const pb::Remove& request);
   void roll_back(const pb::Rollback& request);
@@ -48,6 +49,7 @@ class LeaderMachine {
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   int64_t next_expiry_ms_ = 0;
+  int64_t next_weighing_ms_ = 0;
 };
 
 }  // namespace prefixsort

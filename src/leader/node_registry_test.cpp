@@ -36,8 +36,10 @@ class NodeRegistryTest : public testing::Test {
       networks_.emplace_back(options).serve([this](const std::shared_ptr<Incoming>& call) { serve(call); });
       cluster.nodes.push_back({.name = fmt::format("n{}", node), .machine = fmt::format("m{}", node)});
     }
-    env_.emplace(LeaderHost{.self = 0, .network = networks_[0], .cluster = watch_, .silent_leader = 3},
-                 now_ms_);
+    env_.emplace(
+        LeaderHost{
+            .self = 0, .network = networks_[0], .cluster = watch_, .silent_leader = 3, .buffers = buffers_},
+        now_ms_);
     registry_.emplace(*env_, mailbox_, 1).follow(cluster);
   }
 
@@ -107,6 +109,7 @@ class NodeRegistryTest : public testing::Test {
   std::vector<std::shared_ptr<Incoming>> unanswered_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::deque<Network> networks_;
+  SpillBudget buffers_{1000};
   ClusterWatch watch_{{}};
   std::optional<SetClockEnv> env_;
   std::optional<NodeRegistry> registry_;
@@ -217,6 +220,14 @@ TEST_F(NodeRegistryTest, ASuspectIsLostOnlyIfItIgnoresItsSummons) {
   pass(kSummonsMs + 100, {0, 3});
   EXPECT_TRUE(registry_->world().up(1));
   EXPECT_FALSE(registry_->world().up(2));
+}
+
+TEST_F(NodeRegistryTest, TheSpillBuffersDoWithoutWhatTheLeaderHoldsUntilItsTermEnds) {
+  env_->take_memory(300);
+  env_->take_memory(200);
+  EXPECT_EQ(buffers_.free_bytes, 800);
+  env_.reset();
+  EXPECT_EQ(buffers_.free_bytes, 1000);
 }
 
 }  // namespace

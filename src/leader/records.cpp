@@ -72,11 +72,34 @@ std::string Records::content_of(std::string_view value) {
   return content;
 }
 
+uint64_t Records::memory_bytes_of(std::string_view key, uint64_t value_bytes) {
+  constexpr uint64_t kEntryBytes = 160;
+  constexpr uint64_t kJobBytes = 700;
+  constexpr uint64_t kRepairerBytes = 2500;
+  if (key.starts_with("job/")) return kJobBytes + (2 * value_bytes);
+  // A kept version has these parsed too.
+  if (key.starts_with("manifest/") || key.starts_with("chunks/")) return kRepairerBytes + (6 * value_bytes);
+  return kEntryBytes + ((key.starts_with("plan/") || key.starts_with("table/") ? 3 : 1) * value_bytes);
+}
+
+uint64_t Records::held_bytes(const std::string& key) const {
+  const std::string name = key.substr(key.find('/') + 1);
+  if (key.starts_with("job/")) {
+    const auto found = jobs_.find(std::stoull(name, nullptr, 16));
+    return found == jobs_.end() ? 0 : memory_bytes_of(key, found->second.ByteSizeLong());
+  }
+  if (key.starts_with("table/"))
+    return tables_.contains(name) ? memory_bytes_of(key, table(name).ByteSizeLong()) : 0;
+  if (key.starts_with("dataset/")) return datasets_.contains(name) ? memory_bytes_of(key, 0) : 0;
+  return values_.contains(key) ? memory_bytes_of(key, values_.at(key).size()) : 0;
+}
+
 void Records::apply(const std::string& key, std::string_view value) {
   const bool present = !value.empty();
   if (present && (value[0] < kVersion || value[0] > kTableVersion))
     fail(Fault::kCorrupt, "the record {} is of a later version; upgrade this node", key);
   const std::string name = key.substr(key.find('/') + 1);
+  memory_bytes_ -= held_bytes(key);
   if (key.starts_with("job/")) {
     auto record = parse<pb::JobRecord>(content_of(value));
     jobs_[record.id()] = record;
@@ -90,6 +113,7 @@ void Records::apply(const std::string& key, std::string_view value) {
     values_.erase(key);
     if (present) values_[key] = value;
   }
+  memory_bytes_ += held_bytes(key);
 }
 
 uint64_t Records::write(const Change& change, Charge charge) {

@@ -53,6 +53,13 @@ class Records {
   // Changes only this leader's copy.
   void amend(const Change& change);
 
+  // What the leader takes to hold them all, and one with this key and size, and all that it makes of them.
+  uint64_t memory_bytes() const { return memory_bytes_; }
+  static uint64_t memory_bytes_of(std::string_view key, uint64_t value_bytes);
+  uint64_t stored_bytes(std::string_view kind, uint64_t job) const {
+    return values_.at(key_of(kind, job)).size();
+  }
+
   // Rises with each change.
   uint64_t version() const { return version_; }
   const std::map<uint64_t, pb::JobRecord>& jobs() const { return jobs_; }
@@ -78,12 +85,14 @@ class Records {
  private:
   static std::string key_of(std::string_view kind, uint64_t job);
   static std::string content_of(std::string_view value);
+  uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
 
   std::unique_ptr<Catalog::Term> term_;
   std::mutex& state_mutex_;
   bool in_doubt_ = false;
   uint64_t version_ = 1;
+  uint64_t memory_bytes_ = 0;
   std::map<uint64_t, pb::JobRecord> jobs_;
   std::map<std::string, pb::Table> tables_;
   std::map<std::string, uint64_t> datasets_;

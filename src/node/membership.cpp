@@ -143,7 +143,8 @@ bool Membership::campaign(int64_t silence_ms) {
                   .cluster = node_.cluster,
                   .share_plan = std::bind_front(&Plans::put, &node_.plans),
                   .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
-                  .silent_leader = silent ? last_leader_ : departed_.load()};
+                  .silent_leader = silent ? last_leader_ : departed_.load(),
+                  .buffers = node_.buffers};
   replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
   return true;
 }

@@ -72,6 +72,9 @@ class SimulatedCluster::Env : public LeaderEnv {
     const auto& held = owner_.nodes_[self].plan_epochs;
     return held.contains(job) ? held.at(job) : 0;
   }
+  void take_memory(uint64_t bytes) override {
+    owner_.most_memory_bytes_ = std::max(owner_.most_memory_bytes_, bytes);
+  }
   void write_log(std::string_view event, std::string_view message) override {
     constexpr size_t kLinesKept = 40;
     owner_.log_.push_back(fmt::format("{} ms: {}: {}", owner_.time_.now_ms(), event, message));

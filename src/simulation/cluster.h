@@ -57,6 +57,8 @@ class SimulatedCluster {
   bool is_up(NodeId node) const;
   bool knows_life(NodeId node) const;
   bool is_doomed(NodeId node, const FileKey& file) const { return doomed_[node].contains(file); }
+  // The most that a leader has taken from its node since the last call.
+  uint64_t take_most_memory_bytes() { return std::exchange(most_memory_bytes_, 0); }
   std::string last_log_lines() const;
 
  private:
@@ -99,6 +101,7 @@ class SimulatedCluster {
   int64_t next_election_ms_ = INT64_MAX;
   bool woken_ = false;
   int64_t busy_until_ms_ = 0;
+  uint64_t most_memory_bytes_ = 0;
   uint64_t last_call_ = 0;
   std::vector<std::map<uint64_t, Network::Callback>> open_calls_;  // by node and number
   std::vector<std::set<FileKey>> doomed_;                          // by node

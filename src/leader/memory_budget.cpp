@@ -1,0 +1,66 @@
+#include "leader/memory_budget.h"
+
+#include "base/size.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kNodeBytes = 3000;  // with its two connections for control
+// In the file index: a file's place, and what all copies of a segment, source or chunk share.
+constexpr uint64_t kFileBytes = 128;
+constexpr uint64_t kSharedBytes = 600;
+// At a job's peak.
+constexpr uint64_t kJobNodeBytes = 4000;
+constexpr uint64_t kJobRangeBytes = 2000;
+constexpr uint64_t kListedFileBytes = 400;
+// Of a kept version: two copies, and its lines in the records.
+constexpr uint64_t kStoredRangeBytes = (2 * kFileBytes) + kSharedBytes + 250;
+
+}  // namespace
+
+uint64_t MemoryBudget::stored_bytes() const {
+  uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) + records_.memory_bytes();
+  for (const auto& [job, files] : registry_.file_index().jobs()) {
+    if (reserved_bytes_.contains(job)) continue;
+    bytes += (kFileBytes * files.count) + (kSharedBytes * (files.attempts.size() + files.sources.size())) +
+             (kFileBytes * files.chunks.size());
+  }
+  return bytes;
+}
+
+uint64_t MemoryBudget::held_bytes() const {
+  uint64_t bytes = stored_bytes();
+  for (const auto& [job, reserved] : reserved_bytes_) bytes += reserved;
+  return bytes;
+}
+
+uint64_t MemoryBudget::job_bytes(uint64_t ranges) const {
+  return (kJobNodeBytes * env_.cluster->nodes.size()) + (kJobRangeBytes * ranges);
+}
+
+uint64_t MemoryBudget::file_list_bytes(uint64_t files) { return kListedFileBytes * files; }
+
+uint64_t MemoryBudget::dataset_bytes(const pb::Dataset& dataset) {
+  return Records::memory_bytes_of("chunks/", dataset.ByteSizeLong());
+}
+
+// A night runs beside two kept versions.
+uint64_t MemoryBudget::most_ranges() const {
+  const uint64_t room_bytes = limit_bytes() - std::min(limit_bytes(), stored_bytes() + job_bytes(0));
+  return room_bytes / (kJobRangeBytes + (2 * kStoredRangeBytes));
+}
+
+std::string MemoryBudget::describe_lack(uint64_t bytes) const {
+  return fmt::format(
+      "the leader would need {} of memory to keep track of this too, and may use {}, a quarter of --memory; "
+      "remove tables or datasets, keep fewer versions, or raise memory_bytes in the cluster file and restart "
+      "the "
+      "nodes",
+      format_size(held_bytes() + bytes), format_size(limit_bytes()));
+}
+
+void MemoryBudget::check(uint64_t bytes) const {
+  if (!fits(bytes)) fail(Fault::kFailed, "{}", describe_lack(bytes));
+}
+
+}  // namespace prefixsort

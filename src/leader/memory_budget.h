@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "leader/node_registry.h"
+#include "leader/records.h"
+
+namespace prefixsort {
+
+// Keeps what the leader knows within a quarter of its node's memory, which the node takes from its spill
+// buffers. Sizes are counts times prices: journal/leader-memory.md has how those were measured.
+//
+// What is stored already is always held whole, so only new work is ever cut down, kept waiting or refused.
+class MemoryBudget {
+ public:
+  MemoryBudget(const LeaderEnv& env, const Records& records, const NodeRegistry& registry)
+      : env_(env), records_(records), registry_(registry) {}
+
+  uint64_t limit_bytes() const { return env_.cluster->memory_bytes / 4; }
+  // With what is set aside for running jobs.
+  uint64_t held_bytes() const;
+
+  // The most that a running job takes, and that it takes more if it makes a list of so many files.
+  uint64_t job_bytes(uint64_t ranges) const;
+  static uint64_t file_list_bytes(uint64_t files);
+  // What a load takes once it is committed, beyond its chunks' places.
+  static uint64_t dataset_bytes(const pb::Dataset& dataset);
+  // How finely a new table may be cut, so that there is room for its later nights too.
+  uint64_t most_ranges() const;
+
+  // Whether so many more bytes fit now, and whether they will once the running jobs have ended.
+  bool fits_now(uint64_t bytes) const { return held_bytes() + bytes <= limit_bytes(); }
+  bool fits(uint64_t bytes) const { return stored_bytes() + bytes <= limit_bytes(); }
+  std::string describe_lack(uint64_t bytes) const;
+  void check(uint64_t bytes) const;  // throws unless they fit
+
+  void reserve(uint64_t job, uint64_t bytes) { reserved_bytes_[job] += bytes; }
+  void release(uint64_t job) { reserved_bytes_.erase(job); }
+
+ private:
+  uint64_t stored_bytes() const;
+
+  const LeaderEnv& env_;
+  const Records& records_;
+  const NodeRegistry& registry_;
+  std::map<uint64_t, uint64_t> reserved_bytes_;  // by job, whose files it covers too
+};
+
+}  // namespace prefixsort
