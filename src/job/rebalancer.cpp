@@ -38,8 +38,10 @@ void Rebalancer::plan(int64_t now_ms, const Chance& chance) {
   }
   if (planned_world_ == world_.version && planned_files_ == index_.version()) return;
   planned_world_ = world_.version;
-  next_plan_ms_ = now_ms + kMoveDelayMs;
-  MovePlan plan = plan_moves(world_, index_, chance.live_files(), resting, evening_out_);
+  const LiveFiles live = chance.live_files();
+  // A plan takes a few microseconds a file.
+  next_plan_ms_ = now_ms + std::max(kMoveDelayMs, std::ssize(live) / 4);
+  MovePlan plan = plan_moves(world_, index_, live, resting, evening_out_);
   evening_out_ = plan.evens_out;
   waiting_ = std::move(plan.moves);
   // Moves may be dropped or given up, so a plan that has any is followed by another.

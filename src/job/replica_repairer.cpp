@@ -214,7 +214,9 @@ void ReplicaRepairer::collect_surplus(size_t item, std::vector<PlacedFile>& garb
 
 std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& in_transit) {
   const Versions now(world_.version, subject_.files_version());
-  if (!work_.empty() || std::exchange(swept_, now) == now) return {};
+  if (!work_.empty()) return {};
+  if (in_transit.empty() && std::exchange(spared_in_transit_, false)) swept_ = {};
+  if (std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;
   std::set<FileKey> wanted;
   std::set<uint64_t> unmirrored;
@@ -228,7 +230,7 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
     } else if (state.node == kNoNode) {
       continue;
     } else if (in_transit.contains(to_key(name_of(item)))) {
-      swept_ = {};
+      spared_in_transit_ = true;
     } else {
       collect_surplus(item, garbage);
     }

@@ -79,6 +79,7 @@ class ReplicaRepairer {
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;
+  bool spared_in_transit_ = false;
   Versions judged_;
   Health health_;
 };

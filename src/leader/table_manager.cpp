@@ -245,6 +245,17 @@ uint64_t TableManager::keys_of(const pb::Table& table) {
 
 void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   Kept& entry = kept(job);
+  // An idle repairer answers any change of its files with a pass over them all, at about a microsecond each.
+  // Moves and deletions bring changes by the thousand.
+  if (const uint64_t files_version = entry.repairer->subject().files_version();
+      entry.repairer->idle() && files_version != entry.files_version) {
+    if (now_ms < entry.next_scan_ms) {
+      has_work_ = true;
+      return;
+    }
+    entry.files_version = files_version;
+    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer->items() / 64);
+  }
   for (NodeCommand& command : entry.repairer->advance(now_ms, effort)) {
     entry.recount_due = true;
     context_.registry.run(

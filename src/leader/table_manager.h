@@ -54,6 +54,8 @@ class TableManager {
     std::shared_ptr<ReplicaRepairer> repairer;
     bool mirror_recorded = false;
     bool recount_due = false;
+    uint64_t files_version = 0;  // when it was last tended while idle
+    int64_t next_scan_ms = 0;
   };
   Kept& kept(uint64_t job);
   void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);

@@ -62,7 +62,9 @@ void SimulatedNodes::kill(NodeId node) {
   dead.epoch = 0;
   dead.disk.cut_power();
   dead.plan_epochs.clear();
-  for (auto& [id, job] : jobs_) job.fences.erase(node);
+  for (auto& [id, job] : jobs_) {
+    for (auto& [owner, origins] : job.fences) origins.erase(node);
+  }
   end_tasks(node, Fault::kUnreachable, [](const Task&) { return true; });
 }
 
@@ -181,8 +183,8 @@ pb::AuditReply SimulatedNodes::audit(NodeId node, uint64_t job, const pb::Audit&
     reply.set_sort_bytes(node == first ? sort_bytes(job) : 0);
     return reply;
   }
-  jobs_.at(job).fences.erase(node);
-  if (!down.empty()) jobs_.at(job).fences[node] = down;
+  for (auto& [owner, origins] : jobs_.at(job).fences) origins.erase(node);
+  for (const uint64_t owner : down) jobs_.at(job).fences[owner].insert(node);
   for (const Shared& task : nodes_[node].tasks) {
     if (task->job != job || !task->request.has_run_range()) continue;
     pb::RunningAttempt& running = *reply.add_running();

@@ -111,7 +111,7 @@ class SimulatedNodes {
     Totals totals;                  // of those
     Ids known_files;
     KeyList splitters;
-    std::map<NodeId, Ids> fences;  // the owners that each origin refuses, if any
+    std::map<NodeId, std::set<NodeId>> fences;  // for each owner, the origins that refuse it
     uint64_t sort_bytes = 0;
     std::map<uint64_t, std::string> outcomes;  // of attempts that have ended
     // Ten thousand sources are too many to go through for every task.

@@ -111,10 +111,11 @@ uint64_t SimulatedNodes::size_of(const Buckets& keys) const {
 }
 
 bool SimulatedNodes::is_fenced(const Task& task) const {
-  return std::ranges::any_of(jobs_.at(task.job).fences, [&](const auto& fence) {
-    return std::ranges::binary_search(fence.second, task.node) && nodes_[fence.first].answers() &&
-           std::ranges::count(*task.pulling, fence.first, origin_of) > 0;
-  });
+  const auto& fences = jobs_.at(task.job).fences;
+  const auto found = fences.find(task.node);
+  return found != fences.end() && std::ranges::any_of(*task.pulling, [&](uint64_t source) {
+           return found->second.contains(origin_of(source)) && nodes_[origin_of(source)].answers();
+         });
 }
 
 // An attempt's heads all cross at its first step, so one that is stopped later has wasted the most.
