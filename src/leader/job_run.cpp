@@ -236,6 +236,11 @@ void JobRun::take_sample(const Reply& reply) {
              });
 }
 
+// Fewer and larger ranges cost only time. With under one a node, some nodes would own nothing.
+uint64_t JobRun::most_ranges() const {
+  return std::max<uint64_t>(record_.nodes(), context_.memory.most_ranges());
+}
+
 // Tries the base, and otherwise turns the job into a first night.
 void JobRun::choose_plan() {
   const JobSetting& job = machine_.setting();
@@ -243,7 +248,10 @@ void JobRun::choose_plan() {
   if (!job.base) return;
   const Night night{*job.base, planning.source_set, planning.sample, job.extends_base(),
                     planning.new_share.value_or(1)};
-  planning.update = plan_update(night, shape(), planning.sizing);
+  // The planner allows a range for each 8 KiB of memory, and splits none of the base's beyond that.
+  ClusterShape cluster = shape();
+  cluster.memory_bytes = std::min(cluster.memory_bytes, most_ranges() << 13);
+  planning.update = plan_update(night, cluster, planning.sizing);
   if (planning.update) return;
   report_.set_base_unused(planning.new_share && *planning.new_share > kMostNewShare
                               ? "most keys are new"
@@ -258,9 +266,7 @@ void JobRun::store_plan() {
   MemoryBudget& memory = context_.memory;
   Planning& planning = *planning_;
   if (!planning.made) {
-    // Fewer and larger ranges cost only time. With under one a node, some nodes would own nothing.
-    planning.sizing.ranges =
-        std::min(planning.sizing.ranges, std::max<uint64_t>(record_.nodes(), memory.most_ranges()));
+    planning.sizing.ranges = std::min(planning.sizing.ranges, most_ranges());
     planning.made = planning.update ? *planning.update
                                     : context_.host.planner(planning.source_set, shape(), planning.sizing,
                                                             planning.sample);

@@ -57,6 +57,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void start_planning(const SourceSet& source_set);
   void size_and_train();
   void take_sample(const Reply& reply);
+  uint64_t most_ranges() const;
   void choose_plan();
   void store_plan();
   bool waits_for_memory() const { return planning_ && planning_->made; }

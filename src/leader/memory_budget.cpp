@@ -6,12 +6,12 @@ namespace prefixsort {
 namespace {
 
 constexpr uint64_t kNodeBytes = 3000;  // with its two connections for control
-// In the file index: a file's place, and what all copies of a segment, source or chunk share.
+// In the file index: a file's place, and what all copies of a segment or source share.
 constexpr uint64_t kFileBytes = 128;
-constexpr uint64_t kSharedBytes = 600;
+constexpr uint64_t kSharedBytes = 900;
 // At a job's peak.
 constexpr uint64_t kJobNodeBytes = 4000;
-constexpr uint64_t kJobRangeBytes = 2000;
+constexpr uint64_t kJobRangeBytes = 2300;
 constexpr uint64_t kListedFileBytes = 400;
 // Of a kept version: two copies, and its lines in the records.
 constexpr uint64_t kStoredRangeBytes = (2 * kFileBytes) + kSharedBytes + 250;
@@ -21,9 +21,10 @@ constexpr uint64_t kStoredRangeBytes = (2 * kFileBytes) + kSharedBytes + 250;
 uint64_t MemoryBudget::stored_bytes() const {
   uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) + records_.memory_bytes();
   for (const auto& [job, files] : registry_.file_index().jobs()) {
+    bytes += 2 * kFileBytes * files.chunks.size();
     if (reserved_bytes_.contains(job)) continue;
-    bytes += (kFileBytes * files.count) + (kSharedBytes * (files.attempts.size() + files.sources.size())) +
-             (kFileBytes * files.chunks.size());
+    bytes += (kFileBytes * (files.count - files.chunks.size())) +
+             (kSharedBytes * (files.attempts.size() + files.sources.size()));
   }
   return bytes;
 }
@@ -44,10 +45,11 @@ uint64_t MemoryBudget::dataset_bytes(const pb::Dataset& dataset) {
   return Records::memory_bytes_of("chunks/", dataset.ByteSizeLong());
 }
 
-// A night runs beside two kept versions.
+// A night runs beside two kept versions, and nodes leave up to eight layers under each copy of those.
 uint64_t MemoryBudget::most_ranges() const {
-  const uint64_t room_bytes = limit_bytes() - std::min(limit_bytes(), stored_bytes() + job_bytes(0));
-  return room_bytes / (kJobRangeBytes + (2 * kStoredRangeBytes));
+  const uint64_t taken_bytes = stored_bytes() + job_bytes(0) + reports_bytes();
+  const uint64_t range_bytes = kJobRangeBytes + (2 * (kStoredRangeBytes + (8 * kFileBytes)));
+  return (limit_bytes() - std::min(limit_bytes(), taken_bytes)) / range_bytes;
 }
 
 std::string MemoryBudget::describe_lack(uint64_t bytes) const {

@@ -18,6 +18,8 @@ class MemoryBudget {
       : env_(env), records_(records), registry_(registry) {}
 
   uint64_t limit_bytes() const { return env_.cluster->memory_bytes / 4; }
+  // For the full reports of jobs whose versions are gone.
+  uint64_t reports_bytes() const { return limit_bytes() / 8; }
   // With what is set aside for running jobs.
   uint64_t held_bytes() const;
 

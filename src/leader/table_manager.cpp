@@ -340,7 +340,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   uint64_t reports_bytes = 0;
   for (size_t at = 0; at < reported.size(); ++at) {
     reports_bytes += context_.records.stored_bytes("report", reported[at]);
-    if (at == 0 || (at < kReportsKept && reports_bytes <= context_.memory.limit_bytes() / 8)) continue;
+    if (at == 0 || (at < kReportsKept && reports_bytes <= context_.memory.reports_bytes())) continue;
     pb::JobRecord record = context_.records.job(reported[at]);
     *record.mutable_summary() = abridged(read_report(context_, record.id()));
     change.put_job(record).drop("report", record.id());

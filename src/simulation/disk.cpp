@@ -25,11 +25,11 @@ const pb::FileInfo* SimulatedDisk::find_parent(const pb::FileInfo& delta) const 
 
 pb::Receipt SimulatedDisk::store(const pb::FileName& name, pb::FileInfo info) {
   *info.mutable_name() = name;
+  if (info.segment().has_parent()) parents_.insert(to_key(info.segment().parent()));
   pb::Receipt receipt;
   receipt.set_version(changed_[to_key(name)] = ++version_);
-  const bool replaces = files_.contains(to_key(name));
-  *receipt.mutable_info() = files_[to_key(name)] = std::move(info);
-  if (replaces) drop_unused_layers();
+  *receipt.mutable_info() = info;
+  release_parent(std::exchange(files_[to_key(name)], std::move(info)));
   return receipt;
 }
 
@@ -37,19 +37,20 @@ void SimulatedDisk::remove(const pb::FileName& name) {
   const auto entry = files_.extract(to_key(name));
   if (!entry) return;
   changed_[entry.key()] = ++version_;
-  if (name.kind() != pb::KIND_SEGMENT) return;
-  store(as_kind(name, pb::KIND_LAYER), entry.mapped());
-  drop_unused_layers();
+  if (parents_.contains(entry.key())) store(as_kind(name, pb::KIND_LAYER), entry.mapped());
+  release_parent(entry.mapped());
 }
 
-void SimulatedDisk::drop_unused_layers() {
-  const auto is_unused_layer = [&](const auto& layer) {
-    return layer.second.name().kind() == pb::KIND_LAYER &&
-           std::ranges::none_of(files_,
-                                [&](const auto& file) { return find_parent(file.second) == &layer.second; });
-  };
-  for (auto at = files_.begin(); (at = std::ranges::find_if(files_, is_unused_layer)) != files_.end();)
-    changed_[files_.extract(at).key()] = ++version_;
+void SimulatedDisk::release_parent(const pb::FileInfo& delta) {
+  const pb::FileName& parent = delta.segment().parent();
+  if (parents_.extract(to_key(parent)) && !parents_.contains(to_key(parent)))
+    remove(as_kind(parent, pb::KIND_LAYER));
+}
+
+void SimulatedDisk::replace(const Files& files) {
+  files_.clear();
+  parents_.clear();
+  for (const auto& [file, info] : files) store(info.name(), info);
 }
 
 pb::Inventory SimulatedDisk::inventory(uint64_t since) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/ids.h"
 #include "protocol/messages.pb.h"
@@ -26,12 +27,13 @@ class SimulatedDisk {
   pb::Inventory inventory(uint64_t since);
   // Runs that were never synced are gone.
   void cut_power();
-  void replace(Files files) { files_ = std::move(files); }
+  void replace(const Files& files);
 
  private:
-  void drop_unused_layers();
+  void release_parent(const pb::FileInfo& delta);
 
   Files files_;
+  std::multiset<FileKey> parents_;  // once for each delta
   uint64_t version_ = 1;
   uint64_t fence_ = 0;
   std::map<FileKey, uint64_t> changed_;  // at which version
