@@ -120,6 +120,7 @@ void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) 
 // meanwhile. A job of release 0.3.0, which has no sequence number, may have begun without.
 void JobQueue::start(Open& open) {
   pb::JobRecord record = context_.records.job(open.job);
+  invariant(record.state() == pb::JOB_QUEUED, "only a queued job starts");
   const pb::JobSpec& spec = record.spec();
   const bool begun = context_.records.get<pb::JobInput>("input", open.job).has_value() &&
                      spec.input_kind() != pb::INPUT_UPLOAD;
@@ -199,6 +200,7 @@ const JobRun* JobQueue::find_run(uint64_t job) const {
 
 void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string& error) {
   pb::JobRecord record = context_.records.job(job);
+  invariant(find_run(job) == nullptr, "a job that has started ends itself");
   record.set_state(state);
   record.set_error(error);
   record.set_ended_unix_ms(context_.host.unix_ms());

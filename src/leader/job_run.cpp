@@ -374,6 +374,7 @@ void JobRun::note_base(const pb::JobRecord& base) {
 void JobRun::commit(const Scheduler& scheduler) {
   const JobSetting& job = machine_.setting();
   const Ids winners = scheduler.winners();
+  invariant(std::ranges::count(winners, 0) == 0, "every range is safe at the commit");
   TallyBase base;
   if (job.base && uses_base())
     base = {job.base->version.totals(), job.extends_base(), scheduler.shared_segments()};
@@ -407,6 +408,7 @@ void JobRun::cancel() {
 }
 
 void JobRun::end(pb::JobState state, const std::string& error, Records::Change change) {
+  invariant(phase_ < Phase::kReporting, "a job has one verdict");
   phase_ = Phase::kReporting;
   record_.set_state(state);
   record_.set_error(error);

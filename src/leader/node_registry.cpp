@@ -250,6 +250,7 @@ void NodeRegistry::call_with_retry(NodeId node, pb::Request request, Charge char
 
 void NodeRegistry::ask_inventory(NodeId node) {
   Member& member = members_[node];
+  invariant(!member.asking && member.asked.empty(), "a node is asked for one inventory at a time");
   member.asking = true;
   member.asked_ms = env_.steady_ms();
   member.asked = std::exchange(member.waiting, {});

@@ -116,7 +116,28 @@ void Records::apply(const std::string& key, std::string_view value) {
   memory_bytes_ += held_bytes(key);
 }
 
+void Records::check(const Change& change) const {
+  for (const auto& [key, value] : change.values_) {
+    const std::string name = key.substr(key.find('/') + 1);
+    if (key.starts_with("job/")) {
+      const auto record = parse<pb::JobRecord>(content_of(value));
+      const pb::JobState before = jobs_.contains(record.id()) ? job(record.id()).state() : pb::JOB_LOADING;
+      invariant(before <= pb::JOB_RUNNING || before == record.state(), "a verdict is final");
+    } else if (key.starts_with("table/") && !value.empty()) {
+      const pb::Table after = parse_table(value);
+      invariant(after.last_number() >= table_or_empty(name).last_number(),
+                "no version's number is used twice");
+      const std::string manifest = key_of("manifest", current_version(after).job());
+      invariant(values_.contains(manifest) || change.values_.contains(manifest),
+                "the current version has a manifest");
+    } else if (key.starts_with("plan/") || key.starts_with("manifest/")) {
+      invariant(value.empty() || !values_.contains(key), "a plan or a manifest is written once");
+    }
+  }
+}
+
 uint64_t Records::write(const Change& change, Charge charge) {
+  check(change);
   uint64_t etcd_bytes = 0;
   state_mutex_.unlock();
   try {

@@ -85,6 +85,7 @@ class Records {
  private:
   static std::string key_of(std::string_view kind, uint64_t job);
   static std::string content_of(std::string_view value);
+  void check(const Change& change) const;
   uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
 

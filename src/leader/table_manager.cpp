@@ -329,6 +329,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   for (const std::string_view kind : {"manifest", "plan", "chunks", "input", "files"}) {
     for (const uint64_t job : context_.records.jobs_with(kind)) {
       if (!dead(job)) continue;
+      invariant(!pinned(job), "nothing is cleared away under a reader");
       change.drop(kind, job);
       charge = clearing_charge(context_.records.job(job));
     }
@@ -373,6 +374,8 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     if (std::exchange(swept_[job], version) != version || files.empty()) jobs.push_back(job);
   }
   for (const uint64_t job : jobs) {
+    invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
+              "only an ended job's files are cleared away");
     std::vector<PlacedFile> garbage = list_files(job, file_index.of_job(job));
     std::erase_if(garbage,
                   [&](const PlacedFile& file) { return shared_segments_.contains(to_key(file.name)); });
