@@ -115,16 +115,18 @@ TEST(LeaderMemory, ATableIsCutSoThatItsLaterNightsFit) {
 
 TEST(LeaderMemory, JobsThatDoNotFitTogetherTakeTurns) {
   SmallLeader small(8);
+  for (const char* table : {"a", "b", "c"}) ASSERT_EQ(small.finish(small.submit(table, 20'000)), "");
   const Ids jobs = {small.submit("a", 20'000), small.submit("b", 20'000), small.submit("c", 20'000)};
+  pb::Request request;
+  request.mutable_list_jobs();
   bool waited = false;
-  small.run_until([&] {
-    for (const uint64_t job : jobs) {
-      const JobMachine* machine = small.cluster.machine(job);
-      waited |= machine != nullptr && !machine->scheduler() && !small.errors.empty();
-    }
-    return small.errors.size() == jobs.size();
-  });
-  for (const uint64_t job : jobs) EXPECT_EQ(small.errors[job], "");
+  for (int looks = 0; looks < 600 && small.errors.size() < 2 * jobs.size(); ++looks, small.run_for(1000)) {
+    const auto list = parse<pb::JobList>(small.ask(request).body);
+    for (const pb::JobView& view : list.jobs())
+      waited |= view.phase().ends_with("the leader's memory is full");
+  }
+  for (const uint64_t job : jobs)
+    EXPECT_EQ(small.cluster.records().job(job).state(), pb::JOB_COMMITTED) << small.errors[job];
   EXPECT_TRUE(waited);
   EXPECT_LE(small.cluster.take_most_memory_bytes(), kLimitBytes + (64 << 10));
 }
