@@ -1,6 +1,7 @@
 #include "job/job_budget.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "exchange/attempt_budget.h"
 #include "exchange/slice_budget.h"
@@ -208,7 +209,7 @@ std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
   int64_t regained_bytes = 0;
   for (const auto& [range, bytes] : regained) regained_bytes += bytes;
   overdrawn_ &= surplus_bytes() + regained_bytes < 0;
-  std::ranges::stable_sort(found, {}, &pb::RunningAttempt::prepaid);
+  std::ranges::partition(found, std::not_fn(&pb::RunningAttempt::prepaid));
   std::vector<uint64_t> resumed;
   for (const pb::RunningAttempt* one : found) {
     if (resume(*one, inherited)) resumed.push_back(one->attempt());

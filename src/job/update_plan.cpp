@@ -21,6 +21,12 @@ struct Drift {
   double size = 0;
 };
 
+// It takes a pass over the sample.
+double bytes_per_sample_of(const Night& night) {
+  return static_cast<double>(night.source_set.front_coded_bytes) /
+         std::max(1.0, static_cast<double>(night.sample.total_count()));
+}
+
 std::vector<Drift> measure_drift(const Night& night) {
   const StoredVersion& base = night.base.version;
   const auto& weights = night.base.plan.weights();
@@ -31,8 +37,7 @@ std::vector<Drift> measure_drift(const Night& night) {
   if (base_bytes == 0) base_bytes = kFrontCodedShare * static_cast<double>(base.totals().bytes);
   if (!night.extends_base) base_bytes = input_bytes * base_keys / std::max(input_keys, 1.0);
   const double bytes_per_weight = base_bytes / std::reduce(weights.begin(), weights.end(), 0.0);
-  const double bytes_per_sample =
-      input_bytes / std::max(1.0, static_cast<double>(night.sample.total_count()));
+  const double bytes_per_sample = bytes_per_sample_of(night);
 
   std::vector<Drift> ranges(base.splitters.size() + 1);
   KeyList::Cursor bound(base.splitters);
@@ -68,8 +73,6 @@ class RangeCutter {
 
     const double pieces = cut ? std::ceil(drift.size / mean_bytes_) : 1;
     const double step = drift.input / pieces;
-    const double bytes_per_sample = static_cast<double>(night_.source_set.front_coded_bytes) /
-                                    std::max(1.0, static_cast<double>(night_.sample.total_count()));
     double passed = 0;
     double left = drift.size;
     for (; has_sample_ && (!bounds.to || sample_.entry().key < *bounds.to); has_sample_ = sample_.next()) {
@@ -83,7 +86,7 @@ class RangeCutter {
         has_keys_ = true;
         updates_ = !empty && !flooded;
       }
-      passed += bytes_per_sample * static_cast<double>(key.count);
+      passed += bytes_per_sample_ * static_cast<double>(key.count);
     }
     size_ += std::max(0.0, left);
   }
@@ -113,6 +116,7 @@ class RangeCutter {
 
   const Night& night_;
   double mean_bytes_;
+  double bytes_per_sample_ = bytes_per_sample_of(night_);
   KeyList::Cursor sample_;
   bool has_sample_;
   pb::Plan plan_;
