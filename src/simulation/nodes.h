@@ -39,6 +39,7 @@ class SimulatedNodes {
     bool awaited = true;  // by a leader
     bool suspended = false;
     bool has_heads = false;
+    double worked_ms = 0;
     bool asking = false;  // for funds
     uint64_t granted_bytes = 0;
     uint64_t sort_bytes = 0;
@@ -47,6 +48,7 @@ class SimulatedNodes {
     bool alive = true;
     bool paused = false;
     bool slow = false;
+    double speed = 1;  // at its own ranges, with `set_range_work`
     unsigned tasks_to_fail = 0;
     unsigned pulls_to_fail = 0;       // as they begin, whatever other tasks the node has
     unsigned tasks_to_fail_late = 0;  // once they have pulled
@@ -75,6 +77,8 @@ class SimulatedNodes {
   }
 
   void set_costs(Costs costs) { costs_ = costs; }
+  // What each range takes on a node of speed 1 that has no other. `range_ms` is then only the step.
+  void set_range_work(std::vector<double> work_ms) { range_work_ms_ = std::move(work_ms); }
   void set_input(uint64_t job, SimulatedInput input) { jobs_[job].input = std::move(input); }
   // The truth, for all lives of all nodes: what a job's attempts have sent for sorting, and a range's part
   // of D.
@@ -134,6 +138,7 @@ class SimulatedNodes {
   bool is_fenced(const Task& task) const;
   bool fetch_heads(const Shared& task);
   uint64_t obstacle(const Task& task);
+  bool work_on(Task& task);
   void pull(const Shared& task);
   void finish(Task& task);
   void sort(const Task& task);
@@ -153,6 +158,7 @@ class SimulatedNodes {
   Timeline& time_;
   uint32_t machines_;
   Costs costs_;
+  std::vector<double> range_work_ms_;
   std::vector<Node> nodes_;
   std::map<uint64_t, Job> jobs_;
   std::map<FileKey, Buckets> segments_;

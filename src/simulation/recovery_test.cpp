@@ -183,6 +183,15 @@ TEST_F(Recovery, ASlowOriginIsNamedEvenIfNothingCanReplaceIt) {
   EXPECT_EQ(progress().waiting_for(), "keys from n3");
 }
 
+TEST_F(Recovery, SoIsALateSorterOfItsOwnFiles) {
+  nodes_.set_costs({kSplitBytes, 1000, 1000, 100, 600, 100});
+  nodes_.alter(3).slow = true;
+  start(pb::INPUT_LOCAL);
+  run_until([&] { return !progress().stragglers().empty(); });
+  EXPECT_EQ(progress().stragglers(0), 3U);
+  EXPECT_EQ(progress().waiting_for(), "the sort on n3");
+}
+
 TEST_F(Recovery, SoIsANodeThatSeldomRuns) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.3);

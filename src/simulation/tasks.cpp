@@ -158,6 +158,19 @@ uint64_t SimulatedNodes::obstacle(const Task& task) {
   return entry->second;
 }
 
+// Returns whether the range is done. As on a real node, each range gets less than the one before it.
+bool SimulatedNodes::work_on(Task& task) {
+  double shares = 0;
+  double own_share = 0;
+  for (double share = 1; const Shared& other : nodes_[task.node].tasks) {
+    if (other->pulling == nullptr) continue;
+    if (other.get() == &task) own_share = share;
+    shares += std::exchange(share, 0.4 * share);
+  }
+  task.worked_ms += static_cast<double>(costs_.range_ms) * nodes_[task.node].speed * own_share / shares;
+  return task.worked_ms >= range_work_ms_.at(task.request.run_range().range());
+}
+
 void SimulatedNodes::pull(const Shared& task) {
   const pb::RunRange& run = task->request.run_range();
   const bool patient = task->request.has_run_range() && !run.race();
@@ -184,6 +197,8 @@ void SimulatedNodes::pull(const Shared& task) {
   } else if (source != 0 && (nodes_[origin].paused || time_.below(30) != 0)) {
     nodes_[task->node].waiting_on = origin;
     later(task, costs_.range_ms / 3);
+  } else if (!range_work_ms_.empty() && !work_on(*task)) {
+    later(task, costs_.range_ms);
   } else {
     task->pulling = nullptr;
     later(task, costs_.range_ms / 8);
