@@ -100,3 +100,21 @@ Now a large range borrows the memory of the local sort, which is idle then. An o
 A holder runs three ranges at once and not five, and a partner takes any that wait. Calls fell by half, and the night took 39 s, or 48 s just
 after a restart. The changes were timed only together, and the local sorts were also 5 to 7 s quicker, from a warm cache. So the exchange alone
 went from 48 and 52 s to 32 and 41 s.
+
+## Two calls a slice
+
+On real machines a call costs about 1 ms of CPU at its two ends, whatever it carries. The third call of a slice fetched the keys that the second had
+shown to be falsely matched, and 92% of slices have one.
+
+Now one round asks for keys and for more bits of hashes together. If a key that the base has once is claimed twice, both claimants are fetched at once. That costs two keys where
+it cost two short hashes, and leaves a third round to about one slice in twelve. More spare bits would do the same, but ten would send a fifth more.
+
+| A rewritten night of 1 GB a node on 32 machines, one run each | Seconds after the plan | CPU s a node | Messages a node | Wire / N |
+|---|---|---|---|---|
+| Before, two runs | 18.9, 17.0 | 13.9, 14.3 | 9,850 | 0.0273 |
+| One round of asks, and the base's keys kept on a spill buffer, so that they are decoded once | 14.6 | 12.3 | 7,250 | 0.0281 |
+| And a hash table of 4-byte cells over keys that stay in key order: 33 bytes a key, not 64 | 15.0 | 11.7 | 7,100 | 0.0281 |
+
+The profile then had 100 ns a key in two passes over the claims, which took 24 bytes each. A usual claim now takes four. That was not timed alone.
+
+Not built: **not sorting at all** on such a night. An origin needs only each key's hash and range. But the bound's proof, the samples and every fallback rest on sorted runs.
