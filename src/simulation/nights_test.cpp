@@ -305,13 +305,20 @@ class Chain {
   unsigned acts_ = 0;
 };
 
-TEST(Simulation, EveryVersionOfAChainOfNightsIsRightAndSafeAndThenClearedAway) {
+// In shards, which run side by side under the sanitizers.
+constexpr uint64_t kShards = 5;
+class ChainsOfNights : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Simulation, ChainsOfNights, testing::Range(uint64_t{0}, kShards));
+
+TEST_P(ChainsOfNights, EveryVersionIsRightAndSafeAndThenClearedAway) {
   Tallies seen;
-  for_each_seed(500, [&](uint64_t seed) { Chain(seed, seen).run(); });
+  for_each_seed(500, [&](uint64_t seed) {
+    if (seed % kShards == GetParam()) Chain(seed, seen).run();
+  });
   for (const char* event : {"first nights", "rewritten nights", "appended nights", "merges", "bases given up",
                             "shared segments", "inherited updates", "rollbacks", "rollbacks beside a job",
                             "cancellations", "readers of dropped versions"})
-    EXPECT_GT(seen[event], 10U) << "the chains no longer lead to " << event;
+    EXPECT_GT(seen[event], 2U) << "the chains no longer lead to " << event;
   for (const auto& [event, count] : seen) RecordProperty(event, static_cast<int>(count));
 }
 
