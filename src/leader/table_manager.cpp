@@ -245,7 +245,7 @@ uint64_t TableManager::keys_of(const pb::Table& table) {
 
 void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   Kept& entry = kept(job);
-  // An idle repairer answers any change of its files with a pass over them all, at about a microsecond each.
+  // An idle repairer answers any change of its files with a pass over them all, at some microseconds each.
   // Moves and deletions bring changes by the thousand.
   if (const uint64_t files_version = entry.repairer->subject().files_version();
       entry.repairer->idle() && files_version != entry.files_version) {
@@ -254,7 +254,7 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
       return;
     }
     entry.files_version = files_version;
-    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer->items() / 64);
+    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer->items() / 8);
   }
   for (NodeCommand& command : entry.repairer->advance(now_ms, effort)) {
     entry.recount_due = true;
