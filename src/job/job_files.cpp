@@ -10,6 +10,12 @@ void add_once(std::vector<T>& items, T item) {
   if (std::ranges::find(items, item) == items.end()) items.push_back(item);
 }
 
+pb::SourceMetadata essentials(const pb::SourceMetadata& metadata) {
+  pb::SourceMetadata kept;
+  kept.set_durable(metadata.durable());
+  return kept;
+}
+
 pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
   pb::SegmentMetadata kept;
   kept.set_range(metadata.range());
@@ -21,13 +27,13 @@ pb::SegmentMetadata essentials(const pb::SegmentMetadata& metadata) {
 }  // namespace
 
 pb::FileInfo abridged(pb::FileInfo info) {
-  info.clear_source();
+  if (info.has_source()) *info.mutable_source() = essentials(info.source());
   if (info.has_segment()) *info.mutable_segment() = essentials(info.segment());
   return info;
 }
 
 void JobFiles::abridge() {
-  for (auto& [id, metadata] : sources) metadata = pb::SourceMetadata();
+  for (auto& [id, metadata] : sources) metadata = essentials(metadata);
   for (auto& [id, attempt] : attempts) attempt.metadata = essentials(attempt.metadata);
 }
 

@@ -21,7 +21,7 @@ ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& 
     : subject_(std::move(subject)),
       world_(world),
       files_(files),
-      judge_(std::in_place, world, files),
+      judge_(std::in_place, world, files, true),
       in_work_(items()) {
   subject_.files[subject_.record.id()] = &files;
 }
@@ -154,7 +154,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel ef
   picker_.reset();
   load_.clear();
   incoming_.clear();
-  if (files_.sources.empty()) judge_.emplace(world_, files_);
+  if (files_.sources.empty()) judge_.emplace(world_, files_, true);
   return {};
 }
 

@@ -62,8 +62,9 @@ const SafetyJudge::SourceSurvey& SafetyJudge::survey(const pb::IdSet& source_set
     const NodeId origin = origin_of(source);
     const bool readable = world_.up(origin) && files_.sources.contains(source);
     if (!readable) result.away.push_back(source);
-    (readable && world_.keeps(origin) ? result.by_machine[world_.machine(origin)] : result.no_copy)
-        .push_back(source);
+    const bool is_copy =
+        readable && world_.keeps(origin) && (!committed_ || files_.sources.at(source).durable());
+    (is_copy ? result.by_machine[world_.machine(origin)] : result.no_copy).push_back(source);
   }
   return result;
 }

@@ -30,7 +30,9 @@ struct Assessment {
 // The one judge of whether a range survives the loss of any one machine, before commit and after.
 class SafetyJudge {
  public:
-  SafetyJudge(const World& world, const JobFiles& files) : world_(world), files_(files) {}
+  // A running job has its runs synced before it commits. Afterwards, those that were away then are no copy.
+  SafetyJudge(const World& world, const JobFiles& files, bool committed = false)
+      : world_(world), files_(files), committed_(committed) {}
 
   Assessment assess(uint64_t attempt_id);
 
@@ -38,13 +40,14 @@ class SafetyJudge {
   // Many attempts share a source set, which may have ten thousand sources.
   struct SourceSurvey {
     Ids away;     // cannot be read
-    Ids no_copy;  // those, and the ones on drained nodes
+    Ids no_copy;  // those, the ones on drained nodes, and those that will never be synced
     std::map<uint32_t, Ids> by_machine;
   };
   const SourceSurvey& survey(const pb::IdSet& source_set);
 
   const World& world_;
   const JobFiles& files_;
+  bool committed_;
   std::pair<uint64_t, uint64_t> surveyed_versions_;
   std::map<Ids, SourceSurvey> source_sets_;
 };

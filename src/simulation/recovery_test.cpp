@@ -3,6 +3,7 @@
 
 #include "job/tally.h"
 #include "simulation/even_job.h"
+#include "simulation/survival.h"
 
 namespace prefixsort {
 namespace {
@@ -427,6 +428,26 @@ TEST_F(Recovery, RecoveryFilesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) 
   nodes_.alter(3).paused = true;
   run_until([&] { return commands(pb::Request::kProtect) > 0; });
   EXPECT_TRUE(cluster_.is_up(3));
+}
+
+TEST_F(Recovery, RunsThatWereNeverSyncedAreNoCopyAfterTheCommit) {
+  nodes_.set_costs({kSplitBytes, 2, 1000, 100, 600, 20'000});
+  spec_.set_mirror(pb::MIRROR_NEVER);
+  start(pb::INPUT_LOCAL);
+  run_to_share(1);
+  std::vector<SimulatedDisk::Files> earlier;
+  for (NodeId node = 0; node < kNodes; ++node) earlier.push_back(nodes_[node].disk.files());
+  nodes_.alter(3).paused = true;
+  run_to_commit();
+  nodes_.alter(3).paused = false;
+  run_for(5000);
+  // Another node loses the recovery files that stood in for those runs.
+  for (const auto& [file, info] : SimulatedDisk::Files(nodes_[5].disk.files())) {
+    if (info.name().kind() == pb::KIND_RECOVERY && !earlier[5].contains(file))
+      nodes_.alter(5).disk.remove(info.name());
+  }
+  run_for(10'000);
+  EXPECT_TRUE(SurvivalJudge(nodes_, cluster_).survives_any_one_loss(kSimulatedJob));
 }
 
 TEST_F(Recovery, ANodeThatReturnsGetsNoMoreRanges) {

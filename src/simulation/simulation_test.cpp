@@ -46,7 +46,7 @@ class Schedule {
       ASSERT_EQ(failure_, "") << describe();
       ASSERT_LT(time_.now_ms(), healed_ms + 60'000) << "no progress: " << describe();
     }
-    EXPECT_TRUE(judge_.survives_any_one_loss(kSimulatedJob));
+    EXPECT_TRUE(judge_.survives_any_one_loss(kSimulatedJob)) << describe();
   }
 
  private:
