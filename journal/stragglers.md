@@ -1,5 +1,7 @@
 # What one bad node costs
 
+[dead-links.md](dead-links.md) and [owner-health.md](owner-health.md) have what changed since: earlier relays, one rule for races, and no gathering of keys.
+
 **The aim.** One node killed, paused, cut off or slowed tenfold at the worst moment should cost at most 1.25 times
 the fault-free time, for a job of a minute or more. `bench/fault_timing.py` runs 2 GB of `urls` on 16 nodes at
 5 Mbit/s, so that the links and not the shared cores set the time, and lists how full the links are in each second.
@@ -92,13 +94,13 @@ lost, and the first of those runs sent 7% more bytes than one with no fault.
 | An origin that most owners wait on is silent for 1.2 s | The idle links carry the recovery files that its loss would call for |
 | A source is lost | Its splits are sorted again by all nodes that can read them. Finished ranges send recovery files for its keys, packed with the job's text model and without the order |
 | A lost node returns | It gets no more of that job's ranges, unless over an eighth of the nodes have been away |
-| A link between two live nodes is dead | Six fresh connects go unanswered, and its calls fail after about 4 s. From then on other nodes relay them (`src/net/relays.h`), until the link answers a ping |
-| The only copy of some input is away | No order can be final, so the other origins send their keys whole, counted as sorting, to the nodes that will own the ranges, as far as the byte bound can pay. The job resumes when the node returns, or fails after `--patience` |
+| A link between two live nodes is dead | Other nodes relay its calls as soon as one of them gets through |
+| The only copy of some input is away | The job resumes when the node returns, or fails after `--patience` |
 | An owner is lost | Its ranges are handed out again. Finished ones are rebuilt from recovery files and runs instead, if the job does not need or cannot read the input |
 | A connection between an owner and an origin fails | The owner calls again, and the origin gives its latest reply again: in pieces of 2 KiB if the connection broke. Calls to the other origins go on. If nothing gets through, the range is raced or moved once no other range is left |
 | A connection from the leader fails | Its commands are numbered and sent again, and a node carries each out once. If that fails too, the node counts as down until its next heartbeat |
 | The byte bound cannot pay for work that must be done again | The work waits |
-| An owner is slow | Once no range is waiting, an idle node races it, if the byte bound can pay |
+| An owner is slow | It holds fewer ranges. Once none is waiting, an idle node races it, if the byte bound can pay |
 | Half of the owners wait on one origin for 3 s | Its splits are sorted elsewhere, if they can be and the byte bound can pay. Until then the job goes at its pace |
 | A sort takes twice as long as the others | Others race it, if they can read its splits |
 | A disk fails, fills up or returns damage | The file is set aside, the node rests, and the work goes elsewhere. Six such failures of one piece of work fail the job |
