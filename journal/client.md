@@ -35,6 +35,21 @@ and copying went from 1.32 to 1.47 times the samples in zstd's sequence decoder 
 the keys of cat in batches of like length". Not built, since the profile puts each under 4%: not decoding a batch's last
 block twice, and sending blocks from a node's file without reading their slots or checking them there.
 
+### Tight copies
+
+On a busy machine `cat` to a file did 400 MB/s with the nodes' CPU counted, against 462 in 0.3.0. The client's own CPU was the same. But one
+slow reply sent all of a node's later ranges to their tight copies, and a hedge asked a tight copy for a whole batch. Even after the first change below, when only 1.4% of
+requests went there, the text model showed plainly in the nodes' profile. 2 GB of URLs on 16 nodes, to `/dev/null`, at a load of about 55, three rounds in turn:
+
+| | Nodes' CPU, s | MB/s, with it counted |
+|---|---|---|
+| 0.3.0 | 0.96 to 1.01 | 791 to 820 |
+| Before | 2.04 to 2.53 | 474 to 541 |
+| A node is left only after two slow replies in a row | 1.32 to 1.50 | 617 to 676 |
+| And a hedge asks for 64 KiB | 1.10 to 1.41 | 632 to 725 |
+
+That is still behind 0.3.0, which has no tight copies. A quiet machine should cause no hedges, but none was timed.
+
 ## Look-ups
 
 The aim is 5 ms at the 99th percentile. A new process misses it: `prefixsort --version` alone took 4.7 ms on the

@@ -58,6 +58,6 @@ shows the second change alone.
 The rise in CPU is nearly all the kernel's, and the time for fresh pages varied fourfold from run to run. So the two slower rows
 are not explained. The sure gain from the second change is fewer runs for the exchange to merge.
 
-Not built: a thread that unpacks ahead. With two threads, one already unpacks while the other sorts, and one gzip
+A thread that unpacks ahead [gained nothing](uploads.md). With two threads, one already unpacks while the other sorts, and one gzip
 file then takes little longer than unpacking it does (1.8 to 2.0 against 1.6). Going faster means unpacking one member on several
 cores, as rapidgzip does.

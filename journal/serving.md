@@ -24,7 +24,7 @@ connections that have sent nothing (`TCP_DEFER_ACCEPT`).
 
 ## Jobs
 
-The target is 10 ms at the 99th percentile during a job, and it is missed. A look-up wakes about a dozen threads on three
+The target is 10 ms at the 99th percentile during a job. A look-up wakes about a dozen threads on three
 nodes, and two thirds of its CPU time is the kernel's. During a job each of them may wait for the core.
 
 | During a job, ms | Medians of five runs | 99th percentiles |
@@ -72,6 +72,45 @@ could be shown apart from the pool's. Nor did short slices. The commits are "Ope
 The target is still missed, and on this machine look-ups alone took 4 to 15 ms. The largest wait left is of the same kind, for the lock of
 the one heap that a small node has. With a heap for each thread, the 28, 30 and 27 ms above were 21, 21 and 20, but that breaks the memory budget.
 
+### Three causes at once
+
+Each remedy above had been judged alone, while the other causes kept the 99th percentile up. So I gave the threads names, recorded every
+switch, wake-up and `futex` call on the nodes' cores, and listed where the thread that ended each long wait had last lost its core.
+I also bypassed the leader for a moment, to see what lay behind it. The load was 40 to 180, and runs in one row were side by side.
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| The leader's writes to the catalogue | Without the leader, 21 ms against 30 to 36 | Tables open on a second thread while the leader waits for a write |
+| `pthread_cond_signal`, as the network's thread posts to a job's pool. It waits until a thread that was woken earlier has run | 302 ms of waits in 5 s, the largest item | A semaphore |
+| Two locks that a job's thread held while it answered, and so woke the network's thread | 117 ms in 5 s | Answer after unlocking |
+| `malloc_trim` after training a model | 64 ms in 8 s, then the largest | Removed; the next sort trims anyway |
+
+I had blamed the heap's lock. Ordinary allocations were a small part of those waits, and most were trims.
+
+| Four rounds side by side, ms, at a load of 110 to 150 | Alone | 99th percentiles during a job |
+|---|---|---|
+| 0.3.0 | 5.5 to 10.9 | 26, 29, 29, 36 |
+| Before | 9.1 to 11.4 | 37, 37, 43, 51 |
+| **With the remedies** | 8.2 to 11.8 | 13, 14, 17, 24 |
+| Those, and short time slices | 7.3 to 10.2 | 16, 18, 18, 24 |
+
+At a load of 75 a run gave 10.3 ms, and at 160 to 200 runs with short slices gave 21 to 33. So the target is not shown to be met. The trims before a sort and
+after a job are the largest waits left. Short slices lost again ("Drop short time slices again"). `SCHED_IDLE` for a job's threads gave
+27 to 33 ms against 34 to 36 before the remedies, made the job a sixth slower, and would starve it beside any other program ("Try remedies
+for slow look-ups behind switches, again").
+
+### Full links
+
+A holder sent a look-up its whole block, which the reader unpacked twice. It now sends only the keys that were asked for, and one more.
+Eight nodes at 100 Mbit/s, with all the remedies, in one run each (`lookup_bench --mbit 100`):
+
+| Median and 99th percentile, ms | Before | After |
+|---|---|---|
+| Alone | 15.9, 27 | 2.4, 8.4 |
+| During a job | 65, 247 | 8.9, 70 |
+
+A job keeps the links' queues full, and a look-up makes three round trips through them. I take that for the rest, but did not trace it.
+
 ## The CDX server
 
 pywb and wayback-cdx-server disagree on JSON (an object a line, or one array) and on a filter without a sign (contains,
@@ -82,5 +121,5 @@ Reverse and closest order keep the best 2 MiB of lines and scan again for the ne
 bounded memory, and one pass for the small limits that replay uses.
 
 Of 1,812 real CDX lines, the SURT of the URL finds 1,717. The other 95 are `dns:` records, for which Java indexers make
-another key than pywb does. Neither replay tool was at hand to run against the server. libidn2 would normalise host names
+another key than pywb does. Neither replay tool, nor cdx_toolkit, has been run against the server; Debian and conda-forge have neither pywb nor cdx_toolkit. libidn2 would normalise host names
 fully, but is under the LGPL and the binary is linked statically, so Punycode is written out.
