@@ -115,7 +115,7 @@ foreach(folder ${folders})
     target_link_libraries(${folder}_test PRIVATE core gtest_main gtest)
     add_dependencies(unit_tests ${folder}_test)
     if(SANITIZE)  # several times slower, so the tests of a folder run side by side
-      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST)
+      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${folder})
     else()
       add_test(NAME ${folder} COMMAND ${folder}_test)
     endif()
