@@ -32,9 +32,7 @@ class SuffixRecordCursor {
     if (record.lcp > entry_.lcp + entry_.key.size() || record.lcp + record.suffix.size() > kMaxKeyBytes)
         [[unlikely]]
       fail(Fault::kCorrupt, "a key is too long, or shares more than the key before it has");
-    // A wide merge follows more streams than the processor prefetches by itself.
-    __builtin_prefetch(record.suffix.data() + 192);
-    __builtin_prefetch(record.suffix.data() + 256);
+
     entry_ = {record.suffix, static_cast<uint32_t>(record.lcp), record.count};
     return true;
   }
