@@ -135,7 +135,8 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
   const std::vector<Drift> drifts = measure_drift(night);
   double total_bytes = 1;
   for (const Drift& drift : drifts) total_bytes += drift.size;
-  const uint64_t wanted = wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster);
+  const uint64_t wanted =
+      std::min(wanted_ranges(static_cast<uint64_t>(total_bytes), cluster.nodes, cluster), night.most_ranges);
   const uint64_t most_bytes = bytes_for_ranges(night.source_set, cluster, sizing);
 
   // Coarser and coarser, until nothing is split.

@@ -13,8 +13,9 @@ struct Night {
   const Base& base;
   const SourceSet& source_set;
   const KeyList& sample;
-  bool extends_base = false;  // the sources have only keys to add; otherwise they have all
-  double new_share = 1;       // of the sources' keys, that the base lacks
+  bool extends_base = false;          // the sources have only keys to add; otherwise they have all
+  double new_share = 1;               // of the sources' keys, that the base lacks
+  uint64_t most_ranges = UINT64_MAX;  // that the leader has memory for
 };
 
 // Keeps the base's ranges, so that their holders can update them in place. A range that has grown is split in

@@ -246,12 +246,10 @@ void JobRun::choose_plan() {
   const JobSetting& job = machine_.setting();
   Planning& planning = *planning_;
   if (!job.base) return;
-  const Night night{*job.base, planning.source_set, planning.sample, job.extends_base(),
-                    planning.new_share.value_or(1)};
-  // The planner allows a range for each 8 KiB of memory, and splits none of the base's beyond that.
-  ClusterShape cluster = shape();
-  cluster.memory_bytes = std::min(cluster.memory_bytes, most_ranges() << 13);
-  planning.update = plan_update(night, cluster, planning.sizing);
+  const Night night{
+      *job.base,    planning.source_set, planning.sample, job.extends_base(), planning.new_share.value_or(1),
+      most_ranges()};
+  planning.update = plan_update(night, shape(), planning.sizing);
   if (planning.update) return;
   report_.set_base_unused(planning.new_share && *planning.new_share > kMostNewShare
                               ? "most keys are new"
