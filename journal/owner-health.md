@@ -53,3 +53,26 @@ The simulation found that a tight job could do without a silent straggler, lose 
 A node that ran 10 ms in every 500 was named in `stragglers` after 3.5 s in the exchange, and 4.0 s into the sort (`seldom-runs`, `seldom-runs-from-start`).
 A link's capacity is not known, so `limited_by` says links when bytes move and neither cores nor disks are full. The verdict `disks` has only a unit test.
 
+## What one fault costs now
+
+    python3 -m bench.fault_timing --input DIR --moment 0.9 none kill pause cut slow kill-leader
+
+16 nodes at 5 Mbit/s, with 2 GB of `urls` or 2.6 GB of `cdx`. Each figure is one run over the fault-free run of its batch. The machine's load was 170 to 450 on 32 cores, which
+slows the sorts that a fault calls for, and in some runs of `urls` cut the plan from 692 ranges to under 200. Read them to within 0.05 at best.
+
+| Fault at | `urls`, 90% | `urls`, 50% | `cdx`, 90% | `cdx`, 50% |
+|---|---|---|---|---|
+| None, seconds | 70.0 to 76.7 | 76.6, 78.1 | 58.1 to 61.6 | 57.5, 58.1 |
+| Killed | 1.13, 1.17, 1.17 | 1.16 | 1.18, 1.24 | 1.27 |
+| Paused | 1.21 | 1.16 | 1.26 | 1.33 |
+| Cut off | 1.27 | 1.18 | 1.22 | |
+| Slowed tenfold | 1.11 | 1.11 | 1.15 | 1.26 |
+| The leader killed | 1.19 | 1.24 | 1.32, 1.32 | 1.25 |
+| The leader paused | 1.19, 1.24 | 1.13 | 1.39 | 1.23 |
+| The leader cut off | 1.31 | | | |
+| The leader slowed | 1.31 | 1.16 | 1.37 | 1.29 |
+
+At a load of 55, `cdx` with a fault at 90% gave 1.17 killed and 1.15 slowed. **The aim of 1.15 is met only for a slowed follower, and on `cdx` only just.** A lost node of 16 adds about 16% to the bytes: by estimate, a third each for its ranges, for
+its keys' new recovery files, and for the open ranges, which are thrown away. Only the last could be saved, by letting a range change one source and keep the rest. That was not built. A new leader adds the 4 s of a lease.
+
+In these batches a dead third of one node's links cost 1.00 and 1.05, the leader's 1.04, and lossy ones 0.97 to 1.08 (75.6 to 75.8 s).
