@@ -3,6 +3,8 @@
 One leader hands out every range and knows every file. The question was whether that holds at ten times the
 cluster that we can run, and what gives way first.
 
+The figures here are of a stand-in for the leader. [The real one](real-leader-in-simulation.md) has since taken its place.
+
 ## The simulation
 
 `build/simulate_scale` drives the real `JobMachine`, `Custodian`, `size_job` and `tally` through one job: 10,000
