@@ -40,7 +40,11 @@ std::optional<AttemptBudget::Ticket> AttemptBudget::draw(const Need& need) {
 void AttemptBudget::settle(const Ticket& ticket, uint64_t seen_bytes, uint64_t unseen_bytes) {
   const uint64_t spent_bytes = ticket.hops * (seen_bytes + unseen_bytes);
   allowance_bytes_ += ticket.paid_bytes - std::min(ticket.paid_bytes, spent_bytes);
-  if (ticket.counter != Counter::kSort) return spending_.set_copy_bytes(spending_.copy_bytes() + seen_bytes);
+  if (ticket.counter != Counter::kSort) {
+    seen_copy_bytes_ += seen_bytes;
+    // Tails that never came may have been sent, so the next attempt repeats them too.
+    return spending_.set_copy_bytes(spending_.copy_bytes() + seen_bytes + unseen_bytes);
+  }
   count(spent_bytes);
   spending_.set_certain_bytes(certain_bytes_ += seen_bytes);
 }
@@ -54,7 +58,7 @@ void AttemptBudget::add(uint64_t bytes) {
 
 bool AttemptBudget::repeats(Counter counter) const {
   return counter == Counter::kSort ? spending_.certain_bytes() < funds_.earlier().certain_bytes()
-                                   : spending_.copy_bytes() < funds_.earlier().copy_bytes();
+                                   : seen_copy_bytes_ < funds_.earlier().copy_bytes();
 }
 
 pb::RunningAttempt AttemptBudget::so_far() const {

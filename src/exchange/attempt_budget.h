@@ -58,6 +58,7 @@ class AttemptBudget {
   const pb::Funds funds_;
   uint64_t allowance_bytes_;
   pb::Spending spending_;
+  uint64_t seen_copy_bytes_ = 0;
   std::atomic<uint64_t> certain_bytes_ = 0;
   std::atomic<uint64_t> granted_bytes_;
 };

@@ -67,6 +67,20 @@ TEST(AttemptBudget, BytesAreRepeatedAsFarAsEarlierAttemptsGot) {
   EXPECT_FALSE(budget.repeats(Counter::kReplication));
 }
 
+TEST(AttemptBudget, TailsThatWereLostOnTheWayAreRepeatedByTheNextAttempt) {
+  AttemptBudget first({}, 16);
+  fetch(first, {.counter = Counter::kReplication}, 100'000);
+  first.settle({.counter = Counter::kReplication}, 0, kPacketBytes);
+  pb::Funds funds;
+  *funds.mutable_earlier() = first.spending();
+  AttemptBudget next(funds, 16);
+  next.settle({.counter = Counter::kReplication}, 0, kPacketBytes);
+  fetch(next, {.counter = Counter::kReplication}, 150'000);
+  EXPECT_TRUE(next.repeats(Counter::kReplication));
+  fetch(next, {.counter = Counter::kReplication}, 20'000);
+  EXPECT_FALSE(next.repeats(Counter::kReplication));
+}
+
 TEST(AttemptBudget, RepeatsAndRoundsShareWhatTheSlicesHaveSetAside) {
   AttemptBudget budget({}, 4);
   EXPECT_GT(fetch(budget, {.repeat = true}, 100'000), 0U);

@@ -10,7 +10,8 @@ namespace prefixsort {
 unsigned status_of(const std::exception& error) {
   if (const auto* refusal = dynamic_cast<const HttpError*>(&error)) return refusal->status();
   const auto* ours = dynamic_cast<const Error*>(&error);
-  switch (ours == nullptr ? Fault::kFailed : ours->fault()) {
+  if (ours == nullptr) return 500;
+  switch (ours->fault()) {
     case Fault::kUsage:
     case Fault::kBadInput:
       return 400;
@@ -18,12 +19,10 @@ unsigned status_of(const std::exception& error) {
       return 404;
     case Fault::kConflict:
       return 412;
-    case Fault::kUnreachable:
-    case Fault::kStale:
-    case Fault::kCancelled:
-      return 503;
-    default:
+    case Fault::kCorrupt:
       return 500;
+    default:
+      return 503;
   }
 }
 
