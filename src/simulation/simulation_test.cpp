@@ -178,28 +178,38 @@ class Schedule {
   std::set<uint64_t> attempts_;
 };
 
-Coverage run_schedules(Kind kind) {
-  Coverage coverage;
-  for_each_seed(3000, [&](uint64_t seed) { Schedule(seed, coverage, kind).run(); });
-  return coverage;
+// In shards, which run side by side under the sanitizers.
+class FaultSchedules : public testing::TestWithParam<uint64_t> {
+ public:
+  static constexpr uint64_t kShards = 5;
+
+ protected:
+  static Coverage run_schedules(Kind kind) {
+    Coverage coverage;
+    for_each_seed(3000, [&](uint64_t seed) {
+      if (seed % kShards == GetParam()) Schedule(seed, coverage, kind).run();
+    });
+    return coverage;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Simulation, FaultSchedules, testing::Range(uint64_t{0}, FaultSchedules::kShards));
+
+TEST_P(FaultSchedules, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
+  EXPECT_GT(run_schedules(Kind::kLittleOver).commands[pb::Request::kAwaitRange], 20U);
 }
 
-TEST(Simulation, NoPauseSlownessOrChangeOfLeaderCostsTheBoundOrTheJob) {
-  EXPECT_GT(run_schedules(Kind::kLittleOver).commands[pb::Request::kAwaitRange], 100U);
+TEST_P(FaultSchedules, KeysThatLeaveNothingOverCostNeitherTheJobNorTheBound) {
+  EXPECT_GT(run_schedules(Kind::kNothingOver).commands[pb::Request::kAwaitRange], 20U);
 }
 
-TEST(Simulation, KeysThatLeaveNothingOverCostNeitherTheJobNorTheBound) {
-  EXPECT_GT(run_schedules(Kind::kNothingOver).commands[pb::Request::kAwaitRange], 100U);
-}
-
-TEST(Simulation, NoScheduleOfFaultsCostsAnAnswer) {
+TEST_P(FaultSchedules, NoScheduleOfFaultsCostsAnAnswer) {
   Coverage coverage = run_schedules(Kind::kKills);
   for (const int kind :
        {pb::Request::kProtect, pb::Request::kRebuild, pb::Request::kCopyFile, pb::Request::kCancel}) {
-    EXPECT_GT(coverage.commands[kind], 100U) << "the schedules no longer lead to request " << kind;
+    EXPECT_GT(coverage.commands[kind], 20U) << "the schedules no longer lead to request " << kind;
   }
-  EXPECT_GT(coverage.commits_among_faults, 100U);
-  EXPECT_GT(coverage.deletions, 100U);
+  EXPECT_GT(coverage.commits_among_faults, 20U);
+  EXPECT_GT(coverage.deletions, 20U);
 }
 
 }  // namespace
