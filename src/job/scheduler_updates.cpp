@@ -1,7 +1,6 @@
 // Ranges that a holder of the base updates in place. Such an attempt is prepaid, and its result is a delta on
 // both holders.
 #include <algorithm>
-#include <span>
 
 #include "job/scheduler.h"
 #include "protocol/timing.h"
@@ -54,17 +53,16 @@ void Scheduler::list_updates() {
   for (const uint32_t turn : std::set(pending_updates_)) {
     const std::optional<Base::Overlap>& base = ranges_[queue_[turn]].base;
     invariant(base && job_.base, "only a range with a base is updated");
-    std::vector<NodeId> holders = job_.base->version.holders(base->range);
-    std::erase_if(holders, [&](NodeId node) { return !may_own(node) || !job_.picker.reaches_all(node); });
-    const auto is_strained = [&](NodeId node) { return health_.is_strained(node); };
-    if (!std::ranges::all_of(holders, is_strained)) std::erase_if(holders, is_strained);
-    if (holders.empty()) {
-      sort_anew(queue_[turn]);
-      continue;
+    NodeId first = kNoNode;
+    for (const NodeId node : job_.base->version.holders(base->range)) {
+      if (!may_own(node) || !job_.picker.reaches_all(node)) continue;
+      if (first == kNoNode) {
+        held_[first = node].first.push_back(turn);
+      } else {
+        held_[node].second.emplace_front(turn, first);
+      }
     }
-    held_[holders.front()].first.push_back(turn);
-    for (const NodeId node : std::span(holders).subspan(1))
-      held_[node].second.emplace_front(turn, holders.front());
+    if (first == kNoNode) sort_anew(queue_[turn]);
   }
 }
 
@@ -87,8 +85,7 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
   const unsigned slots = job_.extends_base() ? job_.range_slots : job_.update_slots;
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
-      if (load_[node] > level || (load_[node] > 0 && !health_.may_own(node, load_[node]))) continue;
-      const std::optional<uint32_t> turn = next_for(node);
+      const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
       if (!turn || !holds_base(queue_[*turn], node)) continue;
       if (!start_attempt(queue_[*turn], node, source_set)) {
         // A range that is sorted anew pays for itself, and what it proves pays for updates.
