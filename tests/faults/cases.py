@@ -3,11 +3,14 @@
 from . import (
     audited,
     counted,
+    crowded,
     degraded,
+    full_disk,
     later,
     missing,
     moving,
     queued,
+    racks,
     replacing,
     retried,
     scenarios,
@@ -16,6 +19,7 @@ from . import (
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | waiting.CASES | retried.CASES
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
+SCENARIOS |= crowded.CASES | racks.CASES | full_disk.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.
@@ -24,3 +28,5 @@ CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
 # On four, the second loss is likelier to take a last copy.
 SCENARIOS |= {f"{name}_on_four": play for name, play in SCENARIOS.items() if name.startswith(TWO_LOST)}
 CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained_keeper_hands_over": (7, 7)}
+CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
+RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

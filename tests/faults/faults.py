@@ -113,6 +113,15 @@ def cut_pair(bed: Testbed, node: Node, dice: Random) -> Healing:
         yield
 
 
+def cut_pair_partly(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """The link to one other machine loses many of its packets."""
+    other = dice.choice([machine for machine in bed.machines if machine != node.machine])
+    pair = f"{{ {address(node.machine)}, {address(other)} }}"
+    rule = f"ip saddr {pair} ip daddr {pair} numgen random mod 100 < {dice.choice((10, 30, 60))} drop"
+    with recorded(bed, "cut_far_end", [other]), bed.network.filtering(rule):
+        yield
+
+
 def reset_connections(bed: Testbed, node: Node, dice: Random) -> Healing:
     """As a firewall does that has lost its state."""
     sides = (f"ip {side} {address(node.machine)}" for side in ("saddr", "daddr"))

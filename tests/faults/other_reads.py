@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 
 from .client import Client, describe_keys, name_of
 from .record import PROGRESS_LIMIT_S, Event
-from .testbed import Node
+from .testbed import Node, Testbed
 
 
 def export(client: Client, table: str, version: int | None) -> None:
@@ -22,20 +22,25 @@ def export(client: Client, table: str, version: int | None) -> None:
         shutil.rmtree(folder)
 
 
-def fetch(client: Client, node: Node, table: str, version: int | None, selection: list[str]) -> None:
-    """The node may be down or cut off, so no answer is an answer too."""
-    bed, cluster = client.bed, json.loads(client.bed.file.read_text())
+def connect(bed: Testbed, node: Node, timeout_s: float) -> tuple[http.client.HTTPSConnection, dict[str, str]]:
+    """With the headers that each request needs."""
+    cluster = json.loads(bed.file.read_text())
     secrets = bed.file.parent / cluster["secrets"]
     address = cluster["nodes"][bed.nodes.index(node)]["http_address"]
     tls = ssl.create_default_context(cafile=secrets / "ca.pem")
-    connection = http.client.HTTPSConnection(address, timeout=PROGRESS_LIMIT_S / 10, context=tls)
+    headers = {"Authorization": f"Bearer {(secrets / 'token').read_text().strip()}"}
+    return http.client.HTTPSConnection(address, timeout=timeout_s, context=tls), headers
+
+
+def fetch(client: Client, node: Node, table: str, version: int | None, selection: list[str]) -> None:
+    """The node may be down or cut off, so no answer is an answer too."""
+    bed = client.bed
+    connection, headers = connect(bed, node, PROGRESS_LIMIT_S / 10)
     query = urlencode({name[2:]: value for name, value in zip(selection[::2], selection[1::2], strict=True)})
     path, start = f"/v1/tables/{name_of(table, version)}/keys?{query}", bed.record.now()
     text, errors = b"", ""
     try:
-        connection.request(
-            "GET", path, headers={"Authorization": f"Bearer {(secrets / 'token').read_text().strip()}"}
-        )
+        connection.request("GET", path, headers=headers)
         response = connection.getresponse()
         body = response.read()
         text, errors = (body, "") if response.status == 200 else (b"", f"{response.status} {body!r}")

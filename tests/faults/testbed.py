@@ -16,6 +16,7 @@ from .checker import NODE_MEMORY_BYTES
 from .disk import Disk
 from .network import Network, address, tool
 from .record import Record
+from .s3 import BUCKET, NODE_ENVIRONMENT
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Setup:
     out: Path  # gets the record and the logs
     nodes: int
     machines: int
+    racks: int = 0  # machines are dealt to them in turn
     memory: str = f"{NODE_MEMORY_BYTES >> 20}M"
 
 
@@ -46,6 +48,8 @@ class Testbed:
         self.root = setup.out / "memory"
         self.logs = setup.out / "logs"
         self.inputs = self.root / "inputs"
+        self.inputs_on_disk = setup.out / "inputs"  # nodes remember no digest of a file in memory
+        self.exports = self.root / "exports"
         self.file = self.root / "cluster" / "cluster.json"
         self.record = Record(setup.out / "record.jsonl")
         self.nodes: list[Node] = []
@@ -54,10 +58,14 @@ class Testbed:
         self.logs.mkdir()
         self.root.mkdir()
         tool("mount", "-t", "tmpfs", "faults", self.root)
-        self.inputs.mkdir()
+        for folder in (self.inputs, self.inputs_on_disk, self.exports):
+            folder.mkdir()
         self.network = Network(self.root / "namespaces")
-        hosts = ",".join(address(node % setup.machines) for node in range(setup.nodes))
+        machines = [node % setup.machines for node in range(setup.nodes)]
+        hosts = ",".join(address(m) + (f" rack=r{m % setup.racks}" if setup.racks else "") for m in machines)
         options = ["--hosts", hosts, "--data-dir", self.root / "disks", "--input-root", self.inputs]
+        options += ["--input-root", self.inputs_on_disk, "--input-root", f"s3://{BUCKET}/in"]
+        options += ["--output-root", self.exports, "--output-root", f"s3://{BUCKET}/out"]
         options += ["--dir", self.file.parent, "--memory", setup.memory, "--threads", "1"]
         command = [str(word) for word in (setup.binary, "cluster", "init", *options)]
         subprocess.run(command, check=True, capture_output=True)
@@ -96,10 +104,11 @@ class Testbed:
                 continue
             words = [self.setup.binary, "node", "--cluster", self.file, "--name", node.name]
             self.record.add("started", node=node.name, machine=node.machine)
+            shim = node.disk.environment | {"LD_PRELOAD": str(self.setup.shim)}
             with (self.logs / f"{node.name}.log").open("a") as log:
                 node.process = subprocess.Popen(
                     [*self.network.enter(node.machine), *map(str, words)],
-                    env=os.environ | node.disk.environment | {"LD_PRELOAD": str(self.setup.shim)},
+                    env=os.environ | NODE_ENVIRONMENT | shim,
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

@@ -9,7 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from .answers import is_merge
-from .cases import CLUSTERS, SCENARIOS
+from .cases import CLUSTERS, RACKS, SCENARIOS
 from .checker import Checker
 from .client import Client
 from .outages import run_outages
@@ -60,6 +60,7 @@ def count(checker: Checker) -> Counter[str]:
     )
     counts["merges committed"] = sum(map(is_merge, checker.committed.values()))
     counts["rollbacks"] = sum(event["code"] == 0 for event in checker.of_kind("rollback"))
+    counts.update(event["what"] for event in checker.of_kind("tally"))
     counts["reads"] = len(checker.of_kind("cat"))
     counts["reads with keys"] = sum(read["bytes"] > 0 for read in checker.of_kind("cat"))
     counts["faults at commit"] = sum(
@@ -75,7 +76,8 @@ def main(name: str, out: Path, options: Event) -> None:
     nodes, machines = CLUSTERS.get(name, (nodes, machines))
     if options["nodes"]:
         nodes, machines = options["nodes"], options["machines"] or options["nodes"]
-    bed = Testbed(Setup(Path(options["binary"]), Path(options["shim"]), out, nodes, machines))
+    programs = Path(options["binary"]), Path(options["shim"])
+    bed = Testbed(Setup(*programs, out, nodes, machines, RACKS.get(name, 0)))
     if options["sanitized"]:
         bed.record.add("sanitized")
     for node in bed.nodes if options["skip_fsync"] else ():
