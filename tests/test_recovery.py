@@ -37,6 +37,8 @@ def test_keys_move_once_if_the_only_copy_of_some_input_was_away(cluster):
     cluster.run("job", "wait", job)
     report = report_of(cluster, job)
     assert report["crash_free"] and report["bytes"]["sort"] <= report["sort_bound"]
+    # They moved to fix the order, so they are not replication.
+    assert report["bytes"]["sort"] > 0.48 * size
     assert report["bytes"]["sort"] + report["bytes"]["replication"] < 1.05 * size
     assert cluster.run("cat", "t").stdout == gnu_sort(keys * 2)
 
