@@ -5,10 +5,10 @@ from . import (
     counted,
     crowded,
     degraded,
-    full_disk,
     later,
     missing,
     moving,
+    one_machine,
     queued,
     racks,
     replacing,
@@ -19,7 +19,7 @@ from . import (
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | waiting.CASES | retried.CASES
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
-SCENARIOS |= crowded.CASES | racks.CASES | full_disk.CASES
+SCENARIOS |= crowded.CASES | racks.CASES | one_machine.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.
