@@ -21,10 +21,12 @@ std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitter
   return found;
 }
 
-NodeId Base::first_holder(size_t range, const World& world) const {
-  const std::vector<NodeId>& holders = version.holders(range);
-  const auto found = std::ranges::find_if(holders, [&](NodeId node) { return world.up(node); });
-  return found == holders.end() ? kNoNode : *found;
+NodeId Base::first_holder(size_t range, const World& world, NodeId last) const {
+  NodeId found = kNoNode;
+  for (const NodeId node : version.holders(range)) {
+    if (world.up(node) && (found == kNoNode || found == last)) found = node;
+  }
+  return found;
 }
 
 }  // namespace prefixsort

@@ -21,7 +21,8 @@ struct Base {
   // For each of tonight's ranges. Their splitters include the base's, but for those next to empty ranges.
   std::vector<std::optional<Overlap>> overlaps(const KeyList& splitters) const;
   // The holder that is up and has the copy that is quickest to read, or kNoNode.
-  NodeId first_holder(size_t range, const World& world) const;
+  // `last` is taken only if no other is up.
+  NodeId first_holder(size_t range, const World& world, NodeId last = kNoNode) const;
 };
 
 }  // namespace prefixsort

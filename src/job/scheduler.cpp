@@ -363,6 +363,10 @@ void Scheduler::settle(const Outcome& outcome) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && !work.precaution && job_.world.up(outcome.culprit))
       range.recovery_due_ms = job_.now_ms + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
+    if (work.is_attempt) {
+      range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;
+      next_listing_ms_ = 0;
+    }
     job_.note_failure(outcome, work.node, range.failures);
   }
 }

@@ -57,6 +57,8 @@ class Scheduler {
     uint64_t winner = 0;  // an attempt that is safe now
     Ids tasks;
     unsigned failures = 0;
+    NodeId failed_on =
+        kNoNode;  // its latest failed attempt; if that holds its base, the other holder goes first
     unsigned races = 0;
     bool updates = false;  // a holder of its base makes a delta; otherwise any owner sorts it anew
     std::optional<Base::Overlap> base;

@@ -1,6 +1,7 @@
 // Ranges that a holder of the base updates in place. Such an attempt is prepaid, and its result is a delta on
 // both holders.
 #include <algorithm>
+#include <span>
 
 #include "job/scheduler.h"
 #include "protocol/timing.h"
@@ -53,16 +54,16 @@ void Scheduler::list_updates() {
   for (const uint32_t turn : std::set(pending_updates_)) {
     const std::optional<Base::Overlap>& base = ranges_[queue_[turn]].base;
     invariant(base && job_.base, "only a range with a base is updated");
-    NodeId first = kNoNode;
-    for (const NodeId node : job_.base->version.holders(base->range)) {
-      if (!may_own(node) || !job_.picker.reaches_all(node)) continue;
-      if (first == kNoNode) {
-        held_[first = node].first.push_back(turn);
-      } else {
-        held_[node].second.emplace_front(turn, first);
-      }
+    std::vector<NodeId> holders = job_.base->version.holders(base->range);
+    std::erase_if(holders, [&](NodeId node) { return !may_own(node) || !job_.picker.reaches_all(node); });
+    if (holders.size() > 1) std::erase(holders, ranges_[queue_[turn]].failed_on);
+    if (holders.empty()) {
+      sort_anew(queue_[turn]);
+      continue;
     }
-    if (first == kNoNode) sort_anew(queue_[turn]);
+    held_[holders.front()].first.push_back(turn);
+    for (const NodeId node : std::span(holders).subspan(1))
+      held_[node].second.emplace_front(turn, holders.front());
   }
 }
 
@@ -139,7 +140,8 @@ void Scheduler::add_base(uint32_t number, bool update, pb::RunRange& run) const 
   } else if (job_.extends_base()) {
     *run.mutable_base_slice() = base.segment(overlap->range);
     Ids sources = to_ids(run.source_set());
-    sources.push_back(base_source_id(job_.epoch, job_.base->first_holder(overlap->range, job_.world)));
+    sources.push_back(base_source_id(
+        job_.epoch, job_.base->first_holder(overlap->range, job_.world, ranges_[number].failed_on)));
     *run.mutable_source_set() = to_id_set(sources);
   }
 }
