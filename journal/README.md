@@ -17,8 +17,12 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
 | [deep-queues](deep-queues.md) | A process has at most a quarter of a second of its link's bytes under way |
 | [busy-cores](busy-cores.md) | Cheaper codecs take over when the cores are the limit |
+| [link-or-cores](link-or-cores.md) | The text model stays while replies queue for links, however busy the cores are |
+| [cold-passes](cold-passes.md) | Fresh pages and cold tables, and faster writers of segments |
 | [slow-origins](slow-origins.md) | A slow machine is relieved of ranges, since only it can serve its keys |
 | [stragglers](stragglers.md) | What a dead, paused or slow node costs a job, and how the job goes round it |
+| [owner-health](owner-health.md) | One pace a node decides its ranges and the races; which aids for slow nodes stayed |
+| [dead-links](dead-links.md) | A silent link races two hops, so that no time limit has to fit every network |
 | [repeated-work](repeated-work.md) | Work that is done again is paid for from the byte bound |
 | [no-escape](no-escape.md) | Work that the bound cannot pay for waits; no node is declared lost to get round it |
 | [byte-bound-proof](byte-bound-proof.md) | The argument for the bound, with every number |
@@ -32,6 +36,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
+| [digest-cache](digest-cache.md) | When a node may skip reading last night's files |
+| [reloading-datasets](reloading-datasets.md) | A dataset that is loaded again keeps its earlier loads |
 | [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
 | [mirror-transfer](mirror-transfer.md) | Second copies are packed with a text model |
 | [pack-once](pack-once.md) | The second copy is stored as it was sent, which halves its disk |
@@ -49,6 +55,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [local-sort](local-sort.md) | The sorter, its runs and its parallel merge, against DuckDB and GNU sort |
 | [local-sort-passes](local-sort-passes.md) | Eight ways to make the local sort cheaper; large gains must come from not sorting |
 | [client](client.md) | Even export files, loads that lose a node, and a thread for each HTTP connection |
+| [uploads](uploads.md) | Chunks are finished and sent one after another, and an HTTP body is stored as it arrives |
 | [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
 | [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
 | [storing-changes](storing-changes.md) | A night stores deltas rather than rewriting, and readers merge them |
@@ -64,16 +71,20 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [noticing-silence](noticing-silence.md) | Nodes of a large cluster watch each other, and pins age only while the leader serves |
 | [full-disks](full-disks.md) | Reserve files let `rm` work on full disks |
 | [memory-overruns](memory-overruns.md) | Three ways past `--memory`, and their fixes |
+| [leader-memory](leader-memory.md) | The leader's state takes at most a quarter of `--memory` |
 
 ## Testing and scale
 
 | Entry | Decision |
 |---|---|
 | [fault-testing](fault-testing.md) | Faults strike real processes, and a separate checker judges what clients saw; the runs of each release |
+| [reliable-tests](reliable-tests.md) | Tests that do not depend on the machine's load |
 | [limits](limits.md) | Trying to break the limits on size, skew, memory and bytes |
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
+| [three-nights](three-nights.md) | Three nights on 272 and 1,000 machines, and the loss of a rack |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
+| [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
 | [release-0.3.0](release-0.3.0.md) | The figures of release 0.3.0, with Spark, DuckDB and 1,000 machines |
 | [spark](spark.md) | How Spark was tuned to be a fair peer |

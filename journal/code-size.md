@@ -42,31 +42,32 @@ literal give 485. The rule in use gives 560.
 
 | Folder | Files | Lines | Constants | Durations | Files with durations | Assertions | Test lines |
 |---|---|---|---|---|---|---|---|
-| base | 26 | 1,207 | 4 | 1 | 1 | 1 | 236 |
+| base | 26 | 1,242 | 5 | 1 | 1 | 1 | 257 |
 | catalog | 43 | 3,440 | 43 | 20 | 5 | 1 | 423 |
 | cli | 33 | 2,244 | 9 | 3 | 2 | 0 | 0 |
-| client | 49 | 3,378 | 61 | 28 | 10 | 0 | 361 |
-| cluster | 36 | 2,775 | 49 | 29 | 12 | 0 | 392 |
-| delta | 13 | 1,200 | 11 | 0 | 0 | 2 | 324 |
-| exchange | 50 | 3,666 | 54 | 0 | 0 | 5 | 1,475 |
+| client | 49 | 3,474 | 62 | 28 | 10 | 0 | 361 |
+| cluster | 36 | 2,791 | 49 | 29 | 12 | 0 | 392 |
+| delta | 13 | 1,250 | 12 | 0 | 0 | 3 | 344 |
+| exchange | 50 | 3,698 | 54 | 0 | 0 | 5 | 1,493 |
 | export | 19 | 928 | 7 | 0 | 0 | 2 | 159 |
-| format | 24 | 1,968 | 38 | 0 | 0 | 3 | 600 |
+| format | 28 | 2,388 | 51 | 0 | 0 | 4 | 668 |
 | gen | 9 | 670 | 9 | 0 | 0 | 0 | 173 |
-| http | 37 | 2,880 | 48 | 12 | 6 | 0 | 49 |
-| input | 39 | 3,132 | 54 | 0 | 0 | 3 | 786 |
-| job | 60 | 5,367 | 57 | 2 | 2 | 11 | 2,513 |
-| leader | 27 | 3,643 | 17 | 1 | 1 | 0 | 250 |
-| load | 15 | 709 | 12 | 4 | 3 | 1 | 89 |
-| mirror | 11 | 560 | 13 | 3 | 1 | 1 | 368 |
-| net | 36 | 3,170 | 36 | 8 | 6 | 14 | 979 |
-| node | 76 | 5,694 | 60 | 20 | 11 | 0 | 432 |
-| protocol | 16 | 1,899 | 34 | 17 | 4 | 1 | 97 |
+| http | 39 | 2,992 | 48 | 12 | 6 | 0 | 49 |
+| input | 41 | 3,298 | 56 | 0 | 0 | 3 | 896 |
+| job | 58 | 5,484 | 57 | 3 | 3 | 11 | 1,000 |
+| leader | 32 | 4,136 | 26 | 1 | 1 | 13 | 275 |
+| load | 15 | 790 | 12 | 4 | 3 | 1 | 144 |
+| mirror | 11 | 561 | 13 | 3 | 1 | 1 | 370 |
+| net | 36 | 3,336 | 44 | 15 | 7 | 14 | 1,084 |
+| node | 74 | 5,599 | 62 | 22 | 12 | 0 | 506 |
+| protocol | 16 | 1,932 | 35 | 18 | 4 | 1 | 106 |
 | s3 | 10 | 852 | 13 | 4 | 2 | 1 | 42 |
-| sorter | 37 | 2,219 | 47 | 1 | 1 | 0 | 187 |
+| simulation | 14 | 1,742 | 9 | 4 | 2 | 2 | 1,297 |
+| sorter | 37 | 2,222 | 47 | 1 | 1 | 0 | 187 |
 | strings | 9 | 796 | 9 | 0 | 0 | 0 | 272 |
-| text | 44 | 4,232 | 91 | 0 | 0 | 0 | 61 |
-| All | 719 | 56,629 | 776 | 153 | 67 | 46 | 10,268 |
+| text | 45 | 4,277 | 92 | 0 | 0 | 0 | 61 |
+| All | 743 | 60,142 | 824 | 168 | 72 | 63 | 10,559 |
 
-The source grew by 45% and its constants by 39%, so the aim of fewer constants is missed. Most of the growth is new capability: versions, later
-nights, S3, the CDX server, racks, moves, relays and an inflater. But the exchange's mechanisms for stragglers were not merged, the byte bound without
-an escape took 620 lines more than the one with, and mirror copies now have two forms. `leader/` still asserts nothing, and its classes are tested only through real processes.
+Without the simulation, which only tests and benchmarks use, the source grew by 49% and its constants by 46%. So the aim of fewer constants is missed. Most of the growth is
+new capability: versions, later nights, S3, the CDX server, racks, moves, relays and an inflater. Of the exchange's aids for slow nodes only the head start went
+([owner-health.md](owner-health.md)). The byte bound without an escape took 620 lines more than the one with, mirror copies have two forms, and four windows still limit one link.
