@@ -12,8 +12,10 @@ constexpr unsigned kLeastTries = 4;
 
 }  // namespace
 
-NodeWork::NodeWork(ClusterClient& client, unsigned slots_per_node)
-    : client_(client), slots_(slots_per_node), workers_(client.cluster().nodes.size()) {}
+NodeWork::NodeWork(ClusterClient& client, unsigned slots_per_node) : client_(client), slots_(slots_per_node) {
+  const ClusterFile cluster = client.cluster();
+  for (const NodeConfig& node : cluster.nodes) workers_.emplace_back().machine = node.machine;
+}
 
 void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take) {
   failures_.clear();
@@ -34,8 +36,7 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
     if (workers_[node].running.erase(finished->tag) == 0) continue;
     const Reply& reply = finished->reply;
     if (reply.error) {
-      if (reply.error->fault() != Fault::kUnreachable) throw Error(*reply.error);
-      workers_[node].rest_until_ms = steady_ms() + kRestMs;
+      note_error(workers_[node], *reply.error);
       take_back(task, reply.error->what());
       continue;
     }
@@ -73,7 +74,8 @@ void NodeWork::look_at_nodes() {
 void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   const int64_t now_ms = steady_ms();
   const auto has_room = [&](const Worker& worker, unsigned slots) {
-    return worker.up && worker.rest_until_ms <= now_ms && worker.running.size() < slots;
+    return worker.up && worker.machine != faulty_machine_ && worker.rest_until_ms <= now_ms &&
+           worker.running.size() < slots;
   };
   const auto start = [&](NodeId node, uint64_t task) {
     if (waiting_.erase(task) == 0) return;
@@ -94,6 +96,15 @@ void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
     last_busy_ms_ = now_ms;
   if (now_ms - last_busy_ms_ > kPatienceMs)
     fail(Fault::kUnreachable, "no node is up; see `prefixsort cluster status`");
+}
+
+void NodeWork::note_error(Worker& worker, const Error& error) {
+  if (error.fault() == Fault::kUnreachable) {
+    worker.rest_until_ms = steady_ms() + kRestMs;
+    return;
+  }
+  if (!faulty_machine_) faulty_machine_ = worker.machine;
+  if (error.fault() == Fault::kBadInput || worker.machine != faulty_machine_) throw Error(error);
 }
 
 void NodeWork::take_back(uint64_t task, const std::string& reason) {

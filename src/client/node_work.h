@@ -9,7 +9,8 @@
 namespace prefixsort {
 
 // Shares out requests that any node can carry out, and that do no harm if two nodes do. Those of a node that
-// dies or falls silent go to another. Any other error is thrown.
+// dies or falls silent go to another. The first machine to report another error may itself be at fault, as
+// with a full disk, so the others do the rest. Bad input, or an error on a second machine, is thrown.
 class NodeWork {
  public:
   using MakeRequest = std::function<pb::Request(uint64_t task)>;
@@ -23,6 +24,7 @@ class NodeWork {
 
  private:
   struct Worker {
+    std::string machine;
     bool up = false;
     int64_t rest_until_ms = 0;
     std::set<uint64_t> running;  // tags of calls
@@ -35,11 +37,13 @@ class NodeWork {
 
   void look_at_nodes();
   void hand_out(Calls& calls, const MakeRequest& make);
+  void note_error(Worker& worker, const Error& error);
   void take_back(uint64_t task, const std::string& reason);
 
   ClusterClient& client_;
   unsigned slots_;
   std::vector<Worker> workers_;  // by node
+  std::optional<std::string> faulty_machine_;
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Failures> failures_;
   std::vector<std::pair<NodeId, uint64_t>> calls_made_;  // node and task, by tag
