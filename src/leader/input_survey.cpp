@@ -106,6 +106,12 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
   } else if (reply.error->fault() == Fault::kUnreachable) {
     Lister& lister = unlisted_.at(node);
     lister.due_ms = context_.host.steady_ms() + (kRestMs << std::min(lister.calls, 4U));
+  } else if (!local() && reply.error->fault() != Fault::kBadInput && !machine_failed_) {
+    // It may be the only machine that cannot reach the files, so another one tries.
+    machine_failed_ = true;
+    const World& world = context_.registry.world();
+    std::erase_if(unlisted_,
+                  [&](const auto& one) { return world.machine(one.first) == world.machine(node); });
   } else {
     failure_ = reply.error->what();
   }

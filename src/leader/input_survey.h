@@ -50,6 +50,7 @@ class InputSurvey {
   Listings listed_;                           // and not yet stored
   std::optional<DigestSum> digests_;
   size_t open_calls_ = 0;
+  bool machine_failed_ = false;  // to list shared files
   std::string failure_;
 };
 
