@@ -38,17 +38,22 @@ Xml parse_xml(const std::string& text) {
 std::string text_of(const Xml& element, const char* path) { return element.get(path, ""); }
 
 // Repeats `attempt` while it throws kUnreachable, with pauses that grow and are spread at random.
+// Plain HTTP may damage a request on its way, so a refusal counts only if it comes several times in a row.
 template <typename Attempt>
 auto with_retries(const S3Url& url, const Attempt& attempt) {
   constexpr int64_t kMostPauseMs = 2'000;
+  constexpr unsigned kLeastRefusals = 5;
+  unsigned refusals = 0;
   std::optional<int64_t> first_failure_ms;
   for (int64_t pause_ms = 20;; pause_ms = std::min(2 * pause_ms, kMostPauseMs)) {
     try {
       return attempt();
     } catch (const Error& error) {
-      if (error.fault() != Fault::kUnreachable) throw;
+      const bool refused = error.fault() == Fault::kBadInput;
+      refusals = refused ? refusals + 1 : 0;
+      if (refused ? refusals == kLeastRefusals : error.fault() != Fault::kUnreachable) throw;
       if (!first_failure_ms) first_failure_ms = steady_ms();
-      if (steady_ms() - *first_failure_ms > (ever_answered ? kPatienceMs : kFirstPatienceMs))
+      if (!refused && steady_ms() - *first_failure_ms > (ever_answered ? kPatienceMs : kFirstPatienceMs))
         fail(Fault::kFailed, "cannot reach {} ({}); check the server, and the nodes' AWS_ENDPOINT_URL",
              url.text(), error.what());
     }
@@ -63,7 +68,7 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
   const std::string reason = code.empty() ? fmt::format("HTTP status {}", status)
                                           : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
   if (status >= 500 || status == 200 || status == 408 || status == 409 || status == 429 ||
-      code == "RequestTimeout")
+      code == "RequestTimeout" || code == "XAmzContentSHA256Mismatch" || code == "BadDigest")
     throw Error(Fault::kUnreachable, reason);
   const S3Settings& settings = S3Settings::from_environment();
   const std::string region = call.header("x-amz-bucket-region");
