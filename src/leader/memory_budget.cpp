@@ -5,21 +5,25 @@
 namespace prefixsort {
 namespace {
 
-constexpr uint64_t kNodeBytes = 3000;  // with its two connections for control
+constexpr uint64_t kNodeBytes = 1000;
+constexpr uint64_t kConnectionsBytes = 2000;  // of a node that is up
 // In the file index: a file's place, and what all copies of a segment or source share.
 constexpr uint64_t kFileBytes = 128;
 constexpr uint64_t kSharedBytes = 900;
-// At a job's peak.
+// At a job's peak. A node that is down has no tasks, sources or counts.
 constexpr uint64_t kJobNodeBytes = 4000;
 constexpr uint64_t kJobRangeBytes = 2300;
 constexpr uint64_t kListedFileBytes = 400;
 // Of a kept version: two copies, and its lines in the records.
 constexpr uint64_t kStoredRangeBytes = (2 * kFileBytes) + kSharedBytes + 250;
 
+uint64_t count_up(const World& world) { return std::ranges::count(world.nodes, true, &NodeView::up); }
+
 }  // namespace
 
 uint64_t MemoryBudget::stored_bytes() const {
-  uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) + records_.memory_bytes();
+  uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) +
+                   (kConnectionsBytes * count_up(registry_.world())) + records_.memory_bytes();
   for (const auto& [job, files] : registry_.file_index().jobs()) {
     bytes += 2 * kFileBytes * files.chunks.size();
     if (reserved_bytes_.contains(job)) continue;
@@ -36,7 +40,7 @@ uint64_t MemoryBudget::held_bytes() const {
 }
 
 uint64_t MemoryBudget::job_bytes(uint64_t ranges) const {
-  return (kJobNodeBytes * env_.cluster->nodes.size()) + (kJobRangeBytes * ranges);
+  return (kJobNodeBytes * count_up(registry_.world())) + (kJobRangeBytes * ranges);
 }
 
 uint64_t MemoryBudget::file_list_bytes(uint64_t files) { return kListedFileBytes * files; }
