@@ -33,8 +33,10 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   if (const uint64_t before = std::exchange(member.incarnation, peer.incarnation);
       before != peer.incarnation) {
     if (before != 0) world_.nodes[peer.node].started_ms = member.heard_ms;
+    member.suspected_ms.reset();
     lose(peer.node, "it has restarted");
   }
+  if (member.suspected_ms && at_ms - *member.suspected_ms > kSummonsMs) note_late_answer(at_ms);
   member.heard_ms = at_ms;
   if (member.suspected_ms <= at_ms) member.suspected_ms.reset();
   member.heartbeat = heartbeat;
@@ -51,6 +53,13 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
         world_.up(peer.node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
     ask_inventory(peer.node);
   }
+}
+
+// Among many busy machines some answer late all the time, and each false loss costs a round of calls to all.
+void NodeRegistry::note_late_answer(int64_t now_ms) {
+  const int64_t memory_ms = late_answers_memory_ms(members_.size());
+  if (late_answer_ms_ && now_ms - *late_answer_ms_ < memory_ms) lenient_until_ms_ = now_ms + memory_ms;
+  late_answer_ms_ = now_ms;
 }
 
 void NodeRegistry::summon(NodeId node) {
@@ -97,7 +106,8 @@ void NodeRegistry::expire(int64_t now_ms) {
     Member& member = members_[node];
     member.heard_ms = std::min(now_ms, member.heard_ms + stalled_ms);
     if (member.suspected_ms) member.suspected_ms = std::min(now_ms, *member.suspected_ms + stalled_ms);
-    const int64_t summoned_ms = now_ms - member.suspected_ms.value_or(now_ms);
+    const int64_t summoned_ms =
+        now_ms < lenient_until_ms_ ? 0 : now_ms - member.suspected_ms.value_or(now_ms);
     if (now_ms - member.heard_ms > limit_ms || summoned_ms > kSummonsMs) lose(node, "it is silent");
     const bool may_be_on_its_way = member.incarnation == 0 && node != env_.silent_leader &&
                                    now_ms - elected_ms_ <= assembly_ms(members_.size());

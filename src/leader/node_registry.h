@@ -105,6 +105,7 @@ class NodeRegistry {
   };
 
   void summon(NodeId node);
+  void note_late_answer(int64_t now_ms);
   void watch(int64_t now_ms);
   void ask_inventory(NodeId node);
   void take_inventory(NodeId node, const pb::Inventory& inventory);
@@ -134,7 +135,9 @@ class NodeRegistry {
   uint64_t loading_job_ = 0;
   Ids open_jobs_;
   int64_t last_loss_ms_ = elected_ms_;
-  std::vector<NodeId> unannounced_;  // lost
+  std::optional<int64_t> late_answer_ms_;  // the latest, to a summons
+  int64_t lenient_until_ms_ = 0;           // until then, only the silence limit counts
+  std::vector<NodeId> unannounced_;        // lost
   int64_t next_announcement_ms_ = 0;
 };
 

@@ -222,6 +222,23 @@ TEST_F(NodeRegistryTest, ASuspectIsLostOnlyIfItIgnoresItsSummons) {
   EXPECT_FALSE(registry_->world().up(2));
 }
 
+TEST_F(NodeRegistryTest, AfterTwoLateAnswersOnlyTheSilenceLimitCountsForAWhile) {
+  const auto is_lost_by_summons = [&](NodeId node, const std::vector<NodeId>& others) {
+    pass(200, {0, 1, 2, 3});
+    registry_->suspect(node, now_ms_);
+    pass(kSummonsMs + 200, others);
+    return !registry_->world().up(node);
+  };
+  EXPECT_TRUE(is_lost_by_summons(1, {0, 2, 3}));
+  EXPECT_TRUE(is_lost_by_summons(2, {0, 1, 3}));
+  EXPECT_FALSE(is_lost_by_summons(3, {0, 1, 2}));
+  pass(silence_limit_ms(kNodes), {0, 1, 2});
+  EXPECT_FALSE(registry_->world().up(3));
+  pass(100, {0, 1, 2, 3});
+  pass(late_answers_memory_ms(kNodes), {0, 1, 2, 3});
+  EXPECT_TRUE(is_lost_by_summons(1, {0, 2, 3}));
+}
+
 TEST_F(NodeRegistryTest, TheSpillBuffersDoWithoutWhatTheLeaderHoldsUntilItsTermEnds) {
   env_->take_memory(300);
   env_->take_memory(200);

@@ -44,6 +44,8 @@ constexpr size_t watch_stride(size_t nodes, size_t watcher) {
 constexpr int64_t kWatchGapMs = 750;
 constexpr int64_t kWatchTimeoutMs = 1000;
 constexpr int64_t kSummonsMs = 2800;
+// Two answers that come too late, within this time, suspend that rule for as long.
+constexpr int64_t late_answers_memory_ms(size_t nodes) { return 10 * silence_limit_ms(nodes); }
 // The leader itself summons a node whose watchers are down, after this much silence.
 constexpr int64_t kUnwatchedGapMs = 2000;
 // A new leader summons every node, at this pace.

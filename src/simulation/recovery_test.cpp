@@ -393,6 +393,17 @@ TEST_F(Recovery, ALostOwnersRangesAreRebuiltWhileItsInputIsAway) {
   run_until([&] { return commands(pb::Request::kRebuild) > kRanges / kNodes / 2; });
 }
 
+TEST_F(Recovery, OpenRangesKeepWhatTheyHaveWhileTheOnlyCopyOfSomeInputIsAway) {
+  credit_bytes_per_split_ = 1 << 20;
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.5);
+  nodes_.alter(3).paused = true;
+  run_for(20'000);
+  nodes_.alter(3).paused = false;
+  run_to_commit();
+  for (const NodeCommand& one : commands_) EXPECT_TRUE(one.request.cancel().needing().empty());
+}
+
 TEST_F(Recovery, NoRangeStartsWhileInputIsAwayAndNoneIsRepeatedAfter) {
   credit_bytes_per_split_ = 1 << 20;
   nodes_.kill(3);
