@@ -492,3 +492,65 @@ and 7,305 reads. They held a commit back for a fault 238 times.
 | Seeds 5023 and 5065 | The harness. A drain had moved a keeper's duty, and it waited for the former keeper to catch up | It reads the list again, and demands no fewer keepers. Both then passed, but only 5065 moved a keeper again, so `drained_keeper_hands_over` always does. Nobody else has checked this change yet |
 
 The harness still does not follow an etcd member that a drain has moved, so later disk faults miss that member's new folder.
+
+## The check of 0.4.0
+
+By a checker that wrote none of the product. S3, exports on the nodes, HTTP uploads and racks had no recorded check under faults and load. Nor had the cache of digests,
+since the harness kept all input in memory. `crowded_*` and `rack_lost_*` now cover them, and what those turned up led to `one_disk_full_*` and `one_without_s3_*`.
+
+### Findings
+
+No run lost a key, gave a wrong or stale answer, or passed the bound. No test was eased after it failed.
+
+| Found by | What happened | Fix |
+|---|---|---|
+| Seed 7008 | `repeated_bytes` was too low: tails that a failed attempt never received were not repeats when fetched again | "Count lost tails as repeated, and answer 503 for a full disk" |
+| `crowded_7115` | An upload to a node with a full disk got 500, though a retry works | The same |
+| `crowded_7104`, `7113`, `7116`, `7122` | One machine's link damaged a plain HTTP request to S3, and the refusal failed the job | "Try S3 requests again that were damaged on their way" |
+| `one_disk_full_unchanged_*` | One full disk failed a later night | "Turn to a base's other holder after a failure" |
+| `one_disk_full_export`, `one_without_s3_*` | One machine with a full disk, or with no way to S3, failed an export to S3 | "Let an export outlast one faulty machine" |
+| `one_without_s3_leader` | If that machine led, every job on S3 input failed | "List shared input on another machine if the first fails" |
+| `one_disk_full_*_1000` | While one disk stays full, a night of a 4 MB table that adds keys takes 13 s | **Open.** It breaks no promise |
+
+### Runs
+
+Each was made once, on 32 cores under a load of 5 to 290 from other work.
+
+| Product, by its last commit | Runs | Passed |
+|---|---|---|
+| "Count a night's sample once, and not for every range" | Seeds 7000-7059 | 59: not 7008 |
+| The same | Four of the new cases, then all 36 | 4, then 34: not `crowded_7115` and `7122` |
+| "Count lost tails as repeated..." | Eight `crowded_*` | 8 |
+| "Let a strained holder keep its updates" (7084f77) | All 252 older directed cases | 252 |
+| The same | `crowded_*` and `rack_lost_*` | 32 of 36, four for the request to S3 |
+| The same | Seeds 7400-7519, and 7600-7611 on 39 nodes with 16 MiB jobs | 120 and 12 |
+| The same | `one_disk_full_*` and `one_without_s3_*` | 10 of 15 |
+| The same | Trials that were not kept: later nights under five other lasting faults, and first forms of `one_without_s3_*` | 15 of 15, and 0 of 4 |
+| With the fix for later nights (401d18c) | 42 directed cases and seeds 7520-7531 | 53: not `one_disk_full_export`, whose fix came next |
+| With the three for S3 (07b54a9) | 57 directed cases, all `crowded_*` among them, and seeds 7532-7555 | 81 |
+| "Ride out nodes that answer late among a thousand busy ones" (27041ba) | 98 directed cases and seeds 7700-7739 | 138 |
+
+A first form of `one_disk_full_*`, with one size of table, passed all 20 of its runs of nights. It missed the bug, which needs few ranges on the full node.
+The run on 07b54a9 had 3,223 jobs, 7,135 reads, 95 uploads that broke off, 471 finished exports and 73 edits through a mapping.
+
+By hand, on the first of those commits: the binary of 0.3.0 stored all ten kinds of keys as mirrored and spread tables and as datasets. The new one read them, built nights on them
+and lost a node, and then loaded a dataset 36 times: all 137 reads equalled GNU sort. A leader with 64 MiB took 1,216 tables, peaked at 35 MiB, refused the next clearly, and served after two kills.
+
+### Changed tests
+
+| Test | As strict? |
+|---|---|
+| `test_recovery.py`, without gathering | **No.** It dropped, needlessly, that whole keys sent as heads count as sorting. That is back, and passes |
+| `gathered_*`, now `only_copy_away_*`, and the simulated case | Yes, for what is left of the mechanism. The pause is up to 5 s shorter |
+| `test_old_versions_give_their_disk_back`, 40 s for 30 | Looser, and rightly: files are promised to stay for those 30 s. It had not failed |
+| `test_load_cuts...`, changed after it failed | Yes. The old limit allowed a small chunk no break at all. The new one is twice as tight over all chunks |
+| `test_receivers_report...` and `test_every_byte...`, likewise | Yes, with the same assertions. The cause of the first one's failure was inferred, not seen in its logs |
+| `tail_test.cpp`, whose first limits failed | The limits of one and two ranges are fair. With races off, two of its three tests fail, at 6.1 and 18.1 against 2 |
+| The simulation under the real leader, and its shards | Yes, or stricter: no job may fail unpaid. A seed draws other faults than before |
+| `memory_test.cpp`, 1,500 ranges for 2,000 | A new test whose floor followed the product's cap. Its limits on memory stand |
+| Forced collisions in `range_update_test.cpp` | The same 16 bits, which now force one further round where they forced two |
+| `node_health_test.cpp`, `relays_test.cpp` | They follow changed rules. A mended link may take 1 s to be used again |
+| Waits in place of sleeps, `freeze_when`, `slice_server_test.cpp`, `tight_copy_test.cpp`, the network's tests | Yes, or stricter |
+
+Still unchecked: S3 over HTTPS under faults, damage to what plain HTTP downloads from S3, and XFS. "Resume attempts that an origin has refused by an old audit" is tested only
+on simulated nodes. The new cases were written by the checker, and nobody else has reviewed them.
