@@ -86,9 +86,10 @@ void JobMachine::weigh_absences() {
     if (!absence.given_up) awaited.insert(node);
   }
   const size_t missing = sourcing_.splits() - sourcing_.splits_sorted();
-  // If only the absent nodes have that input, every range must wait for them anyway, and keeps what it has.
-  const bool irreplaceable = missing > 0 && !sourcing_.can_replace();
-  if (!awaited.empty() && !irreplaceable && can_restart(missing, sourcing_.can_replace())) {
+  // If only the absent nodes have that input, every range must wait for them anyway. It keeps what it has,
+  // unless another job may need its memory.
+  const bool keep_ranges = missing > 0 && !sourcing_.can_replace() && job_.world.running_jobs <= 1;
+  if (!awaited.empty() && !keep_ranges && can_restart(missing, sourcing_.can_replace())) {
     for (const NodeId node : std::exchange(awaited, {})) {
       scheduler_->stop_waiting_for(node);
       absences_[node].given_up = true;

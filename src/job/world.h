@@ -36,6 +36,7 @@ struct World {
   std::vector<NodeView> nodes;
   uint64_t version = 1;
   CopySets copy_sets{};
+  size_t running_jobs = 0;  // changes without a new version
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }

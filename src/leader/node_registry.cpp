@@ -314,6 +314,7 @@ void NodeRegistry::add_file(NodeId node, const pb::FileInfo& info) {
 }
 
 void NodeRegistry::set_open_jobs(Ids jobs) {
+  world_.running_jobs = jobs.size();
   for (const uint64_t job : std::exchange(open_jobs_, std::move(jobs))) {
     if (std::ranges::count(open_jobs_, job) > 0) continue;
     file_index_.of_job(job).abridge();
