@@ -51,10 +51,20 @@ class Server:
         connection.request("GET", f"/v1/tables/t/keys?{query}", headers=headers)
 
 
-def enter_namespace(name: str) -> None:
-    with open(f"/run/netns/{name}", "rb") as namespace:
-        if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
-            raise SystemExit(f"cannot enter the network namespace {name}")
+@contextlib.contextmanager
+def inside_namespace(name: str) -> Iterator[None]:
+    """Leaves it again, since the rig ends every process that it finds there."""
+
+    def enter(descriptor: int) -> None:
+        if ctypes.CDLL(None).setns(descriptor, 0) != 0:
+            raise SystemExit(f"cannot enter or leave the network namespace {name}")
+
+    with open("/proc/self/ns/net", "rb") as home, open(f"/run/netns/{name}", "rb") as namespace:
+        enter(namespace.fileno())
+        try:
+            yield
+        finally:
+            enter(home.fileno())
 
 
 def run_client(server: Server, look_ups: LookUps, seconds: float) -> list[float | None]:
@@ -142,7 +152,7 @@ def benchmark(options: argparse.Namespace, product: Product) -> None:
     with contextlib.ExitStack() as stack:
         if product.testbed:
             stack.enter_context(product.testbed.capped())
-            enter_namespace(product.testbed.client.namespace)
+            stack.enter_context(inside_namespace(product.testbed.client.namespace))
         pool = stack.enter_context(ProcessPoolExecutor(options.clients))
         for name, load in cases.items():
             with load:
