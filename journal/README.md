@@ -82,7 +82,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [limits](limits.md) | Trying to break the limits on size, skew, memory and bytes |
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
-| [three-nights](three-nights.md) | Three nights on 272 and 1,000 machines, and the loss of a rack |
+| [three-nights](three-nights.md) | Three nights on 272 and 400 machines, the loss of a rack, and why 1,000 did not commit |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |

@@ -34,7 +34,7 @@ a silent leader. Up to 200 nodes nothing has changed.
 | `ls` answered, after the leader was paused | 5.5 s |
 | Idle CPU | 0.2% of a core on a follower, 2.3% on the leader |
 
-It has not run on real links under a large job. Waits that allow for congestion, such as those for a dead link or a
+On 1,000 busy machines it lost sound nodes, so it now yields to late answers ([three-nights](three-nights.md)). Waits that allow for congestion, such as those for a dead link or a
 straggler, still grow with the cluster.
 
 ## The idle leader
@@ -43,4 +43,4 @@ It went through every table 20 times a second. Now it does so when a node, a fil
 every 10 s. With 2,000 tables it used 9.5% of a core, and now 1.3%, against a follower's 0.5%.
 
 Those tables take it 10 MB. It now drops the metadata of an ended job's segments that only the job needed, so a mirrored range
-takes 705 B in its lists in place of 1,233. Nothing yet caps its memory: that grows with the kept ranges, and with the job records.
+takes 705 B in its lists in place of 1,233. [leader-memory](leader-memory.md) has the cap on its memory.
