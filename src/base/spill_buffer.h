@@ -99,10 +99,11 @@ class SpillBuffer {
     explicit Reader(const SpillBuffer& buffer) : buffer_(&buffer) {}
     // Whether another record follows. Its fields are then in `fields()` until the next call.
     bool more() {
+      if (fields_.done()) return load();
       // What was written a while ago has left the cache, and the processor fetches ahead only within a page.
       __builtin_prefetch(fields_.rest().data() + 512);
       __builtin_prefetch(fields_.rest().data() + 576);
-      return !fields_.done() || load();
+      return true;
     }
     ByteReader& fields() { return fields_; }
     // The opposite of `more`, without reading anything.
