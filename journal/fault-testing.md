@@ -554,3 +554,13 @@ and lost a node, and then loaded a dataset 36 times: all 137 reads equalled GNU 
 
 Still unchecked: S3 over HTTPS under faults, damage to what plain HTTP downloads from S3, and XFS. "Resume attempts that an origin has refused by an old audit" is tested only
 on simulated nodes. The new cases were written by the checker, and nobody else has reviewed them.
+
+## A thousand seeds on 0.4.0
+
+Seeds 1 to 1,000 ran once at f0ac26a, each with all its nodes on one one-core machine. **996 passed.** None lost a key, gave a wrong one or passed the byte bound.
+The four failures are not fixed, and were not run again.
+
+| Seeds | Finding | What is known |
+|---|---|---|
+| 420, 777 | The report names a node under `crashed` that was never killed | Connections were being reset, so the leader had not heard from it at the verdict. In 777 the resets were on the leader's own machine, and it had lost the node only 1.3 s before. The leader could ask another node before it names one |
+| 183, 960 | A node with 64 MiB peaked at 67.0 and 65.7 MiB | The cause is not known |
