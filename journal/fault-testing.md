@@ -563,4 +563,4 @@ The four failures are not fixed, and were not run again.
 | Seeds | Finding | What is known |
 |---|---|---|
 | 420, 777 | The report names a node under `crashed` that was never killed | Connections were being reset, so the leader had not heard from it at the verdict. In 777 the resets were on the leader's own machine, and it had lost the node only 1.3 s before. The leader could ask another node before it names one |
-| 183, 960 | A node with 64 MiB peaked at 67.0 and 65.7 MiB | The cause is not known |
+| 183, 960 | A node with 64 MiB peaked at 67.0 and 65.7 MiB | Both clusters had three nodes, and the node had been elected leader. In 183 several jobs overlapped. The cause is not known |
