@@ -6,14 +6,12 @@
 #include <utility>
 
 #include "base/error.h"
-#include "input/line_reader.h"
-#include "strings/entry.h"
+#include "input/typed_list.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr size_t kObjectsPerBatch = 4096;
-constexpr uint64_t kWindowBytes = 8 << 20;
 
 InputFile open_list(const std::string& list, const Roots& roots) {
   if (!is_s3_url(list)) return roots.open_named(list);
@@ -23,23 +21,6 @@ InputFile open_list(const std::string& list, const Roots& roots) {
        }).empty())
     fail(Fault::kBadInput, "the list {} does not exist", list);
   return file;
-}
-
-// Lists are often saved by editors, so a byte order mark, CR and empty lines are dropped.
-void for_each_name(InputFile list, const std::function<void(std::string_view)>& take) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  std::optional<InputPiece> piece = InputPiece{std::move(list)};
-  LineReader reader([&] { return std::exchange(piece, std::nullopt); }, {.max_window_bytes = kWindowBytes});
-  std::string buffer(kMaxKeyBytes + 1, '\0');
-  while (const size_t bytes = reader.read(buffer.data(), buffer.size())) {
-    for (std::string_view lines(buffer.data(), bytes); !lines.empty();) {
-      std::string_view name = lines.substr(0, lines.find('\n'));
-      lines.remove_prefix(name.size() + 1);
-      if (name.starts_with(kByteOrderMark)) name.remove_prefix(kByteOrderMark.size());
-      if (name.ends_with('\r')) name.remove_suffix(1);
-      if (!name.empty()) take(name);
-    }
-  }
 }
 
 }  // namespace
@@ -53,7 +34,8 @@ void for_each_listed(const std::string& list, const Roots& roots, const GlobVisi
     const std::string missing = for_each_named_object(std::exchange(urls, {}), roots, visit_object);
     if (!missing.empty()) fail(Fault::kBadInput, "{}, which {} lists, does not exist", missing, list);
   };
-  for_each_name(open_list(list, roots), [&](std::string_view name) {
+  for_each_typed_line(open_list(list, roots), [&](std::string_view name, uint64_t number) {
+    if (name.find_first_not_of(" \t") == std::string_view::npos) return;
     if (name.size() + base.size() >= PATH_MAX || name.find('\0') != std::string_view::npos)
       fail(Fault::kBadInput, "{} is not a list of paths: it has the line {:?}", list, name.substr(0, 100));
     const std::string path = (name.starts_with('/') || is_s3_url(name) ? "" : base) + std::string(name);
@@ -63,7 +45,11 @@ void for_each_listed(const std::string& list, const Roots& roots, const GlobVisi
       return;
     }
     struct stat status{};
-    if (::fstat(roots.open_named(path).descriptor(), &status) != 0) refuse_unreadable(path);
+    try {
+      if (::fstat(roots.open_named(path).descriptor(), &status) != 0) refuse_unreadable(path);
+    } catch (const Error& error) {
+      fail(error.fault(), "{}, line {} ({:?}): {}", list, number, name, error.what());
+    }
     // So that "./a" and "a" are one file, as in patterns.
     visit_file(fmt::format("/{}", fmt::join(split_path(path), "/")), status);
   });

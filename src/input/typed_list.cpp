@@ -1,0 +1,34 @@
+#include "input/typed_list.h"
+
+#include <utility>
+
+#include "input/line_reader.h"
+#include "strings/entry.h"
+
+namespace prefixsort {
+
+std::string_view without_editor_marks(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return line;
+}
+
+void for_each_typed_line(InputFile list, const std::function<void(std::string_view, uint64_t)>& take) {
+  constexpr uint64_t kWindowBytes = 8 << 20;
+  std::optional<InputPiece> piece = InputPiece{std::move(list)};
+  LineReader reader([&] { return std::exchange(piece, std::nullopt); }, {.max_window_bytes = kWindowBytes});
+  std::string buffer(kMaxKeyBytes + 1, '\0');
+  uint64_t number = 0;
+  while (const size_t bytes = reader.read(buffer.data(), buffer.size())) {
+    for (std::string_view lines(buffer.data(), bytes); !lines.empty();) {
+      const size_t end = lines.find_first_of("\r\n");
+      const std::string_view line = without_editor_marks(lines.substr(0, end));
+      lines.remove_prefix(end + (lines.substr(end).starts_with("\r\n") ? 2 : 1));
+      ++number;
+      if (!line.empty()) take(line, number);
+    }
+  }
+}
+
+}  // namespace prefixsort
