@@ -4,11 +4,12 @@ PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 """
 
 import json
+import random
 import tarfile
 import tempfile
 from pathlib import Path
 
-from cluster_fixture import Cluster, run, wait_until
+from cluster_fixture import PIN_SECONDS, Cluster, run, wait_until
 from sorted_keys import as_lines
 
 ARCHIVES = Path(__file__).resolve().parent / "stored"
@@ -33,6 +34,59 @@ CDX_TABLES = {
     "cdx-spread": (["--mirror", "never", "--part-size", "200K"], sorted(CDX_KEYS)),
     "cdx-mirrored": (["--mirror", "before-commit"], sorted(CDX_KEYS)),
 }
+
+
+def pages(host, count):
+    """Random enough that a node soon holds the megabyte that pays for a text model."""
+    rng = random.Random(host)
+    words = [bytes(rng.choices(b"abcdefghijklmnopqrstuvwxyz", k=7)) for _ in range(300)]
+    return [b"org,%s)/%s" % (host, b"/".join(rng.choices(words, k=9))) for _ in range(count)]
+
+
+# From 0.4.0 on: the input files of each kept version of "nightly". Version 4 has been rolled back.
+OLD, NEW = pages(b"host3", 6000), pages(b"host3,new", 40)
+NIGHTS = {
+    3: {"a": OLD[:3000], "b": OLD[3040:] + OLD[:5]},
+    4: {"a": OLD[:3000], "b": OLD[3040:] + OLD[:5], "c": OLD[3000:3020]},
+    5: {"a": OLD[:3000], "b": OLD[3040:] + OLD[:5], "d": NEW},
+}
+
+
+def keys_of(files):
+    return sorted(key for keys in files.values() for key in keys)
+
+
+def submit_files(cluster, files, *options):
+    """Returns the report of a night on these files."""
+    folder = Path(tempfile.mkdtemp(dir=cluster.inputs))
+    for name, keys in files.items():
+        (folder / name).write_bytes(as_lines(keys))
+    cluster.run("submit", "nightly", "--shared", folder / "*", *options)
+    job = cluster.json("ls", "nightly", "--json")["job"]
+    cluster.run("job", "wait", job, "--mirrored")
+    return cluster.json("job", "report", job)
+
+
+def fill_nights(cluster):
+    """Only a large table gets tight copies. They stay tight when most of its keys are removed."""
+
+    def files(pattern):
+        return list(cluster.folder.glob(f"*/data/{pattern}"))
+
+    first = submit_files(cluster, {"old": OLD, "bulk": pages(b"bulk", 600_000)}, "--keep", 1)["job"]
+    cluster.run("merge", "nightly", "--remove-prefix", "org,bulk)")
+    wait_until(lambda: not files(f"{first}/*"), "version 1 to be flattened away", 4 * PIN_SECONDS)
+    assert submit_files(cluster, NIGHTS[3], "--keep", 3)["changed"] == {"added": 5, "removed": 40}
+    assert submit_files(cluster, NIGHTS[4])["files_reused"] == 2
+    cluster.run("rollback", "nightly")
+    assert submit_files(cluster, NIGHTS[5], "--request-id", "night-5")["files_reused"] == 2
+    assert cluster.run("submit", "nightly", check=False).returncode == 1
+    wait_until(lambda: files("*/layer-*"), "version 2 to be dropped", 4 * PIN_SECONDS)
+    assert any(path.read_bytes().endswith(b"\2\0\0\0PSKF") for path in files("*/layer-*")), "none is tight"
+    for names in ["a", "ab"]:
+        for name in names:
+            (cluster.inputs / name).write_bytes(as_lines(NIGHTS[3][name]))
+        cluster.run("load", "grown", *(cluster.inputs / name for name in names))
 
 
 def fill(cluster):
@@ -60,6 +114,7 @@ def main():
     version = run("--version").stdout.decode().strip()
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
+            fill_nights(cluster)
             fill(cluster)
         cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
         # etcd's folders are large and name their ports. The keepers have the same records.

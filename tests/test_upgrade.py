@@ -7,9 +7,10 @@ import tarfile
 import pytest
 from cluster_fixture import wait_until
 from sorted_keys import read, table_names
-from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, TABLES
+from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, NIGHTS, TABLES, keys_of, submit_files
 
-RELEASES = {"0.1.0": TABLES, "0.2.0": TABLES | CDX_TABLES, "0.3.0": TABLES | CDX_TABLES}
+RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", "0.4.0"], TABLES | CDX_TABLES)
+WITH_NIGHTS = ["0.4.0"]
 
 
 def restore(cluster, archive, lost):
@@ -34,7 +35,7 @@ def restore(cluster, archive, lost):
 def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
     tables = RELEASES[release]
-    assert sorted(table_names(cluster)) == sorted(tables)
+    assert sorted(table_names(cluster)) == sorted([*tables] + ["nightly"] * (release in WITH_NIGHTS))
     for table, (_, keys) in tables.items():
         assert read(cluster, table) == keys
         assert read(cluster, table, "--prefix", "org,host3") == [
@@ -54,3 +55,31 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     wait_until(lambda: not any(t["at_risk"] for t in cluster.json("ls", "--json")["tables"]), "the repair")
     for table in tables:
         cluster.run("verify", table)
+
+
+@pytest.mark.parametrize("lost", [None, "n0", "n1", "n2", "n3"])
+@pytest.mark.parametrize("release", WITH_NIGHTS)
+def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, release, lost):
+    restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
+    for version, files in NIGHTS.items():
+        assert read(cluster, f"nightly@{version}") == keys_of(files)
+    jobs = [job for job in cluster.json("job", "list", "--json")["jobs"] if job["table"] == "nightly"]
+    assert sorted(job["state"] for job in jobs) == ["committed"] * 5 + ["failed"]
+    last = cluster.json("job", "report", cluster.json("ls", "nightly", "--json")["job"])
+    assert (last["version"], last["base_version"], last["changed"]) == (5, 3, {"added": 40, "removed": 0})
+    wait_until(lambda: not any(t["at_risk"] for t in cluster.json("ls", "--json")["tables"]), "the repair")
+    for version in NIGHTS:
+        cluster.run("verify", f"nightly@{version}")
+
+    added = NIGHTS[5] | {"e": [b"org,host3)/added"]}
+    report = submit_files(cluster, added)
+    assert (report["version"], report["base_version"], report["files_reused"]) == (6, 5, 3)
+    assert read(cluster, "nightly") == keys_of(added)
+    rewritten = {"all": keys_of(added)[7:] + [b"org,host3)/rewritten"]}
+    report = submit_files(cluster, rewritten)
+    assert (report["base_version"], report["changed"]) == (6, {"added": 1, "removed": 7})
+    assert read(cluster, "nightly") == keys_of(rewritten)
+    cluster.run("verify", "nightly")
+    cluster.run("submit", "again", "--dataset", "grown")
+    assert read(cluster, "again") == keys_of(NIGHTS[3])
+    assert not list(cluster.folder.glob("*/data/*/damaged-*"))
