@@ -112,7 +112,7 @@ class Minio:
 
 class Proxy(http.server.ThreadingHTTPServer):
     """`meddle(request)` sees each request first. It may return "busy", "drop", "cut" (in mid-body), or
-    "lose" (the answer, after the server has acted)."""
+    "lose" (the answer, after the server has acted), or a status, headers and body to answer with itself."""
 
     request_queue_size = 128
 
@@ -147,6 +147,8 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path, self.headers.get("Range")))
         fault = self.server.meddle(self)
+        if isinstance(fault, tuple):
+            return self.answer(*fault)
         if fault == "busy":
             return self.send_error(503)
         self.close_connection = fault in ("drop", "cut", "lose")
@@ -166,6 +168,13 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", length)
         self.end_headers()
         return self.wfile.write(data[: len(data) // 2] if fault == "cut" else data)
+
+    def answer(self, status, headers, body):
+        self.send_response_only(status)
+        for name, value in (headers | {"Content-Length": str(len(body))}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else body)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
 

@@ -191,6 +191,21 @@ def test_busy_servers_and_lost_answers_are_outlasted(site):
     site.check("s3", "flaky", "--format", "zipnum")
 
 
+@pytest.mark.parametrize("body", [b"", b'<?xml version="1.0"?>\n  ', b"<CompleteMultipartUploadRes"])
+def test_an_upload_is_complete_only_once_the_server_says_so(site, body):
+    name, answered = f"hollow{len(body)}", set()
+
+    def answer_once_with_no_result(request):
+        if request.command != "POST" or "uploadId" not in request.path or request.path in answered:
+            return None
+        answered.add(request.path)
+        return 200, {}, body
+
+    site.proxy.meddle = answer_once_with_no_result
+    site.cluster.run("export", "keys", f"{ROOT}/{name}", "--parts", 2)
+    site.check("s3", name, "--parts", 2)
+
+
 def test_an_export_cut_short_while_it_publishes_is_marked_and_can_be_finished(site):
     target = [f"{ROOT}/cut", "--format", "zipnum"]
     lock, completed = threading.Lock(), []

@@ -65,9 +65,10 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
 [[noreturn]] void refuse(const S3Request& request, const S3Call& call, const Xml& body) {
   const unsigned status = call.status();
   const std::string code = text_of(body, "Error.Code");
-  const std::string reason = code.empty() ? fmt::format("HTTP status {}", status)
-                                          : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
-  if (status >= 500 || status == 200 || status == 408 || status == 409 || status == 429 ||
+  const std::string reason =
+      code.empty() ? fmt::format("HTTP status {}{}", status, status / 100 == 2 ? " with no result" : "")
+                   : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
+  if (status >= 500 || status / 100 == 2 || status == 408 || status == 409 || status == 429 ||
       code == "RequestTimeout" || code == "XAmzContentSHA256Mismatch" || code == "BadDigest")
     throw Error(Fault::kUnreachable, reason);
   const S3Settings& settings = S3Settings::from_environment();
@@ -90,15 +91,15 @@ struct Response {
   std::string modified;
 };
 
-// The status `tolerated` does not throw.
-Response send(const S3Request& request, unsigned tolerated = 0) {
+// The status `tolerated` does not throw. A request with a `result` can still fail after its status has been
+// sent, so only that element of the body shows success.
+Response send(const S3Request& request, unsigned tolerated = 0, const char* result = nullptr) {
   return with_retries(request.url, [&] {
     S3Call call(request);
     ever_answered = true;
     Response response{call.status() / 100 == 2, call.read_all(), call.header("etag"),
                       call.header("content-length"), call.header("last-modified")};
-    // Completing an upload can fail after the status has been sent.
-    if (request.method == "POST" && parse_xml(response.body).count("Error") > 0) response.succeeded = false;
+    if (result != nullptr && parse_xml(response.body).count(result) == 0) response.succeeded = false;
     if (!response.succeeded && call.status() != tolerated) refuse(request, call, parse_xml(response.body));
     return response;
   });
@@ -264,7 +265,8 @@ bool S3Upload::complete() const {
   for (size_t at = 0; at < etags.size(); ++at)
     parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", at + 1, etags[at]);
   const std::string body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
-  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound)
+  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound,
+              "CompleteMultipartUploadResult")
       .succeeded;
 }
 
