@@ -13,4 +13,7 @@ enum class Compression : uint8_t { kNone, kGzip, kZstd };
 // The name only settles doubt: a nearly right header is damage in "x.gz", and binary keys in "x".
 Compression detect_compression(std::string_view head, std::string_view name = {});
 
+// Whether a head unpacks, to its checksum or a long way. `window_bits` tells zlib which wrapper to expect.
+bool inflates(std::string_view head, int window_bits);
+
 }  // namespace prefixsort

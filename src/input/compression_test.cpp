@@ -89,6 +89,17 @@ TEST_F(CompressionTest, BinaryKeysThatStartLikeGzipArePlain) {
   EXPECT_EQ(read("a\nb\n", "unpacked.gz"), "a\nb\n");
 }
 
+TEST_F(CompressionTest, GzipMayHaveAnyEffortAndSystemByte) {
+  std::mt19937_64 random(1);
+  for (const std::string& text : {""s, "a\n"s, random_lines(random, 50'000) + '\n'}) {
+    for (int value = 0; value < 512; ++value) {
+      std::string packed = gzip(text);
+      packed[8 + (value / 256)] = static_cast<char>(value);
+      ASSERT_TRUE(read(packed) == text) << value;
+    }
+  }
+}
+
 TEST_F(CompressionTest, ASkippableFrameMayComeFirst) {
   EXPECT_EQ(read("\x50\x2a\x4d\x18\x02\0\0\0xy"s + zstd("a\n")), "a\n");
 }

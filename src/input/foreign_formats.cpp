@@ -97,23 +97,11 @@ bool is_tar(std::string_view head) {
   return sum == stated;
 }
 
-// Its header is two bytes, such as "x^". So the head must also unpack: to the checksum, or a long way.
+// Its header is two bytes, such as "x^". So the head must also unpack.
 bool is_zlib(std::string_view head) {
-  constexpr size_t kConvincingBytes = 256;
   if (head.size() < 2 || (head[0] & 0x8f) != Z_DEFLATED) return false;
-  if ((head[0] * 256 + static_cast<uint8_t>(head[1])) % 31 != 0 || is_text(head)) return false;
-  z_stream stream{.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(head.data())),  // NOLINT: only read
-                  .avail_in = static_cast<uInt>(head.size())};
-  if (inflateInit(&stream) != Z_OK) throw std::bad_alloc();
-  std::array<Bytef, kHeadBytes> unpacked;
-  int status = Z_OK;
-  while (status == Z_OK) {
-    stream.next_out = unpacked.data();
-    stream.avail_out = unpacked.size();
-    status = inflate(&stream, Z_NO_FLUSH);
-  }
-  inflateEnd(&stream);
-  return status == Z_STREAM_END || (status == Z_BUF_ERROR && head.size() >= kConvincingBytes);
+  return (head[0] * 256 + static_cast<uint8_t>(head[1])) % 31 == 0 && !is_text(head) &&
+         inflates(head, MAX_WBITS);
 }
 
 // The headers of a frame and its blocks must be valid: to its end, or as far as a full head goes.
