@@ -78,7 +78,7 @@ def test_all_nodes_read_ranges_of_a_large_object_beside_other_input(s3):
 )
 def test_patterns_match_as_for_files(s3, pattern, expected):
     cluster, minio, _ = s3
-    for name in ["a/x", "a/y", "a/deep/x", "b/x", "top", ".dot/x"]:
+    for name in ["a/x", "a/y", "a/deep/x", "b/x", "top", ".dot/x", "_SUCCESS", "_temporary/x"]:
         minio.put(f"in/tree/{name}", f"{name}\n".encode())
     minio.put("in/tree/marker/", b"")
     submit(cluster, "tree", "--shared", f"{ROOT}/{pattern}")

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <memory>
 
@@ -15,6 +16,15 @@ namespace prefixsort {
 namespace {
 
 bool is_absent(int number) { return number == ENOENT || number == ENOTDIR; }
+
+// What Hadoop's and Spark's committers leave beside their output. Those tools skip every name that starts
+// with an underscore, but other people's keys may lie in such a file.
+bool is_bookkeeping(std::string_view name) {
+  constexpr std::array kNames = {"_SUCCESS", "_temporary", "_spark_metadata", "__magic"};
+  constexpr std::array kStarts = {"_started_", "_committed_", "__magic_job-"};
+  return std::ranges::count(kNames, name) > 0 ||
+         std::ranges::any_of(kStarts, [&](const char* start) { return name.starts_with(start); });
+}
 
 class Walker {
  public:
@@ -98,6 +108,7 @@ void check_stem(const std::string& pattern, GlobSteps steps, const Roots& roots)
 
 // A name also matches itself, so that a working folder called "crawl [2]" needs no escapes.
 bool step_matches(const std::string& step, const char* name) {
+  if (name[0] == '_' && !step.starts_with('_') && is_bookkeeping(name)) return false;
   return step == name || ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
 }
 

@@ -17,6 +17,7 @@ constexpr std::string_view kWildcards = "*?[\\";
 inline bool has_wildcard(std::string_view text) {
   return text.find_first_of(kWildcards) != std::string_view::npos;
 }
+// A leading wildcard matches neither a dot nor what Hadoop and Spark leave, such as _SUCCESS and _temporary.
 bool step_matches(const std::string& step, const char* name);
 // Leaves out steps that lead nowhere.
 std::vector<std::string> split_path(const Path& path);
