@@ -1,18 +1,16 @@
 #include "input/digest_cache.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 
 #include "base/error.h"
 #include "base/log.h"
 #include "input/file_digest.h"
+#include "input/file_status.h"
 
 namespace prefixsort {
 namespace {
@@ -34,40 +32,18 @@ Bucket read_bucket(const File& file, Hash128 identity) {
   return ::pread(file.descriptor(), &bucket, sizeof bucket, offset_of(identity)) < 0 ? Bucket() : bucket;
 }
 
-// After a power cut, a file can have new bytes under its old times.
-const std::string& boot_id() {
-  static const std::string id = [] {
-    std::string line;
-    std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), line);
-    return line;
-  }();
-  return id;
-}
-
-// Makes sure that any change from now on sets the file's times. A write sets them as it begins, so this waits
-// for the lock that a long one holds. A mapping sets them only when it changes a clean page.
-bool await_writers(const InputFile& file) {
-  constexpr unsigned kAllPages =
-      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  ::lseek(file.descriptor(), 0, SEEK_DATA);
-  return ::lseek(file.descriptor(), 0, SEEK_SET) == 0 &&
-         ::sync_file_range(file.descriptor(), 0, 0, kAllPages) == 0;
-}
-
 }  // namespace
 
-// Other file systems may cache times, or not set them for a mapping.
 std::optional<Hash128> DigestCache::identify(const InputPiece& piece, std::string_view secret) const {
   struct stat status{};
-  struct statfs system{};
-  if (piece.begin > 0 || piece.end != UINT64_MAX || piece.file.is_object() || boot_id().empty() ||
-      ::fstat(piece.file.descriptor(), &status) != 0 || ::fstatfs(piece.file.descriptor(), &system) != 0 ||
-      (system.f_type != EXT4_SUPER_MAGIC && system.f_type != XFS_SUPER_MAGIC))
+  if (piece.begin > 0 || piece.end != UINT64_MAX || ::fstat(piece.file.descriptor(), &status) != 0)
     return std::nullopt;
+  const std::string mount = mount_of(status.st_dev);
+  if (mount.empty()) return std::nullopt;
   const auto changed =
       std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
   if (changed + least_age_ > std::chrono::system_clock::now().time_since_epoch()) return std::nullopt;
-  return KeyedHash(secret)(fmt::format("{} {} {} {} {}.{} {}", boot_id(), status.st_dev, status.st_ino,
+  return KeyedHash(secret)(fmt::format("{} {} {} {} {}.{} {}", mount, status.st_dev, status.st_ino,
                                        status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
                                        changed.count()));
 }

@@ -1,15 +1,14 @@
 #include "input/digest_cache.h"
 
 #include <gtest/gtest.h>
-#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <thread>
 
 #include "base/test_folder.h"
 #include "input/file_digest.h"
+#include "input/file_status.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -23,9 +22,9 @@ class DigestCacheTest : public testing::Test {
   DigestCacheTest() { writer_.write_at(0, "apple\nfig\n"); }
 
   bool is_cached_here() const {
-    struct statfs system{};
-    ::fstatfs(writer_.descriptor(), &system);
-    return system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC;
+    struct stat status{};
+    ::fstat(writer_.descriptor(), &status);
+    return !mount_of(status.st_dev).empty();
   }
 
   // Whether a cache that was just opened had to read the file.

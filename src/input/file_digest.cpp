@@ -2,6 +2,9 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
+
+#include "base/checksum.h"
 #include "base/error.h"
 #include "base/varint.h"
 
@@ -21,6 +24,13 @@ const unsigned char* as_unsigned(std::string_view bytes) {
 
 void require(bool success) {
   if (!success) fail(Fault::kFailed, "OpenSSL cannot compute Poly1305");
+}
+
+// A sum over single bytes, so that it does not matter where readers cut them.
+Hash128 mark(uint64_t offset, std::string_view bytes) {
+  Hash128 sum = 0;
+  for (const char byte : bytes) sum += checksum({&byte, 1}, offset++);
+  return sum;
 }
 
 }  // namespace
@@ -46,8 +56,17 @@ FileDigester::FileDigester(const InputFile& file, std::string_view secret, uint6
 FileDigester::~FileDigester() = default;
 
 void FileDigester::add(uint64_t offset, std::string_view bytes) {
+  takes_lines_ = true;
   read_up_to(std::min(offset, end_), [] {});
-  if (next_ < end_ && next_ < offset + bytes.size()) take(bytes.substr(next_ - offset, end_ - next_));
+  const size_t first = std::clamp(next_, offset, offset + bytes.size()) - offset;
+  const size_t last = std::clamp(end_, offset, offset + bytes.size()) - offset;
+  take(bytes.substr(first, last - first));
+  sum_ += mark(offset, bytes.substr(0, first)) + mark(offset + last, bytes.substr(last));
+}
+
+Hash128 FileDigester::finish_taken() {
+  takes_lines_ = true;
+  return finish();
 }
 
 Hash128 FileDigester::finish(const std::function<void()>& check) {
@@ -60,6 +79,7 @@ void FileDigester::read_up_to(uint64_t offset, const std::function<void()>& chec
     check();
     bytes.resize(std::min(4 * kBlockBytes, offset - next_));
     file_.read_at(next_, bytes.data(), bytes.size(), offset);
+    if (takes_lines_) sum_ -= mark(next_, bytes);
   }
 }
 

@@ -17,10 +17,14 @@ class FileDigester {
   FileDigester(const InputFile& file, std::string_view secret, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   ~FileDigester();
 
-  // Saves it reading these bytes itself. Offsets ascend.
-  void add(uint64_t offset, std::string_view bytes);
-  // Reads what it has not been given. `check` is called often, and may throw to stop.
+  // Reads the blocks. `check` is called often, and may throw to stop.
   Hash128 finish(const std::function<void()>& check = [] {});
+
+  // A reader of lines gives the bytes that it takes, in order, and then calls `finish_taken`. Lines do not
+  // end where blocks do, so near a border one reader takes bytes that its neighbour digests. Both put a mark
+  // of those in their parts, with opposite signs. If they saw different bytes, the sum matches no file.
+  void add(uint64_t offset, std::string_view bytes);
+  Hash128 finish_taken();
 
  private:
   void read_up_to(uint64_t offset, const std::function<void()>& check);
@@ -34,6 +38,7 @@ class FileDigester {
   uint64_t next_;
   uint64_t end_;
   Hash128 sum_ = 0;
+  bool takes_lines_ = false;
 };
 
 }  // namespace prefixsort

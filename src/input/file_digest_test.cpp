@@ -23,9 +23,16 @@ TEST(FileDigest, PiecesAddUpAndEveryBlockCountsInItsPlace) {
   const Hash128 whole = FileDigester(file, secret).finish();
   for (const uint64_t cut :
        {size_t{0}, size_t{1}, kBlockBytes, kBlockBytes + 1, text.size() - 1, text.size()}) {
-    FileDigester rest(file, secret, cut);
-    rest.add(cut, std::string_view(text).substr(cut, 100'000));
-    EXPECT_TRUE(FileDigester(file, secret, 0, cut).finish() + rest.finish() == whole) << cut;
+    EXPECT_TRUE(FileDigester(file, secret, 0, cut).finish() + FileDigester(file, secret, cut).finish() ==
+                whole)
+        << cut;
+    for (const uint64_t line : {cut, std::min(cut + 100'000, text.size())}) {
+      FileDigester first(file, secret, 0, cut);
+      FileDigester rest(file, secret, cut);
+      first.add(0, std::string_view(text).substr(0, line));
+      rest.add(line, std::string_view(text).substr(line));
+      EXPECT_TRUE(first.finish_taken() + rest.finish_taken() == whole) << cut;
+    }
   }
   std::string flipped = text;
   flipped.back() ^= 1;

@@ -1,5 +1,8 @@
-// A file in a list:  varint size of path | path | varint bytes | varint modified_ns | varint size of etag |
-// etag Lists never outlive their process, so they carry no version.
+// A file in a list, with numbers as varints:
+//
+//   size of path | path | bytes | modified_ns | size of etag | etag | changed_ns | inode
+//
+// Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
 
 #include <algorithm>
@@ -11,7 +14,7 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kMaxRecordBytes = PATH_MAX + 4 * kMaxVarintBytes;  // a URL leaves room for its tag
+constexpr size_t kMaxRecordBytes = PATH_MAX + 6 * kMaxVarintBytes;  // a URL leaves room for its tag
 constexpr size_t kReadBytes = size_t{8} << 10;
 constexpr size_t kMaxRecentBytes = size_t{128} << 10;
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
@@ -25,6 +28,8 @@ void FileList::append(const ListedFile& file) {
   append_varint(recent_, file.modified_ns);
   append_varint(recent_, file.etag.size());
   recent_ += file.etag;
+  append_varint(recent_, file.changed_ns);
+  append_varint(recent_, file.inode);
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
   spilled_.write_at(spilled_bytes_, recent_);
@@ -49,6 +54,8 @@ bool FileList::Reader::next() {
   file_.bytes = fields.varint();
   file_.modified_ns = fields.varint();
   file_.etag = fields.sized();
+  file_.changed_ns = fields.varint();
+  file_.inode = fields.varint();
   used_bytes_ = buffer_.size() - fields.rest().size();
   return true;
 }

@@ -14,6 +14,9 @@ struct ListedFile {
   uint64_t bytes = 0;
   uint64_t modified_ns = 0;  // of a file
   std::string etag;          // of an object
+  // These differ between copies of a file, but nobody can put them back after an edit.
+  uint64_t changed_ns = 0;
+  uint64_t inode = 0;
 
   auto operator<=>(const ListedFile&) const = default;
 };

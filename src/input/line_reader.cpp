@@ -13,6 +13,7 @@
 #include "input/decoder.h"
 #include "input/file_digest.h"
 #include "input/file_source.h"
+#include "input/file_status.h"
 #include "input/foreign_formats.h"
 #include "strings/entry.h"
 
@@ -64,7 +65,8 @@ class PieceReader {
   PieceReader(InputPiece piece, const LineReaderOptions& options)
       : file_(std::move(piece.file), std::move(piece.note_read)),
         options_(options),
-        position_(piece.position) {
+        position_(piece.position),
+        is_cut_(piece.end != UINT64_MAX) {
     decoder_ = open_piece(file_, piece, options.max_window_bytes);
     is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
@@ -83,14 +85,18 @@ class PieceReader {
     const size_t step_bytes = std::min(buffer.capacity - buffer.filled_bytes, kMaxKeyBytes + 1 - known_bytes);
     const size_t got = source.read(buffer.data + buffer.filled_bytes, step_bytes);
     buffer.filled_bytes += got;
-    if (got == 0 && known_bytes > 0) buffer.data[buffer.filled_bytes++] = '\n';
+    if (got == 0 && known_bytes > 0) {
+      // The piece was cut after a line end, which is gone.
+      if (is_cut_ && !decoder_ && file_.position() < file_.file().size()) refuse_changed(file_.name());
+      buffer.data[buffer.filled_bytes++] = '\n';
+    }
 
     const std::string_view text = buffer.unfinished();
     if (const void* last = ::memrchr(text.data() + known_bytes, '\n', text.size() - known_bytes))
       accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
     if (got == 0 && digester_)
-      options_.take_digest({position_, file_.file().size(), digester_->finish(), accepted_bytes_});
+      options_.take_digest({position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_});
     return got > 0;
   }
 
@@ -130,6 +136,7 @@ class PieceReader {
   std::unique_ptr<Source> decoder_;
   const LineReaderOptions& options_;
   uint64_t position_;
+  bool is_cut_;
   std::optional<FileDigester> digester_;
   CdxHeaders headers_;
   bool is_packed_ = false;

@@ -3,11 +3,13 @@
 #include "input/listing.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/checksum.h"
 #include "base/error.h"
 #include "input/file_list.h"
+#include "input/file_status.h"
 #include "input/path_list.h"
 #include "input/roots.h"
 
@@ -23,7 +25,9 @@ uint64_t to_ns(const timespec& time) {
 }
 
 ListedFile listed(const std::string& path, const struct stat& status) {
-  return {path, static_cast<uint64_t>(status.st_size), to_ns(status.st_mtim)};
+  return {
+      path,         static_cast<uint64_t>(status.st_size), to_ns(status.st_mtim), "", to_ns(status.st_ctim),
+      status.st_ino};
 }
 
 // A place from which the list can be read.
@@ -64,6 +68,7 @@ struct Listing::State {
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
   uint64_t changes = 0;
+  uint64_t newest_change_ns = 0;
   uint64_t newest_object_ns = 0;
   NameSketch sketch;
   std::string unmatched;
@@ -85,11 +90,14 @@ struct Listing::State {
   InputFile open_unchanged(const ListedFile& expected) const {
     if (is_s3_url(expected.path))
       return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
-    File file = roots.open(expected.path);
+    InputFile file = roots.open(expected.path);
+    await_writers(file);
     struct stat status{};
     if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);
-    if (listed(expected.path, status) != expected)
-      fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete", expected.path);
+    const ListedFile found = listed(expected.path, status);
+    if (std::tie(found.bytes, found.modified_ns, found.changed_ns) !=
+        std::tie(expected.bytes, expected.modified_ns, expected.changed_ns))
+      refuse_changed(expected.path);
     return file;
   }
 };
@@ -155,6 +163,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       if (to_ns(status.st_ctim) > cutoff.files_ns) return;
       sorter.add(listed(path, status));
       state->changes += checksum(path, to_ns(status.st_ctim));
+      state->newest_change_ns = std::max(state->newest_change_ns, to_ns(status.st_ctim));
     };
     const auto add_object = [&](const S3Object& object) {
       matched = true;
@@ -178,6 +187,7 @@ uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
 uint64_t Listing::changes() const { return state_->changes; }
+uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
 const NameSketch& Listing::sketch() const { return state_->sketch; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }

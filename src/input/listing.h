@@ -31,6 +31,7 @@ class Listing {
   uint64_t bytes() const;        // on disk
   uint64_t fingerprint() const;  // of every name, size, and modification time or ETag
   uint64_t changes() const;      // of every inode's time of change
+  uint64_t newest_change_ns() const;
   uint64_t newest_object_ns() const;
   const NameSketch& sketch() const;
   std::string describe() const;          // the first few names, and how many more

@@ -1,10 +1,14 @@
 #include "input/listing.h"
 
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <set>
+#include <thread>
 
+#include "input/file_digest.h"
 #include "input/file_list.h"
+#include "input/file_status.h"
 #include "input/test_support.h"
 
 namespace prefixsort {
@@ -112,6 +116,69 @@ TEST_F(ListingTest, AChangedFileIsNoticedEvenIfItWasEmpty) {
   expect_refusal("root/b changed", [&] { read_all(listing.shares({0}, 1)); });
   write("root/a", "late\n");
   expect_refusal("root/a changed", [&] { listing.check_unchanged({0}, 4); });
+}
+
+TEST_F(ListingTest, WildcardsSkipWhatSparkLeavesBesideItsOutput) {
+  for (const std::string name : {"part-0", "_SUCCESS", "_temporary/0/part-1", "_committed_7", "_keys"})
+    write("root/" + name, name);
+  EXPECT_EQ(read("root/*"), "_keys\npart-0\n");
+  EXPECT_EQ(read("root/**"), "_keys\npart-0\n");
+  EXPECT_EQ(read("root/*/*/*"), "");
+  EXPECT_EQ(read("root/_t*/**"), "_temporary/0/part-1\n");
+}
+
+// Kernels before 6.13 take a file's times from a clock that ticks every few milliseconds.
+void await_tick() { std::this_thread::sleep_for(std::chrono::milliseconds(20)); }
+
+TEST_F(ListingTest, AnEditUnderTheOldSizeAndTimeIsNoticed) {
+  const Path path = write("root/a", "old\n");
+  const auto time = fs::last_write_time(path);
+  const Listing listing = list("root/*");
+  await_tick();
+  fs::last_write_time(write("root/a", "new\n"), time);
+  expect_refusal("root/a changed", [&] { listing.check_unchanged({0}, 1); });
+}
+
+TEST_F(ListingTest, AnEditThroughAMappingThatWasDirtyAlreadyIsNoticed) {
+  const File writer = File::open_for_writing(write("root/a", "old\n"));
+  struct stat status{};
+  ::fstat(writer.descriptor(), &status);
+  if (mount_of(status.st_dev).empty()) GTEST_SKIP() << "this file system may set no times for a mapping";
+  auto* const mapped = static_cast<char*>(::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, writer.descriptor(), 0));
+  *mapped = 'a';
+  const Listing listing = list("root/*");
+  EXPECT_EQ(read_all(listing.shares({0}, 1)), "ald\n");
+  await_tick();
+  *mapped = 'b';
+  ::munmap(mapped, 1);
+  expect_refusal("root/a changed", [&] { listing.check_unchanged({0}, 1); });
+}
+
+// Whatever the file's times say, a version must not claim a file unless it has exactly that file's lines.
+TEST_F(ListingTest, SharesDigestsMatchAFileOnlyIfTheyReadItsLines) {
+  const std::string secret = KeyedHash::new_secret();
+  unsigned blends = 0;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string before = random_lines(random, 200'000);
+    const uint64_t border = (64 << 10) - 100 + (random() % 200);
+    std::string after = before;
+    if (seed % 10 > 0) after[border - 50 + (random() % 200)] = "x\n"[random() % 2];
+    Hash128 sum = 0;
+    const auto read_piece = [&](const std::string& text, uint64_t begin, uint64_t end) {
+      std::optional piece = InputPiece{File::open(write("a", text)), begin, end};
+      return read_all(
+          [&] { return std::exchange(piece, std::nullopt); },
+          {.take_digest = [&](const PieceDigest& part) { sum += part.digest; }, .secret = secret});
+    };
+    const std::string lines = read_piece(before, 0, border) + read_piece(after, border, UINT64_MAX);
+    for (const std::string& text : {before, after}) {
+      const bool matches = FileDigester(File::open(write("a", text)), secret).finish() == sum;
+      EXPECT_TRUE(matches ? lines == with_last_line_end(text) : before != after) << "seed " << seed;
+    }
+    blends += static_cast<unsigned>(lines != with_last_line_end(after));
+  }
+  EXPECT_GT(blends, 50);
 }
 
 TEST_F(ListingTest, LongListsAreSortedOnDisk) {

@@ -49,9 +49,11 @@ pb::ListedInput list_input(NodeContext& node, const pb::ListInput& request) {
 Listing list_fixed_input(NodeContext& node, const pb::SortSplits& command) {
   const bool local = command.input_kind() == pb::INPUT_LOCAL;
   const pb::FileListing& fixed = command.listing();
+  // Another node may see copies of the files, with other times of change. Those must precede the job.
   const auto is_as_fixed = [&](const Listing& files) {
     return files.fingerprint() == fixed.fingerprint() &&
-           (fixed.node() != node.self.node || files.changes() == fixed.changes());
+           (files.changes() == fixed.changes() ||
+            (fixed.node() != node.self.node && files.newest_change_ns() <= fixed.listed_ns()));
   };
   const Listing now = list_files(node, command.patterns(), local);
   if (is_as_fixed(now)) return now.without(to_ids(fixed.known()));
