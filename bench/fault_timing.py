@@ -5,6 +5,7 @@ sudo python3 -m bench.fault_timing --input DIR --mbit 5 none kill slow-leader
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -31,7 +32,7 @@ from .rig.workload import Workload, deal_shards
 Figures = dict[str, Any]
 LIMIT_S = 1800
 MIRROR_MODES = ("never", "after-commit", "before-commit")
-REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes")
+REPORTED = ("ranges", "ranges_kept", "races", "parts", "crash_free", "bytes", "repeated_bytes")
 
 
 @contextlib.contextmanager
@@ -184,25 +185,61 @@ def _cut_third(leader: bool, case: Case, which_packets: str = "") -> None:
     _no_fault_on_own_files(case)
 
 
+def _beside_job(case: Case, disturb: Callable[[threading.Event], None]) -> None:
+    """The job sorts each node's own files. `disturb` runs until the event is set."""
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        disturbing = pool.submit(disturb, ended)
+        try:
+            _no_fault_on_own_files(case)
+        finally:
+            ended.set()
+        disturbing.result()
+
+
 def _flap_third(case: Case) -> None:
     """The links work and are dead by turns, ten seconds each."""
     victim = case.pick(leader=False)
     peers = _a_third_of_peers(case, victim)
-    ended = threading.Event()
 
-    def flap() -> None:
+    def flap(ended: threading.Event) -> None:
         while not ended.wait(10):
             _drop_arrivals(peers, case.testbed, victim)
             ended.wait(10)
             run(case.testbed.nodes[victim].wrap(["nft", "delete", "table", "ip", "faults"]))
 
-    with ThreadPoolExecutor(1) as pool:
-        flapping = pool.submit(flap)
-        try:
-            _no_fault_on_own_files(case)
-        finally:
-            ended.set()
-        flapping.result()
+    _beside_job(case, flap)
+
+
+def _rolling_pauses(case: Case) -> None:
+    """One node after another is paused for two seconds."""
+
+    def roll(ended: threading.Event) -> None:
+        for host in itertools.cycle(case.testbed.nodes):
+            host.signal_all(signal.SIGSTOP)
+            over = ended.wait(2)
+            host.signal_all(signal.SIGCONT)
+            if over:
+                return
+
+    _beside_job(case, roll)
+
+
+def _deep_queue(leader: bool, case: Case) -> None:
+    """One node's link has a quarter of the rate, and a queue of four seconds."""
+    victim = case.pick(leader)
+    mbit = case.testbed.links.node_mbit / 4
+
+    def connections() -> int:
+        lines = run(case.testbed.nodes[victim].wrap(["cat", "/proc/net/snmp"])).splitlines()
+        tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+        return int(tcp["ActiveOpens"]) + int(tcp["PassiveOpens"])
+
+    before = connections()
+    case.testbed.recap(victim, mbit, queue_s=4)
+    _no_fault_on_own_files(case)
+    case.figures["connections_a_peer"] = round((connections() - before) / (len(case.testbed.nodes) - 1), 1)
+    case.figures["its_link_s"] = round(int(case.figures["sent_mb"].split()[victim]) * 8 / mbit, 1)
 
 
 def _uneven(case: Case) -> None:
@@ -370,6 +407,9 @@ CASES: dict[str, Callable[[Case], None]] = {
     "cut-third-leader": partial(_cut_third, True),
     "lossy-third": partial(_cut_third, False, which_packets="numgen random mod 100 < 60"),
     "flap-third": _flap_third,
+    "rolling-pauses": _rolling_pauses,
+    "deep-queue": partial(_deep_queue, False),
+    "deep-queue-leader": partial(_deep_queue, True),
     "uneven": _uneven,
     "seldom-runs": partial(_seldom_runs, False),
     "seldom-runs-from-start": partial(_seldom_runs, True),

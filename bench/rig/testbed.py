@@ -77,12 +77,12 @@ class Testbed:
                     stack.callback(run, [*tc, "del", "dev", device, "root"])
             yield
 
-    def recap(self, index: int, mbit: float, only_inbound: bool = False) -> None:
+    def recap(self, index: int, mbit: float, only_inbound: bool = False, queue_s: float = 0) -> None:
         """Changes one node's cap while the links are capped."""
         ends = [(self.nodes[index], "eth0", HOST_QUEUE_S), (self.client, f"port{index}", SWITCH_QUEUE_S)]
-        for host, device, queue_s in ends[1:] if only_inbound else ends:
+        for host, device, usual_s in ends[1:] if only_inbound else ends:
             change = ["tc", "-n", host.namespace, "qdisc", "change", "dev", device, "root"]
-            run([*change, *_token_bucket(mbit, queue_s)])
+            run([*change, *_token_bucket(mbit, queue_s or usual_s)])
 
     def cut_off(self, index: int) -> None:
         """The node's link stays up, but leads nowhere."""

@@ -7,8 +7,7 @@ namespace prefixsort {
 namespace {
 
 constexpr int64_t kConnectLimitMs = 10'000;
-constexpr int64_t kKeepaliveMs = 1000;  // the shortest that the kernel takes
-constexpr int64_t kAnswerMs = 250;      // far above a round trip in a cluster
+constexpr int64_t kAnswerMs = 250;  // far above a round trip in a cluster
 
 }  // namespace
 
@@ -21,7 +20,7 @@ std::shared_ptr<DialedConnection> DialedConnection::self() {
 }
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
-  if (calls_.empty()) trusted_ms_ = steady_ms();
+  if (calls_.empty()) busy_since_ms_ = steady_ms();
   ++awaited_;
   const uint64_t number = calls_.add(options.charge, [this, done = std::move(done)](Reply reply) {
     --awaited_;
@@ -29,9 +28,12 @@ void DialedConnection::call(std::string request, CallOptions options, Network::C
     done(std::move(reply));
   });
   if (options.timeout_ms > 0) {
-    calls_.set_timeout(number, *context().io, options.timeout_ms,
-                       [self = self(), number, options] { self->expire(number, options.timeout_ms); });
+    calls_.set_timeout(number, *context().io, options.timeout_ms, [self = self(), number, options] {
+      self->give_up(number, self->unreachable(fmt::format("no reply within {} ms", options.timeout_ms)),
+                    Outage::kNone);
+    });
   }
+  calls_.find(number)->stays = options.relay.has_value();
   send({.call = number, .charge = options.charge, .body = std::move(request)});
 }
 
@@ -39,12 +41,21 @@ std::optional<int64_t> DialedConnection::idle_since_ms() const {
   return awaited_ == 0 ? std::optional(last_ended_ms_) : std::nullopt;
 }
 
-void DialedConnection::expire(uint64_t call, int64_t timeout_ms) {
-  calls_.give_up(call, unreachable(fmt::format("no reply within {} ms", timeout_ms)));
+void DialedConnection::give_up(uint64_t call, const Error& error, Outage outage) {
+  calls_.give_up(call, error, outage);
   if (outbox().withdraw(call)) calls_.forget(call);
 }
 
+void DialedConnection::release_calls() {
+  for (const uint64_t number : calls_.numbers()) {
+    const OpenCalls::Call* call = calls_.find(number);
+    if (call != nullptr && !(call->stays && established()))
+      give_up(number, unreachable("nothing gets through to it"), Outage::kSilence);
+  }
+}
+
 void DialedConnection::dial() {
+  busy_since_ms_ = steady_ms();
   enlist(kConnectLimitMs);
   try {
     address_ = context().options.address_of(peer().node);
@@ -75,58 +86,43 @@ void DialedConnection::connect(const Endpoint& endpoint) {
   } catch (const std::exception& error) {
     return close(error.what());
   }
-  endpoint_ = endpoint;
   socket().async_connect(endpoint, [self = self(), began_ms = steady_ms()](boost::system::error_code error) {
-    if (!error) self->note_connect(began_ms);
+    double& usual_ms = self->context().connect_ms;
+    if (!error) usual_ms += (static_cast<double>(steady_ms() - began_ms) - usual_ms) / 8;
     const bool refused = error == boost::asio::error::connection_refused;
     if (error) self->close(error.message(), refused ? Outage::kNone : Outage::kSilence);
     if (!self->closed()) self->begin();
   });
 }
 
-void DialedConnection::note_connect(int64_t began_ms) {
-  context().connect_ms += (static_cast<double>(steady_ms() - began_ms) - context().connect_ms) / 8;
+// All nodes may wait for one, and the leader waits for all. Neither gets over a hundred keepalives a second.
+int64_t DialedConnection::keepalive_ms() {
+  const auto& node_count = context().options.node_count;
+  return 1000 * (1 + static_cast<int64_t>(node_count ? node_count() / 100 : 0));
 }
 
 void DialedConnection::watch(int64_t now_ms) {
   Connection::watch(now_ms);
   if (closed()) return;
-  if (!calls_.empty() && endpoint_ && !probe_) watch_path(now_ms);
   if (connected() && probing_often_ == calls_.empty()) {
     probing_often_ = !calls_.empty();
-    probe_path(socket(), probing_often_ ? kKeepaliveMs : kIdleProbeGapMs);
+    probe_path(socket(), probing_often_ ? keepalive_ms() : kIdleProbeGapMs);
   }
-  if (in_doubt(now_ms)) context().on_doubt(peer().node);
+  if (is_silent(now_ms)) context().on_silence(peer().node);
 }
 
-int64_t DialedConnection::silent_ms(int64_t now_ms) {
-  return std::min(now_ms - trusted_ms_, connected() ? path_state(socket()).silent_ms : INT64_MAX);
+bool DialedConnection::heard_since(int64_t since_ms) {
+  return connected() && steady_ms() - path_state(socket()).silent_ms > since_ms;
 }
 
-int64_t DialedConnection::usual_silence_ms() {
-  return (connected() ? kKeepaliveMs : 0) + kAnswerMs + static_cast<int64_t>(4 * context().connect_ms);
-}
-
-// Giving up a dial loses nothing. An open connection has replies on their way, so it takes more evidence.
-bool DialedConnection::in_doubt(int64_t now_ms) {
-  if (calls_.empty() || !endpoint_ || (connected() && !(probe_ && probe_->is_failing()))) return false;
-  return silent_ms(now_ms) >= usual_silence_ms();
-}
-
-void DialedConnection::watch_path(int64_t now_ms) {
-  const int64_t limit_ms = context().options.dead_path_ms;
-  const int64_t quiet_ms = std::min(limit_ms * 3 / 8, connected() ? usual_silence_ms() : INT64_MAX);
-  if (now_ms - trusted_ms_ < quiet_ms || silent_ms(now_ms) < quiet_ms) return;
-  const int64_t round_trip_ms = connected() ? path_state(socket()).round_trip_ms : 0;
-  const PathProbe::Pace pace{(kAnswerMs / 2) + round_trip_ms, limit_ms - quiet_ms + (4 * round_trip_ms)};
-  probe_ = PathProbe::start(*context().io, *endpoint_, pace, [=, this](bool reachable) {
-    const auto held = self();
-    if (reachable) note_connect(now_ms);
-    if (!reachable && silent_ms(steady_ms()) >= pace.limit_ms)
-      close("nothing gets through to it", Outage::kSilence);
-    trusted_ms_ = steady_ms();
-    probe_.reset();
-  });
+bool DialedConnection::is_silent(int64_t now_ms) {
+  if (connected() && calls_.empty()) return false;
+  const int64_t since_ms = now_ms - kAnswerMs - static_cast<int64_t>(4 * context().connect_ms) -
+                           (connected() ? keepalive_ms() : 0);
+  if (busy_since_ms_ > since_ms) return false;
+  // Behind a deep queue, answers take seconds.
+  const PathState path = connected() ? path_state(socket()) : PathState{INT64_MAX / 2};
+  return now_ms - std::min(path.silent_ms, now_ms - busy_since_ms_) + (4 * path.round_trip_ms) <= since_ms;
 }
 
 Error DialedConnection::unreachable(const std::string& reason) const {
@@ -145,7 +141,6 @@ void DialedConnection::on_frame(Frame frame) {
 }
 
 void DialedConnection::on_closed(const std::string& reason, Outage outage, bool damaged) {
-  probe_.reset();
   if (damaged) log("connection_damaged", "closed the connection to {}: {}", address_, reason);
   calls_.fail_all(unreachable(reason), outage);
 }

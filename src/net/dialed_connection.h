@@ -2,11 +2,11 @@
 
 #include "net/connection.h"
 #include "net/open_calls.h"
-#include "net/path_probe.h"
 
 namespace prefixsort {
 
-// A connection that this end opened: it sends requests and matches replies to them.
+// A connection that this end opened: it sends requests and matches replies to them. However late those are,
+// it stays until TCP gives it up.
 class DialedConnection final : public Connection {
  public:
   // `charge` is that of the first call, which pays for the handshake.
@@ -17,8 +17,12 @@ class DialedConnection final : public Connection {
   void dial();
   void watch(int64_t now_ms) override;
   using Connection::connected;
-  // Whether calls have met with silence for long enough that another way is worth a try.
-  bool in_doubt(int64_t now_ms);
+  // Whether the peer's kernel has answered nothing for so long that another way is worth a try. A process
+  // that is paused or slow is not silent, since its kernel still answers.
+  bool is_silent(int64_t now_ms);
+  bool heard_since(int64_t since_ms);
+  // Fails the calls that can take another way. A request that has left stays, if its caller chose the way.
+  void release_calls();
   // When its last call ended. Nothing while a caller waits for a reply.
   std::optional<int64_t> idle_since_ms() const;
 
@@ -26,11 +30,8 @@ class DialedConnection final : public Connection {
   std::shared_ptr<DialedConnection> self();
   void resolve(const HostAndPort& address);
   void connect(const Endpoint& endpoint);
-  int64_t silent_ms(int64_t now_ms);
-  int64_t usual_silence_ms();
-  void note_connect(int64_t began_ms);
-  void watch_path(int64_t now_ms);
-  void expire(uint64_t call, int64_t timeout_ms);
+  void give_up(uint64_t call, const Error& error, Outage outage);
+  int64_t keepalive_ms();
   Error unreachable(const std::string& reason) const;
 
   Charge charge_of(const Frame& header) override;
@@ -44,9 +45,7 @@ class DialedConnection final : public Connection {
   size_t awaited_ = 0;  // calls that have neither ended nor timed out
   int64_t last_ended_ms_ = 0;
   bool probing_often_ = false;
-  std::optional<Endpoint> endpoint_;
-  int64_t trusted_ms_ = 0;  // when the path was last known to work, or of no concern
-  std::shared_ptr<PathProbe> probe_;
+  int64_t busy_since_ms_ = 0;  // it has had open calls ever since
 };
 
 }  // namespace prefixsort

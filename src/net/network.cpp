@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "base/clock.h"
@@ -18,10 +19,15 @@ constexpr int kAcceptsPerTurn = 16;
 
 }  // namespace
 
+int64_t jittered(int64_t wait_ms) {
+  thread_local std::minstd_rand random(std::random_device{}());
+  return wait_ms + std::uniform_int_distribution<int64_t>(0, wait_ms / 2)(random);
+}
+
 // Its functions run on the network's thread.
 struct Network::State {
   explicit State(NetworkOptions options) : context{std::move(options)} {
-    context.on_doubt = std::bind_front(&Relays::doubt, &relays);
+    context.on_silence = std::bind_front(&Relays::note_silence, &relays);
   }
 
   void post(std::function<void()> task) const { context.io->submit(std::move(task)); }
@@ -42,8 +48,10 @@ struct Network::State {
   void reject(const Error& error, Callback done);
   void disconnect(NodeId peer);
   bool is_connected(NodeId peer, Lane lane);
-  std::vector<std::shared_ptr<DialedConnection>> doubted(NodeId peer);
-  void close_doubted(NodeId peer);
+  std::shared_ptr<DialedConnection> open(NodeId peer, Lane lane, Charge charge);
+  std::vector<std::shared_ptr<DialedConnection>> silent(NodeId peer);
+  void release_calls(NodeId peer);
+  bool works_again(NodeId peer, int64_t since_ms);
   void accept();
   void tick();
   void stop();
@@ -57,10 +65,10 @@ struct Network::State {
   std::map<Lane, std::map<NodeId, std::weak_ptr<DialedConnection>>> dialed;
   std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
   OpenCalls own_calls;
-  Relays relays{
-      context.options,
-      {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
-       [this](NodeId peer) { return !doubted(peer).empty(); }, std::bind_front(&State::close_doubted, this)}};
+  Relays relays{context.options,
+                {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
+                 [this](NodeId peer) { return !silent(peer).empty(); },
+                 std::bind_front(&State::release_calls, this), std::bind_front(&State::works_again, this)}};
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   bool stopping = false;
@@ -111,15 +119,18 @@ void Network::State::send_waiting(Lane lane) {
   }
 }
 
+std::shared_ptr<DialedConnection> Network::State::open(NodeId peer, Lane lane, Charge charge) {
+  // Not make_shared, whose memory the weak pointer would keep.
+  std::shared_ptr<DialedConnection> connection = std::make_unique<DialedConnection>(context, peer, charge);
+  dialed[lane][peer] = connection;
+  return connection;
+}
+
 void Network::State::send(Call call) {
   const Lane lane = call.options.lane;
   auto connection = connection_to(call.peer, lane);
   const bool fresh = !connection;
-  if (fresh) {
-    // Not make_shared, whose memory the weak pointer would keep.
-    connection = std::make_unique<DialedConnection>(context, call.peer, call.options.charge);
-    dialed[lane][call.peer] = connection;
-  }
+  if (fresh) connection = open(call.peer, lane, call.options.charge);
   connection->call(std::move(call.request), call.options,
                    [this, lane, done = std::move(call.done)](Reply reply) {
                      if (!waiting[lane].empty()) post([this, lane] { send_waiting(lane); });
@@ -152,18 +163,28 @@ bool Network::State::is_connected(NodeId peer, Lane lane) {
   return peer == context.options.self.node || (connection && connection->connected());
 }
 
-std::vector<std::shared_ptr<DialedConnection>> Network::State::doubted(NodeId peer) {
+std::vector<std::shared_ptr<DialedConnection>> Network::State::silent(NodeId peer) {
   std::vector<std::shared_ptr<DialedConnection>> found;
   for (const Lane lane : {Lane::kMain, Lane::kControl}) {
     auto connection = connection_to(peer, lane);
-    if (connection && connection->in_doubt(steady_ms())) found.push_back(std::move(connection));
+    if (connection && connection->is_silent(steady_ms())) found.push_back(std::move(connection));
   }
   return found;
 }
 
-void Network::State::close_doubted(NodeId peer) {
-  for (const auto& connection : doubted(peer))
-    connection->close("nothing gets through to it", Outage::kSilence);
+void Network::State::release_calls(NodeId peer) {
+  for (const auto& connection : silent(peer)) connection->release_calls();
+}
+
+// TCP goes on trying the pair's own connection, so nothing more is sent to find out. One that it has given up
+// is replaced.
+bool Network::State::works_again(NodeId peer, int64_t since_ms) {
+  if (!silent(peer).empty()) return false;
+  const auto control = connection_to(peer, Lane::kControl);
+  if (control && control->heard_since(since_ms)) return true;
+  const auto main = connection_to(peer, Lane::kMain);
+  if (!main) open(peer, Lane::kMain, {})->dial();
+  return main && main->connected();
 }
 
 void Network::State::disconnect(NodeId peer) {

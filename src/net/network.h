@@ -21,7 +21,6 @@ struct NetworkOptions {
   std::function<std::vector<std::string>()> secrets;
   bool tls = false;
   std::function<std::string(NodeId)> address_of;  // host:port; may throw
-  int64_t dead_path_ms = 30'000;  // calls fail once the peer's kernel has not answered for about this long
   // Beyond this many connections in a lane, a call to a new peer closes the one that has been idle longest.
   // If all are busy it waits, and its timeout starts once it is sent.
   size_t max_dialed_per_lane = SIZE_MAX;
@@ -68,8 +67,13 @@ struct CallOptions {
   Charge charge;
   int64_t timeout_ms = 0;  // 0 waits for as long as the connection lives
   Lane lane = Lane::kMain;
-  std::optional<NodeId> relay;  // for a caller that must know the cost; by default `relay_for` its peer
+  // For a caller that must know the cost; by default `relay_for` its peer. Such a call stays open if its link
+  // falls silent after the request has left.
+  std::optional<NodeId> relay;
 };
+
+// For a wait before another try, so that nodes which failed together do not try together.
+int64_t jittered(int64_t wait_ms);
 
 // Requests and replies between nodes, many at a time over one connection a peer and lane, on one
 // thread. Small messages overtake large ones, so order is not kept. Nothing is ever retried here. A call to

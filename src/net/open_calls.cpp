@@ -39,6 +39,12 @@ OpenCalls::Call* OpenCalls::find(uint64_t number) {
   return found == calls_.end() ? nullptr : &found->second;
 }
 
+std::vector<uint64_t> OpenCalls::numbers() const {
+  std::vector<uint64_t> all;
+  for (const auto& [number, call] : calls_) all.push_back(number);
+  return all;
+}
+
 void OpenCalls::finish(uint64_t number, Peer from, uint8_t fault, std::string body) {
   auto entry = calls_.extract(number);
   if (!entry) return;
@@ -52,10 +58,11 @@ void OpenCalls::finish(uint64_t number, Peer from, uint8_t fault, std::string bo
   complete(entry.mapped());
 }
 
-void OpenCalls::give_up(uint64_t number, const Error& error) {
+void OpenCalls::give_up(uint64_t number, const Error& error, Outage outage) {
   Call* call = find(number);
   if (call == nullptr) return;
   call->reply.error = error;
+  call->reply.outage = outage;
   complete(*call);
 }
 

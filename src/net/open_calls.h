@@ -17,6 +17,7 @@ class OpenCalls {
     Network::Callback done;  // empty once it has run
     Reply reply;
     std::unique_ptr<boost::asio::steady_timer> timer;
+    bool stays = false;  // when its link falls silent
   };
 
   // Returns the call's number. They count from 0.
@@ -25,12 +26,13 @@ class OpenCalls {
   void set_timeout(uint64_t number, boost::asio::io_context& io, int64_t timeout_ms,
                    std::function<void()> expire);
   Call* find(uint64_t number);
+  std::vector<uint64_t> numbers() const;
   bool empty() const { return calls_.empty(); }
 
   // Ends the call with a reply frame's fault and body.
   void finish(uint64_t number, Peer from, uint8_t fault, std::string body);
   // Fails the call but remembers it, because its late reply must still be charged.
-  void give_up(uint64_t number, const Error& error);
+  void give_up(uint64_t number, const Error& error, Outage outage = Outage::kNone);
   void forget(uint64_t number) { calls_.erase(number); }
   void fail_all(const Error& error, Outage outage = Outage::kNone);
 

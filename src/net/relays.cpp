@@ -25,10 +25,9 @@ enum class Kind : uint8_t { kForward, kDeliver, kPing };
 // search a second, and gets one back for each link that then stays dead.
 constexpr int64_t kSearchPriceMs = 1000;
 constexpr int64_t kSearchCreditMs = 12 * kSearchPriceMs;
-// The waits between searches for one peer, and between tries of its link, double up to the longest.
+// The waits between searches for one peer, and before its link is used again, double up to the longest.
 constexpr int64_t kFirstWaitMs = 400;
 constexpr int64_t kLongestWaitMs = 32 * kFirstWaitMs;
-constexpr unsigned kPingsInARow = 10;
 
 template <typename... Numbers>
 std::string envelop(std::string_view body, Numbers... numbers) {
@@ -41,6 +40,7 @@ bool is_ping(std::string_view envelope) { return envelope == envelop({}, Kind::k
 
 CallOptions enveloped(CallOptions options) {
   options.charge.enveloped = true;
+  options.relay.reset();
   return options;
 }
 
@@ -139,9 +139,9 @@ Relays::Route& Relays::route_to(NodeId peer) {
   return routes_[peer];
 }
 
-void Relays::doubt(NodeId peer) {
+void Relays::note_silence(NodeId peer) {
   if (relays_to(peer)) {
-    links_.close_doubted(peer);
+    links_.release_calls(peer);
   } else if (direct_calls_[peer] > 0) {
     // The peer may have found a way already.
     const NodeId relay = std::exchange(route_to(peer).came_through, kNoNode);
@@ -160,7 +160,7 @@ void Relays::search(NodeId peer, bool failed) {
   if (now_ms_ > route.next_search_ms + kLongestWaitMs) route.search_gap_ms = 0;
   route.search_gap_ms = std::clamp(2 * route.search_gap_ms, kFirstWaitMs, kLongestWaitMs);
   route.next_search_ms = now_ms_ + route.search_gap_ms;
-  ask_candidates(peer, 3);
+  ask_candidates(peer, 2);
 }
 
 void Relays::ask_candidates(NodeId peer, size_t count) {
@@ -169,30 +169,31 @@ void Relays::ask_candidates(NodeId peer, size_t count) {
     if (node != peer && node != options_.self.node && !relays_to(node)) candidates.push_back(node);
   }
   std::ranges::shuffle(candidates, std::minstd_rand(std::random_device()()));
+  std::ranges::partition(candidates, [&](NodeId node) { return links_.is_connected(node, Lane::kMain); });
   candidates.resize(std::min(count, candidates.size()));
   for (const NodeId relay : candidates) {
-    call_through(relay, peer, envelop({}, Kind::kPing), {{}, options_.dead_path_ms},
-                 [=, this](const Reply& reply) {
-                   if (!reply.error) add_relay(peer, relay);
-                 });
+    call_through(relay, peer, envelop({}, Kind::kPing), {{}, kLongestWaitMs}, [=, this](const Reply& reply) {
+      if (!reply.error) add_relay(peer, relay);
+    });
   }
 }
 
 void Relays::add_relay(NodeId peer, NodeId relay) {
   Route& route = routes_.at(peer);
   const bool is_first = route.relays.empty();
-  if (is_first && !route.failed && !links_.in_doubt(peer)) return;
+  if (is_first && !route.failed && !links_.is_silent(peer)) return;
   std::unique_lock lock(mutex_);
   if (std::ranges::count(route.relays, relay) == 0) route.relays.push_back(relay);
   if (!is_first) return;
   for (auto& [other, its] : routes_) std::erase(its.relays, peer);
   lock.unlock();
   log("relaying", "the link to node {} is dead, so calls to it go through other nodes", peer);
-  ++route.outages;
   route.next_search_ms = 0;
-  route.rest_ms = kFirstWaitMs;
-  route.next_ping_ms = now_ms_ + route.rest_ms;
-  links_.close_doubted(peer);
+  route.since_ms = now_ms_;
+  // A link that loses most packets works now and then, so after each relapse it rests for longer.
+  route.next_look_ms =
+      now_ms_ + std::min(kFirstWaitMs << std::min(2 * route.outages++, 8U), 2 * kLongestWaitMs);
+  links_.release_calls(peer);
   // Every range needs every origin, so one overloaded relay would slow them all. A link carries less of a
   // node's traffic in a larger cluster.
   ask_candidates(peer, std::min<size_t>(12, 400 / options_.node_count()));
@@ -244,29 +245,17 @@ void Relays::abandon(NodeId peer) {
 void Relays::tick(int64_t now_ms) {
   now_ms_ = now_ms;
   for (auto& [peer, route] : routes_) {
-    if (route.relays.empty() || now_ms < route.next_ping_ms) continue;
-    route.next_ping_ms = INT64_MAX;
-    try_link(peer, route.outages == 1 ? 1 : kPingsInARow, 0);
+    if (route.relays.empty() || now_ms < route.next_look_ms) continue;
+    const int64_t lasted_ms = now_ms - route.since_ms;
+    route.next_look_ms = now_ms + jittered(std::clamp(lasted_ms / 8, kFirstWaitMs / 2, kLongestWaitMs));
+    if (!links_.works_again(peer, route.since_ms)) {
+      if (!std::exchange(route.confirmed, true)) searches_paid_ms_ -= kSearchPriceMs;
+      continue;
+    }
+    route.failed = route.confirmed = false;
+    const std::lock_guard lock(mutex_);
+    route.relays.clear();
   }
-}
-
-// A link that loses most packets passes a ping too, but later, since TCP must send it again.
-void Relays::try_link(NodeId peer, unsigned pings, int64_t timeout_ms) {
-  constexpr int64_t kBeforeResendingMs = 180;
-  send(true, peer, envelop({}, Kind::kPing), {{}, timeout_ms},
-       [=, this, sent_ms = steady_ms()](const Reply& reply) {
-         const int64_t next_ms = steady_ms() - sent_ms + kBeforeResendingMs;
-         if (!reply.error && pings > 1)
-           return try_link(peer, pings - 1, timeout_ms > 0 ? std::min(timeout_ms, next_ms) : next_ms);
-         Route& route = routes_.at(peer);
-         if (reply.error && route.rest_ms == kFirstWaitMs) searches_paid_ms_ -= kSearchPriceMs;
-         route.rest_ms = std::min(2 * route.rest_ms, kLongestWaitMs);
-         route.next_ping_ms = now_ms_ + route.rest_ms;
-         if (reply.error) return;
-         route.failed = false;
-         const std::lock_guard lock(mutex_);
-         route.relays.clear();
-       });
 }
 
 }  // namespace prefixsort

@@ -8,11 +8,11 @@
 
 namespace prefixsort {
 
-// Carries calls past a dead link, through third nodes. While a call meets silence, a few other nodes are
-// asked to ping its peer. If two hops succeed while the direct one is still silent, the link is given up, so
-// a network that is slow all over sets off nothing. Those that got through take turns as the peer's relay,
-// until it answers a row of pings itself. Both hops are charged as the call is, and the second also counts as
-// repeated.
+// Carries calls past a dead link, through third nodes. While a peer's kernel is silent, one other node at a
+// time is asked to ping it, over the connections that those pairs keep anyway. If two hops succeed while the
+// direct one is still silent, calls go round, so a network that is slow all over sets off nothing. Those that
+// got through take turns as the peer's relay, until the link works again. Both hops are charged as the call
+// is, and the second also counts as repeated.
 //
 // But for `relay_for`, it runs on the network's thread.
 class Relays {
@@ -20,8 +20,9 @@ class Relays {
   struct Links {
     std::function<void(NodeId, std::string, CallOptions, Network::Callback)> call;  // with no relay
     std::function<bool(NodeId, Lane)> is_connected;
-    std::function<bool(NodeId)> in_doubt;  // whether a connection to it is
-    std::function<void(NodeId)> close_doubted;
+    std::function<bool(NodeId)> is_silent;
+    std::function<void(NodeId)> release_calls;         // those on its silent connections
+    std::function<bool(NodeId, int64_t)> works_again;  // since that time
   };
   Relays(const NetworkOptions& options, Links links) : options_(options), links_(std::move(links)) {}
 
@@ -32,7 +33,7 @@ class Relays {
   // Fails the relayed calls to the peer.
   void abandon(NodeId peer);
   // A connection to the peer is silent, and may be dead.
-  void doubt(NodeId peer);
+  void note_silence(NodeId peer);
   // Call a few times a second.
   void tick(int64_t now_ms);
 
@@ -42,11 +43,12 @@ class Relays {
     size_t turn = 0;
     NodeId came_through = kNoNode;  // the peer's own latest call, if that was relayed
     unsigned outages = 0;
-    bool failed = false;  // the last direct call met silence to its end
+    bool failed = false;     // the last direct call met silence to its end
+    bool confirmed = false;  // the link has stayed dead
     int64_t search_gap_ms = 0;
     int64_t next_search_ms = 0;
-    int64_t rest_ms = 0;  // between tries of the link
-    int64_t next_ping_ms = 0;
+    int64_t since_ms = 0;      // calls have gone round
+    int64_t next_look_ms = 0;  // at the link
   };
 
   void call_directly(NodeId peer, std::string request, CallOptions options, Network::Callback done);
@@ -56,7 +58,6 @@ class Relays {
   Route& route_to(NodeId peer);
   void search(NodeId peer, bool failed);
   void ask_candidates(NodeId peer, size_t count);
-  void try_link(NodeId peer, unsigned pings, int64_t timeout_ms);
   void add_relay(NodeId peer, NodeId relay);
   bool relays_to(NodeId peer) const { return routes_.contains(peer) && !routes_.at(peer).relays.empty(); }
 

@@ -28,11 +28,13 @@ class RelaysTest : public testing::Test {
                                      Network::Callback done) {
         events_.emplace_back([=, this] { deliver(node, peer, body, options.charge, done); });
       };
-      relays_.emplace_back(options_.back(), Relays::Links{call, [this](NodeId, Lane) { return connected_; },
-                                                          [this, node](NodeId peer) {
-                                                            return node == 0 && peer == 1 && !silent_.empty();
-                                                          },
-                                                          [this](NodeId) { fail_silent_calls(); }});
+      relays_.emplace_back(
+          options_.back(),
+          Relays::Links{
+              call, [this](NodeId, Lane) { return connected_; },
+              [this, node](NodeId peer) { return node == 0 && peer == 1 && !silent_.empty(); },
+              [this](NodeId) { fail_silent_calls(); },
+              [this, node](NodeId peer, int64_t) { return !cut_.contains(std::minmax(node, peer)); }});
     }
   }
 
@@ -130,18 +132,17 @@ TEST_F(RelaysTest, TheLinkIsUsedAgainOnceItWorks) {
   EXPECT_EQ(hops_.size(), 1U);
 }
 
-TEST_F(RelaysTest, ALinkThatPassesOnlySomePingsStaysOutOfUse) {
+TEST_F(RelaysTest, ALinkThatFailsAgainStaysOutOfUseForLonger) {
   call("keys");
   const auto cut = std::exchange(cut_, {});
   pass(1000);
   cut_ = cut;
   call("keys");
   cut_.clear();
-  relays_[0].tick(2000);
-  for (int steps = 0; steps < 3; ++steps, events_.pop_front()) events_.front()();
-  cut_ = {{0, 1}};
-  run();
+  pass(1000);
   EXPECT_TRUE(call("keys")->relayed);
+  pass(1000);
+  EXPECT_FALSE(call("keys")->relayed);
 }
 
 TEST_F(RelaysTest, ANodeThatGoesRoundALinkDoesNotRelayOverIt) {
@@ -156,7 +157,7 @@ TEST_F(RelaysTest, ASilentLinkIsGivenUpAsSoonAsAThirdNodeGetsThrough) {
   patient_ = true;
   const std::shared_ptr<Reply> reply = call("keys");
   EXPECT_FALSE(reply->error);
-  relays_[0].doubt(1);
+  relays_[0].note_silence(1);
   run();
   EXPECT_TRUE(reply->error && reply->rerouted);
 }
@@ -165,7 +166,7 @@ TEST_F(RelaysTest, ARequestThatNeverLeftGoesRoundByItself) {
   patient_ = true;
   connected_ = false;
   const std::shared_ptr<Reply> reply = call("keys");
-  relays_[0].doubt(1);
+  relays_[0].note_silence(1);
   run();
   EXPECT_EQ(reply->body, "keys from 0/100");
 }
@@ -174,14 +175,14 @@ TEST_F(RelaysTest, TheWayThatThePeerHasFoundNeedsNoSearch) {
   for (int tries = 0; tries < 2; ++tries, run()) relays_[1].call(0, "keys", {kCharge}, [](const Reply&) {});
   patient_ = true;
   call("keys");
-  relays_[0].doubt(1);
+  relays_[0].note_silence(1);
   EXPECT_EQ(relays_[0].relay_for(1), 3U);
 }
 
 TEST_F(RelaysTest, ALinkThatAnswersBeforeTheThirdNodeIsKept) {
   patient_ = true;
   call("keys");
-  relays_[0].doubt(1);
+  relays_[0].note_silence(1);
   silent_.clear();
   run();
   EXPECT_EQ(relays_[0].relay_for(1), kNoNode);
@@ -196,14 +197,14 @@ TEST_F(RelaysTest, SilenceEverywhereSetsOffFewPings) {
   }
   for (int ticks = 0; ticks < 50; ++ticks) {
     pass(200);
-    for (NodeId peer = 1; peer < kPeers; ++peer) relays_[0].doubt(peer);
+    for (NodeId peer = 1; peer < kPeers; ++peer) relays_[0].note_silence(peer);
   }
   EXPECT_GT(pings_, 0U);
   EXPECT_LT(pings_, 80U);
 }
 
 TEST_F(RelaysTest, PingsStartNoSearch) {
-  relays_[0].doubt(1);
+  relays_[0].note_silence(1);
   run();
   EXPECT_EQ(pings_, 0U);
 }

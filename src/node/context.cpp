@@ -25,7 +25,6 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                      }
                      return now->nodes[node].address;
                    },
-               .dead_path_ms = silence_limit_ms(file.nodes.size()),
                .node_count = [this] { return cluster.get()->nodes.size(); }}) {}
 
 pb::Receipt NodeContext::receipt(const pb::FileName& file) const {
