@@ -180,21 +180,38 @@ paths:
       summary: The captures of a URL, from a table of CDX or CDXJ lines. cdx.md explains the parameters.
       parameters:
         - {name: url, in: query, required: true, schema: {type: string}}
+        - {name: alt_url, in: query, description: For pywb; not escaped, schema: {type: string}}
         - {name: matchType, in: query, schema: {enum: [exact, prefix, host, domain], default: exact}}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Timestamp"}}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Timestamp"}}
         - {name: closest, in: query, schema: {oneOf: [{$ref: "#/components/schemas/Timestamp"}, {const: now}]}}
         - {name: sort, in: query, schema: {enum: [regular, reverse, closest]}}
         - {name: reverse, in: query, schema: {type: boolean, default: false}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer}}
+        - {name: fastLatest, in: query, description: Has no effect, schema: {type: boolean}}
+        - {name: page, in: query, schema: {type: integer, minimum: 0}}
+        - {name: pageSize, in: query, schema: {type: integer, minimum: 1, maximum: 1000000, default: 5}}
+        - {name: showNumPages, in: query, schema: {type: boolean, default: false}}
+        - {name: showResumeKey, in: query, schema: {type: boolean, default: false}}
+        - {name: resumeKey, in: query, schema: {type: string}}
+        - {name: resolveRevisits, in: query, schema: {type: boolean, default: false}}
         - {name: filter, in: query, schema: {type: array, maxItems: 32, items: {type: string}}}
-        - {name: collapse, in: query, schema: {type: string}}
+        - {name: collapse, in: query, schema: {type: array, maxItems: 32, items: {type: string}}}
         - {name: collapseTime, in: query, schema: {type: integer, minimum: 0}}
         - {name: output, in: query, schema: {enum: [json, cdxj, text]}}
         - {name: fl, in: query, schema: {type: string}}
         - {name: gzip, in: query, schema: {type: boolean, default: false}}
       responses:
-        "200": {description: A line for each capture, content: {text/plain: {}, text/x-ndjson: {}}}
+        "200":
+          description: A line for each capture, or the number of pages
+          content:
+            text/plain: {}
+            text/x-ndjson: {}
+            application/json:
+              schema:
+                type: object
+                required: [pages, pageSize, blocks]
+                additionalProperties: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/versions:
     parameters: [{$ref: "#/components/parameters/table"}]

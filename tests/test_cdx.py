@@ -82,6 +82,21 @@ def search(api, table, query):
         ("url=example.org/*&collapse=urlkey", [0, 5, 6, 7, 8]),
         ("url=example.org&collapse=timestamp:3", [0, 4]),
         ("url=example.org/*&collapseTime=4&limit=6", [0, 1, 2, 4, 5, 6]),
+        ("url=example.org&from=2013&collapseTime=2", [1, 2]),  # the 200 is better than the earlier 302
+        ("url=example.org/*&collapse=urlkey&collapse=mime", [0, 6, 7, 8]),
+        ("url=example.org/*&filter=~mimetype:plain", [6]),
+        ("url=example.org/*&filter=~mimetype:t.*", []),
+        ("url=example.org/*&filter=~!urlkey:)/a", range(5)),
+        ("url=example.org/*&filter=~mime:plain", []),
+        ("url=example.org&limit=-1", [4]),
+        ("url=example.org&limit=-2&filter=mime:html&fastLatest=true", [2, 3]),
+        ("url=example.org&limit=-9&resolveRevisits=false", range(5)),
+        ("url=example.org&page=0&limit=2", [0, 1]),
+        ("url=absent.org&page=0", []),
+        ("url=example.org/a&alt_url=http://example.org/a?y=2&x=1&closest=2015&limit=100", [7]),
+        ("url=example.org/a&alt_url=http://example.org/a?y=2&x=1", [7]),
+        ("url=example.org/a&alt_url=http://example.org/a?closest=1&limit=2&closest=", []),
+        ("url=example.org/a&alt_url=&closest=&sort=closest&matchType=prefix", [5, 6, 7, 8]),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
@@ -108,16 +123,20 @@ def test_output(api, kind):
 @pytest.mark.parametrize(
     "query, named",
     [
-        ("page=0", "page"),
-        ("showNumPages=true", "showNumPages"),
-        ("resolveRevisits=true", "resolveRevisits"),
+        ("page=1", "no page 1"),
+        ("page=0&pageSize=0", "pageSize"),
+        ("page=0&showResumeKey=true", "not both"),
+        ("resumeKey=org%2Cexample", "resumeKey"),
+        ("showResumeKey=true&sort=reverse", "order"),
+        ("showDupeCount=true", "showDupeCount"),
+        ("closest=2014&alt_url=http://example.org/", "after alt_url"),
         ("matchType=fuzzy", "fuzzy"),
         ("from=2014-01", "from"),
         ("closest=yesterday", "closest"),
         ("sort=closest", "closest"),
         ("sort=best", "best"),
         ("sort=reverse&closest=2014", "not both"),
-        ("limit=-1", "limit"),
+        ("limit=--1", "limit"),
         ("fl=url,original", "twice"),
         ("output=link", "link"),
         ("filter=~url:(", "regular expression"),
@@ -162,3 +181,75 @@ def test_lines_that_are_no_captures_and_patterns_that_run_away(api, shared_clust
 )
 def test_long_and_repetitive_urls(api, path):
     assert search(api, "cdx", urlencode({"url": "absent.org/" + path})) == []
+
+
+def test_revisits_are_resolved(api, shared_cluster):
+    lines = [
+        "org,example)/ 2010 http://x/ warc/revisit - A - - 5 6 early.gz",
+        "org,example)/ 2011 http://x/ text/html 200 A - - 10 20 a.gz",
+        "org,example)/ 2012 http://x/ text/plain 404 B - - 11 21 b.gz",
+        "org,example)/ 2013 http://x/ warc/revisit - A - - 7 8 late.gz",
+    ]
+    submit(shared_cluster, "cdx-revisits", keys=[text.encode() for text in lines])
+    resolved = [text + " - - -" for text in lines[:3]]
+    resolved.append("org,example)/ 2013 http://x/ text/html 200 A - - 7 8 late.gz 10 20 a.gz")
+    assert search(api, "cdx-revisits", "url=example.org&resolveRevisits=true") == resolved
+    assert search(api, "cdx-revisits", "url=example.org&resolveRevisits=true&sort=reverse") == resolved[::-1]
+
+
+@pytest.mark.parametrize("kind", ["cdx", "cdxj"])
+def test_the_wayback_client_gets_its_seven_columns(api, kind):
+    query = "url=example.org/*&limit=1000&showResumeKey=true&resolveRevisits=true&filter=~urlkey:b.p"
+    assert search(api, kind, query) == ["org,example)/a/b.php 20140101000000 http://x/ text/plain 404 D6 10"]
+
+
+@pytest.mark.parametrize("options", ["", "&collapse=digest", "&collapseTime=4", "&filter=status:200"])
+@pytest.mark.parametrize("limit", [1, 2, 7])
+def test_resume_keys_lose_and_repeat_nothing(api, shared_cluster, options, limit):
+    """Even among captures of one second, and among equal lines."""
+    rng = random.Random(1)
+    starts = [f"org,example)/{path} {year}" for path in ["", "a b", "x" * 2000] for year in [2014, 2015]]
+    lines = [f"{rng.choice(starts)} u m {rng.choice([200, 301])} {rng.choice('AB')} 9" for _ in range(40)]
+    table = f"cdx-resumed-{limit}-{len(options)}"
+    submit(shared_cluster, table, keys=[text.encode() for text in lines])
+    query = "url=example.org/*&output=text" + options
+    found, key = [], ""
+    while key is not None:
+        answer = search(api, table, f"{query}&limit={limit}&showResumeKey=true&resumeKey={key}")
+        key = answer[-1] if "" in answer else None
+        assert len(answer) == limit + 2 if key else 0 < len(answer) <= limit
+        found += answer[:limit]
+    assert found == search(api, table, query)
+    assert options or found == sorted(lines)
+
+
+def test_pages_cover_the_captures_once(make_cluster):
+    """Over several ranges, through deltas, with a node down, and with a key whose copies fill a page."""
+    cluster = make_cluster()
+    rng = random.Random(1)
+
+    def captures(host, count):
+        return [f"org,{host})/{rng.randbytes(40).hex()} 2014 u text/html 200 D 9" for _ in range(count)]
+
+    wanted = captures("example", 30_000) + ["org,example)/8 2014 u image/png 200 D 9"] * 4000
+    others = captures("a", 7001) + captures("z", 5003)
+    submit(cluster, "t", "--mirror", "before-commit", keys=[text.encode() for text in wanted + others])
+    added = captures("example", 100)
+    cluster.run("merge", "t", "--remove-prefix", "org,example)/00", stdin="\n".join(added).encode())
+    wanted = sorted(text for text in wanted + added if not text.startswith("org,example)/00"))
+    cluster.kill("n3" if cluster.leader() != "n3" else "n2")
+    api = Api(cluster)
+    path = "/v1/tables/t/cdx?url=example.org/*"
+    assert api.get(f"{path}&showNumPages=true") == {"pages": 3, "pageSize": 5, "blocks": 12}
+    assert api.get("/v1/tables/t/cdx?url=absent.org/*&showNumPages=true")["pages"] == 0
+    assert api.get("/v1/tables/t/cdx?url=zz.org/*&showNumPages=true")["pages"] == 0
+    for order, lines in [("regular", wanted), ("reverse", wanted[::-1])]:
+        pages = [search(api, "t", f"url=example.org/*&pageSize=1&page={at}&sort={order}") for at in range(12)]
+        assert sum(pages, []) == lines
+    api.get(f"{path}&page=3", status=400)
+
+    # cdx_toolkit stops at a 400 or an empty answer, and goes on after a 404.
+    png = f"{path}&output=json&filter=mime:png"
+    assert "page 0" in api.get(f"{png}&page=0&pageSize=1", status=404)["error"]
+    assert api.get(f"{png}&page=11&pageSize=1") == b""
+    api.get("/v1/tables/absent/cdx?url=example.org&page=1", status=400)

@@ -49,7 +49,7 @@ CdxLine::CdxLine(std::string_view text)
 const Json& CdxLine::fields() const {
   if (!fields_.is_null()) return fields_;
   fields_ = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
-  Json more = rest_.starts_with('{') ? parse_object(rest_) : parse_columns(rest_);
+  Json more = is_cdxj() ? parse_object(rest_) : parse_columns(rest_);
   if (!more.is_object()) more = rest_.empty() ? Json::object() : Json{{"rest", rest_}};
   for (const auto& [name, value] : more.items()) fields_.emplace(name, std::move(value));
   return fields_;
@@ -61,6 +61,11 @@ std::optional<std::string> CdxLine::field(std::string_view name) const {
   const auto found = fields().find(std::string(pywb_name(name)));
   if (found == fields().end()) return std::nullopt;
   return found->is_string() ? found->get<std::string>() : found->dump();
+}
+
+void CdxLine::set_field(const std::string& name, const std::string& value) {
+  fields();
+  fields_[name] = value;
 }
 
 std::string_view pywb_name(std::string_view name) {

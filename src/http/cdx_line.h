@@ -17,11 +17,14 @@ class CdxLine {
   std::string_view text() const { return text_; }
   std::string_view urlkey() const { return urlkey_; }
   std::string_view timestamp() const { return timestamp_; }
+  bool is_cdxj() const { return rest_.starts_with('{'); }
 
   // All fields, by pywb's names. What follows the timestamp in any other kind of line is the field "rest".
   const Json& fields() const;
   // Also by wayback's names.
   std::optional<std::string> field(std::string_view name) const;
+  // Leaves `text` as it is.
+  void set_field(const std::string& name, const std::string& value);
 
  private:
   std::string_view text_;

@@ -12,11 +12,18 @@ namespace {
 
 constexpr std::string_view kLatest = "29991231235959";
 constexpr size_t kMostUrlBytes = 16 << 10;
-constexpr size_t kMostItems = 32;  // filters, or fields
+constexpr size_t kMostItems = 32;  // filters, collapses or fields
 constexpr size_t kMostFilterBytes = 1 << 10;
 
 // pywb fills in a template, so it sends an option that is not set as an empty one.
 std::string option(const Target& target, const std::string& name) { return target.text(name).value_or(""); }
+
+std::vector<std::string> repeated_option(const Target& target, const std::string& name) {
+  std::vector<std::string> texts = target.texts(name);
+  std::erase(texts, "");
+  if (texts.size() > kMostItems) fail(Fault::kUsage, "{} may be given {} times", name, kMostItems);
+  return texts;
+}
 
 std::string timestamp_option(const Target& target, const std::string& name) {
   std::string text = option(target, name);
@@ -47,21 +54,24 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
   return found;
 }
 
-// With no sign, pywb looks for the text and wayback matches a regular expression. Either will do here,
-// except with a field's name that only wayback has.
-std::function<bool(const CdxLine&)> parse_filter(const std::string& filter) {
+// The two servers disagree. With a tilde, pywb matches a regular expression and wayback looks for the text.
+// With no sign it is the other way round, and here either will do unless the filter is known to be wayback's.
+std::function<bool(const CdxLine&)> parse_filter(const std::string& filter, bool is_from_wayback) {
   if (filter.size() > kMostFilterBytes) fail(Fault::kUsage, "a filter may have {} bytes", kMostFilterBytes);
   std::string_view rest = filter;
-  const bool negated = take_prefix(rest, "!");
+  bool negated = take_prefix(rest, "!");
   const bool equals = take_prefix(rest, "=");
-  const bool starts = !equals && take_prefix(rest, "~");
+  const bool has_tilde = !equals && take_prefix(rest, "~");
+  if (has_tilde && !negated && take_prefix(rest, "!")) negated = is_from_wayback = true;
   const size_t colon = rest.find(':');
   const std::string field(colon == std::string_view::npos ? "" : rest.substr(0, colon));
   const std::string wanted(rest.substr(colon + 1));
   if (is_digits(field)) fail(Fault::kUsage, "the filter '{}' must name its field, not number it", filter);
-  const bool contains = !equals && !starts && pywb_name(field) == field;
-  const boost::regex pattern(equals ? "" : wanted, boost::regex::perl | boost::regex::no_except);
-  const bool is_pattern = !equals && pattern.status() == 0;
+  is_from_wayback |= pywb_name(field) != field;
+  const bool contains = !equals && has_tilde == is_from_wayback;
+  const bool starts = has_tilde && !contains;
+  const boost::regex pattern(wanted, boost::regex::perl | boost::regex::no_except);
+  const bool is_pattern = !equals && !(has_tilde && contains) && pattern.status() == 0;
   if (!equals && !contains && !is_pattern)
     fail(Fault::kUsage, "the filter '{}' has no valid regular expression", filter);
 
@@ -83,27 +93,28 @@ std::function<bool(const CdxLine&)> parse_filter(const std::string& filter) {
 }  // namespace
 
 std::vector<std::string_view> CdxQuery::parameters() {
-  return {"url",     "matchType", "from",     "to",           "limit",  "sort", "closest",
-          "reverse", "filter",    "collapse", "collapseTime", "output", "fl",   "gzip"};
+  return split(
+      "url alt_url matchType from to limit fastLatest sort closest reverse filter collapse collapseTime "
+      "resolveRevisits page pageSize showNumPages resumeKey showResumeKey output fl gzip",
+      ' ');
 }
 
 CdxQuery::CdxQuery(const Target& target)
     : from_(timestamp_option(target, "from")),
       to_(timestamp_option(target, "to")),
-      limit_(target.number("limit").value_or(UINT64_MAX)),
+      resolves_revisits_(target.flag("resolveRevisits")),
       gzip_(target.flag("gzip")) {
   take_scope(target);
   take_order(target);
+  take_window(target);
   take_collapses(target);
   take_output(target);
-  for (const std::string& filter : target.texts("filter")) {
-    if (filters_.size() == kMostItems) fail(Fault::kUsage, "filter may be given {} times", kMostItems);
-    if (!filter.empty()) filters_.push_back(parse_filter(filter));
-  }
+  for (const std::string& filter : repeated_option(target, "filter"))
+    filters_.push_back(parse_filter(filter, window_.shows_resume_key));
 }
 
 void CdxQuery::take_scope(const Target& target) {
-  const std::string text = option(target, "url");
+  const std::string text = option(target, option(target, "alt_url").empty() ? "url" : "alt_url");
   std::string_view url = text;
   std::string type = option(target, "matchType");
   if ((type.empty() || type == "domain") && take_prefix(url, "*.")) {
@@ -149,28 +160,52 @@ void CdxQuery::take_order(const Target& target) {
   if (reverse_ && closest_seconds_) fail(Fault::kUsage, "give closest or reverse order, not both");
 }
 
-void CdxQuery::take_collapses(const Target& target) {
-  if (const std::string text = option(target, "collapse"); !text.empty()) {
-    const size_t colon = text.find(':');
-    collapses_.push_back({text.substr(0, colon)});
-    if (colon != std::string::npos)
-      collapses_.back().bytes = parse_number("the length in collapse", text.substr(colon + 1));
+void CdxQuery::take_window(const Target& target) {
+  constexpr uint64_t kMostPageBlocks = 1'000'000;
+  if (const auto text = target.text("limit")) {
+    std::string_view digits = *text;
+    window_.from_end = take_prefix(digits, "-");
+    window_.limit = parse_number("limit", digits);
   }
-  const uint64_t digits = target.number("collapseTime").value_or(0);
-  if (digits == 0) return;
-  if (!collapses_.empty()) fail(Fault::kUsage, "give collapse or collapseTime, not both");
-  collapses_ = {{"urlkey"}, {"timestamp", digits}};
+  window_.page = target.number("page");
+  window_.page_blocks = target.number("pageSize").value_or(window_.page_blocks);
+  if (window_.page_blocks == 0 || window_.page_blocks > kMostPageBlocks)
+    fail(Fault::kUsage, "pageSize must be from 1 to {}", kMostPageBlocks);
+  window_.shows_pages = target.flag("showNumPages");
+  window_.shows_resume_key = target.flag("showResumeKey");
+  const std::string resume_key = option(target, "resumeKey");
+  const bool resumes = window_.shows_resume_key || !resume_key.empty();
+  if (is_sorted() && (resumes || window_.from_end))
+    fail(Fault::kUsage, "a resume key or a negative limit needs the table's order, not reverse or closest");
+  if (resumes && window_.page) fail(Fault::kUsage, "give page or a resume key, not both");
+  if (resume_key.empty()) return;
+  window_.start = ResumeKey::parse(resume_key);
+  bounds_.from = std::max(bounds_.from, window_.start.from);
+}
+
+void CdxQuery::take_collapses(const Target& target) {
+  for (const std::string& text : repeated_option(target, "collapse")) {
+    const size_t colon = text.find(':');
+    collapser_.add_field(text.substr(0, colon),
+                         colon == std::string::npos
+                             ? SIZE_MAX
+                             : parse_number("the length in collapse", text.substr(colon + 1)));
+  }
+  collapser_.set_time_digits(target.number("collapseTime").value_or(0));
 }
 
 void CdxQuery::take_output(const Target& target) {
-  const std::string list = option(target, "fl");
+  const std::string output = option(target, "output");
+  std::string list = option(target, "fl");
+  // Only wayback has resume keys, and its clients take the columns by position.
+  if (list.empty() && output.empty() && window_.shows_resume_key)
+    list = "urlkey,timestamp,original,mimetype,statuscode,digest,length";
   for (const std::string_view name : split(list, ',')) {
     if (fields_.size() == kMostItems) fail(Fault::kUsage, "fl may name {} fields", kMostItems);
     if (std::ranges::count(fields_, pywb_name(name), pywb_name) > 0)
       fail(Fault::kUsage, "fl names {} twice", name);
     fields_.emplace_back(name);
   }
-  const std::string output = option(target, "output");
   if (output == "json") {
     output_ = Output::kJson;
   } else if (output == "text" || (!fields_.empty() && (output.empty() || output == "cdxj"))) {
@@ -187,22 +222,14 @@ bool CdxQuery::matches(const CdxLine& line) const {
          std::ranges::all_of(filters_, [&](const auto& filter) { return filter(line); });
 }
 
-std::optional<std::string> CdxQuery::collapse_key(const CdxLine& line) const {
-  if (collapses_.empty()) return std::nullopt;
-  std::string key;
-  for (const Collapse& collapse : collapses_)
-    key += line.field(collapse.field).value_or("").substr(0, collapse.bytes) + " ";
-  return key;
-}
-
 CdxQuery::Rank CdxQuery::rank(const CdxLine& line, int64_t position) const {
   if (!closest_seconds_) return {0, -position};
   return {std::abs(seconds_of(line.timestamp()) - *closest_seconds_), position};
 }
 
 std::string CdxQuery::format(const CdxLine& line) const {
-  if (output_ == Output::kStored) return fmt::format("{}\n", line.text());
-  if (output_ == Output::kCdxj) {
+  if (output_ == Output::kStored && !resolves_revisits_) return fmt::format("{}\n", line.text());
+  if (output_ == Output::kCdxj || (output_ == Output::kStored && line.is_cdxj())) {
     Json rest = line.fields();
     rest.erase("urlkey");
     rest.erase("timestamp");

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "client/key_bounds.h"
-#include "http/cdx_line.h"
+#include "http/cdx_scan.h"
 #include "http/target.h"
 
 namespace prefixsort {
@@ -18,29 +18,38 @@ class CdxQuery {
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
   bool matches(const CdxLine& line) const;
-  // Of neighbouring matches that have the same of this, only the first counts.
-  std::optional<std::string> collapse_key(const CdxLine& line) const;
-  uint64_t limit() const { return limit_; }
+  const CdxCollapser& collapser() const { return collapser_; }
+  bool resolves_revisits() const { return resolves_revisits_; }
+
+  // Which of the matches are wanted.
+  struct Window {
+    uint64_t limit = UINT64_MAX;
+    bool from_end = false;
+    std::optional<uint64_t> page;
+    uint64_t page_blocks = 5;  // as in pywb
+    bool shows_pages = false;
+    ResumeKey start;
+    bool shows_resume_key = false;
+  };
+  const Window& window() const { return window_; }
 
   // If the answer is not in the table's order, it is in the order of these.
   using Rank = std::pair<int64_t, int64_t>;
+  bool is_reversed() const { return reverse_; }
   bool is_sorted() const { return reverse_ || closest_seconds_; }
   Rank rank(const CdxLine& line, int64_t position) const;
 
-  std::string content_type() const { return output_ == Output::kJson ? "text/x-ndjson" : "text/plain"; }
+  bool wants_json() const { return output_ == Output::kJson; }
   bool wants_gzip() const { return gzip_; }
   // With its LF.
   std::string format(const CdxLine& line) const;
 
  private:
   enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
-  struct Collapse {
-    std::string field;
-    size_t bytes = SIZE_MAX;
-  };
 
   void take_scope(const Target& target);
   void take_order(const Target& target);
+  void take_window(const Target& target);
   void take_collapses(const Target& target);
   void take_output(const Target& target);
 
@@ -48,12 +57,13 @@ class CdxQuery {
   std::string from_;
   std::string to_;
   std::vector<std::function<bool(const CdxLine&)>> filters_;
-  std::vector<Collapse> collapses_;
-  uint64_t limit_;
+  CdxCollapser collapser_;
+  Window window_;
   bool reverse_ = false;
   std::optional<int64_t> closest_seconds_;
   Output output_ = Output::kStored;
   std::vector<std::string> fields_;  // empty for all
+  bool resolves_revisits_;
   bool gzip_;
 };
 

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "client/table_cursor.h"
+#include "http/cdx_pages.h"
 #include "http/cdx_query.h"
 #include "http/gzip_writer.h"
 #include "http/read_response.h"
@@ -23,11 +24,12 @@ class BestLines {
 
   explicit BestLines(uint64_t wanted) : wanted_(wanted) {}
 
-  void add(CdxQuery::Rank rank, std::string_view text, uint64_t count) {
-    if (dropped_from_ && rank > *dropped_from_) return;
-    lines_.emplace(rank, Line{std::string(text), count});
+  bool admits(CdxQuery::Rank rank) const { return !dropped_from_ || rank < *dropped_from_; }
+
+  void add(CdxQuery::Rank rank, std::string text, uint64_t count) {
     bytes_ += bytes_of(text);
-    while (bytes_ > kSortBytes || lines_.size() > wanted_) {
+    lines_.emplace(rank, Line{std::move(text), count});
+    while ((bytes_ > kSortBytes && lines_.size() > 1) || lines_.size() > wanted_) {
       const auto worst = lines_.extract(std::prev(lines_.end()));
       bytes_ -= bytes_of(worst.mapped().text);
       dropped_from_ = worst.key();
@@ -50,33 +52,58 @@ class CdxSearch {
       : query_(query), response_(response), table_(call.client, call.names[0], query.bounds()) {}
 
   void run() {
-    ResponseHead head{.content_type = query_.content_type()};
+    ResponseHead head;
+    if (!window_.shows_pages) head.content_type = query_.wants_json() ? "text/x-ndjson" : "text/plain";
     if (query_.wants_gzip()) {
       head.fields["Content-Encoding"] = "gzip";
       gzip_.emplace([this](std::string_view packed) { response_.write(packed); });
     }
     response_.start(table_.summary(), std::move(head));
-    if (query_.is_sorted()) {
-      write_sorted();
+    if (window_.shows_pages || window_.page) {
+      write_page();
     } else {
-      scan([this](const CdxLine& line, uint64_t count) { write(line, count); });
+      write_lines();
     }
     if (gzip_) gzip_->finish();
   }
 
  private:
-  void scan(const std::function<void(const CdxLine&, uint64_t count)>& take) {
-    TableCursor cursor(table_, {.slices = table_.everything(), .bounds = query_.bounds()});
-    std::optional<std::string> last_collapsed;
-    while (lines_left_ > 0 && cursor.next()) {
-      const CdxLine line(cursor.entry().key);
-      response_.count_read(line.text().size());
-      if (!query_.matches(line)) continue;
-      std::optional<std::string> collapsed = query_.collapse_key(line);
-      if (collapsed && collapsed == last_collapsed) continue;
-      take(line, collapsed ? 1 : cursor.entry().count);
-      last_collapsed = std::move(collapsed);
+  void write_page() {
+    const CdxPages pages(table_, query_.bounds(), window_.page_blocks);
+    if (window_.shows_pages)
+      return write(to_text(
+          {{"pages", pages.count()}, {"pageSize", window_.page_blocks}, {"blocks", pages.blocks()}}, -1));
+    const uint64_t page = window_.page.value_or(0);
+    if (page >= std::max<uint64_t>(pages.count(), 1))
+      fail(Fault::kUsage, "there is no page {}: they count from 0, and there are {}", page, pages.count());
+    if (pages.count() == 0) return;
+    read_ = {.slices = pages.page(query_.is_reversed() ? pages.count() - 1 - page : page), .bounds = {}};
+    write_lines();
+    // cdx_toolkit takes an empty answer for the end, and goes on after this one.
+    if (query_.wants_json() && lines_left_ == window_.limit && lines_left_ > 0 && page + 1 < pages.count())
+      fail(Fault::kMissing, "no captures on page {} match; there are {} pages", page, pages.count());
+  }
+
+  void write_lines() {
+    if (query_.is_sorted()) return write_sorted();
+    uint64_t to_skip = 0;
+    if (window_.from_end) {
+      scan([&](const CdxLine&, uint64_t count) {
+        to_skip += count;
+        return true;
+      });
+      to_skip -= std::min(to_skip, lines_left_);
     }
+    scan([&](const CdxLine& line, uint64_t count) {
+      const uint64_t skipped = std::min(to_skip, count);
+      to_skip -= skipped;
+      if (skipped == count) return true;
+      const uint64_t passed = skipped + write_copies(query_.format(line), count - skipped);
+      if (!window_.shows_resume_key) return lines_left_ > 0;
+      // The key names the next line of the answer, so the last answer has none.
+      if (passed < count) write(fmt::format("\n{}\n", ResumeKey{place_.from, place_.skip + passed}.text()));
+      return passed == count;
+    });
   }
 
   void write_sorted() {
@@ -87,37 +114,75 @@ class CdxSearch {
       uint64_t bytes = 0;
       scan([&](const CdxLine& line, uint64_t count) {
         const CdxQuery::Rank rank = query_.rank(line, matches++);
-        if (rank > last_written) best.add(rank, line.text(), count);
+        if (rank > last_written && best.admits(rank)) best.add(rank, query_.format(line), count);
         if (std::cmp_less_equal(matches, lines_left_)) bytes += BestLines::bytes_of(line.text());
         if (!last_written && bytes > kMostPasses * kSortBytes)
           fail(Fault::kUsage,
                "too many captures match to be put in that order; give a lower limit, or from and to");
+        return true;
       });
       for (const auto& [rank, line] : best.lines()) {
-        write(CdxLine(line.text), line.count);
+        write_copies(line.text, line.count);
         last_written = rank;
       }
       more = best.has_dropped();
     }
   }
 
-  void write(const CdxLine& line, uint64_t count) {
-    const std::string text = query_.format(line);
-    for (; count > 0 && lines_left_ > 0; --count, --lines_left_)
-      gzip_ ? gzip_->write(text) : response_.write(text);
+  // Gives `take` the matches in the table's order, until it returns false.
+  void scan(const std::function<bool(const CdxLine&, uint64_t count)>& take) {
+    TableCursor cursor(table_, read_);
+    CdxCollapser collapser = query_.collapser();
+    RevisitResolver resolver;
+    place_ = {};
+    while (cursor.next()) {
+      CdxLine line(cursor.entry().key);
+      response_.count_read(line.text().size());
+      place_.move_to(line);
+      const uint64_t end = place_.skip + cursor.entry().count;
+      if (place_.from == window_.start.from) place_.skip = std::clamp(window_.start.skip, place_.skip, end);
+      if (place_.skip < end && query_.matches(line) && collapser.keeps(line)) {
+        if (query_.resolves_revisits()) resolver.resolve(line);
+        if (!take(line, collapser.is_active() ? 1 : end - place_.skip)) return;
+      }
+      place_.skip = end;
+    }
   }
 
+  // Returns how many the limit allows.
+  uint64_t write_copies(std::string_view text, uint64_t count) {
+    count = std::min(count, lines_left_);
+    for (uint64_t copy = 0; copy < count; ++copy) write(text);
+    lines_left_ -= count;
+    return count;
+  }
+
+  void write(std::string_view text) { gzip_ ? gzip_->write(text) : response_.write(text); }
+
   const CdxQuery& query_;
+  const CdxQuery::Window& window_ = query_.window();
   ReadResponse& response_;
   OpenTable table_;
-  uint64_t lines_left_ = query_.limit();
+  ReadOptions read_{.slices = table_.everything(), .bounds = query_.bounds()};
+  ResumeKey place_;  // of the line that is being taken
+  uint64_t lines_left_ = window_.limit;
   std::optional<GzipWriter> gzip_;
 };
 
 void search(const ApiCall& call) {
   const CdxQuery query(call.target);
-  serve_read(call, ReadKind::kLookup,
-             [&](ReadResponse& response) { CdxSearch(call, query, response).run(); });
+  serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
+    std::optional<CdxSearch> search;
+    try {
+      search.emplace(call, query, response);
+    } catch (const Error& error) {
+      // After each 404, cdx_toolkit would ask for the next page.
+      if (error.fault() == Fault::kMissing && query.window().page > 0)
+        fail(Fault::kUsage, "{}", error.what());
+      throw;
+    }
+    search->run();
+  });
 }
 
 }  // namespace

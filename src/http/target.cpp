@@ -26,6 +26,19 @@ std::string unescape(std::string_view text) {
   return plain;
 }
 
+// pywb puts this URL into its template without escapes, so it runs up to the `closest` that docs/cdx.md has
+// after it. A # in it ends the request there.
+std::optional<std::string> take_alt_url(std::string& query) {
+  constexpr std::string_view kStart = "&alt_url=";
+  const size_t begin = query.find(kStart);
+  if (begin == std::string::npos) return std::nullopt;
+  const size_t end = std::min(query.rfind("&closest="), query.size());
+  if (end < begin) fail(Fault::kUsage, "closest must come after alt_url; see docs/cdx.md");
+  std::string url = query.substr(begin + kStart.size(), end - begin - kStart.size());
+  query.erase(begin, end - begin);
+  return url;
+}
+
 }  // namespace
 
 uint64_t parse_number(std::string_view what, std::string_view text) {
@@ -42,7 +55,9 @@ Target::Target(std::string_view text) {
     text.remove_prefix(std::min(text.find_first_of("/?", slashes + 3), text.size()));
   const size_t mark = std::min(text.find('?'), text.size());
   for (const std::string_view step : split(text.substr(0, mark), '/')) steps_.push_back(unescape(step));
-  for (const std::string_view pair : split(text.substr(std::min(mark + 1, text.size())), '&')) {
+  std::string query(text.substr(std::min(mark + 1, text.size())));
+  if (auto url = take_alt_url(query)) parameters_.emplace("alt_url", *std::move(url));
+  for (const std::string_view pair : split(query, '&')) {
     const size_t equals = std::min(pair.find('='), pair.size());
     const std::string name = unescape(pair.substr(0, equals));
     parameters_.emplace(name, unescape(pair.substr(std::min(equals + 1, pair.size()))));

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/open_table.h"
+
+namespace prefixsort {
+
+// The lines within some bounds, cut into pages by their ordinals. Finding a page reads none before it.
+class CdxPages {
+ public:
+  static constexpr uint64_t kBlockLines = 3000;  // as in ZipNum, which clients assume
+
+  // The table must have been opened with these bounds.
+  CdxPages(OpenTable& table, const KeyBounds& bounds, uint64_t page_blocks);
+
+  uint64_t blocks() const { return (lines_ + kBlockLines - 1) / kBlockLines; }
+  uint64_t count() const { return (lines_ + page_lines_ - 1) / page_lines_; }
+  std::vector<OrdinalSpan> page(uint64_t number) const;
+
+ private:
+  uint64_t page_lines_;
+  std::vector<OrdinalSpan> spans_;
+  uint64_t lines_ = 0;
+};
+
+}  // namespace prefixsort

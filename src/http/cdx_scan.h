@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "http/cdx_line.h"
+
+namespace prefixsort {
+
+// What a scan of captures remembers from one line to the next. Each takes lines in the table's order.
+
+// `collapse` and `collapseTime`, as in wayback-cdx-server.
+class CdxCollapser {
+ public:
+  // Of neighbours that agree in the first `bytes` of the field, only the first is kept.
+  void add_field(std::string name, size_t bytes) { fields_.push_back({std::move(name), bytes, {}}); }
+  // Of a URL's captures that agree in so many digits, the first and each with a lower status than all before.
+  void set_time_digits(size_t digits) { time_digits_ = digits; }
+
+  bool is_active() const { return !fields_.empty() || time_digits_ > 0; }
+  bool keeps(const CdxLine& line);
+
+ private:
+  struct Field {
+    std::string name;
+    size_t bytes;
+    std::optional<std::string> last;
+  };
+  std::vector<Field> fields_;
+  size_t time_digits_ = 0;
+  std::string last_time_;
+  unsigned best_status_ = 0;
+};
+
+// `resolveRevisits`: a revisit takes its type and status from an earlier capture with the same digest, and
+// every line gains `orig.length`, `orig.offset` and `orig.filename`.
+class RevisitResolver {
+ public:
+  void resolve(CdxLine& line);
+
+ private:
+  std::map<std::string, std::string> originals_;  // by digest
+  size_t bytes_ = 0;
+};
+
+// A place among lines: `skip` lines after the first from `from` on. It is as good in a later version.
+struct ResumeKey {
+  // Throws kUsage.
+  static ResumeKey parse(std::string_view text);
+  // Needs no escapes in a URL.
+  std::string text() const;
+  // Names the place of this line. The caller then adds the lines that it passes to `skip`.
+  void move_to(const CdxLine& line);
+
+  std::string from;
+  uint64_t skip = 0;
+};
+
+}  // namespace prefixsort
