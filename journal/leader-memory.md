@@ -52,4 +52,16 @@ With 120 tables removed, a job of 300 MiB committed, and the leader's node peake
 
 - Below about 256 MiB the spill buffers have less than a quarter to give, 2.75 MiB at 64 MiB. The rest comes out of the slack in the fixed 38 MiB.
   A full leader beside the hardest keys of `tests/test_memory.py` was not tried.
-- A job's record is kept for good, at about 1 KB. They fill 1 GiB's share after some 250,000 jobs, and then only more memory helps.
+
+## Old jobs' records
+
+Release 0.4.0 kept every job's record, at about 1 KB, and so refused all jobs after about 16,100 on nodes of 64 MiB. A record has two uses after
+its job: it lets the job's files go, since files of an unknown job are never deleted, and it holds the request id.
+
+| Option | Why, or why not |
+|---|---|
+| Drop old records outright | A node that was away keeps their files for ever, and a late retry of a `merge` adds its keys twice |
+| Drop by age | A cluster with a job a second still fills up |
+| **Drop by size, and keep 16 bytes of each** | Chosen. Records get an eighth of the leader's share, and ids with hashes of request ids a sixteenth |
+
+Only the last was built. When files of such a job turn up, the leader makes a stub record in its own copy, so clearing away needs no second path.

@@ -123,16 +123,6 @@ def test_a_mirrored_version_outlives_a_spread_successor(cluster):
     assert kept(cluster, "t") == [3]
 
 
-def test_a_request_id_gives_the_same_job_again(shared_cluster, name):
-    pattern = place(shared_cluster, name, deal(urls(100), 4))
-    jobs = {
-        job_of(shared_cluster.run("submit", name, "--request-id=night 1", *words, stdin=b"other\n"))
-        for words in [["--local", pattern], ["--local", pattern], []]
-    }
-    assert len(jobs) == 1 and kept(shared_cluster, name) == [1]
-    assert submit(shared_cluster, name, "--request-id=night 2", keys=[b"key"])["version"] == 2
-
-
 def test_an_old_jobs_verdict_keeps_its_figures(cluster):
     first = submit(cluster, "t", "--mirror=never", keys=urls(100))
     for _ in range(260):

@@ -21,6 +21,7 @@ enum class Fault : uint8_t {
   kStale = 8,        // not the leader, or fenced off by a newer one
   kCancelled = 9,
   kConflict = 10,  // the table is not at the version that the request expects
+  kTaken = 11,     // the request id is that of a job which does not answer this request
 };
 
 // An operational error. Its message names the file, node or option, and what to do next.

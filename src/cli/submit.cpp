@@ -81,13 +81,11 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
     removals.emplace(options.removed_keys.empty() ? no_keys : open_files(options.removed_keys),
                      options.removed_prefixes, upload_options().scratch, LineReaderOptions());
   }
-  Upload upload(client, record.spec());
-  announce(upload.job());
-  if (upload.is_repeat()) return true;
-  if (removals) upload.store_removals(*removals, upload_options());
+  Upload upload(client, record.spec(), removals ? &*removals : nullptr, upload_options());
+  if (!upload.is_repeat()) announce(upload.job());
   if (files) files->store(upload);
   announce(upload.submit());
-  return announced != upload.job();
+  return upload.is_repeat() || announced != upload.job();
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
@@ -166,7 +164,7 @@ void define_job_command(CLI::App& command, bool merge) {
   add_setting("--max-shrink", request.max_shrink, "PERCENT", "Fail if the table would lose more of its keys");
   add_setting("--if-version", request.if_version, "N", "Fail unless this version is current; 0 for no table");
   add_setting("--request-id", request.request_id, "TEXT",
-              "If this table has had a job with this id, follow that one");
+              "A repeat with this id follows the first job; another request is refused");
   add_setting("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
   command.add_option("--remove", options->removed_keys, "Leave out every copy of the keys in this file")
       ->allow_extra_args(false)

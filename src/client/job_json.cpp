@@ -82,6 +82,10 @@ Json keys_json(const pb::JobView& job) {
   const pb::Report& report = job.report();
   const pb::InputSummary& input = report.input();
   const bool committed = job.record().state() == pb::JOB_COMMITTED;
+  // D is known only once all ranges are merged.
+  const auto if_merged = [&](uint64_t bytes) {
+    return committed || report.prefix_sum() > 0 ? Json(bytes) : Json();
+  };
   return {{"keys", report.kept().keys()},
           {"output_bytes", report.kept().bytes()},
           {"input_keys", input.totals().keys() + input.header_lines() + input.removed_lines()},
@@ -97,8 +101,8 @@ Json keys_json(const pb::JobView& job) {
           {"base_unused", report.base_unused()},
           {"parts", report.parts()},
           {"nodes", job.record().nodes()},
-          {"distinguishing_prefix_sum", report.prefix_sum()},
-          {"sort_bound", sort_bound(report.prefix_sum(), job.record().nodes())},
+          {"distinguishing_prefix_sum", if_merged(report.prefix_sum())},
+          {"sort_bound", if_merged(sort_bound(report.prefix_sum(), job.record().nodes()))},
           {"crash_free", report.crashed().empty() && !report.crashed_unnamed()}};
 }
 

@@ -7,6 +7,7 @@
 #include "client/jobs.h"
 #include "client/known_files.h"
 #include "client/status.h"
+#include "client/upload_digest.h"
 #include "load/digests.h"
 #include "load/liveness.h"
 #include "load/store_chunks.h"
@@ -53,6 +54,11 @@ Placement place_on(const ClusterClient& client, const std::vector<NodeId>& targe
           std::bind_front(&CopySets::apart, CopySets(client.cluster()))};
 }
 
+pb::JobSpec with_removals(pb::JobSpec spec, const RemovalLists* removals) {
+  if (removals != nullptr && !removals->empty()) spec.set_removals_digest(removals->digest());
+  return spec;
+}
+
 uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec) {
   pb::Request request;
   request.mutable_begin_load()->set_job(job);
@@ -79,17 +85,20 @@ void add_partners(const ClusterFile& cluster, const CopySets& copy_sets, const s
 
 }  // namespace
 
-Upload::Upload(ClusterClient& client, const pb::JobSpec& spec)
+Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalLists* removals,
+               const UploadOptions& options)
     : client_(client),
       status_(fetch_status(client)),
       targets_(find_targets(client.cluster(), status_)),
-      spec_(spec),
+      spec_(with_removals(spec, removals)),
       new_job_(new_job_id()),
-      job_(begin_load(client, new_job_, spec)),
+      job_(begin_load(client, new_job_, spec_)),
       pin_(client, job_),
-      placement_(place_on(client, targets_)) {}
+      placement_(place_on(client, targets_)) {
+  if (!spec_.removals_digest().empty() && !is_repeat()) store_removals(*removals, options);
+}
 
-Upload::Upload(ClusterClient& client, std::string dataset) : Upload(client, pb::JobSpec()) {
+Upload::Upload(ClusterClient& client, std::string dataset) : Upload(client, {}, nullptr, {}) {
   dataset_ = std::move(dataset);
 }
 
@@ -111,7 +120,7 @@ void Upload::run_or_fail(const std::function<void()>& step) {
     step();
   } catch (const Error& error) {
     pb::Request request;
-    request.mutable_fail_load()->set_job(job_);
+    request.mutable_fail_load()->set_job(new_job_);
     request.mutable_fail_load()->set_error(error.what());
     try {
       client_.ask(request, {.patience_ms = kFarewellPatienceMs});
@@ -138,7 +147,14 @@ void Upload::store_chunks(InputPieces pieces, const UploadOptions& options, pb::
 }
 
 void Upload::store(InputPieces pieces, const UploadOptions& options) {
+  if (is_repeat()) {
+    streamed_ = total_lines(std::move(pieces), options.reading);
+    return;
+  }
   store_chunks(std::move(pieces), options, pb::Chunk::INPUT);
+  for (const pb::Chunk& chunk : submit_.upload().chunks()) {
+    if (chunk.role() == pb::Chunk::INPUT) streamed_ += to_totals(chunk.totals());
+  }
 }
 
 // The base's secret serves for the new files too, so that later loads can compare all of them.
@@ -162,6 +178,9 @@ void Upload::list_files(const pb::FileDigests& digests) {
 }
 
 void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) {
+  if (!spec_.request_id().empty())
+    run_or_fail([&] { spec_.set_upload_digest(digest_files(paths, options.threads)); });
+  if (is_repeat()) return;
   NewFiles files;
   run_or_fail([&] {
     fetch_base();
@@ -180,8 +199,6 @@ void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) 
 }
 
 void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
-  if (lists.empty()) return;
-  spec_.set_removals_digest(lists.digest());
   for (const pb::Chunk::Role role : {pb::Chunk::REMOVED_KEYS, pb::Chunk::REMOVED_PREFIXES}) {
     UploadOptions sized = options;
     sized.expected_bytes = lists.of(role).totals().bytes;
@@ -303,6 +320,14 @@ void Upload::commit() {
 }
 
 uint64_t Upload::submit() {
+  if (!spec_.request_id().empty() && spec_.upload_digest().empty() && spec_.input_kind() == pb::INPUT_UPLOAD)
+    spec_.set_upload_digest(fmt::format("{} {:x}", streamed_.bytes, streamed_.digest));
+  // Asked again with the digest, the leader refuses a repeat whose input differs.
+  if (is_repeat()) {
+    const uint64_t job = begin_load(client_, new_job_, spec_);
+    if (job == new_job_) fail(Fault::kFailed, "the job with this --request-id is no longer known; try again");
+    return job;
+  }
   submit_.set_job(job_);
   *submit_.mutable_spec() = spec_;
   uint64_t job = 0;

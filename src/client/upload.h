@@ -25,13 +25,14 @@ struct UploadOptions {
 // gets deleted again.
 class Upload {
  public:
-  // The job takes its place among its table's now.
-  Upload(ClusterClient& client, const pb::JobSpec& spec);
+  // The job takes its place among its table's now, and its removals are stored.
+  Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalLists* removals,
+         const UploadOptions& options);
   // To make or replace the dataset of this name.
   Upload(ClusterClient& client, std::string dataset);
 
   uint64_t job() const { return job_; }
-  // Whether `job` is an earlier one with the same request id, so that nothing is left to do.
+  // Whether `job` is an earlier one with the same request id, whose input is then only compared.
   bool is_repeat() const { return job_ != new_job_; }
   Totals totals() const;
 
@@ -39,8 +40,6 @@ class Upload {
   void store(InputPieces pieces, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<Path>& paths, UploadOptions options);
-  // Must come before the input.
-  void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void store_local(const std::vector<std::string>& patterns, std::string_view nodes);
 
   // And then one of these two.
@@ -49,6 +48,7 @@ class Upload {
 
  private:
   void check() const;
+  void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role);
   void run_or_fail(const std::function<void()>& step);
   void fetch_base();
@@ -67,6 +67,7 @@ class Upload {
   Pin pin_;
   Placement placement_;
   pb::Submit submit_;  // its chunks, and its files
+  Totals streamed_;    // the lines given to `store`
   std::string dataset_;
   pb::BaseFiles base_;
   std::optional<Pin> base_pin_;

@@ -109,9 +109,7 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
   }
   const RemovalLists removals(one_piece(keys, "the keys to remove"), job.removed_prefixes, options.scratch,
                               options.reading);
-  Upload upload(call.client, spec);
-  if (upload.is_repeat()) return upload.job();
-  upload.store_removals(removals, options);
+  Upload upload(call.client, spec, &removals, options);
   if (body) upload.store(std::move(body), options);
   return upload.submit();
 }

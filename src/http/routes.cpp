@@ -17,6 +17,8 @@ unsigned status_of(const std::exception& error) {
       return 400;
     case Fault::kMissing:
       return 404;
+    case Fault::kTaken:
+      return 409;
     case Fault::kConflict:
       return 412;
     case Fault::kCorrupt:

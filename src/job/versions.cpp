@@ -28,6 +28,14 @@ uint64_t version_before(const pb::Table& table, const std::string& name) {
   return *std::prev(std::ranges::lower_bound(kept, current.number()));
 }
 
+// Those that came before it, but that it does not follow from.
+Ids undone_by(const pb::Table::Version& version) {
+  Ids undone = to_ids(version.undone());
+  for (uint64_t number = version.replaced() + 1; number < version.number(); ++number)
+    undone.push_back(number);
+  return undone;
+}
+
 }  // namespace
 
 pb::Table::Version current_version(const pb::Table& table) {
@@ -45,12 +53,13 @@ pb::Table::Version find_version(const pb::Table& table, const std::string& name,
 }
 
 void add_version(pb::Table& table, uint64_t job, uint32_t keep) {
-  const uint64_t replaced = current_version(table).number();
+  const pb::Table::Version replaced = current_version(table);
   table.set_last_number(table.last_number() + 1);
   pb::Table::Version& version = *table.add_versions();
   version.set_number(table.last_number());
   version.set_job(job);
-  version.set_replaced(replaced);
+  version.set_replaced(replaced.number());
+  if (const Ids undone = undone_by(replaced); !undone.empty()) *version.mutable_undone() = to_id_set(undone);
   if (keep != 0 || table.keep() == 0) table.set_keep(keep != 0 ? keep : kDefaultKeep);
 }
 
@@ -59,6 +68,11 @@ void roll_back(pb::Table& table, const std::string& name, uint64_t number) {
   auto& versions = *table.mutable_versions();
   const auto chosen = std::ranges::find(versions, number, &pb::Table::Version::number);
   std::rotate(chosen, std::next(chosen), versions.end());
+}
+
+bool is_rolled_back(const pb::Table& table, uint64_t number) {
+  const pb::Table::Version current = current_version(table);
+  return number > current.number() || std::ranges::binary_search(undone_by(current), number);
 }
 
 bool drop_old_versions(pb::Table& table, const std::function<pb::MirrorState(uint64_t job)>& mirror_state) {

@@ -18,6 +18,8 @@ pb::Table::Version find_version(const pb::Table& table, const std::string& name,
 void add_version(pb::Table& table, uint64_t job, uint32_t keep);
 // Makes a kept version current: `number`, or for 0 the one that the current one replaced. Throws kMissing.
 void roll_back(pb::Table& table, const std::string& name, uint64_t number);
+// False if that version is current, or the current one has come from it through commits alone.
+bool is_rolled_back(const pb::Table& table, uint64_t number);
 
 // Drops the versions beyond `keep` that were current longest ago, and returns whether there were any. But
 // a mirrored version stays until a later one is mirrored, or will never be.

@@ -32,6 +32,12 @@ std::vector<const pb::JobRecord*> oldest_first(const Records& records) {
   return all;
 }
 
+std::vector<std::string> node_names(const World& world) {
+  std::vector<std::string> names;
+  for (const NodeView& node : world.nodes) names.push_back(node.name);
+  return names;
+}
+
 void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dataset,
                    pb::Shortfall& shortfall) {
   const World& world = registry.world();
@@ -79,15 +85,6 @@ pb::JobRecord JobQueue::new_record(uint64_t job) {
   record.set_submitted_unix_ms(context_.host.unix_ms());
   record.set_sequence(++last_sequence_);
   return record;
-}
-
-// The job that was submitted to the same table with the same request id, or 0.
-uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
-  if (spec.request_id().empty()) return 0;
-  for (const auto& [job, record] : context_.records.jobs()) {
-    if (record.spec().request_id() == spec.request_id() && record.spec().table() == spec.table()) return job;
-  }
-  return 0;
 }
 
 // One that must end before this one starts, or 0.
@@ -170,6 +167,12 @@ void JobQueue::advance(int64_t now_ms) {
   for (const uint64_t job : std::set(loading_)) {
     if (!tables_.pinned(job)) end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
+  history_.advance(now_ms, [&] {
+    TableManager::Jobs jobs = jobs_in_use();
+    jobs.read.merge(jobs.open);
+    for (const Watcher& watcher : watchers_) jobs.read.insert(watcher.request.job());
+    return jobs.read;
+  });
 }
 
 TableManager::Jobs JobQueue::jobs_in_use() const {
@@ -208,6 +211,10 @@ void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string
   loading_.erase(job);
   tables_.unpin(job);
   open_.remove_if([&](const Open& open) { return open.job == job; });
+}
+
+uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
+  return history_.find_request(spec, node_names(context_.registry.world()));
 }
 
 pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
@@ -306,9 +313,7 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
     // A node that is down or drained may have files too, so only the user can leave it out.
-    std::vector<std::string> names;
-    for (const NodeView& node : world.nodes) names.push_back(node.name);
-    *record.mutable_local_nodes() = to_id_set(select_nodes(names, spec.nodes()));
+    *record.mutable_local_nodes() = to_id_set(select_nodes(node_names(world), spec.nodes()));
   } else if (spec.input_kind() != pb::INPUT_SHARED) {
     fail(Fault::kUsage, "there is no such kind of input");
   }

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "leader/job_history.h"
 #include "leader/job_run.h"
 #include "leader/table_manager.h"
 
@@ -63,6 +64,7 @@ class JobQueue {
 
   LeaderContext& context_;
   TableManager& tables_;
+  JobHistory history_{context_.records, context_.registry.file_index(), context_.memory.limit_bytes()};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
   std::list<Watcher> watchers_;

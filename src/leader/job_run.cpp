@@ -379,6 +379,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   Tally result;
   try {
     result = tally(job.files, winners, scheduler.splitters(), base);
+    report_.set_prefix_sum(result.report.prefix_sum());
     check_guards(result.report.kept().keys());
   } catch (const Error& error) {
     end(pb::JOB_FAILED, error.what(), {});

@@ -101,8 +101,9 @@ void Records::apply(const std::string& key, std::string_view value) {
   const std::string name = key.substr(key.find('/') + 1);
   memory_bytes_ -= held_bytes(key);
   if (key.starts_with("job/")) {
-    auto record = parse<pb::JobRecord>(content_of(value));
-    jobs_[record.id()] = record;
+    const uint64_t id = std::stoull(name, nullptr, 16);
+    if (present) jobs_[id] = parse<pb::JobRecord>(content_of(value));
+    if (!present) jobs_.erase(id);
   } else if (key.starts_with("table/")) {
     tables_.erase(name);
     if (present) tables_[name] = parse_table(value);
@@ -119,7 +120,7 @@ void Records::apply(const std::string& key, std::string_view value) {
 void Records::check(const Change& change) const {
   for (const auto& [key, value] : change.values_) {
     const std::string name = key.substr(key.find('/') + 1);
-    if (key.starts_with("job/")) {
+    if (key.starts_with("job/") && !value.empty()) {
       const auto record = parse<pb::JobRecord>(content_of(value));
       const pb::JobState before = jobs_.contains(record.id()) ? job(record.id()).state() : pb::JOB_LOADING;
       invariant(before <= pb::JOB_RUNNING || before == record.state(), "a verdict is final");

@@ -13,7 +13,7 @@ namespace prefixsort {
 
 // The catalogue's records, typed. Each value is the byte 1 (the version), then:
 //
-//   job/ID        JobRecord; kept for good, because only a record that says so lets a job's files go
+//   job/ID        JobRecord    forgotten/N   ForgottenJobs; see job_history.h
 //   plan/ID       Plan         manifest/ID   Manifest
 //   chunks/ID     Dataset      report/ID     Report
 //   input/ID      JobInput     files/ID      InputFiles

@@ -11,7 +11,8 @@ namespace {
 uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
   const auto& held = context.registry.file_index().jobs();
   uint64_t bytes = 0;
-  for (uint64_t job = version.record.id(); job != 0; job = context.records.job(job).base_job()) {
+  const auto& records = context.records.jobs();
+  for (uint64_t job = version.record.id(); records.contains(job); job = records.at(job).base_job()) {
     if (const auto found = held.find(job); found != held.end()) bytes += found->second.stored_bytes;
   }
   return bytes;

@@ -18,6 +18,16 @@ std::string trailer_of(uint64_t sum) { return std::string(kTrailerStart).append(
 
 }  // namespace
 
+Totals totals_of(std::string_view lines) {
+  Totals totals;
+  while (!lines.empty()) {
+    const size_t end = lines.find('\n');
+    totals.add(lines.substr(0, end), 1);
+    lines.remove_prefix(end + 1);
+  }
+  return totals;
+}
+
 std::string_view pack_frame(std::string_view lines) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
@@ -79,12 +89,7 @@ void check_chunk(File chunk) {
 
 void ChunkFile::add(std::string_view lines) {
   const std::string_view frame = pack_frame(lines);
-  Totals totals;
-  while (!lines.empty()) {
-    const size_t end = lines.find('\n');
-    totals.add(lines.substr(0, end), 1);
-    lines.remove_prefix(end + 1);
-  }
+  const Totals totals = totals_of(lines);
   const std::lock_guard lock(*mutex_);
   file_.write_at(size_, frame);
   checksum_ += checksum(frame, size_);

@@ -211,6 +211,8 @@ class Checker:
         asks = event["kind"] in ("wait", "cancel", "status", "report")
         if asks and (verdict_of(event) or "there is no job" in event["errors"]):
             return True
+        if event["kind"] == "submit" and "was then rolled back or removed" in event["errors"]:
+            return self.lost_its_base(event)
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.lost_its_base(event))
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]

@@ -79,6 +79,9 @@ class Client:
             report = Path(arguments[arguments.index("--report") + 1])
             if report.exists() and report.read_text().endswith("}\n"):
                 learnt["json"] = json.loads(report.read_text())
+        # The report is then of the refusal, and not of the job that the message names.
+        if "nothing was done: job" in text:
+            learnt.pop("json", None)
         return learnt
 
     def folder_of(self, recipe: Recipe) -> Path:

@@ -1,0 +1,74 @@
+#include "leader/job_history.h"
+
+#include <gtest/gtest.h>
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kMemoryBytes = 1 << 20;
+
+class EmptyTerm : public Catalog::Term {
+ public:
+  uint64_t epoch() const override { return 1; }
+  Catalog::Records take_records() override { return {}; }
+  bool holds() const override { return true; }
+  bool falters() const override { return false; }
+  uint64_t write(const Catalog::Records& /*changes*/, Charge /*charge*/) override { return 0; }
+};
+
+class JobHistoryTest : public testing::Test {
+ protected:
+  // Each builds on the one before.
+  void commit_jobs(uint64_t count) {
+    for (; count > 0; --count) {
+      pb::JobRecord record;
+      record.set_base_job(last_job_);
+      record.set_id(++last_job_);
+      record.set_state(pb::JOB_COMMITTED);
+      record.set_ended_unix_ms(static_cast<int64_t>(last_job_));
+      record.mutable_spec()->set_request_id(std::to_string(last_job_));
+      records_.write(Records::Change().put_job(record), {});
+      advance();
+    }
+  }
+  void advance() {
+    history_.advance(now_ms_ += 10'000, [] { return std::set<uint64_t>{2}; });
+  }
+  void add_file(uint64_t job) {
+    pb::FileInfo info;
+    *info.mutable_name() = file_name(job, pb::KIND_CHUNK, 1);
+    files_.add(0, info);
+  }
+
+  std::mutex mutex_;
+  std::lock_guard<std::mutex> lock_{mutex_};
+  Records records_{std::make_unique<EmptyTerm>(), mutex_};
+  FileIndex files_;
+  JobHistory history_{records_, files_, kMemoryBytes};
+  uint64_t last_job_ = 0;
+  int64_t now_ms_ = 0;
+};
+
+TEST_F(JobHistoryTest, MemoryStaysBoundedAndWhatIsNeededStays) {
+  add_file(5);
+  records_.write(Records::Change().put("chunks", 3, pb::Dataset()), {});
+  commit_jobs(20'000);
+  EXPECT_LT(records_.memory_bytes(), kMemoryBytes / 4);
+  for (const uint64_t job : {2, 3, 5, 19'900}) EXPECT_TRUE(records_.jobs().contains(job)) << job;
+  uint64_t job = last_job_;
+  while (job > 5) job = records_.job(job).base_job();
+  EXPECT_EQ(job, 5U);
+}
+
+TEST_F(JobHistoryTest, FilesThatComeBackFindTheirJobEndedUnlessItIsUnheardOf) {
+  commit_jobs(1000);
+  ASSERT_FALSE(records_.jobs().contains(7));
+  add_file(7);
+  add_file(5000);
+  advance();
+  EXPECT_GT(records_.job(7).state(), pb::JOB_RUNNING);
+  EXPECT_FALSE(records_.jobs().contains(5000));
+}
+
+}  // namespace
+}  // namespace prefixsort
