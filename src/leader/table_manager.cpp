@@ -323,6 +323,8 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
     return !needed.contains(job) && context_.records.jobs().contains(job);
   };
   std::erase_if(kept_, [&](const auto& entry) { return dead(entry.first); });
+  std::erase_if(was_mirrored_,
+                [&](const auto& entry) { return !context_.records.jobs().contains(entry.first); });
 
   Records::Change change;
   Charge charge;
@@ -351,6 +353,13 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   delete_dead_files(dead);
 }
 
+bool TableManager::is_shared_at_risk(uint64_t job) {
+  return std::ranges::any_of(live_versions_, [&](uint64_t version) {
+    return context_.records.job(version).base_job() != 0 && repairer(version).subject().files.contains(job) &&
+           repairer(version).health().at_risk > 0;
+  });
+}
+
 // A dead job's segment stays while a live version names it. One that is only a parent of such a segment is
 // kept by its node.
 void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dead) {
@@ -377,8 +386,13 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
     std::vector<PlacedFile> garbage = list_files(job, file_index.of_job(job));
-    std::erase_if(garbage,
-                  [&](const PlacedFile& file) { return shared_segments_.contains(to_key(file.name)); });
+    // What is set aside may be the last of a segment that a live version names.
+    const bool keeps_set_aside = !file_index.of_job(job).damaged.empty() && is_shared_at_risk(job);
+    if (keeps_set_aside) swept_.erase(job);
+    std::erase_if(garbage, [&](const PlacedFile& file) {
+      return file.name.kind() == pb::KIND_DAMAGED ? keeps_set_aside
+                                                  : shared_segments_.contains(to_key(file.name));
+    });
     context_.registry.remove(garbage, clearing_charge(context_.records.job(job)));
     if (!garbage.empty())
       context_.registry.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });

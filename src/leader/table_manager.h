@@ -65,6 +65,8 @@ class TableManager {
   LiveFiles live_files();
   void drop_old_versions();
   void clear_away(const std::set<uint64_t>& needed);
+  // Whether a live version that names segments of this job has ranges at risk.
+  bool is_shared_at_risk(uint64_t job);
   void delete_dead_files(const std::function<bool(uint64_t)>& is_dead);
 
   LeaderContext& context_;

@@ -10,7 +10,7 @@ SourceRuns base_as_source(NodeContext& node, uint64_t job, const pb::SliceReques
   const auto removals = request.has_removals() ? fetch_removals(node, job, [] {}) : nullptr;
   const Draft run(node.store.draft_path());
   KeyFileWriter out(File::create(run.path()), kSourceRunOptions);
-  node.store.guard(request.base(), [&] {
+  node.store.check_on_failure(request.base(), [&] {
     const Segment base = node.store.open_segment(request.base());
     SegmentCursor keys(base, bounds);
     left_out = write_filtered_run(keys, removals.get(), bounds.from, out).left_out;

@@ -47,7 +47,7 @@ Need need_of(const Store& store, const pb::FileName& name) {
 void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
   const Draft whole(node.store.draft_path());
   File out = File::create(whole.path());
-  const std::shared_ptr<const TextModel> model = node.store.guard(name, [&] {
+  const std::shared_ptr<const TextModel> model = node.store.check_on_failure(name, [&] {
     const Segment segment = node.store.open_segment(name);
     flatten(segment, std::move(out), check);
     return segment.bottom().is_tight() ? segment.bottom().model() : nullptr;
@@ -77,6 +77,8 @@ void Compactor::run() {
       work();
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) log("flattening_failed", "{}", error.what());
+    } catch (const std::filesystem::filesystem_error& error) {
+      log("flattening_failed", "{}", error.what());
     }
   };
   for (const pb::FileName& name : node_.store.names()) {

@@ -59,14 +59,14 @@ std::string CopyModels::take_sample(const std::vector<pb::FileName>& names, uint
   std::string sample;
   for (const pb::FileName& name : names) {
     try {
-      store_.guard(name, [&] {
+      store_.check_on_failure(name, [&] {
         if (name.kind() == pb::KIND_CHUNK) {
           sample_chunk(store_.open(name), bytes / names.size(), sample);
         } else {
           sample_segment(KeyFile(store_.open(name)), bytes / names.size(), sample);
         }
       });
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is set aside, and the others will do
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the others will do
     }
   }
   return sample;

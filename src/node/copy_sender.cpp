@@ -45,7 +45,7 @@ bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draf
   NodeContext& node = order.node;
   if (info.name().kind() != pb::KIND_SEGMENT || info.tight() || do_pages_save_more(node)) return false;
   if (order.command.keep_form()) return false;
-  const KeyFile segment(node.store.guard(info.name(), [&] { return node.store.open(info.name()); }));
+  const KeyFile segment(node.store.open(info.name()));
   if (is_hardly_packed(segment)) return false;
   const auto trained = node.copy_models.get(info.name());
   if (!trained || !trained->model) return false;
@@ -54,11 +54,9 @@ bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draf
   if (node.limits.threads == 1) turn.lock();
   try {
     File out = File::create(draft.path());
-    return node.store.guard(info.name(), [&] {
-      if (estimate_tight_share(segment, *trained->model) > kMostShare) return false;
-      write_tight_copy(segment, *trained->model, std::move(out), order.check);
-      return true;
-    });
+    if (estimate_tight_share(segment, *trained->model) > kMostShare) return false;
+    write_tight_copy(segment, *trained->model, std::move(out), order.check);
+    return true;
   } catch (const Error& error) {
     // A node whose disk is full must still be able to give its files away.
     if (error.fault() != Fault::kDisk) throw;
@@ -75,9 +73,7 @@ pb::Receipt send_copy(const CopyOrder& order) {
   const pb::FileInfo info = store.info(name);
   const Draft draft(store.draft_path());
   const bool is_tightened = tighten(order, info, draft);
-  const auto open = [&] {
-    return is_tightened ? File::open(draft.path()) : store.guard(name, [&] { return store.open(name); });
-  };
+  const auto open = [&] { return is_tightened ? File::open(draft.path()) : store.open(name); };
   const auto send = [&](Repacker&& repacker) {
     return send_file(order.node.network, open(), order.command.target(), name, order.charge, order.check,
                      nullptr, &repacker);

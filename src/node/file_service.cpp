@@ -28,12 +28,26 @@ void write_page(NodeContext& node, const pb::WriteFile& request, std::string_vie
   }
 }
 
+pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
+  const pb::FileInfo info = node.store.info(command.name());
+  // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
+  std::optional<Liveness> target;
+  if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
+  const auto check = [&] {
+    task.check(command.target());
+    if (target) target->check();
+  };
+  pb::Receipt receipt = send_copy({node, command, charge, check});
+  if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
+  return receipt;
+}
+
 // A target that lacks the delta's parent gets that first, which also serves the version that the parent is
 // of. If no version has it any more, the target gets the segment whole.
 pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   const auto check = [&] { task.check(command.target()); };
   const auto send = [&] {
-    const File file = node.store.guard(command.name(), [&] { return node.store.open(command.name()); });
+    const File file = node.store.open(command.name());
     pb::Receipt receipt = send_file(node.network, file, command.target(), command.name(), charge, check);
     *receipt.mutable_info()->mutable_segment() = node.store.info(command.name()).segment();
     return receipt;
@@ -41,7 +55,6 @@ pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& com
   try {
     return send();
   } catch (const Error& error) {
-    if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
     if (error.fault() != Fault::kMissing) throw;
   }
   const std::vector<pb::FileInfo> layers = node.store.layers_of(command.name());
@@ -92,35 +105,9 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
-  if (node.store.info(command.name()).segment().has_parent()) return copy_delta(node, charge, command, task);
-  const pb::FileInfo info = node.store.info(command.name());
-  // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
-  std::optional<Liveness> target;
-  if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
-  const auto check = [&] {
-    task.check(command.target());
-    if (target) target->check();
-  };
-  try {
-    pb::Receipt receipt = send_copy({node, command, charge, check});
-    if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
-    return receipt;
-  } catch (const Error& error) {
-    // The target checks what it gets, so the damage may be here.
-    if (error.fault() == Fault::kCorrupt) check_stored_file(node, command.name());
-    throw;
-  }
-}
-
-void check_stored_file(NodeContext& node, const pb::FileName& name) {
-  node.store.guard(name, [&] {
-    if (name.kind() == pb::KIND_SOURCE) {
-      for (const auto& run : node.store.open_runs(name)) run->check();
-      if (!node.store.info(name).source().durable()) return;
-    }
-    for (const pb::FileInfo& layer : node.store.layers_of(name))
-      check_file(node.store.open(layer.name()), name.kind());
-  });
+  const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_whole;
+  // The target checks what it gets, so the damage that it finds may be here.
+  return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });
 }
 
 void drop_upload(NodeContext& node, uint64_t upload) {

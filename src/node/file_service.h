@@ -4,13 +4,12 @@
 
 namespace prefixsort {
 
-// Uploads, copies and checks of a node's stored files.
+// Uploads and copies of a node's stored files.
 
 // A page without data gives the upload up.
 pb::Written write_upload(NodeContext& node, const pb::WriteFile& request);
 pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request);
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task);
-void check_stored_file(NodeContext& node, const pb::FileName& name);
 void drop_upload(NodeContext& node, uint64_t upload);
 
 }  // namespace prefixsort

@@ -342,7 +342,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       answer_on(files_, call, [=, this] { return read_keys(context_, request->read_keys()); });
       return true;
     case pb::Request::kCheckFile:
-      answer_on(copies_, call, [=, this] { check_stored_file(context_, request->check_file()); });
+      answer_on(copies_, call, [=, this] { context_.store.check(request->check_file()); });
       return true;
     case pb::Request::kExportStep:
       answer_on(exporting_, call, [=, this] {

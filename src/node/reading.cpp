@@ -67,7 +67,7 @@ std::string read_layers(const Segment& segment, const pb::ReadBlocks& request, s
 
 std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
-  return node.store.guard(request.name(), [&] {
+  return node.store.check_on_failure(request.name(), [&] {
     const Segment segment = node.store.open_segment(request.name());
     const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
     // A look-up's few keys are a hundredth of their block, and may have to cross a full link.
@@ -89,7 +89,7 @@ pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
   if (request.first() >= node.store.info(request.name()).segment().parts()) {
     fail(Fault::kUsage, "the segment has no part {}", request.first());
   }
-  return node.store.guard(request.name(), [&] {
+  return node.store.check_on_failure(request.name(), [&] {
     return read_part_sizes(KeyFile(node.store.open(request.name())), request.first());
   });
 }
@@ -100,7 +100,7 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
     fail(Fault::kUsage, "that kind of file is not read by key");
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
-  return node.store.guard(name, [&] {
+  return node.store.check_on_failure(name, [&] {
     if (name.kind() == pb::KIND_SOURCE)
       return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
     return fill_page(SegmentCursor(node.store.open_segment(name), bounds), request, max_bytes);

@@ -114,7 +114,7 @@ std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
 
 std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {
   if (request.name().kind() != pb::KIND_CHUNK) fail(Fault::kUsage, "only chunks are read as they are stored");
-  return node.store.guard(request.name(), [&] {
+  return node.store.check_on_failure(request.name(), [&] {
     // A reader that is refused goes to the other copy.
     if (request.offset() == 0) check_file(node.store.open(request.name()), pb::KIND_CHUNK);
     const File file = node.store.open(request.name());

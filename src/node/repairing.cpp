@@ -44,7 +44,7 @@ pb::Receipt protect_range(NodeContext& node, Charge charge, const pb::Protect& c
   const auto name = file_name(charge.job, pb::KIND_SEGMENT, command.attempt());
   const Draft recovery(node.store.draft_path());
   File out = File::create(recovery.path());
-  node.store.guard(name, [&] {
+  node.store.check_on_failure(name, [&] {
     extract_recovery(KeyFile(node.store.open(name)), to_ids(command.sources()), std::move(out),
                      [&] { task.check(); });
   });
@@ -58,7 +58,8 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
   if (request.parcel().without_order()) {
     const auto names = node.store.names(name.job(), pb::KIND_RECOVERY, name.id());
     if (names.empty()) fail(Fault::kMissing, "there is no earlier recovery file to take the order from");
-    node.store.guard(names.front(), [&] { earlier.emplace(node.store.open(names.front())).check(); });
+    node.store.check_on_failure(names.front(),
+                                [&] { earlier.emplace(node.store.open(names.front())).check(); });
   }
   const Draft recovery(node.store.draft_path());
   const Packing packing = packing_of(node, name.job(), request.parcel());
@@ -73,8 +74,8 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
   std::vector<std::unique_ptr<KeyFile>> files;
   std::vector<const KeyFile*> recovery_files;
   for (const pb::FileName& name : node.store.names(job, pb::KIND_RECOVERY, command.attempt())) {
-    node.store.guard(name,
-                     [&] { files.emplace_back(std::make_unique<KeyFile>(node.store.open(name)))->check(); });
+    node.store.check_on_failure(
+        name, [&] { files.emplace_back(std::make_unique<KeyFile>(node.store.open(name)))->check(); });
     recovery_files.push_back(files.back().get());
   }
   if (recovery_files.empty()) fail(Fault::kMissing, "there is no recovery file to rebuild from");

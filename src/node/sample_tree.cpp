@@ -96,7 +96,7 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   Gathered gathered(request, node.limits.sample_bytes);
   for (const uint64_t source : own) {
     const pb::FileName name = file_name(job, pb::KIND_SOURCE, source);
-    node.store.guard(name, [&] {
+    node.store.check_on_failure(name, [&] {
       const pb::SourceMetadata metadata = node.store.info(name).source();
       const SourceRuns runs = node.store.open_runs(name);
       const bool merges = proof_ms > 0 && runs.size() > 1;

@@ -1,7 +1,6 @@
 #include "node/scrubber.h"
 
 #include "base/log.h"
-#include "node/file_service.h"
 
 namespace prefixsort {
 
@@ -14,6 +13,7 @@ void Scrubber::step() {
   // The catalogue is small and matters most, so it waits neither for a round nor for an idle node.
   if (now_ms >= catalog_due_ms_)
     catalog_due_ms_ = now_ms + kCatalogRoundMs + (10 * static_cast<int64_t>(catalog_.scrub()) / kBytesPerMs);
+  make_folder(node_.store.scratch());  // in case someone has tidied it away
   if (unchecked_.empty() && now_ms - round_started_ms_ >= kLeastRoundMs) {
     unchecked_ = node_.store.names();
     round_started_ms_ = now_ms;
@@ -22,9 +22,9 @@ void Scrubber::step() {
   for (; !unchecked_.empty() && due_ms_ <= now_ms && node_.tasks.count() == 0; unchecked_.pop_back()) {
     try {
       due_ms_ += 1 + (static_cast<int64_t>(node_.store.info(unchecked_.back()).bytes()) / kBytesPerMs);
-      check_stored_file(node_, unchecked_.back());
+      node_.store.scrub(unchecked_.back());
     } catch (const Error& error) {
-      if (error.fault() == Fault::kDisk) log("scrub_failed", "{}", error.what());
+      if (error.fault() != Fault::kMissing) log("scrub_failed", "{}", error.what());
     }
   }
 }

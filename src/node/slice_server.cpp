@@ -48,7 +48,7 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
   if (request.has_base())
     return open_slice(base_as_source(node_, session.job, request, bounds, session.left_out));
   const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
-  node_.store.guard(source, [&] { open_slice(*runs_of(source)); });
+  node_.store.check_on_failure(source, [&] { open_slice(*runs_of(source)); });
 }
 
 std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const pb::SliceRequest& request,

@@ -151,7 +151,7 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const InputPieces pieces = [&]() -> std::optional<InputPiece> {
     if (next == chunks.size()) return std::nullopt;
     const pb::FileName& name = chunks[next++];
-    return InputPiece{.file = node.store.guard(name, [&] { return node.store.open(name); }),
+    return InputPiece{.file = node.store.check_on_failure(name, [&] { return node.store.open(name); }),
                       .is_chunk = true};
   };
   try {
@@ -161,9 +161,7 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   } catch (const Error& error) {
     if (error.fault() != Fault::kBadInput) throw;
     // Chunks are our own files, so this is damage, and the other copy will do.
-    for (const pb::FileName& name : chunks) {
-      node.store.guard(name, [&] { check_file(node.store.open(name), name.kind()); });
-    }
+    for (const pb::FileName& name : chunks) node.store.check(name);
     throw Error(Fault::kCorrupt, error.what());
   }
 }

@@ -32,24 +32,25 @@ class Draft {
   Path path_;
 };
 
-// A node's data folder, and the list of what it holds. Files are immutable and their names are never
-// reused, so an old or empty disk can lack a file but never have a wrong one. Thread-safe.
+// A node's data folder (docs/formats.md), and the list of what it holds. A name always stands for the same
+// keys, so an old or empty disk can lack a file but never have a wrong one. Thread-safe.
 //
-//   data/JOB/source-ID-0     a key file with only metadata; written last, so it vouches for the runs
-//   data/JOB/run-ID-N
-//   data/JOB/segment-ID-0, chunk-ID-0, damaged-ID-0
-//   data/JOB/spare-ID-SERIAL a recovery file
-//   data/JOB/layer-ID-0      a segment that was removed, but is the parent of a delta here
-//   scratch/                 emptied at each start
+// - A reader opens a file with all that it rests on in one step, and its descriptors keep those bytes. No
+//   later rename, replacement or deletion reaches it.
+// - A file that the leader removes stays, as a *layer*, while a delta here rests on it.
+// - Only `scrub` finds a file damaged. That file and the deltas on it are then *set aside*: they are listed
+//   under random names of KIND_DAMAGED, so the leader replaces them and only then removes them. They come
+//   back if the damaged file is replaced here, or passes a later check.
 class Store {
  public:
+  // Throws if a file cannot be opened or has a newer format. It has then deleted no stored file.
   Store(const Path& folder, const std::string& node_name);
 
   const Path& scratch() const { return scratch_; }
   Path draft_path(uint64_t id = random_id()) const;
   Path path_of(const pb::FileName& name) const;
 
-  // Makes a draft durable under its name. A delta throws kMissing unless its parent is here. So does one
+  // Makes a draft durable under its name. A delta throws kMissing unless its parent is here. So does a draft
   // that `replaces` a file that is gone.
   void publish(const Path& draft, const pb::FileName& name, bool replaces = false);
   // Takes runs that can be read at once. They count as a copy only after `sync_source`, which fails
@@ -58,75 +59,102 @@ class Store {
   void add_source(const pb::FileName& name, const pb::SourceMetadata& metadata, const std::vector<Path>& runs,
                   WriteBacks write_backs = {});
   void sync_source(const pb::FileName& name);
+  void remove(const pb::DeleteFiles& order);
 
   // These throw kMissing.
   pb::Receipt receipt(const pb::FileName& name) const;  // without the node
   pb::FileInfo info(const pb::FileName& name) const;
   File open(const pb::FileName& name) const;
   Segment open_segment(const pb::FileName& name) const;
+  SourceRuns open_runs(const pb::FileName& source) const;
   // The file itself, and then each parent of a delta, under the name that it has here.
   std::vector<pb::FileInfo> layers_of(const pb::FileName& name) const;
-  SourceRuns open_runs(const pb::FileName& source) const;
+
   std::vector<pb::FileName> names() const;
   std::vector<pb::FileName> names(uint64_t job, pb::Kind kind, uint64_t id) const;
   std::vector<pb::FileInfo> infos(uint64_t job, pb::Kind kind) const;
 
-  // Runs `read`. If the file proves damaged or gone, it is set aside, which has the leader replace it.
-  // The deltas that rest on it go with it.
+  // Reads one file against its checksums, and sets it aside or takes it back. An error that is not about its
+  // bytes is thrown, and changes nothing.
+  void scrub(const pb::FileName& name);
+  // Scrubs the file and all that it rests on. Throws kCorrupt for damage, and kMissing if it is not listed.
+  void check(const pb::FileName& name);
+  // Runs `read`. An error that damage could cause is passed on after a `check` of the file.
   template <typename Read>
-  auto guard(const pb::FileName& name, Read read) {
+  auto check_on_failure(const pb::FileName& name, Read read) {
     try {
       return read();
     } catch (const Error& error) {
-      if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing)
-        set_aside(damaged_layer(name), error.what());
+      if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing) check(name);
       throw;
     }
   }
-  void set_aside(const pb::FileName& name, std::string_view reason);
-  void remove(const pb::DeleteFiles& order);
 
   uint64_t version() const;
   pb::Inventory inventory(uint64_t since);
 
  private:
-  struct Listed {
-    pb::FileInfo info;
+  struct Stored {
+    pb::FileInfo info;  // with the name that it was published under, which is its key in `files_`
+    std::string file;   // in its job's folder; none for a source that is not durable
+    bool is_removed = false;
+    bool is_damaged = false;
+    bool is_readable = false;  // neither it nor any file that it rests on is damaged or gone
+    // A segment that the start finds without its metadata may rest on any other that was here then.
+    bool has_unknown_parent = false;
+    bool was_here_at_start = false;
+    FileKey listed_as;
     uint64_t version = 0;
     WriteBacks write_backs;
+
+    FileKey key() const { return to_key(info.name()); }
+    std::optional<FileKey> parent() const;
+    pb::FileInfo listed_info() const;
   };
 
+  void load_job(const Path& folder, std::vector<Path>& strays);
+  void load_file(uint64_t job, const std::string& file, std::set<Path>& unclaimed_runs);
   Path folder_of(uint64_t job) const;
   Path run_path(const pb::FileName& source, uint32_t run) const;
-  std::vector<Path> paths_of(const pb::FileInfo& info) const;
-  pb::FileInfo read_info(const Path& path, const pb::FileName& name) const;
-  void load_job(const Path& folder);
-  pb::FileName damaged_layer(const pb::FileName& name) const;
-  std::optional<pb::FileName> find_parent(const pb::FileInfo& delta) const;
-  std::vector<pb::FileName> deltas_on(const pb::FileName& name) const;
-  void set_aside_with_deltas(const pb::FileName& name, std::string_view reason);
-  void change_layers(const std::function<void()>& change);
-  void discard(const pb::FileInfo& info);  // an unlisted file, with the layers that only it needs
-  void delete_files(const pb::FileInfo& info);
-  void drop_unused_layer(pb::FileName name);
-  void keep_as_damaged(uint64_t job, const Path& path);
+  Path path_of(const Stored& stored) const;
+  std::vector<Path> paths_of(const Stored& stored) const;
   bool is_cache_crowded() const;
-  WriteBacks write_backs_of(const pb::FileName& source) const;
-  void list(pb::FileInfo info, WriteBacks write_backs = {});
-  std::optional<pb::FileInfo> unlist(const pb::FileName& name, std::optional<uint64_t> fence = std::nullopt);
+  std::optional<Error> find_damage(const FileKey& key, bool from_disk) const;
+  std::optional<Error> scrub(const FileKey& key);  // returns its damage
+  void give_up(const pb::FileName& source, std::string_view event, const Error& error);
+
+  // These need any one of the three mutexes.
+  const Stored* find(const std::optional<FileKey>& key) const;
+  const Stored* find_listed(const pb::FileName& name) const;
+  const Stored& listed(const pb::FileName& name) const;  // throws kMissing
+  std::vector<FileKey> deltas_on(const FileKey& key) const;
+
+  // These need `changing_`.
+  void put(Stored stored);
+  void mark(const FileKey& key, bool is_damaged);
+  void rename_to_match(Stored& stored);
+  void delete_unused(std::optional<FileKey> key);
+  void delete_unused_layers();
+  void delete_folder_if_unused(uint64_t job);
+  // These need all three.
+  void list(Stored& stored);
+  void unlist(const Stored& stored);
+  void subtract(const Stored& stored);
 
   File lock_;
   Path data_;
   Path scratch_;
-  std::mutex folders_mutex_;                // held while names change on disk
-  std::vector<pb::FileInfo> discarded_;     // until `change_layers` deletes them
-  mutable std::shared_mutex layers_mutex_;  // held, after that one, while a parent moves or goes
-  mutable std::mutex mutex_;                // never held across the disk
-  std::map<FileKey, Listed> files_;
-  std::set<std::pair<FileKey, FileKey>> deltas_;  // each after its parent, which is named as a segment
+  std::mutex changing_;                // held through each change, with its syncs
+  mutable std::shared_mutex opening_;  // keeps files from coming, going or moving while a reader opens them
+  mutable std::mutex mutex_;           // never held across the disk
+  std::map<FileKey, Stored> files_;
+  std::set<std::pair<FileKey, FileKey>> deltas_;  // each after its parent
+  std::map<FileKey, FileKey> set_aside_;          // by the name that the leader knows
   std::map<uint64_t, FileKey> added_;             // by version
   std::map<uint64_t, FileKey> removed_;           // by version, until the leader has seen it
-  uint64_t listed_bytes_ = 0;
+  size_t unknown_parents_ = 0;
+  bool holds_unused_layers_ = true;
+  uint64_t stored_bytes_ = 0;
   const uint64_t memory_bytes_ = usable_memory_bytes();
   uint64_t version_ = 1;
   uint64_t fence_ = random_id();

@@ -71,7 +71,10 @@ TEST_F(StoreTest, OnlySyncedSourcesAndPublishedFilesOutliveARestart) {
 
 TEST_F(StoreTest, ASourceThatIsSetAsideWhileItSyncsStaysAway) {
   const pb::FileName source = file_name(kJob, pb::KIND_SOURCE, 1);
-  const auto set_aside = [&] { store_->set_aside(source, "damaged"); };
+  const auto set_aside = [&] {
+    resize_file(store_->path_of(source).replace_filename("run-1-0"), 20);
+    store_->scrub(source);
+  };
   store_->add_source(source, {}, {draft()}, {std::async(std::launch::deferred, set_aside).share()});
   EXPECT_THROW(store_->sync_source(source), Error);
   expect_listed({}, 1);
@@ -97,7 +100,7 @@ TEST_F(StoreTest, DamagedFilesAndSourcesWithoutTheirRunsAreListedOnlyAsDamaged) 
   restart();
   expect_listed({to_key(flipped)}, 2);
   File::open_for_writing(store_->path_of(flipped)).write_at(10, "rot");
-  EXPECT_THROW(store_->guard(flipped, [&] { check_file(store_->open(flipped), flipped.kind()); }), Error);
+  EXPECT_THROW(store_->check(flipped), Error);
   expect_listed({}, 3);
 }
 

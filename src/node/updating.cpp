@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
-#include "node/file_service.h"
 #include "node/remote_slices.h"
 #include "node/removal_lists.h"
 #include "node/repairing.h"
@@ -60,15 +59,9 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
 void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                   AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const Draft delta(node.store.draft_path());
-  pb::SegmentMetadata metadata;
-  try {
-    metadata = write_delta(node, job, command, task, budget, outcome, File::create(delta.path()));
-  } catch (const Error& error) {
-    // The damage may be an origin's, so the base is set aside only if it fails its own checksums.
-    if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing)
-      check_stored_file(node, command.update().base());
-    throw;
-  }
+  const pb::SegmentMetadata metadata = node.store.check_on_failure(command.update().base(), [&] {
+    return write_delta(node, job, command, task, budget, outcome, File::create(delta.path()));
+  });
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   try {
     if (command.has_recovery_target() && !metadata.change().none()) {
