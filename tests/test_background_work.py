@@ -1,4 +1,4 @@
-"""Flattening, checking, copying and deleting all touch the same files. None may take another's work for damage."""
+"""Flattening, checks, copies and deletions touch the same files. None may pass for damage."""
 
 import random
 import threading

@@ -45,10 +45,6 @@ Contents read_contents(const Medium& file) {
   Contents contents{.footer = read_record<Footer>(file, size - sizeof(Footer))};
   const Footer& footer = contents.footer;
   if (footer.magic != kMagic) fail_damaged(file, "it does not end like a key file");
-  if (footer.version != kPlainVersion && footer.version != kTightVersion) {
-    fail(Fault::kCorrupt, "{} has format version {}, and this program reads up to {}; upgrade prefixsort",
-         file.path().string(), footer.version, kTightVersion);
-  }
   uint64_t directory_bytes = 0;
   for (size_t list = 0; list < kLists; ++list) {
     if (footer.slots[list] > size / sizeof(Slot)) fail_damaged(file, "its index is larger than the file");
@@ -59,6 +55,11 @@ Contents read_contents(const Medium& file) {
   contents.directory_offset = size - sizeof(Footer) - directory_bytes;
   const std::string directory = read_bytes(file, contents.directory_offset, directory_bytes);
   if (checksum_of(footer, directory) != footer.checksum) fail_damaged(file, "its footer fails its checksum");
+  // Every version ends in this footer, so that a newer file cannot pass for a damaged one.
+  if (footer.version != kPlainVersion && footer.version != kTightVersion) {
+    fail(Fault::kFailed, "{} has format version {}, and this program reads up to {}; upgrade prefixsort",
+         file.path().string(), footer.version, kTightVersion);
+  }
   ByteReader reader(directory);
   for (std::vector<uint64_t>& offsets : contents.page_offsets) {
     for (uint64_t& offset : offsets) offset = take_record<uint64_t>(reader);

@@ -25,7 +25,7 @@ class StoreDamageTest : public testing::Test {
   }
   static pb::FileName name_of(uint64_t version) { return VersionedStore::name_of(version); }
   Path path_of(uint64_t version, const char* file = "segment-51-0") const {
-    return store_->path_of(name_of(version)).replace_filename(file);
+    return store_.folder() / "data" / job_name(version) / file;
   }
   size_t set_aside() const { return store_.listed(pb::KIND_DAMAGED).size(); }
 
