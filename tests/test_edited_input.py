@@ -1,8 +1,10 @@
 """Input that changes in ways that its size and time of modification do not show."""
 
+import itertools
 import os
 import shutil
 import subprocess
+import threading
 import time
 
 import pytest
@@ -20,13 +22,17 @@ def test_an_edit_in_mid_job_never_commits_as_a_blend(make_cluster, tmp_path):
         path.write_bytes(b"old\n" * 100_000)
         status = path.stat()
 
-        def edit_after_the_last_listing(_):
-            if sum("list-type" in target for _, target, _ in proxy.requests) == 4:
-                path.write_bytes(b"new\n" * 100_000)
-                os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-                proxy.reset()
+        def edit():
+            path.write_bytes(b"new\n" * 100_000)
+            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
-        proxy.meddle = edit_after_the_last_listing
+        listings, all_nodes = itertools.count(), threading.Barrier(3, edit, timeout=30)
+
+        def hold_the_listings_of_the_sorts(request):
+            if "list-type" in request.path and 1 <= next(listings) <= 3:
+                all_nodes.wait()
+
+        proxy.meddle = hold_the_listings_of_the_sorts
         done = cluster.run("submit", "t", "--shared", path, "--shared", f"{root}/*", check=False)
         assert done.returncode == 1 and b"changed" in done.stderr and b"keys" in done.stderr
 
