@@ -46,6 +46,17 @@ that was given up for dead and wakes does no harm, and no lock is needed on shar
 
 No option is atomic, so `_SUCCESS` comes last.
 
+## Other servers
+
+Each rule was taken from the service's documents or its users' reports, and put into a stand-in server (`tests/s3_stand_in.py`), since MinIO has none of them.
+
+| Rule, and its source | Chosen | Rejected, and why |
+|---|---|---|
+| R2: "All parts except the last one must be the same size" (developers.cloudflare.com/r2/objects/multipart-objects) | One size a file, from the bytes of its ranges | A fixed 10 MB, as in Arrow, which limits a file to 98 GB (apache/arrow 41506) |
+| B2 answers a conditional PUT with NotImplemented (sathinduga/obsidian-s3-sync-and-backup 78) | Put a claim, then list the claims | Look and then write, which lets two exports both win. Claims on every server, which a crash can leave behind |
+| A wrong region gets 301 with `x-amz-bucket-region`, or 400 with the region in the body, and a HEAD may get neither (boto/botocore 1413) | Follow either, and remember it for the bucket. Ask again by GET when a HEAD is refused | A setting for each bucket. HeadBucket, which tells nothing of an expired token |
+| Tokens expire | Read the file that `AWS_SHARED_CREDENTIALS_FILE` names, for each request | `~/.aws/credentials` by default, which would sign the requests of nodes that read public buckets unsigned today |
+
 ## Measured
 
 1 GiB of synthetic CDX lines, nodes of one thread and 64 MiB, and MinIO, all on one machine of 32 cores under a load of

@@ -31,6 +31,8 @@ def node_environment(endpoint, **changes):
         "AWS_SESSION_TOKEN": "",
         "AWS_REGION": "us-east-1",
         "AWS_CA_BUNDLE": "",
+        "AWS_SHARED_CREDENTIALS_FILE": "",
+        "AWS_PROFILE": "",
     } | changes
 
 

@@ -3,7 +3,9 @@
 // NAME.upload, has the upload's id and then its parts' ETags, one a line.
 #include <fmt/ranges.h>
 
+#include <random>
 #include <sstream>
+#include <thread>
 #include <utility>
 
 #include "base/error.h"
@@ -53,8 +55,11 @@ class NoteOutput final : public Output {
 
 class UploadOutput final : public Output {
  public:
-  UploadOutput(const S3Url& url, S3Url note, const Path& scratch)
-      : spool_(scratch), upload_(S3Upload::start(url)), note_(std::move(note)) {}
+  UploadOutput(const S3Url& url, S3Url note, const SharedDraft::Uploads& uploads)
+      : spool_(uploads.scratch),
+        part_bytes_(S3Upload::part_bytes(2 * uploads.text_bytes)),
+        upload_(S3Upload::start(url)),
+        note_(std::move(note)) {}
 
   ~UploadOutput() override {
     try {
@@ -64,11 +69,13 @@ class UploadOutput final : public Output {
     }
   }
 
-  // S3 allows 10,000 parts, so their size doubles after every thousand.
   void write(std::string_view bytes) override {
-    constexpr uint64_t kFirstPartBytes = 8 << 20;
-    spool_.append(bytes);
-    if (spool_.bytes() >= kFirstPartBytes << (upload_.etags.size() / 1000)) upload_.add_part(spool_.take());
+    while (!bytes.empty()) {
+      const std::string_view some = bytes.substr(0, part_bytes_ - spool_.bytes());
+      spool_.append(some);
+      bytes.remove_prefix(some.size());
+      if (spool_.bytes() == part_bytes_) upload_.add_part(spool_.take());
+    }
   }
 
   void finish() override {
@@ -79,6 +86,7 @@ class UploadOutput final : public Output {
 
  private:
   Spool spool_;
+  uint64_t part_bytes_;  // with room for keys that packing makes longer
   S3Upload upload_;
   S3Url note_;
   bool noted_ = false;
@@ -95,8 +103,8 @@ std::vector<S3Url> list_all(const S3Url& prefix) {
 
 class S3Draft final : public SharedDraft {
  public:
-  S3Draft(const std::string& target, std::string id, const Roots& roots, Path scratch)
-      : target_(S3Url::parse_folder(target)), id_(std::move(id)), scratch_(std::move(scratch)) {
+  S3Draft(const std::string& target, std::string id, const Roots& roots, Uploads uploads)
+      : target_(S3Url::parse_folder(target)), id_(std::move(id)), uploads_(std::move(uploads)) {
     const std::string key = target_.key.substr(0, target_.key.size() - 1);
     const size_t name_start = key.rfind('/') + 1;
     if (name_start == key.size()) fail(Fault::kUsage, "{} names no folder; write s3://BUCKET/FOLDER", target);
@@ -106,11 +114,11 @@ class S3Draft final : public SharedDraft {
   }
 
   std::unique_ptr<Output> create(const std::string& name) const override {
-    return std::make_unique<UploadOutput>(target_ + name, note(name) + kUploadSuffix, scratch_);
+    return std::make_unique<UploadOutput>(target_ + name, note(name) + kUploadSuffix, uploads_);
   }
 
   std::unique_ptr<Output> create_note(const std::string& name) const override {
-    return std::make_unique<NoteOutput>(note(name), scratch_);
+    return std::make_unique<NoteOutput>(note(name), uploads_.scratch);
   }
 
   InputFile open_note(const std::string& name) const override {
@@ -137,7 +145,7 @@ class S3Draft final : public SharedDraft {
   // The id is written first, and only if there is none, so two exports cannot mix their files.
   void publish(const std::vector<std::string>& names) const override {
     check_vacant_or_ours();
-    put_object_if_absent(target_ + kIdFile, id_);
+    if (!put_object_if_absent(target_ + kIdFile, id_)) write_id_by_claim();
     if (!is_ours()) refuse_occupied(target_.text());
     // The last name may be an index of the others.
     Crew().share(names.size() - 1, kRequestsAtOnce, [&](size_t at) { complete(names[at]); });
@@ -158,6 +166,30 @@ class S3Draft final : public SharedDraft {
  private:
   S3Url note(const std::string& name) const { return drafts_ + id_ + "/" + name; }
   bool is_ours() const { return get_object(target_ + kIdFile) == id_; }
+
+  // For a server with no conditional PUT. Each export puts a claim and then lists all claims, so of two at
+  // least one sees the other's. Whoever sees another steps back for a random while.
+  void write_id_by_claim() const {
+    constexpr int kTries = 12;
+    constexpr unsigned kMostPauseMs = 1000;
+    const S3Url claims = drafts_ + "claims/";
+    const S3Url ours = claims + id_ + "-";
+    std::random_device dice;
+    for (int tries = 1;; ++tries) {
+      const S3Url claim = ours + std::to_string(dice());
+      put_object(claim, "");
+      std::vector<S3Url> rivals = list_all(claims);
+      std::erase_if(rivals, [&](const S3Url& url) { return url.key.starts_with(ours.key); });
+      const bool decided = find_object(target_ + kIdFile).has_value();
+      if (!decided && rivals.empty()) put_object(target_ + kIdFile, id_);
+      delete_object(claim);
+      if (decided || rivals.empty()) return;
+      if (tries == kTries)
+        fail(Fault::kBadInput, "another export has claimed {}; finish that one, or delete {}", target_.text(),
+             rivals.front().text());
+      std::this_thread::sleep_for(std::chrono::milliseconds(dice() % kMostPauseMs));
+    }
+  }
 
   void check_vacant_or_ours() const {
     bool vacant = true;
@@ -185,15 +217,15 @@ class S3Draft final : public SharedDraft {
 
   S3Url target_;
   std::string id_;
-  Path scratch_;
+  Uploads uploads_;
   S3Url drafts_;
 };
 
 }  // namespace
 
 std::unique_ptr<SharedDraft> open_s3_draft(const std::string& target, const std::string& id,
-                                           const Roots& roots, const Path& scratch) {
-  return std::make_unique<S3Draft>(target, id, roots, scratch);
+                                           const Roots& roots, const SharedDraft::Uploads& uploads) {
+  return std::make_unique<S3Draft>(target, id, roots, uploads);
 }
 
 }  // namespace prefixsort

@@ -5,8 +5,8 @@
 namespace prefixsort {
 
 std::unique_ptr<SharedDraft> SharedDraft::open(const std::string& target, const std::string& id,
-                                               const Roots& roots, const Path& scratch) {
-  return is_s3_url(target) ? open_s3_draft(target, id, roots, scratch) : open_folder_draft(target, id, roots);
+                                               const Roots& roots, const Uploads& uploads) {
+  return is_s3_url(target) ? open_s3_draft(target, id, roots, uploads) : open_folder_draft(target, id, roots);
 }
 
 std::string SharedDraft::drafts_name(std::string_view target_name) {

@@ -13,9 +13,15 @@ namespace prefixsort {
 // bytes.
 class SharedDraft : public ExportDraft {
  public:
-  // The target is a folder or an s3:// prefix below one of the roots. Objects wait in `scratch` to be sent.
+  // For a target in S3.
+  struct Uploads {
+    Path scratch;             // where bytes wait to be sent
+    uint64_t text_bytes = 0;  // at least those of the keys that any one file is made from
+  };
+
+  // The target is a folder or an s3:// prefix below one of the roots.
   static std::unique_ptr<SharedDraft> open(const std::string& target, const std::string& id,
-                                           const Roots& roots, const Path& scratch);
+                                           const Roots& roots, const Uploads& uploads);
 
   // Throws unless the target is vacant. Returns the names of the files and notes that are finished already.
   virtual std::set<std::string> begin() const = 0;
@@ -32,6 +38,6 @@ class SharedDraft : public ExportDraft {
 
 std::unique_ptr<SharedDraft> open_folder_draft(const Path& target, const std::string& id, const Roots& roots);
 std::unique_ptr<SharedDraft> open_s3_draft(const std::string& target, const std::string& id,
-                                           const Roots& roots, const Path& scratch);
+                                           const Roots& roots, const SharedDraft::Uploads& uploads);
 
 }  // namespace prefixsort

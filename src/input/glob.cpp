@@ -120,8 +120,7 @@ std::vector<std::string> split_path(const Path& path) {
   return steps;
 }
 
-std::vector<std::string> split_pattern(const std::string& pattern) {
-  std::vector<std::string> steps = split_path(pattern);
+std::vector<std::string> tidy_pattern(std::vector<std::string> steps) {
   const auto repeats =
       std::ranges::unique(steps, [](const auto& a, const auto& b) { return a == "**" && b == "**"; });
   steps.erase(repeats.begin(), repeats.end());
@@ -132,7 +131,7 @@ std::vector<std::string> split_pattern(const std::string& pattern) {
 void for_each_match(const std::string& pattern, const Roots& roots, const GlobVisitor& visit) {
   if (!pattern.starts_with('/') || pattern.find('\0') != std::string::npos || pattern.size() >= PATH_MAX)
     fail(Fault::kBadInput, "the pattern '{:.200}' is not an absolute path", pattern);
-  const std::vector<std::string> steps = split_pattern(pattern);
+  const std::vector<std::string> steps = tidy_pattern(split_path(pattern));
   check_stem(pattern, steps, roots);
   Walker(roots, visit).walk("", steps);
 }

@@ -21,8 +21,8 @@ inline bool has_wildcard(std::string_view text) {
 bool step_matches(const std::string& step, const char* name);
 // Leaves out steps that lead nowhere.
 std::vector<std::string> split_path(const Path& path);
-// The same, but the last step is never `**`.
-std::vector<std::string> split_pattern(const std::string& pattern);
+// Joins repeats of `**`, and never ends with it.
+std::vector<std::string> tidy_pattern(std::vector<std::string> steps);
 
 using GlobVisitor = std::function<void(const std::string& path, const struct stat& status)>;
 

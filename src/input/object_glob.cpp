@@ -1,6 +1,7 @@
 #include "input/object_glob.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -65,7 +66,10 @@ void for_each_object(const std::string& pattern, const Roots& roots, const Objec
   if (url.key.empty() || url.key.ends_with('/'))
     fail(Fault::kBadInput, "{} is a folder; to read its objects, give the pattern '{}*'", pattern,
          url.text());
-  walk({url.bucket}, split_pattern(url.key), roots, visit);
+  // Unlike in a path, a step may be empty: "a//b" and "a/b" are different keys.
+  std::vector<std::string> steps;
+  for (const auto step : std::views::split(url.key, '/')) steps.emplace_back(step.begin(), step.end());
+  walk({url.bucket}, tidy_pattern(std::move(steps)), roots, visit);
 }
 
 std::string for_each_named_object(const std::vector<std::string>& urls, const Roots& roots,

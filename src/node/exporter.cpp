@@ -82,9 +82,11 @@ void publish(const SharedDraft& draft, const pb::ExportStep& step) {
 
 pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>& check) {
   check();
-  const auto draft =
-      SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()),
-                        Roots(node_.cluster.get()->output_roots, "output"), node_.store.scratch());
+  uint64_t text_bytes = step.publish().totals().bytes();
+  for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
+  const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()),
+                                       Roots(node_.cluster.get()->output_roots, "output"),
+                                       {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));
   if (step.has_part()) write(*client(), *draft, step, check);
   if (step.has_publish()) publish(*draft, step);

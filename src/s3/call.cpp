@@ -141,12 +141,14 @@ ConnectionPool& pool() {
 }  // namespace
 
 struct S3Call::State {
+  std::string region;
   std::unique_ptr<Connection> connection;
   http::response_parser<http::buffer_body> parser;
 };
 
 S3Call::S3Call(const S3Request& request) : state_(std::make_unique<State>()) {
-  const S3Settings& settings = S3Settings::from_environment();
+  const S3Settings settings = current_settings(request.url.bucket);
+  state_->region = settings.region;
   const S3Endpoint endpoint = settings.endpoint_of(request.url.bucket);
   http::request<http::empty_body> head(http::string_to_verb(request.method), request.target(endpoint), 11);
   for (const auto& [name, value] : request.signed_headers(settings, endpoint, std::time(nullptr)))
@@ -168,6 +170,8 @@ S3Call::~S3Call() {
   if (state_->parser.is_done() && state_->parser.keep_alive())
     pool().give_back(std::move(state_->connection));
 }
+
+const std::string& S3Call::region() const { return state_->region; }
 
 unsigned S3Call::status() const { return state_->parser.get().result_int(); }
 

@@ -14,6 +14,7 @@ class S3Call {
   explicit S3Call(const S3Request& request);
   ~S3Call();
 
+  const std::string& region() const;  // that the request was made for
   unsigned status() const;
   std::string header(const char* name) const;  // empty if there is none
   // Returns 0 only at the end of the body.

@@ -1,5 +1,6 @@
 #include "s3/client.h"
 
+#include <algorithm>
 #include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
 #include <charconv>
@@ -17,6 +18,8 @@ using Xml = boost::property_tree::ptree;
 
 constexpr unsigned kNotFound = 404;
 constexpr unsigned kPreconditionFailed = 412;
+constexpr unsigned kRangeNotSatisfiable = 416;
+constexpr unsigned kNotImplemented = 501;
 
 // A server that has never answered is more likely a wrong address than an outage.
 constexpr int64_t kPatienceMs = 30'000;
@@ -68,22 +71,38 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
   const std::string reason =
       code.empty() ? fmt::format("HTTP status {}{}", status, status / 100 == 2 ? " with no result" : "")
                    : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
-  if (status >= 500 || status / 100 == 2 || status == 408 || status == 409 || status == 429 ||
-      code == "RequestTimeout" || code == "XAmzContentSHA256Mismatch" || code == "BadDigest")
+  std::string region = call.header("x-amz-bucket-region");
+  if (region.empty()) region = text_of(body, "Error.Region");
+  if ((status >= 500 && status != kNotImplemented) || status / 100 == 2 || status == 408 || status == 409 ||
+      status == 429 || code == "RequestTimeout" || code == "XAmzContentSHA256Mismatch" ||
+      code == "BadDigest" || (region != call.region() && note_region(request.url.bucket, region)))
     throw Error(Fault::kUnreachable, reason);
   const S3Settings& settings = S3Settings::from_environment();
-  const std::string region = call.header("x-amz-bucket-region");
   std::string advice = "check its name, and the nodes' AWS variables";
-  if (status == 403 && settings.access_key.empty())
+  if (status == 403 && settings.access_key.empty() && settings.credentials_file.empty())
     advice = "start the nodes with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
-  if (!region.empty() && region != settings.region) advice = "start the nodes with AWS_REGION=" + region;
+  if (code == "ExpiredToken") {
+    // Whatever renews the file may be a little late.
+    if (!settings.credentials_file.empty())
+      throw Error(Fault::kUnreachable, fmt::format("{}; renew {}", reason, settings.credentials_file));
+    advice = "name a file in the nodes' AWS_SHARED_CREDENTIALS_FILE in place of their keys, and renew it";
+  }
   fail(Fault::kBadInput, "cannot {} {} ({}); {}",
        request.method == "GET" || request.method == "HEAD" ? "read" : "write",
        (request.url + (request.query.contains("prefix") ? request.query.at("prefix") : "")).text(), reason,
        advice);
 }
 
+// The answer to a HEAD has no body, so a GET must find the cause.
+void explain_head(const S3Url& url) {
+  const S3Request request{"GET", url, {}, {{"range", "bytes=0-0"}}};
+  S3Call call(request);
+  if (call.status() / 100 == 2 || call.status() == kNotFound || call.status() == kRangeNotSatisfiable) return;
+  refuse(request, call, parse_xml(call.read_all()));
+}
+
 struct Response {
+  unsigned status = 0;
   bool succeeded = false;
   std::string body;
   std::string etag;
@@ -91,17 +110,19 @@ struct Response {
   std::string modified;
 };
 
-// The status `tolerated` does not throw. A request with a `result` can still fail after its status has been
+// The statuses `tolerated` do not throw. A request with a `result` can still fail after its status has been
 // sent, so only that element of the body shows success.
-Response send(const S3Request& request, unsigned tolerated = 0, const char* result = nullptr) {
+Response send(const S3Request& request, std::initializer_list<unsigned> tolerated = {},
+              const char* result = nullptr) {
   return with_retries(request.url, [&] {
     S3Call call(request);
     ever_answered = true;
-    Response response{call.status() / 100 == 2, call.read_all(), call.header("etag"),
-                      call.header("content-length"), call.header("last-modified")};
+    Response response{call.status(),       call.status() / 100 == 2,      call.read_all(),
+                      call.header("etag"), call.header("content-length"), call.header("last-modified")};
     if (result != nullptr && parse_xml(response.body).count(result) == 0) response.succeeded = false;
-    if (!response.succeeded && call.status() != tolerated) refuse(request, call, parse_xml(response.body));
-    return response;
+    if (response.succeeded || std::ranges::count(tolerated, call.status()) > 0) return response;
+    if (request.method == "HEAD" && call.status() < 500) explain_head(request.url);
+    refuse(request, call, parse_xml(response.body));
   });
 }
 
@@ -176,13 +197,13 @@ void list_objects(const S3Url& prefix, const S3ListOptions& options,
 }
 
 std::optional<S3Object> find_object(const S3Url& url) {
-  const Response response = send({"HEAD", url}, kNotFound);
+  const Response response = send({"HEAD", url}, {kNotFound});
   if (!response.succeeded) return std::nullopt;
   return to_object(url, response.length, response.etag, response.modified, "%a, %d %b %Y %H:%M:%S");
 }
 
 std::optional<std::string> get_object(const S3Url& url) {
-  const Response response = send({"GET", url}, kNotFound);
+  const Response response = send({"GET", url}, {kNotFound});
   return response.succeeded ? std::optional(response.body) : std::nullopt;
 }
 
@@ -192,11 +213,12 @@ void put_object(const S3Url& url, const File& bytes) {
   send({.method = "PUT", .url = url, .body_file = &bytes});
 }
 
-void put_object_if_absent(const S3Url& url, const std::string& bytes) {
-  send({"PUT", url, {}, {{"if-none-match", "*"}}, bytes}, kPreconditionFailed);
+bool put_object_if_absent(const S3Url& url, const std::string& bytes) {
+  const S3Request request{"PUT", url, {}, {{"if-none-match", "*"}}, bytes};
+  return send(request, {kPreconditionFailed, kNotImplemented}).status != kNotImplemented;
 }
 
-void delete_object(const S3Url& url) { send({"DELETE", url}, kNotFound); }
+void delete_object(const S3Url& url) { send({"DELETE", url}, {kNotFound}); }
 
 void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
   const uint64_t stop = offset + size;
@@ -224,7 +246,7 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   const unsigned status = call->status();
   const bool succeeded = status / 100 == 2;
   // The tag is compared here too, since a server or cache may ignore If-Match.
-  if (status == kPreconditionFailed || status == kNotFound || status == 416 ||
+  if (status == kPreconditionFailed || status == kNotFound || status == kRangeNotSatisfiable ||
       (succeeded && call->header("etag") != object_.etag))
     fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete",
          object_.url.text());
@@ -235,6 +257,12 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   call_ = std::move(call);
   next_ = offset;
   end_ = end;
+}
+
+uint64_t S3Upload::part_bytes(uint64_t most_bytes) {
+  constexpr uint64_t kLeastPartBytes = 8 << 20;
+  constexpr uint64_t kMostParts = 10'000;
+  return std::max(kLeastPartBytes, (most_bytes / kMostParts) + 1);
 }
 
 S3Upload S3Upload::start(const S3Url& url) {
@@ -257,7 +285,7 @@ void S3Upload::add_part(const File& bytes) {
 }
 
 bool S3Upload::is_open() const {
-  return send({"GET", url, {{"max-parts", "1"}, {"uploadId", id}}}, kNotFound).succeeded;
+  return send({"GET", url, {{"max-parts", "1"}, {"uploadId", id}}}, {kNotFound}).succeeded;
 }
 
 bool S3Upload::complete() const {
@@ -265,11 +293,11 @@ bool S3Upload::complete() const {
   for (size_t at = 0; at < etags.size(); ++at)
     parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", at + 1, etags[at]);
   const std::string body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
-  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, kNotFound,
+  return send({"POST", url, {{"uploadId", id}}, {{"content-type", "application/xml"}}, body}, {kNotFound},
               "CompleteMultipartUploadResult")
       .succeeded;
 }
 
-void S3Upload::abort() const { send({"DELETE", url, {{"uploadId", id}}}, kNotFound); }
+void S3Upload::abort() const { send({"DELETE", url, {{"uploadId", id}}}, {kNotFound}); }
 
 }  // namespace prefixsort

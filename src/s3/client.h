@@ -35,8 +35,8 @@ std::optional<S3Object> find_object(const S3Url& url);
 std::optional<std::string> get_object(const S3Url& url);
 void put_object(const S3Url& url, const std::string& bytes);
 void put_object(const S3Url& url, const File& bytes);
-// Leaves an object that exists as it is.
-void put_object_if_absent(const S3Url& url, const std::string& bytes);
+// Leaves an object that exists as it is. False if the server cannot do that, as Backblaze B2 cannot.
+bool put_object_if_absent(const S3Url& url, const std::string& bytes);
 void delete_object(const S3Url& url);
 
 // Reads one version of an object. Once that is replaced or deleted, it throws kBadInput. Not thread-safe.
@@ -63,6 +63,9 @@ struct S3Upload {
   std::string id;
   std::vector<std::string> etags;  // of the parts
 
+  // The size that all parts but the last must have, for an object of up to `most_bytes`. Cloudflare R2
+  // refuses parts that differ.
+  static uint64_t part_bytes(uint64_t most_bytes);
   static S3Upload start(const S3Url& url);
   static std::vector<S3Upload> list(const S3Url& prefix);  // the first thousand that are open
   void add_part(const File& bytes);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "s3/client.h"
 
 namespace prefixsort {
 namespace {
@@ -36,6 +37,30 @@ TEST(S3SettingsTest, FindsTheEndpoint) {
             std::tuple(false, "::1", "9000", "[::1]:9000", "/crawl"));
   EXPECT_THROW(settings_of({{"AWS_ENDPOINT_URL", "minio:9000"}}).endpoint_of("crawl"), Error);
   EXPECT_THROW(settings_of({{"AWS_ACCESS_KEY_ID", "alone"}}), Error);
+}
+
+TEST(S3SettingsTest, TakesOneProfileOfACredentialsFile) {
+  S3Settings settings = settings_of({{"AWS_SHARED_CREDENTIALS_FILE", "/f"}, {"AWS_PROFILE", "a.b"}});
+  settings.take_credentials(
+      "# renewed hourly\r\n[default]\r\naws_session_token=x\r\n\r\n[a.b] ; ours\r\naws_access_key_id = id\r\n"
+      "aws_secret_access_key=s/+\r\naws_session_token = t==");
+  EXPECT_EQ(std::tie(settings.access_key, settings.secret_key, settings.session_token),
+            std::tuple("id", "s/+", "t=="));
+  for (const char* text : {"", "[a.b", "[a.b]\naws_access_key_id = id\n"})
+    EXPECT_THROW(settings.take_credentials(text), Error) << text;
+}
+
+TEST(S3SettingsTest, AServerCannotNameAHostForARegion) {
+  EXPECT_FALSE(note_region("crawl", "example.org/"));
+  EXPECT_TRUE(note_region("crawl", "eu-west-1"));
+}
+
+TEST(S3UploadTest, TenThousandPartsHoldAnyObject) {
+  for (const uint64_t bytes : {uint64_t{0}, uint64_t{83'886'080'001}, uint64_t{5} << 40}) {
+    EXPECT_GE(S3Upload::part_bytes(bytes) * 10'000, bytes);
+    EXPECT_GE(S3Upload::part_bytes(bytes), uint64_t{5} << 20);
+    EXPECT_LE(S3Upload::part_bytes(bytes), uint64_t{5} << 30);
+  }
 }
 
 }  // namespace

@@ -5,7 +5,10 @@
 
 namespace prefixsort {
 
-inline bool is_s3_url(std::string_view text) { return text.starts_with("s3://"); }
+// Hadoop and Spark write s3a://.
+inline bool is_s3_url(std::string_view text) {
+  return text.starts_with("s3://") || text.starts_with("s3a://");
+}
 
 // s3://bucket/key. The key is literal: it has no percent escapes.
 struct S3Url {

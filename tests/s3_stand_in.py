@@ -1,0 +1,130 @@
+"""An S3 server in memory, with the rules of AWS, Cloudflare R2 and Backblaze B2 that MinIO lacks.
+
+It checks a request's region and token, and not its signature.
+"""
+
+import hashlib
+import http.server
+import re
+import threading
+import uuid
+from urllib.parse import parse_qsl, quote, unquote
+from xml.sax.saxutils import escape
+
+
+def element(name, *children, **fields):
+    inner = "".join(f"<{field}>{escape(str(value))}</{field}>" for field, value in fields.items())
+    return f"<{name}>{inner}{''.join(children)}</{name}>"
+
+
+def error(status, code, **fields):
+    return status, {}, element("Error", Code=code, Message=code, **fields).encode()
+
+
+def etag(data):
+    return f'"{hashlib.md5(data).hexdigest()}"'
+
+
+class StandIn(http.server.ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.endpoint = f"http://127.0.0.1:{self.server_port}"
+        self.lock = threading.Lock()
+        self.objects = {}  # by "bucket/key"
+        self.uploads = {}  # by id: parts by number
+        self.regions = {}  # by bucket, unless it is in us-east-1
+        self.token = None  # the only one that has not expired
+        self.meddle = lambda request: None
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, *_):
+        """Nodes hang up when they have read enough."""
+
+    def answer(self, method, name, query, headers, body):
+        region = self.regions.get(name.split("/")[0], "us-east-1")
+        if headers["X-Amz-Security-Token"] != self.token:
+            return error(400, "ExpiredToken")
+        if f"/{region}/s3/" not in headers["Authorization"]:
+            if region.startswith("eu-"):
+                return error(400, "AuthorizationHeaderMalformed", Region=region)
+            return 301, {"x-amz-bucket-region": region}, b""
+        if method == "PUT" and "If-None-Match" in headers:
+            return error(501, "NotImplemented")
+        if "list-type" in query:
+            return 200, {}, self.list(name, query["prefix"], "delimiter" in query).encode()
+        if "uploads" in query or "uploadId" in query:
+            return self.upload(method, name, query, body)
+        if method == "PUT":
+            self.objects[name] = body
+        if name not in self.objects:
+            return error(404, "NoSuchKey")
+        data = self.objects.pop(name) if method == "DELETE" else self.objects[name]
+        fields = {"ETag": etag(data), "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
+        if "Range" not in headers:
+            return 200, fields, data if method in ("GET", "HEAD") else b""
+        first, last = map(int, headers["Range"][6:].split("-"))
+        return 206, fields | {"Content-Range": f"bytes {first}-{last}/{len(data)}"}, data[first : last + 1]
+
+    def list(self, bucket, prefix, by_folder):
+        items = {}
+        for name, data in sorted(self.objects.items()):
+            if not name.startswith(bucket + prefix):
+                continue
+            key = name[len(bucket) :]
+            if by_folder and (end := key.find("/", len(prefix)) + 1):
+                items[key[:end]] = element("CommonPrefixes", Prefix=quote(key[:end]))
+            else:
+                fields = {"Size": len(data), "ETag": etag(data), "LastModified": "2027-01-01T00:00:00.000Z"}
+                items[key] = element("Contents", Key=quote(key), **fields)
+        return element("ListBucketResult", *items.values(), EncodingType="url")
+
+    def upload(self, method, name, query, body):
+        if "uploads" in query and method == "GET":
+            return 200, {}, element("ListMultipartUploadsResult").encode()
+        if "uploads" in query:
+            self.uploads[upload := uuid.uuid4().hex] = {}
+            return 200, {}, element("InitiateMultipartUploadResult", UploadId=upload).encode()
+        if (parts := self.uploads.get(query["uploadId"])) is None:
+            return error(404, "NoSuchUpload")
+        if method == "PUT":
+            parts[int(query["partNumber"])] = body
+        if method != "POST":
+            return 200, {"ETag": etag(body)}, b""
+        pieces = [parts[int(number)] for number in re.findall(rb"<PartNumber>(\d+)", body)]
+        if any(len(piece) != max(map(len, pieces)) or len(piece) < 5 << 20 for piece in pieces[:-1]):
+            return error(400, "InvalidPart")
+        self.objects[name] = b"".join(pieces)
+        del self.uploads[query["uploadId"]]
+        return 200, {}, element("CompleteMultipartUploadResult", Key=name).encode()
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: StandIn
+
+    def serve(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        path, _, query = self.path.partition("?")
+        self.server.meddle(self)
+        with self.server.lock:
+            fields = dict(parse_qsl(query, keep_blank_values=True))
+            status, headers, data = self.server.answer(
+                self.command, unquote(path[1:]), fields, self.headers, body
+            )
+        self.send_response_only(status)
+        for name, value in (headers | {"Content-Length": str(len(data))}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else data)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve

@@ -1,0 +1,114 @@
+"""What AWS, Cloudflare R2 and Backblaze B2 ask for, and MinIO does not."""
+
+import threading
+
+import pytest
+from cluster_fixture import Cluster, run
+from s3_fixture import node_environment
+from s3_stand_in import StandIn
+from sorted_keys import read, submit
+
+ROOTS = ["--input-root", "s3a://crawl", "--input-root", "s3://eu", "--input-root", "s3://asia"]
+ROOTS += ["--output-root", "s3://crawl/out"]
+
+
+def renew(cluster, server, token):
+    server.token = token
+    lines = ["[night]", "aws_access_key_id = a", "aws_secret_access_key = b", f"aws_session_token = {token}"]
+    (cluster.inputs.parent / "credentials").write_text("\r\n".join(lines))
+
+
+@pytest.fixture(scope="module")
+def setting(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("services")
+    with StandIn() as server:
+        env = node_environment(server.endpoint, AWS_ACCESS_KEY_ID="", AWS_SECRET_ACCESS_KEY="")
+        env |= {"AWS_SHARED_CREDENTIALS_FILE": str(folder / "credentials"), "AWS_PROFILE": "night"}
+        with Cluster(folder, env=env, options=ROOTS) as cluster:
+            yield cluster, server
+
+
+@pytest.fixture
+def s3(setting):
+    cluster, server = setting
+    server.meddle = lambda request: None
+    renew(cluster, server, "first")
+    return setting
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("s3://crawl/in//x", "in//x"),
+        ("s3a://crawl/in/*", "in/x"),
+        ("s3a://crawl/in//*", "in//x"),
+        ("s3://crawl/in/*/x", "in//x in/a/x"),
+        ("s3://crawl/in/**", "in//x in/a//x in/a/x in/x"),
+        ("s3://crawl//in/*", "/in/x"),
+    ],
+)
+def test_keys_with_empty_steps(s3, pattern, expected):
+    cluster, server = s3
+    for key in ["in/x", "in//x", "in/a/x", "in/a//x", "/in/x"]:
+        server.objects[f"crawl/{key}"] = key.encode()
+    submit(cluster, "steps", "--shared", pattern)
+    assert read(cluster, "steps") == expected.encode().split()
+
+
+def test_one_job_reads_buckets_of_three_regions(s3):
+    cluster, server = s3
+    server.regions = {"eu": "eu-central-1", "asia": "ap-south-1"}
+    server.objects |= {"eu/x": b"eu\n", "asia/x": b"asia\n", "crawl/x//y": b"us\n"}
+    (cluster.inputs / "list").write_text("s3a://crawl/x//y\ns3://eu/x\n")
+    submit(cluster, "regions", "--shared-list", cluster.inputs / "list", "--shared", "s3://asia/*")
+    assert read(cluster, "regions") == [b"asia", b"eu", b"us"]
+
+
+def test_a_token_that_expires_in_mid_job_is_read_again(s3):
+    cluster, server = s3
+    server.objects["crawl/renewed"] = b"key\n"
+
+    def expire_and_renew_late(request):
+        if "Range" in request.headers and server.token == "first":
+            server.token = "second"
+            threading.Timer(1.5, renew, (cluster, server, "second")).start()
+
+    server.meddle = expire_and_renew_late
+    submit(cluster, "renewed", "--shared", "s3://crawl/renewed")
+    assert (read(cluster, "renewed"), server.token) == ([b"key"], "second")
+    (cluster.inputs.parent / "credentials").unlink()
+    done = cluster.run("submit", "renewed", "--shared", "s3://crawl/renewed", check=False)
+    assert done.returncode == 1 and b"AWS_SHARED_CREDENTIALS_FILE" in done.stderr
+
+
+def test_a_refused_head_names_its_cause(s3, make_cluster):
+    env = node_environment(s3[1].endpoint, AWS_SESSION_TOKEN="old")
+    cluster = make_cluster(nodes=3, env=env, options=ROOTS)
+    done = cluster.run("submit", "expired", "--shared", "s3://crawl/x", check=False)
+    assert done.returncode == 1
+    assert b"ExpiredToken" in done.stderr and b"AWS_SHARED_CREDENTIALS_FILE" in done.stderr
+
+
+def test_an_export_has_equal_parts_and_needs_no_conditional_put(s3):
+    cluster, server = s3
+    cluster.run("submit", "large", stdin=run("gen", "cdx", "--bytes", "28M").stdout)
+    cluster.run("export", "large", "s3a://crawl/out/large", "--parts", 1)
+    same = server.objects["crawl/out/large/part-00000.txt"] == cluster.run("cat", "large").stdout
+    assert same and "crawl/out/large/_SUCCESS" in server.objects
+
+
+def test_of_two_exports_that_claim_a_target_at_once_exactly_one_appears(s3):
+    cluster, server = s3
+    both, waiting = threading.Barrier(2, timeout=30), [1, 2]
+
+    def hold_the_first_claims(request):
+        if request.command == "PUT" and "/claims/" in request.path and waiting and waiting.pop():
+            both.wait()
+
+    server.meddle = hold_the_first_claims
+    for table in "ab":
+        submit(cluster, table, keys=[table.encode()])
+    exports = {table: cluster.start("export", table, "s3://crawl/out/contested") for table in "ab"}
+    winners = [table for table, export in exports.items() if export.communicate() and export.returncode == 0]
+    assert len(winners) == 1 and not waiting
+    assert server.objects["crawl/out/contested/part-00000.txt"] == f"{winners[0]}\n".encode()
