@@ -79,6 +79,10 @@ def struck(name, start, end):
     return [at(time, kind, name=name, machines=[1]) for time, kind in ((start, "fault"), (end, "healed"))]
 
 
+def damage(what):
+    return at(5, "damage", seen_by="n1", machine=1, what=what)
+
+
 def blaming(node="n1", **changes):
     """The job ran from 0 to 1."""
     return report(crash_free=False, crashed=[node], **changes)
@@ -116,6 +120,8 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [*restarted(0.2, 0.5), blaming(bytes=OVER)],
         [*restarted(0.2, 50), blaming()],
         [*struck("pause_node", 0.2, 5), blaming()],
+        [*struck("rot_data", 2, 3), damage("fails its checksum")],
+        [*struck("fail_fsync", 2, 9), damage("cannot sync")],
         replicated(1),
         replicated(1.2, again=0.2),
     ],
@@ -180,6 +186,9 @@ def test_an_honest_record_passes(events):
         ("crash", [*struck("slow_down", 0.2, 5), blaming()]),
         ("crash", [*struck("pause_node", 0.2, 5), blaming(seconds=30)]),
         ("crash", [blaming() | {"job": "failed", "json": blaming(state="failed")["json"]}]),
+        ("damage", [*struck("power_loss", 2, 3), damage("fails its checksum")]),
+        ("damage", [*struck("fail_fsync", 2, 9), damage("fails its checksum")]),
+        ("damage", [*struck("rot_data", 6, 7), damage("fails its checksum")]),
         ("parts", [command("ls", 2, json={"job": "old", "parts": [{"keys": 1, "bytes": 1}]})]),
         ("progress", [cat(2, [], code=1, errors="cannot read", must_succeed=True)]),
         ("progress", [{"kind": "exit", "end": 50, "node": "n0", "code": -6, "log": ""}]),

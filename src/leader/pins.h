@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/haste.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -22,7 +23,8 @@ class Pins {
   // Call at each turn in which requests are served. Returns whether a pin has lapsed.
   bool age(int64_t now_ms) {
     served_ms_ += std::min(now_ms - std::exchange(aged_ms_, now_ms).value_or(now_ms), kLeaderStallMs);
-    return std::erase_if(renewed_ms_, [&](const auto& pin) { return served_ms_ - pin.second >= kPinMs; }) > 0;
+    return std::erase_if(renewed_ms_,
+                         [&](const auto& pin) { return served_ms_ - pin.second >= hastened(kPinMs); }) > 0;
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/haste.h"
 #include "job/versions.h"
 #include "leader/counting.h"
 
@@ -143,11 +144,11 @@ LiveFiles TableManager::live_files() {
 void TableManager::rebalance(int64_t now_ms, bool settled) {
   if (is_repairing_ || !settled) disturbed_ms_ = now_ms;
   if (!jobs_.open.empty()) last_job_ms_ = now_ms;
-  const bool has_jobs = now_ms - last_job_ms_ < kMoveDelayMs;
+  const bool has_jobs = now_ms - last_job_ms_ < hastened(kMoveDelayMs);
   if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
-  const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < kYieldToJobsMs;
+  const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < hastened(kYieldToJobsMs);
   const Rebalancer::Chance chance{
-      .may_start = !yields && now_ms - disturbed_ms_ >= kMoveDelayMs && !recording_,
+      .may_start = !yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_,
       .live_files = [this] { return live_files(); },
       .is_in_use =
           [this](uint64_t job) { return jobs_.read.contains(job) || jobs_.open.contains(job) || !has(job); }};

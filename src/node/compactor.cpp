@@ -1,5 +1,6 @@
 #include "node/compactor.h"
 
+#include "base/haste.h"
 #include "base/log.h"
 #include "mirror/tight_copy.h"
 #include "protocol/timing.h"
@@ -38,7 +39,7 @@ Need need_of(const Store& store, const pb::FileName& name) {
   std::error_code ignored;
   const auto written = std::filesystem::last_write_time(store.path_of(name), ignored);
   const bool has_outlived_pins =
-      written < std::chrono::file_clock::now() - std::chrono::milliseconds(2 * kPinMs);
+      written < std::chrono::file_clock::now() - std::chrono::milliseconds(hastened(2 * kPinMs));
   return has_outlived_pins || deltas > kMostDeltas ? Need::kNow : Need::kNotYetKnown;
 }
 

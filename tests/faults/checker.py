@@ -19,6 +19,9 @@ OVERHEAD_BYTES_PER_NODE = 256 << 10
 NODE_MEMORY_BYTES = 64 << 20
 # What a report says for good from the verdict on, whoever leads.
 FIXED_FIELDS = "seconds options parts ranges races crash_free crashed version base_version changed".split()
+# A backup of a running node may catch a source without its runs.
+DAMAGING = {"rot_data", "old_disk", "restored_in_place", "rolled_back"}
+CLOCK_SLACK_S = 0.01
 DISK_ERRORS = ("No space left", "Input/output error")
 
 
@@ -67,6 +70,7 @@ class Checker:
             "report": self.check_reports,
             "crash": self.check_crashes,
             "parts": self.check_parts,
+            "damage": self.check_damage,
             "progress": self.check_progress,
         }
         findings = [f"{name}: {finding}" for name, check in checks.items() for finding in check()]
@@ -193,6 +197,13 @@ class Checker:
             shared_sizes = [size for size, count in zip(sizes, counts, strict=True) if count > 1]
             if max(shared_sizes, default=0) > float(option(version.submit, "--part-size") or math.inf):
                 yield f"a part is over the part size: {show(event)}"
+
+    def check_damage(self) -> Findings:
+        for damage in self.of_kind("damage"):
+            earlier = (one for one in self.of_kind("fault") if one["end"] <= damage["end"] + CLOCK_SLACK_S)
+            names = {one["name"] for one in earlier if damage["machine"] in one.get("machines", ())}
+            if not names & DAMAGING and not ("fail_fsync" in names and "cannot sync" in damage["what"]):
+                yield f"{damage['seen_by']} set a file aside, though none was damaged: {damage['what']}"
 
     def check_progress(self) -> Findings:
         for event in self.commands:

@@ -6,7 +6,7 @@ from collections import Counter
 from .testbed import Testbed
 
 LOSS = r'"unix_ms":(\d+),"event":"(?:node_lost|stepped_down)"'
-DAMAGE = r'"unix_ms":(\d+),"event":"file_damaged"'
+DAMAGE = r'"unix_ms":(\d+),"event":"file_damaged","message":"(.*)"'
 
 SIGNS = {
     "ranges": r"range_done",

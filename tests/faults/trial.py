@@ -43,8 +43,8 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     (bed.setup.out / "files.txt").write_text("".join(files))
     bed.kill(bed.nodes)
     for node in bed.nodes:
-        for at_ms in re.findall(DAMAGE, bed.log(node)):
-            bed.record.add("damage", end=int(at_ms) / 1000, seen_by=node.name)
+        for at_ms, what in re.findall(DAMAGE, bed.log(node)):
+            bed.record.add("damage", end=int(at_ms) / 1000, seen_by=node.name, machine=node.machine, what=what)
 
 
 def count(checker: Checker) -> Counter[str]:
