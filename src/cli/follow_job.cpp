@@ -66,6 +66,10 @@ void print_summary(const Json& report) {
          format_count(report["dropped"]["headers"], "header line"),
          format_count(report["dropped"]["removed"], "removed key"));
   }
+  if (const Json& listed = report["listed"]; listed["keys"] > 0) {
+    tell("  {}{} of {} matched nothing", listed["exact"] ? "" : "at least ",
+         format_count(listed["unmatched"]), format_count(listed["keys"], "listed key"));
+  }
   if (const std::vector<std::string> crashed = report["crashed"]; !crashed.empty())
     tell("  {} restarted or went missing, so the bound does not apply", fmt::join(crashed, ", "));
 }

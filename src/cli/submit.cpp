@@ -79,7 +79,7 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
   if (removes) {
     const InputPieces no_keys = [] { return std::nullopt; };
     removals.emplace(options.removed_keys.empty() ? no_keys : open_files(options.removed_keys),
-                     options.removed_prefixes, upload_options().scratch, LineReaderOptions());
+                     options.removed_prefixes, RemovalLists::Options{upload_options().scratch});
   }
   Upload upload(client, record.spec(), removals ? &*removals : nullptr, upload_options());
   if (!upload.is_repeat()) announce(upload.job());

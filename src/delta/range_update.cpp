@@ -143,10 +143,9 @@ void RangeUpdate::apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, co
     if (held > 0 && counts) {
       invariant(counts->more(), "each key of the base has been matched");
       count = counts->fields().varint();
-    } else if (held > 0 && filter && filter->removes(merge.key())) {
-      left_out.add(merge.key(), std::exchange(count, 0));
     }
     if (merge.in_right()) count += added.entry().count;
+    if (filter && filter->removes(merge.key())) left_out.add(merge.key(), std::exchange(count, 0));
     summary_lcp.pass(merge.lcp());
     delta_lcp.pass(merge.lcp());
     if (count > 0) summary.add({merge.key(), summary_lcp.take(), count});
@@ -164,6 +163,7 @@ void RangeUpdate::apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, co
   summary.finish(metadata);
   metadata.mutable_change()->set_added_keys(added_keys);
   *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
+  if (filter) *metadata.mutable_change()->mutable_matches() = filter->matches();
 }
 
 }  // namespace prefixsort

@@ -1,21 +1,34 @@
 #include "delta/removals.h"
 
 namespace prefixsort {
+namespace {
+
+// Hashes let a key that is found in several places count once. They cost sorting bytes: 4 KB a node at most.
+constexpr uint64_t kMostHashedKeys = 1000;
+constexpr size_t kShownKeyBytes = 100;
+
+}  // namespace
 
 // A prefix that lies far below `from` can still match, so those are read from the start.
 RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
-    : keys_(removals.keys, {from}),
-      prefixes_(removals.prefixes, {}),
-      has_key_(keys_.next()),
-      has_prefix_(prefixes_.next()) {}
+    : listed_({removals.keys, {from}}, {removals.prefixes, {}}),
+      taken_down_(removals.taken_down),
+      hashes_matches_(removals.listed_keys <= kMostHashedKeys) {}
 
 bool RemovalFilter::removes(std::string_view key) {
-  // A prefix that is below a key and does not start it starts no later key either.
-  for (; has_prefix_ && prefixes_.entry().key <= key; has_prefix_ = prefixes_.next()) {
-    if (key.starts_with(prefixes_.entry().key)) return true;
+  const std::optional<std::string_view> listed = listed_.seek(key);
+  if (listed == key) {
+    matches_.set_keys(matches_.keys() + 1);
+    if (hashes_matches_) matches_.add_hashes(static_cast<uint32_t>(checksum(key)));
+    if (key.find('\r') != std::string_view::npos) matches_.set_with_cr(true);
+    return true;
   }
-  while (has_key_ && keys_.entry().key < key) has_key_ = keys_.next();
-  return has_key_ && keys_.entry().key == key;
+  if (listed_.has_prefix_of(key) || taken_down_.matches(key)) return true;
+  // An empty line of a CRLF list is not held against a table that has the empty key.
+  if (listed && !key.empty() && listed->size() > key.size() && (*listed)[key.size()] == '\r' &&
+      listed->starts_with(key) && !matches_.has_near_miss())
+    matches_.set_near_miss(std::string(key.substr(0, kShownKeyBytes)));
+  return false;
 }
 
 }  // namespace prefixsort

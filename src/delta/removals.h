@@ -1,34 +1,72 @@
 #pragma once
 
+#include "delta/hidden_keys.h"
 #include "exchange/source_runs.h"
 #include "strings/pair_merge.h"
 
 namespace prefixsort {
 
-// The keys that a job leaves out: --remove and --remove-prefix.
+// Tells which of some ascending keys are among other ascending keys, or start with one of some prefixes.
+template <typename Cursor>
+class KeyMatcher {
+ public:
+  KeyMatcher(Cursor keys, Cursor prefixes) : keys_(std::move(keys)), prefixes_(std::move(prefixes)) {}
+
+  bool has_prefix_of(std::string_view key) {
+    // A prefix that is below a key and does not start it starts no later key either.
+    for (; has_prefix_ && prefixes_.entry().key <= key; has_prefix_ = prefixes_.next()) {
+      if (key.starts_with(prefixes_.entry().key)) return true;
+    }
+    return false;
+  }
+  // The first of its keys that is not below this one.
+  std::optional<std::string_view> seek(std::string_view key) {
+    while (has_key_ && keys_.entry().key < key) has_key_ = keys_.next();
+    return has_key_ ? std::optional(keys_.entry().key) : std::nullopt;
+  }
+  bool matches(std::string_view key) { return has_prefix_of(key) || seek(key) == key; }
+
+ private:
+  Cursor keys_;
+  Cursor prefixes_;
+  bool has_key_ = keys_.next();
+  bool has_prefix_ = prefixes_.next();
+};
+
+// The hidden keys must outlive it.
+struct HiddenKeyMatcher : KeyMatcher<KeyList::Cursor> {
+  explicit HiddenKeyMatcher(const HiddenKeys& hidden)
+      : KeyMatcher(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes)) {}
+};
+
+// The keys that a job leaves out: --remove, --remove-prefix and its table's takedowns.
 struct Removals {
   SourceRuns keys;
   SourceRuns prefixes;
+  HiddenKeys taken_down;
+  uint64_t listed_keys = 0;  // in all of the --remove lists
 };
 
-// Tells which of some ascending keys are left out.
+// Tells which of some ascending and distinct keys are left out.
 class RemovalFilter {
  public:
   // No key may be below `from`. The removals must outlive it.
   RemovalFilter(const Removals& removals, const std::string& from);
 
   bool removes(std::string_view key);
+  const pb::Matches& matches() const { return matches_; }
 
  private:
-  SliceCursor keys_;
-  SliceCursor prefixes_;
-  bool has_key_;
-  bool has_prefix_;
+  KeyMatcher<SliceCursor> listed_;
+  HiddenKeyMatcher taken_down_;
+  bool hashes_matches_;
+  pb::Matches matches_;
 };
 
 struct FilteredRun {
   Totals kept;
   Totals left_out;
+  pb::Matches matches;
   uint64_t prefix_credit = 0;
   uint64_t front_coded_bytes = 0;
 };
@@ -66,6 +104,7 @@ FilteredRun write_filtered_run(Cursor& keys, const Removals* removals, const std
     return true;
   });
   out.finish();
+  if (kept.filter) kept.run.matches = kept.filter->matches();
   kept.run.front_coded_bytes = out.front_coded_bytes();
   return kept.run;
 }

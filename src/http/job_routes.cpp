@@ -16,6 +16,7 @@ namespace {
 constexpr uint64_t kMaxJsonBytes = 16 << 10;
 constexpr uint64_t kMaxUploadBytes = uint64_t{1} << 30;
 constexpr uint64_t kMaxWindowBytes = 8 << 20;
+constexpr uint64_t kLeastRunMemoryBytes = 16 << 20;  // of which a request's few keys touch little
 constexpr uint64_t kMaxWaitMs = 60'000;
 
 // A job's options, by their names in a JSON body or a query.
@@ -107,8 +108,8 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
     if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
     keys.write_at(keys.size(), key + '\n');
   }
-  const RemovalLists removals(one_piece(keys, "the keys to remove"), job.removed_prefixes, options.scratch,
-                              options.reading);
+  const RemovalLists removals(one_piece(keys, "the keys to remove"), job.removed_prefixes,
+                              {options.scratch, options.reading, kLeastRunMemoryBytes});
   Upload upload(call.client, spec, &removals, options);
   if (body) upload.store(std::move(body), options);
   return upload.submit();

@@ -20,7 +20,7 @@ uint64_t hash_of_request(const pb::JobSpec& spec) {
 
 // Completes "job ID ...", or is empty if the request is the same.
 std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vector<std::string> nodes) {
-  pb::JobSpec first = job.spec();
+  const pb::JobSpec& first = job.spec();
   if (first.merge() != spec.merge()) return first.merge() ? "was a merge" : "was a submit";
   nodes.resize(job.nodes());
   const bool same_nodes =

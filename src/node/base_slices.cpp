@@ -6,14 +6,16 @@
 namespace prefixsort {
 
 SourceRuns base_as_source(NodeContext& node, uint64_t job, const pb::SliceRequest& request,
-                          const Bounds& bounds, Totals& left_out) {
+                          const Bounds& bounds, pb::SliceReply& removed) {
   const auto removals = request.has_removals() ? fetch_removals(node, job, [] {}) : nullptr;
   const Draft run(node.store.draft_path());
   KeyFileWriter out(File::create(run.path()), kSourceRunOptions);
   node.store.check_on_failure(request.base(), [&] {
     const Segment base = node.store.open_segment(request.base());
     SegmentCursor keys(base, bounds);
-    left_out = write_filtered_run(keys, removals.get(), bounds.from, out).left_out;
+    const FilteredRun left = write_filtered_run(keys, removals.get(), bounds.from, out);
+    *removed.mutable_left_out() = to_message(left.left_out);
+    *removed.mutable_matches() = left.matches;
   });
   SourceRuns runs;
   runs.push_back(std::make_unique<KeyFile>(File::open(run.path())));
@@ -36,7 +38,10 @@ void BaseSlices::start(size_t position, pb::SliceRequest request, Counter counte
 
 SliceChannel::Answer BaseSlices::next() {
   Answer answer = channel_.next();
-  if (answer.reply.has_left_out()) left_out_ = to_totals(answer.reply.left_out());
+  if (answer.reply.has_left_out()) {
+    *removed_.mutable_left_out() = answer.reply.left_out();
+    *removed_.mutable_matches() = answer.reply.matches();
+  }
   return answer;
 }
 

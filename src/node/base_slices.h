@@ -9,8 +9,9 @@ namespace prefixsort {
 // its segment.
 
 // The holder's end: the segment's keys within the bounds, less the removals, as the runs of a source.
+// `removed` gets the fields that tell the owner what the removals did.
 SourceRuns base_as_source(NodeContext& node, uint64_t job, const pb::SliceRequest& request,
-                          const Bounds& bounds, Totals& left_out);
+                          const Bounds& bounds, pb::SliceReply& removed);
 
 // The owner's end: names the segment in the request that opens that slice.
 class BaseSlices : public SliceChannel {
@@ -19,13 +20,13 @@ class BaseSlices : public SliceChannel {
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
-  const Totals& left_out() const { return left_out_; }  // of that slice, by the removals
+  const pb::Change& removed() const { return removed_; }  // what the removals did to that slice
 
  private:
   const pb::RunRange& command_;
   SliceChannel& channel_;
   size_t unopened_;  // its position, until it is opened
-  Totals left_out_;
+  pb::Change removed_;
 };
 
 }  // namespace prefixsort

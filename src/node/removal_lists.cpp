@@ -101,11 +101,15 @@ std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
   if (held->value) return held->value;
   ChunkFetcher fetcher(node, job, check);
   const pb::RemovalChunks chunks = fetcher.locate();
+  uint64_t listed_keys = 0;
+  for (const pb::RemovalChunks::Placed& placed : chunks.chunks())
+    listed_keys += placed.chunk().role() == pb::Chunk::REMOVED_KEYS ? placed.chunk().totals().keys() : 0;
   const std::lock_guard memory(node.sort_memory);
   try {
     return held->value = std::make_shared<const Removals>(
                sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_KEYS, check),
-               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check));
+               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check),
+               HiddenKeys(chunks.taken_down()), listed_keys);
   } catch (const Error& error) {
     // Chunks are our own files, so this is damage, and the next try may fare better.
     throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());

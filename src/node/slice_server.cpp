@@ -46,7 +46,7 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
     }
   };
   if (request.has_base())
-    return open_slice(base_as_source(node_, session.job, request, bounds, session.left_out));
+    return open_slice(base_as_source(node_, session.job, request, bounds, session.removed));
   const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
   node_.store.check_on_failure(source, [&] { open_slice(*runs_of(source)); });
 }
@@ -83,7 +83,7 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
     choose_codec(session);
   session.packet.clear();
   pb::SliceReply reply = session.slice->answer(request);
-  if (request.has_base()) *reply.mutable_left_out() = to_message(session.left_out);
+  reply.MergeFrom(std::exchange(session.removed, {}));
   // A slice that fits one reply can be made anew, which saves its owner the call to close it.
   const bool cut = request.most_bytes() != 0 && reply.packet().size() > request.most_bytes();
   session.kept = !session.slice->finished() || (!local && (session.turns > 0 || cut));

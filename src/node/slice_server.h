@@ -36,7 +36,7 @@ class SliceServer {
     std::mutex mutex;
     bool adapts = false;  // its codec to the cores that are free
     std::optional<OriginSlice> slice;
-    Totals left_out;  // of a base's slice
+    pb::SliceReply removed;  // from a base's slice, until the first reply has said so
     uint32_t turns = 0;
     bool kept = false;     // until its owner closes it
     pb::SliceReply reply;  // the latest, without its packet

@@ -39,14 +39,15 @@ ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, u
 }
 
 // Merges the runs into one that lacks the removed keys.
-Runs remove_keys(const Runs& runs, const Removals& removals, const Path& path, pb::InputSummary& summary) {
+Runs remove_keys(const Runs& runs, const Removals& removals, const Path& path, pb::SourceMetadata& metadata) {
   SourceRuns opened;
   for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
   SliceCursor keys(opened, {});
   KeyFileWriter out(File::create(path), kSourceRunOptions);
   const FilteredRun left = write_filtered_run(keys, &removals, "", out);
-  summary.set_removed_lines(left.left_out.keys);
-  summary.set_removed_bytes(left.left_out.bytes);
+  metadata.mutable_input()->set_removed_lines(left.left_out.keys);
+  metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
+  *metadata.mutable_matches() = left.matches;
   return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
 }
 
@@ -113,7 +114,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   memory.unlock();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0)
-    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }), filtered.path(), summary);
+    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }), filtered.path(), metadata);
   if (const auto held = node.file_digests.of(job); reading.take_digest) {
     const std::lock_guard lock(held->mutex);
     held->value[command.source()] = std::move(digests);

@@ -1,0 +1,65 @@
+#include "job/matches.h"
+
+#include "base/error.h"
+
+namespace prefixsort {
+
+MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const Ids& sources,
+                       const Ids& winners) {
+  for (const pb::Chunk& chunk : chunks.chunks())
+    listed_ += chunk.role() == pb::Chunk::REMOVED_KEYS ? chunk.totals().keys() : 0;
+  // No two ranges share a key.
+  for (const uint64_t attempt : winners) {
+    const pb::Matches& matches = files.attempts.at(attempt).metadata.change().matches();
+    add(matches);
+    least_ += matches.keys();
+  }
+  for (const uint64_t source : sources) {
+    const auto found = files.sources.find(source);
+    if (found == files.sources.end()) {
+      most_unhashed_ += listed_;
+      continue;
+    }
+    add(found->second.matches());
+    least_ = std::max(least_, found->second.matches().keys());
+  }
+}
+
+void MatchCount::add(const pb::Matches& matches) {
+  hashes_.insert(matches.hashes().begin(), matches.hashes().end());
+  most_unhashed_ += matches.keys() - matches.hashes_size();
+  if (matches.with_cr()) signs_.set_with_cr(true);
+  if (matches.has_near_miss()) signs_.set_near_miss(matches.near_miss());
+}
+
+void MatchCount::add_reused(const pb::InputFiles& files) {
+  if (files.removals_digest().empty()) return;
+  add(files.matches());
+  if (!files.has_matches()) most_unhashed_ += listed_;
+}
+
+// If a listed key with a CR is in the table, the CRs are taken to be meant.
+void MatchCount::check() const {
+  if (!signs_.has_near_miss() || signs_.with_cr()) return;
+  fail(Fault::kBadInput,
+       "the --remove list has CRLF or CR line ends, but the keys do not: '{}' is listed with a CR after it, "
+       "and would stay. Convert the list to LF line ends, as dos2unix does",
+       signs_.near_miss());
+}
+
+pb::Matches MatchCount::sum() const {
+  pb::Matches sum;
+  sum.set_with_cr(signs_.with_cr());
+  sum.mutable_hashes()->Assign(hashes_.begin(), hashes_.end());
+  sum.set_keys(hashes_.size() + std::min(most_unhashed_, listed_));
+  return sum;
+}
+
+void MatchCount::describe(pb::Report& report) const {
+  const uint64_t most = std::min(listed_, hashes_.size() + most_unhashed_);
+  report.set_listed_keys(listed_);
+  report.set_unmatched_keys(listed_ - most);
+  report.set_more_unmatched(std::max<uint64_t>(least_, hashes_.size()) < most);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "job/job_files.h"
+
+namespace prefixsort {
+
+// Counts the keys of a job's --remove lists that matched, from what each source and range found. A key may be
+// found in several of those. For a short list their hashes tell, and for a long one only bounds may be known.
+class MatchCount {
+ public:
+  // `chunks` are the job's own.
+  MatchCount(const pb::Dataset& chunks, const JobFiles& files, const Ids& sources, const Ids& winners);
+
+  // What an earlier job found in files that this one has not read. Release 0.4.0 did not note that.
+  void add_reused(const pb::InputFiles& files);
+  // Throws kBadInput if the lists seem to have the wrong line ends.
+  void check() const;
+  void describe(pb::Report& report) const;
+  pb::Matches sum() const;
+
+ private:
+  void add(const pb::Matches& matches);
+
+  uint64_t listed_ = 0;
+  std::set<uint32_t> hashes_;
+  uint64_t most_unhashed_ = 0;
+  uint64_t least_ = 0;
+  pb::Matches signs_;  // of CRs
+};
+
+}  // namespace prefixsort
