@@ -31,8 +31,7 @@ install(TARGETS packaged_prefixsort COMPONENT debian EXCLUDE_FROM_ALL)
 install(FILES ${CMAKE_BINARY_DIR}/prefixsort.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${CMAKE_BINARY_DIR}/prefixsort.bash
   DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME prefixsort)
-install(FILES packaging/prefixsort-node@.service packaging/prefixsort-etcd@.service
-  DESTINATION lib/systemd/system)
+install(FILES packaging/prefixsort-node@.service DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME prefixsort.conf)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(FILES ${CMAKE_BINARY_DIR}/changelog.gz TYPE DOC)

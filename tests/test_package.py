@@ -94,12 +94,11 @@ def test_the_unpacked_program_sorts_on_a_cluster_outside_the_checkout(usr, tmp_p
         prefixsort("cluster", "down")
 
 
-@pytest.mark.parametrize("command", ["node", "etcd"])
-def test_each_unit_gives_its_command_what_it_needs(usr, tmp_path, command):
-    unit = (usr / f"lib/systemd/system/prefixsort-{command}@.service").read_text()
-    (line,) = re.findall(r"^ExecStart=(.*)", unit, re.MULTILINE)
+def test_the_one_unit_gives_its_command_what_it_needs(usr, tmp_path):
+    (unit,) = (usr / "lib/systemd/system").iterdir()
+    (line,) = re.findall(r"^ExecStart=(.*)", unit.read_text(), re.MULTILINE)
     program, *words = line.replace("/etc/prefixsort", str(tmp_path)).split()
     # With no cluster file the command gets past its options, and no further.
     done = subprocess.run([usr / "bin" / program, *words], capture_output=True, text=True, timeout=60)
-    assert words[0] == command
+    assert (unit.name, words[0]) == ("prefixsort-node@.service", "node")
     assert f"{tmp_path}/cluster.json" in done.stderr
