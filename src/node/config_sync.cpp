@@ -18,7 +18,8 @@ void ConfigSync::step(NodeId leader) {
   constexpr int64_t kHeartbeatsPerCheck = 25;
   const auto cluster = node_.cluster.get();
   const size_t nodes = cluster->nodes.size();
-  const NodeId peer = leader != kNoNode ? leader : static_cast<NodeId>(random_id() % nodes);
+  // The leader may be a node that this file does not have yet.
+  const NodeId peer = leader < nodes ? leader : static_cast<NodeId>(random_id() % nodes);
   if (peer == node_.self.node || steady_ms() < next_ms_) return;
   next_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
   const auto send = [&](pb::ConfigBundle offer) {
