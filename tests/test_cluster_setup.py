@@ -83,7 +83,9 @@ def test_init_reads_a_file_of_hosts_and_add_appends_one(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "text", [b"# rack 1\na # old\n\nb\nc", b"#\r\nA\r\n b\r\nC\r\n", b"#\ra\rb\rc\r", b"a, b\tc\n"]
+    "text",
+    [b"# rack 1\na # old\n\nb\nc", b"#\r\nA\r\n b\r\nC\r\n", b"#\ra\rb\rc\r", b"a, b\tc\n"]
+    + ["a\r\nb\rc\n".encode("utf-8-sig")],
 )
 def test_init_reads_a_file_of_hosts_as_people_write_it(tmp_path, text):
     (tmp_path / "hosts").write_bytes(text)
@@ -97,7 +99,6 @@ def test_init_reads_a_file_of_hosts_as_people_write_it(tmp_path, text):
     [
         (b"a\n10.0.0.2 b\nc\n", "line 2: '10.0.0.2' and 'b' may be one host"),
         (b"a\nA\nb\n", "three machines"),
-        ("a\nb\nc\n".encode("utf-8-sig"), "byte order mark"),
         ("a\nb\nc\n".encode("utf-16"), "UTF-16"),
         (b"a rack=1\nb\nc rack=2\n", "only one of a and b has a rack"),
         (b"a\nb rack=1\nc\n", "only one of a and b has a rack"),

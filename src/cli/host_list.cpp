@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "catalog/host_port.h"
 #include "cli/terminal.h"
+#include "input/typed_list.h"
 
 namespace prefixsort {
 namespace {
@@ -31,15 +32,9 @@ std::vector<Host> hosts_in(std::string text, const std::string& place) {
 bool is_address(const std::string& host) { return HostPort{host}.is_number(); }
 
 std::vector<Host> read_host_file(const std::string& path) {
-  std::string text = read_file(path);
-  if (text.find('\0') != std::string::npos || text.starts_with("\xef\xbb\xbf"))
-    fail(Fault::kUsage, "{} is UTF-16 or has a byte order mark: save it as plain ASCII", path);
   std::vector<Host> hosts;
-  std::istringstream lines(text);
-  size_t number = 1;
-  const char line_end = text.find('\n') == std::string::npos ? '\r' : '\n';
-  for (std::string line; std::getline(lines, line, line_end); ++number) {
-    line.erase(std::min(line.find('#'), line.size()));
+  for_each_typed_line(File::open(path), [&](std::string_view text, uint64_t number) {
+    const std::string line(text.substr(0, text.find('#')));
     const std::vector<Host> some = hosts_in(line, fmt::format("{}, line {}", path, number));
     // As in /etc/hosts, these would be one machine, and so no second copy of each other.
     if (some.size() > 1 && line.find(',') == std::string::npos &&
@@ -49,7 +44,7 @@ std::vector<Host> read_host_file(const std::string& path) {
            number, printable(some[0].name), printable(some[1].name));
     }
     hosts.insert(hosts.end(), some.begin(), some.end());
-  }
+  });
   if (hosts.empty()) fail(Fault::kUsage, "{} names no hosts: write one on each line", path);
   return hosts;
 }
@@ -57,8 +52,12 @@ std::vector<Host> read_host_file(const std::string& path) {
 }  // namespace
 
 std::vector<Host> read_hosts(const std::string& argument) {
-  if (argument.find(',') == std::string::npos && std::filesystem::exists(argument))
-    return read_host_file(argument);
+  try {
+    if (argument.find(',') == std::string::npos && std::filesystem::exists(argument))
+      return read_host_file(argument);
+  } catch (const Error& error) {
+    fail(error.fault() == Fault::kBadInput ? Fault::kUsage : error.fault(), "{}", error.what());
+  }
   std::vector<Host> hosts = hosts_in(argument, "--hosts");
   if (hosts.size() == 1) {
     fail(Fault::kUsage,
