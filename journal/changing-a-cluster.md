@@ -21,6 +21,21 @@ drained machine and one more were half of them. A cluster that grows now gets wh
 | The command calls etcd's member API | If it is interrupted, etcd is left with two members and nobody to finish |
 | The new member removes the old as it joins | Chosen. It is the path of any empty member. A key in etcd stops an old file from undoing it |
 
+From the moment that the file is sent until the new member serves, etcd has two useful members. A blackout then, with one of them destroyed, left six of seven machines without a leader.
+
+| Option | Verdict |
+|---|---|
+| Join as a learner, and remove the old member last | The old member would have to start from a file that no longer lists it. It does not help if that one is dead, which is the usual reason to replace it |
+| Found a new etcd with two members of three, unaided | Not built. Members cannot tell a destroyed machine from a slow one |
+| `recover` and `replace` move the lost members without a leader | Chosen. Two empty members already make the third start over, and the keepers fill the new etcd. It also mends the plain loss of two members |
+
+etcd keeps its `NOSPACE` alarm until it is told otherwise. Each member now compacts and defragments when it sees the alarm, and clears it four seconds later, when the others have had their turn.
+
+## Retiring a node
+
+`--local` jobs waited for a drained node for ever. But a drained node may still hold input, and leaving it out whenever it is down would let a pause shorten a table, which the fault case `drained_and_paused`
+forbids. So the operator says it: `drain --retire`, or a drain of a node that is down. Which nodes a job reads then never depends on which of them are up.
+
 ## Passing the file and secrets on
 
 | Option | Verdict |

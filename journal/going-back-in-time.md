@@ -55,6 +55,15 @@ they may return. The four cases run on six machines unaided, and on four with th
 
 A command prints the advice after two seconds and goes on waiting. Failing at that point would break clients that now ride out a staggered restart.
 
+## What `recover` gives up
+
+One machine lags, one is restored, and the third, which has the last commit, is named in `--without`. The commit is then gone, and release 0.4.0 said only that the cluster serves. Nothing that is left can show
+the loss, so the command lists each table's last commit.
+
+The named disk may still return. By the code, its records were then overwritten, or won the next election if it had seen more elections than the others, which undid all commits since. Now the first leader
+after `recover` skips 1,000 epochs, and its first write records the gap. A keeper whose last write lies in a gap links its records and data files into another folder before it is overwritten.
+The leader may delete a dead job's files in the moment before that; it never deletes those of a job that it does not know. Holding back all deletions until a keeper is verified was not built, since a replaced keeper never is.
+
 ## etcd
 
 Release 0.3.0 took any exit of etcd for a stale disk. With an unknown flag it erased the member's folder at each try. Now a member rejoins only on

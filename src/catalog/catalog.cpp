@@ -51,14 +51,12 @@ class LeaderTerm final : public Catalog::Term {
   void begin() {
     Recovered recovered = recover(keepers_, store_, shared_->options.cluster()->keepers);
     records_ = std::move(recovered.records);
-    const auto recorded = records_.extract(kConfigKey);
     config_ = recovered.config;
     head_ = recovered.head;
     epoch_ = head_.epoch;
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
-    feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered.previous, head_, config_);
+    feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered);
     feed_->await_quorum();
-    if (!recorded || recorded.mapped() != config_.SerializeAsString()) write_config(config_);
     EtcdClient etcd(*access_);
     lease_->announce(etcd, epoch_);
     config_thread_ = std::jthread([this] { maintain_config(); });

@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -159,7 +160,7 @@ void read_fields(const Field& file, ClusterFile& cluster) {
   for (const Field& node : file["nodes"].items())
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
                              node.text_or_empty("http_address"), node["dir"].path_from(folder),
-                             node.flag("drained"), node.text_or_empty("rack")});
+                             node.flag("drained"), node.text_or_empty("rack"), node.flag("retired")});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
                             member["dir"].path_from(folder), member["beacon_address"].text(),
@@ -253,8 +254,17 @@ void ClusterFile::save() {
                              {"address", node.address},
                              {"http_address", node.http_address},
                              {"dir", place(node.dir)},
-                             {"drained", node.drained}});
+                             {"drained", node.drained},
+                             {"retired", node.retired}});
   write_file(path, json.dump(2) + "\n", 0644);
+}
+
+std::string ClusterFile::without_retired(std::string list) const {
+  for (const auto name : std::views::split(list, ','))
+    if (name.empty() || name.front() != '^') return list;
+  for (const NodeConfig& node : nodes)
+    if (node.retired) list += (list.empty() ? "^" : ",^") + node.name;
+  return list;
 }
 
 NodeId ClusterFile::find_node(const std::string& name) const {

@@ -21,6 +21,7 @@ struct NodeConfig {
   Path dir;
   bool drained = false;  // takes no new data, and its copies move elsewhere
   std::string rack{};    // machines that may fail together; empty if none was given
+  bool retired = false;  // drained, and its own files are no longer input
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -60,7 +61,9 @@ struct ClusterFile {
   void check_follows(const ClusterFile& earlier) const;  // throws kUsage if it drops or reorders nodes
   void check() const;                                    // what `load` checks; throws kUsage
   void save();                                           // as the next revision
-  NodeId find_node(const std::string& name) const;       // throws kUsage
+  // A list for `select_nodes` that also leaves out the retired nodes, unless it names those that it wants.
+  std::string without_retired(std::string list) const;
+  NodeId find_node(const std::string& name) const;  // throws kUsage
 
   std::optional<size_t> find_member(const std::string& machine) const;
   // Whether this node runs its machine's etcd member, whenever the machine has one.

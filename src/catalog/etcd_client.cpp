@@ -50,7 +50,10 @@ EtcdClient::Json EtcdClient::call(const std::string& method, const Json& request
       if (error.fault() != Fault::kUnreachable) throw;
       access_.preferred = (member + 1) % members;
       if (!keep_trying())
-        fail(Fault::kUnreachable, "etcd has no quorum ({}): see `prefixsort cluster status`", error.what());
+        fail(Fault::kUnreachable,
+             "etcd has no quorum ({}): see `prefixsort cluster status`, and start its members. If their "
+             "machines are gone for good, run `prefixsort cluster recover --without NODES`",
+             error.what());
     }
     if ((attempt + 1) % members != 0) continue;
     if (steady_ms() - start_ms >= timeout_ms) timeout_ms = std::min(2 * timeout_ms, kLongestTimeoutMs);

@@ -120,8 +120,10 @@ std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, std::string b
   return leftovers;
 }
 
-void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge charge) {
+void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge charge,
+                      const std::vector<std::string>& leftovers) {
   Json operations = Json::array();
+  for (const std::string& name : leftovers) operations.push_back(erase(name, {}));
   size_t pending_bytes = 0;
   for (const auto& [key, value] : changes) {
     const std::string name = prefix_of(key) + encode(to);
@@ -140,12 +142,6 @@ void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge cha
     for (const auto& [key, value] : changes)
       operations.push_back(erase(prefix_of(key), prefix_of(key) + encode(to)));
   transact(from, to, std::move(operations), charge);
-}
-
-void EtcdStore::drop_leftovers(Stamp from, Stamp to, const std::vector<std::string>& leftovers) {
-  Json operations = Json::array();
-  for (const std::string& name : leftovers) operations.push_back(erase(name, {}));
-  transact(from, to, std::move(operations), {});
 }
 
 void EtcdStore::clear(Stamp from, Stamp to) {

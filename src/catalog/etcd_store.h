@@ -26,8 +26,8 @@ class EtcdStore {
   std::string read(const Snapshot& snapshot, const std::string& key);
 
   // Each of these throws kStale unless the head is `from`, and moves it to `to`.
-  void write(Stamp from, Stamp to, const RecordMap& changes, Charge charge);
-  void drop_leftovers(Stamp from, Stamp to, const std::vector<std::string>& leftovers);
+  void write(Stamp from, Stamp to, const RecordMap& changes, Charge charge,
+             const std::vector<std::string>& leftovers = {});
   void clear(Stamp from, Stamp to);
 
   uint64_t wire_bytes() const { return etcd_.wire_bytes(); }

@@ -53,6 +53,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   verified_ = verified_ && standing_ == keeper::SOUND;
   answer.set_verified(verified_);
   answer.mutable_lost()->Assign(lost_.begin(), lost_.end());
+  if (std::error_code ignored; exists(kept_folder_, ignored)) answer.set_kept_folder(kept_folder_);
   // Enough to write the whole log afresh, and to go on appending.
   reserve_.refill((log_ ? log_->size_bytes() : 0) + kSlackBytes);
   return answer;
@@ -146,10 +147,29 @@ bool Keeper::install(const keeper::Request::Install& request) {
   reserve_.draw_for([&] { draft_->append(request.entry()); });
   ++draft_pages_;
   if (!request.last()) return true;
+  keep_later_records(*draft_);
   write_promise(promised_epoch());
   adopt_draft();
   standing_ = keeper::SOUND;
   return true;
+}
+
+// This disk may have the only trace of a confirmed commit. Links keep its files from the leader's clearing.
+void Keeper::keep_later_records(const RecordLog& successor) {
+  using enum std::filesystem::copy_options;
+  keeper::Config config;
+  if (!config.ParseFromString(successor.config()) || !is_in_gap(config, stamp())) return;
+  const Path kept = kept_folder_ / fmt::format("{}.{}", stamp().epoch, stamp().sequence);
+  remove_all(kept);  // of an attempt that broke off
+  make_folder(kept / folder_.filename());
+  for (const Path& part : {Path("data"), folder_.filename() / kLogName})
+    if (const Path from = folder_.parent_path() / part; exists(from))
+      copy(from, kept / part, recursive | create_hard_links);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(kept))
+    if (entry.is_directory()) sync_folder(entry);
+  sync_folder(kept);
+  log("later_records_kept",
+      "this disk has writes that `cluster recover` gave up; they and its files are in {}", kept.string());
 }
 
 void Keeper::compact() {

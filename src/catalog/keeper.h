@@ -27,6 +27,7 @@ class Keeper {
   bool verify(uint64_t incarnation);
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
+  void keep_later_records(const RecordLog& successor);
   void write_promise(uint64_t epoch);
   void compact();
   void adopt_draft();
@@ -34,6 +35,7 @@ class Keeper {
   uint64_t promised_epoch() const { return std::max(fenced_epoch_, stamp().epoch); }
 
   Path folder_;
+  Path kept_folder_ = folder_.parent_path() / "later-records";
   Reserve reserve_{folder_ / "reserve"};
   std::mutex mutex_;
   bool loaded_ = false;

@@ -22,11 +22,10 @@ constexpr size_t kPageBytes = size_t{256} << 10;
 
 }  // namespace
 
-KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head,
-                       keeper::Config config)
-    : group_(group), access_(access), lease_(lease), epoch_(head.epoch), head_(previous) {
-  add(head, {}, {});
-  set_config(std::move(config));
+KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start)
+    : group_(group), access_(access), lease_(lease), epoch_(start.head.epoch), head_(start.previous) {
+  add(start.head, start.changes, {});
+  set_config(start.config);
 }
 
 KeeperFeed::~KeeperFeed() {

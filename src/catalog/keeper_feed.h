@@ -2,8 +2,7 @@
 
 #include <deque>
 
-#include "catalog/etcd_store.h"
-#include "catalog/keeper_group.h"
+#include "catalog/recovery.h"
 
 namespace prefixsort {
 
@@ -12,9 +11,7 @@ namespace prefixsort {
 // keeper knows a later leader, or if a quorum stays out of reach.
 class KeeperFeed {
  public:
-  // etcd's head must already be `head`, the first stamp of the term, which follows `previous` unchanged.
-  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, Stamp previous, Stamp head,
-             keeper::Config config);
+  KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start);
   ~KeeperFeed();  // ends the lease
 
   // Passes on the write that etcd has just ordered.

@@ -101,6 +101,12 @@ keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& 
   return config;
 }
 
+bool is_in_gap(const keeper::Config& config, Stamp stamp) {
+  return std::ranges::any_of(config.gaps(), [&](const keeper::Gap& gap) {
+    return stamp > to_stamp(gap.after()) && stamp.epoch < gap.epoch();
+  });
+}
+
 std::optional<keeper::Config> next_config(const keeper::Config& config, std::span<const NodeId> wanted,
                                           uint64_t file_revision, const KeeperHealth& health) {
   keeper::Config next = config;

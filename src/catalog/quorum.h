@@ -31,6 +31,9 @@ bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers);
 // The config, but not waiting for the absent keepers that an operator has given up.
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers);
 
+// Whether a keeper with this stamp has writes that the catalogue has gone on without.
+bool is_in_gap(const keeper::Config& config, Stamp stamp);
+
 // What a leader knows of the keepers.
 struct KeeperHealth {
   NodeSet level;   // have the last write, and have answered since another last began to fail

@@ -10,6 +10,10 @@
 namespace prefixsort {
 namespace {
 
+// Keepers that were given up may have seen more elections than the others. Should they return, their records
+// must still count as older, and share no epoch with those that are written now.
+constexpr uint64_t kEpochsInGap = 1000;
+
 // The config of the newest state that has been seen so far. It says who must be asked for a newer one.
 struct KnownConfig {
   // Returns whether the config has changed.
@@ -79,8 +83,13 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const 
   KnownConfig known{majority_config(first_keepers), {}};
   known.learn(in_etcd.head, store.read(in_etcd, kConfigKey));
   uint64_t epoch = in_etcd.head.epoch + 1;
-  for (const auto& [node, answer] : ask_read_quorum(keepers, {}, known))
-    epoch = std::max(epoch, answer.promised_epoch() + 1);
+  const KeeperAnswers asked = ask_read_quorum(keepers, {}, known);
+  bool has_given_up = false;
+  for (const auto& [node, answer] : asked)
+    has_given_up |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
+  for (const auto& [node, answer] : asked)
+    epoch = std::max(
+        {epoch, answer.promised_epoch() + 1, has_given_up ? answer.stamp().epoch() + kEpochsInGap : 0});
 
   keeper::Request fence;
   fence.set_epoch(epoch);
@@ -94,21 +103,34 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const 
   Recovered result{.previous = std::max(to_stamp(newest.stamp()), in_etcd.head),
                    .config = without_lost_keepers(known.config, fenced)};
   result.head = {epoch, result.previous.sequence + 1};
+  if (has_given_up && epoch > result.previous.epoch + kEpochsInGap / 2) {
+    keeper::Gap& gap = *result.config.add_gaps();
+    set_stamp(gap.mutable_after(), result.previous);
+    gap.set_epoch(epoch);
+  }
+  const auto add_config = [&] {
+    const std::string config = result.config.SerializeAsString();
+    if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
+  };
   if (result.previous == in_etcd.head) {
     const auto keep = [&](std::string key, std::string value) {
       result.records.emplace(std::move(key), std::move(value));
     };
-    store.drop_leftovers(in_etcd.head, result.head, store.scan(in_etcd, keep));
-    return result;
+    const std::vector<std::string> leftovers = store.scan(in_etcd, keep);
+    add_config();
+    store.write(in_etcd.head, result.head, result.changes, {}, leftovers);
+  } else {
+    log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
+        in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
+        result.previous.sequence);
+    result.records = fetch_records(keepers, source, epoch, result.previous);
+    add_config();
+    // No earlier head was this one, so no delayed request can take effect in the emptied store.
+    const Stamp emptied{0, epoch};
+    store.clear(in_etcd.head, emptied);
+    store.write(emptied, result.head, result.records, {});
   }
-  log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
-      in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
-      result.previous.sequence);
-  result.records = fetch_records(keepers, source, epoch, result.previous);
-  // No earlier head was this one, so no delayed request can take effect in the emptied store.
-  const Stamp emptied{0, epoch};
-  store.clear(in_etcd.head, emptied);
-  store.write(emptied, result.head, result.records, {});
+  result.records.erase(kConfigKey);
   return result;
 }
 

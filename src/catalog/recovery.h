@@ -6,10 +6,11 @@
 namespace prefixsort {
 
 struct Recovered {
-  RecordMap records{};
-  Stamp previous;  // the newest state that was found
-  Stamp head{};    // the same records under the new leader's epoch
+  RecordMap records{};  // without the config
+  Stamp previous;       // the newest state that was found
+  Stamp head{};         // the same records under the new leader's epoch
   keeper::Config config;
+  RecordMap changes{};  // from `previous` to `head`: the config, if that is new
 };
 
 // A new leader's first act: fences the keepers, finds the newest state among them and etcd, and leaves

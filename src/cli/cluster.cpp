@@ -83,7 +83,7 @@ std::string notes_on(const Json& node, const Json& leader) {
   if (!node["rack"].is_null()) notes.push_back("rack " + node["rack"].get<std::string>());
   if (node["name"] == leader) notes.emplace_back("leader");
   if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
-  if (node["drained"]) notes.emplace_back("drained");
+  if (node["drained"]) notes.emplace_back(node["retired"] ? "retired" : "drained");
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 
@@ -99,8 +99,16 @@ void print_survey(const Json& survey) {
   for (const Json& node : survey["nodes"])
     print(node["name"], node, format_size(node["stored_bytes"]), notes_on(node, survey["leader"]));
   for (const Json& member : survey["etcd"]) print("etcd", member, "-", "");
+  for (const Json& node : survey["nodes"])
+    if (!node["later_records"].is_null())
+      fmt::print(stderr,
+                 "{} came back with records that `cluster recover` had given up, which may be of confirmed "
+                 "commits. They and its files are kept in {}.\n",
+                 node["name"].get<std::string>(), node["later_records"].get<std::string>());
   if (survey["leader"].is_null())
-    fmt::print(stderr, "No node leads. That takes most etcd members and most keepers to be up.\n");
+    fmt::print(stderr,
+               "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "
+               "good, run `prefixsort cluster recover --without NODES`.\n");
 }
 
 void define_status(CLI::App& parent) {

@@ -4,11 +4,15 @@
 
 #include "catalog/topology.h"
 #include "cli/cluster_option.h"
+#include "cli/terminal.h"
+#include "client/tables.h"
 #include "cluster/drain.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/replace.h"
 #include "cluster/rotation.h"
+#include "http/ascii.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
@@ -50,7 +54,50 @@ void define_add(CLI::App& parent) {
   });
 }
 
+void tell_of_drained(const ClusterFile& before, const ClusterFile& cluster) {
+  for (const NodeConfig& node : before.nodes)
+    if (!node.drained && cluster.nodes[cluster.find_node(node.name)].drained)
+      fmt::print(stderr,
+                 "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo "
+                 "{0}`. If not, retire it with `prefixsort cluster drain {0}`.\n",
+                 node.name);
+}
+
+// Without etcd there is no leader, which every other change needs.
+void refound_etcd_without(const Path& path, const NodeSet& lost) {
+  const ClusterFile before = pull_config(path);
+  ClusterFile moved = before;
+  if (!move_lost_members(moved, lost)) return;
+  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+    if (file != before) fail(Fault::kFailed, "{} has just changed: run this again", path.string());
+    file = moved;
+  }));
+  fmt::print(stderr, "etcd has no quorum, so it starts anew on running machines.\n");
+  tell_of_drained(before, cluster);
+  start_moved_members(before, cluster);
+}
+
+void recover(const Path& path, const std::vector<std::string>& names) {
+  const ClusterFile cluster = pull_config(path);
+  NodeSet lost;
+  for (const std::string& name : names) lost.insert(cluster.find_node(name));
+  require_absent(cluster, lost);
+  refound_etcd_without(path, lost);
+  ClusterClient client(ClusterFile::load(path));
+  recover_without(client, lost);
+  const pb::TableList list = list_tables(client);
+  fmt::print(stderr, "The cluster serves without {}. {}\n", fmt::join(names, ", "),
+             list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");
+  for (const pb::TableSummary& table : list.tables())
+    fmt::print(stderr, "  {}: version {}, by job {}, at {}\n", table.name(), table.version(),
+               job_name(table.job()), format_time(table.committed_unix_ms()));
+  fmt::print(stderr,
+             "Any later commit, removal or takedown is lost, even if it was confirmed: check your records, "
+             "and repeat it.\n");
+}
+
 void replace(const Path& path, const std::string& old_name, const std::string& new_name) {
+  refound_etcd_without(path, {pull_config(path).find_node(old_name)});
   ClusterFile before;
   const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
     before = file;
@@ -66,22 +113,26 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   };
   fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
              names(etcd_nodes(cluster)));
-  for (const NodeConfig& node : before.nodes)
-    if (!node.drained && cluster.nodes[cluster.find_node(node.name)].drained)
-      fmt::print(
-          stderr,
-          "{0} is down, so it is now drained. If it returns, run `prefixsort cluster drain --undo {0}`.\n",
-          node.name);
+  tell_of_drained(before, cluster);
   warn_of_fatal_rack(cluster);
 }
 
-void drain(const Path& path, const std::string& name, bool undo) {
-  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
-    set_drained(file, file.find_node(name), !undo);
+void drain(const Path& path, const std::string& name, bool undo, bool retire) {
+  const NodeId node = pull_config(path).find_node(name);
+  ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+    set_drained(file, node, !undo);
     if (undo) top_up_keepers(file);
   }));
   if (undo) return;
-  const NodeId node = cluster.find_node(name);
+  if (retire || !is_running(cluster, node))
+    cluster = report(edit_cluster(path, [&](ClusterFile& file) { file.nodes[node].retired = true; }));
+  if (cluster.nodes[node].retired)
+    fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
+  else
+    fmt::print(stderr,
+               "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
+               "it is stopped.\n",
+               name);
   const bool is_up =
       await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
   const bool serves_catalog =
@@ -105,9 +156,13 @@ void define_drain(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("drain", "Move a node's data to the others, and wait for that");
   const auto name = std::make_shared<std::string>();
   command->add_option("name", *name, "The node")->required();
-  const CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data again");
-  command->callback([name, undo, load_cluster = add_cluster_option(*command)] {
-    drain(load_cluster().path, *name, undo->count() > 0);
+  CLI::Option* undo = command->add_flag("--undo")->description("Let the node take data and give input again");
+  const CLI::Option* retire =
+      command->add_flag("--retire")
+          ->description("Also leave its files out of --local input (default if it is down)")
+          ->excludes(undo);
+  command->callback([name, undo, retire, load_cluster = add_cluster_option(*command)] {
+    drain(load_cluster().path, *name, undo->count() > 0, retire->count() > 0);
   });
 }
 
@@ -123,19 +178,15 @@ void define_replace(CLI::App& parent) {
 }
 
 void define_recover(CLI::App& parent) {
-  CLI::App* command = parent.add_subcommand("recover", "Stop waiting for keepers that are gone for good");
+  CLI::App* command = parent.add_subcommand("recover", "Stop waiting for machines that are gone for good");
   const auto names = std::make_shared<std::vector<std::string>>();
   command->add_option("--without", *names, "Their nodes, with commas between")
       ->required()
       ->delimiter(',')
+      ->transform([](std::string name) { return std::string(trimmed(name)); })
       ->type_name("NODES");
-  command->callback([names, load_cluster = add_cluster_option(*command)] {
-    const ClusterFile cluster = load_cluster();
-    NodeSet lost;
-    for (const std::string& name : *names) lost.insert(cluster.find_node(name));
-    recover_without(cluster, lost);
-    fmt::print(stderr, "The cluster serves without {}.\n", fmt::join(*names, ", "));
-  });
+  command->callback(
+      [names, load_cluster = add_cluster_option(*command)] { recover(load_cluster().path, *names); });
 }
 
 void define_rotate(CLI::App& parent) {

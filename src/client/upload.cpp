@@ -209,7 +209,9 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
 void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes) {
   std::vector<std::string> names;
   for (const NodeConfig& node : client_.cluster().nodes) names.push_back(node.name);
-  run_or_fail([&] { gather_local(patterns, select_nodes(names, nodes)); });
+  run_or_fail([&] {
+    gather_local(patterns, select_nodes(names, client_.cluster().without_retired(std::string(nodes))));
+  });
 }
 
 void Upload::call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take) {

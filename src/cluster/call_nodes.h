@@ -1,11 +1,16 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "client/cluster_client.h"
 
 namespace prefixsort {
+
+inline auto all_nodes(const ClusterFile& cluster) {
+  return std::views::iota(NodeId{0}, static_cast<NodeId>(cluster.nodes.size()));
+}
 
 // Sends the request to all these nodes at once, and returns each one's reply or error.
 template <typename Nodes>

@@ -16,6 +16,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr std::chrono::milliseconds kPollGap{250};
+
 // Of every kept version and every dataset.
 struct Damage {
   void add(const std::string& name, const pb::TableSummary& stored) {
@@ -55,6 +57,7 @@ pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
 
 void set_drained(ClusterFile& cluster, NodeId node, bool drained) {
   cluster.nodes.at(node).drained = drained;
+  cluster.nodes[node].retired &= drained;
   std::set<std::string> machines;
   for (const NodeConfig& other : cluster.nodes)
     if (!other.drained) machines.insert(other.machine);
@@ -63,25 +66,32 @@ void set_drained(ClusterFile& cluster, NodeId node, bool drained) {
          cluster.nodes[node].name);
 }
 
+bool is_running(const ClusterFile& cluster, NodeId node) {
+  ClusterClient client(cluster);
+  // The leader takes a while to notice a death, and this host may be cut off from the node.
+  const int64_t deadline_ms = steady_ms() + 2 * silence_limit_ms(cluster.nodes.size());
+  while (!probe_nodes(client, std::vector{node}, heartbeat_ms(1))[node]) {
+    if (!fetch_node_status(client, node).up()) return false;
+    if (steady_ms() > deadline_ms) break;
+    std::this_thread::sleep_for(kPollGap);
+  }
+  return true;
+}
+
 bool await_drained(const ClusterFile& cluster, NodeId node,
                    const std::function<void(const std::string&)>& progress) {
   ClusterClient client(cluster);
   const std::string& name = cluster.nodes[node].name;
-  const int64_t notice_ms = 2 * silence_limit_ms(cluster.nodes.size());
-  int64_t noticed_by_ms = steady_ms() + notice_ms;
   std::string last_news;
   const auto tell = [&](const std::string& news) {
     if (std::exchange(last_news, news) != news) progress(news);
   };
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
+  for (;; std::this_thread::sleep_for(kPollGap)) {
     if (const pb::NodeStatus status = fetch_node_status(client, node); status.up()) {
       if (status.files() == 0) {
-        // The leader counts a node that has just died as up, for a few seconds.
-        if (probe_nodes(client, std::vector{node}, heartbeat_ms(1))[node] || steady_ms() > noticed_by_ms)
-          return true;
+        if (is_running(cluster, node)) return true;
         continue;
       }
-      noticed_by_ms = steady_ms() + notice_ms;
       tell(fmt::format("{} still holds {} files", name, status.files()));
       continue;
     }

@@ -12,5 +12,7 @@ void set_drained(ClusterFile& cluster, NodeId node, bool drained);
 // whether it is up. Throws if something cannot be read without it. `progress` is told each change.
 bool await_drained(const ClusterFile& cluster, NodeId node,
                    const std::function<void(const std::string&)>& progress);
+// False once neither the leader nor this host hears from the node.
+bool is_running(const ClusterFile& cluster, NodeId node);
 
 }  // namespace prefixsort

@@ -1,7 +1,5 @@
 #include "cluster/edit.h"
 
-#include <numeric>
-
 #include "catalog/config_bundle.h"
 #include "cluster/call_nodes.h"
 
@@ -28,9 +26,7 @@ Edited push_config(const Path& path) {
   ClusterClient client(edited.cluster);
   pb::Request request;
   *request.mutable_exchange_config() = read_bundle(edited.cluster.path);
-  std::vector<NodeId> nodes(edited.cluster.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  for (const auto& [node, reply] : call_nodes(client, nodes, request, kPushMs)) {
+  for (const auto& [node, reply] : call_nodes(client, all_nodes(edited.cluster), request, kPushMs)) {
     if (reply.error && reply.error->fault() == Fault::kUnreachable) {
       if (!edited.cluster.nodes[node].drained) edited.absent.push_back(client.node_name(node));
     } else if (reply.error) {

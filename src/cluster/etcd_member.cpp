@@ -86,13 +86,18 @@ class EtcdMember::Supervisor {
   }
 
   void run() {
+    bool was_no_member = false;
     do {
       try {
         if (!follow_file()) {
           last_end_ = "was replaced";
           if (cluster_.local) return;
+          was_no_member = true;
           continue;
         }
+        // Any files are those of a member that was replaced.
+        if (was_no_member) setup_->set_disk_aside();
+        was_no_member = false;
         minor_version_ = etcd_minor_version();
         const std::optional<EtcdSetup::Command> command = decide();
         const End end = command ? run_etcd(*command) : End::kByUs;
@@ -177,6 +182,7 @@ class EtcdMember::Supervisor {
       if (steady_ms() >= next_audit_ms && setup_->disk() == EtcdDisk::kOwn) {
         disk_fault_ = audit();
         if (!disk_fault_.empty() || must_restart_to_distrust(authorities)) break;
+        setup_->clear_space_alarm();
         next_audit_ms = steady_ms() + kAuditGapMs;
       }
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();

@@ -100,6 +100,37 @@ void EtcdSetup::reserve_space() {
     reserved_for_ = state;
 }
 
+void EtcdSetup::clear_space_alarm() {
+  constexpr int64_t kShrinkMs = 60'000;
+  const auto call = [&](const std::string& method, const Json& request, int64_t timeout_ms = kProbeMs) {
+    return etcd_.call_member(index_, method, request, timeout_ms);
+  };
+  bool is_raised = false;
+  try {
+    // Unlike the list of alarms, the status costs no entry in etcd's log.
+    const Json status = call("maintenance/status", Json::object());
+    is_raised = status.value("errors", Json()).dump().find("NOSPACE") != std::string::npos;
+    if (std::exchange(has_shrunk_, false) && is_raised) {
+      for (Json alarm : call("maintenance/alarm", {{"action", "GET"}}).value("alarms", Json::array())) {
+        alarm["action"] = "DEACTIVATE";
+        if (alarm.value("alarm", "") == "NOSPACE") call("maintenance/alarm", alarm);
+      }
+      log("etcd_alarm_cleared", "its database now has {} bytes", number_field(status, "dbSize"));
+    } else if (is_raised) {
+      try {
+        call("kv/compaction", {{"revision", status.at("header").at("revision")}, {"physical", true}},
+             kShrinkMs);
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kFailed) throw;  // else another member has done it
+      }
+      call("maintenance/defragment", Json::object(), kShrinkMs);
+      has_shrunk_ = true;
+    }
+  } catch (const Error& error) {
+    if (is_raised) log("etcd_alarm_stays", "{}", error.what());
+  }
+}
+
 bool EtcdSetup::serves() { return etcd_.member_serves(index_, kProbeMs); }
 
 std::optional<size_t> EtcdSetup::find_serving_peer() {

@@ -24,6 +24,9 @@ class EtcdSetup {
 
   // Claims disk space ahead of etcd's database, since etcd dies if it cannot grow that.
   void reserve_space();
+  // etcd refuses writes from when a member's database passes its quota until it is told otherwise. One call
+  // shrinks this member's, and the next ends the alarm, so that the other members have had their turn.
+  void clear_space_alarm();
   bool serves();
   // Another member through which a quorum answers.
   std::optional<size_t> find_serving_peer();
@@ -52,6 +55,7 @@ class EtcdSetup {
   EtcdAccess access_;
   EtcdClient etcd_;
   EtcdHistoryCheck history_{cluster_, index_, access_};
+  bool has_shrunk_ = false;
   std::pair<uint64_t, uint64_t> reserved_for_;  // the database's identity and size
 };
 

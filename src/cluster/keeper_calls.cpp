@@ -22,7 +22,8 @@ KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const kee
 namespace {
 
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.
-bool give_up(ClusterClient& client, const ClusterFile& cluster, const NodeSet& lost) {
+bool give_up(ClusterClient& client, const NodeSet& lost) {
+  const ClusterFile cluster = client.cluster();
   NodeSet left(cluster.keepers.begin(), cluster.keepers.end());
   std::erase_if(left, [&](NodeId node) { return lost.contains(node); });
   KeeperAnswers answers;
@@ -42,15 +43,18 @@ bool give_up(ClusterClient& client, const ClusterFile& cluster, const NodeSet& l
 
 }  // namespace
 
-void recover_without(const ClusterFile& cluster, const NodeSet& lost) {
+void require_absent(const ClusterFile& cluster, const NodeSet& lost) {
   ClusterClient client(cluster);
   if (const KeeperAnswers alive = ask_keepers(client, lost); !alive.empty())
     fail(Fault::kFailed, "{} is running, so it is not lost: leave it out of --without",
          client.node_name(alive.begin()->first));
+}
+
+void recover_without(ClusterClient& client, const NodeSet& lost) {
   // A leader that can no longer confirm writes lasts some seconds, and its writes make the keepers forget
   // this.
   const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
-  while (!give_up(client, cluster, lost) && steady_ms() < deadline_ms)
+  while (!give_up(client, lost) && steady_ms() < deadline_ms)
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   fetch_status(client, {});
 }

@@ -8,7 +8,9 @@ namespace prefixsort {
 // Asks the nodes' keepers all at once, and returns the answers that come within a second or two.
 KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const keeper::Request& request = {});
 
-// Tells the keepers that those on `lost` are gone for good, and waits for a leader. Refuses if one answers.
-void recover_without(const ClusterFile& cluster, const NodeSet& lost);
+// Throws if one of the nodes answers.
+void require_absent(const ClusterFile& cluster, const NodeSet& lost);
+// Tells the keepers that those on `lost` are gone for good, and waits for a leader.
+void recover_without(ClusterClient& client, const NodeSet& lost);
 
 }  // namespace prefixsort

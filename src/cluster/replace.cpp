@@ -7,6 +7,7 @@
 #include "catalog/etcd_client.h"
 #include "catalog/topology.h"
 #include "client/status.h"
+#include "cluster/call_nodes.h"
 #include "cluster/drain.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
@@ -102,6 +103,31 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   if (is_gone) set_drained(cluster, holder, true);
 }
 
+bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {
+  const ClusterFile before = cluster;
+  EtcdAccess access(before, nullptr);
+  for (size_t member = 0; member < before.etcd.size(); ++member)
+    if (EtcdClient(access).member_serves_after_election(member, kProbeMs)) return false;
+  ClusterClient client(before);
+  pb::StatusReply status;
+  for (const bool answers : probe_nodes(client, all_nodes(before), kProbeMs))
+    status.add_nodes()->set_up(answers);
+  for (const NodeId node : lost) {
+    const std::optional<size_t> member = cluster.find_member(cluster.nodes[node].machine);
+    if (!member || is_up(status, node)) continue;
+    if (const auto heir = find_heir(cluster, status, etcd_nodes(cluster), *member, std::nullopt)) {
+      cluster.etcd[*member] = lay_out_member(cluster, *heir);
+      cluster.nodes[node].drained = true;
+    }
+  }
+  return cluster != before;
+}
+
+void start_moved_members(const ClusterFile& before, const ClusterFile& cluster) {
+  for (size_t member = 0; cluster.local && member < cluster.etcd.size(); ++member)
+    if (cluster.etcd[member] != before.etcd[member]) start_local_member(cluster, member);
+}
+
 void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster) {
   const int64_t deadline_ms = steady_ms() + kCatchUpMs;
   const auto await = [&](const std::string& what, const std::function<bool()>& is_done) {
@@ -114,10 +140,10 @@ void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster) 
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
   };
+  start_moved_members(before, cluster);
   EtcdAccess access(cluster, nullptr);
   for (size_t member = 0; member < cluster.etcd.size(); ++member) {
     if (cluster.etcd[member] == before.etcd[member]) continue;
-    if (cluster.local) start_local_member(cluster, member);
     await("the etcd member of " + cluster.etcd[member].machine,
           [&] { return EtcdClient(access).member_serves(member, kProbeMs); });
   }

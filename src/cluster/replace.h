@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/cluster_file.h"
+#include "catalog/quorum.h"
 
 namespace prefixsort {
 
@@ -8,6 +9,12 @@ namespace prefixsort {
 // that is not given. Refuses unless those are up, and etcd can do without the old member. With no machine
 // free, a keeper that is drained or down is dropped. One that is down is drained too.
 void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<NodeId> new_node);
+// If etcd has no quorum, gives the members beside the `lost` nodes that do not answer to running machines,
+// and drains those nodes. It needs no leader: the members that then wait found a new etcd, which the keepers
+// fill. Returns whether it has changed anything.
+bool move_lost_members(ClusterFile& cluster, const NodeSet& lost);
+// On real hosts the nodes do this themselves.
+void start_moved_members(const ClusterFile& before, const ClusterFile& cluster);
 // Returns once the keepers and the etcd members are those of the file, and the new ones have caught up.
 void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster);
 

@@ -1,7 +1,6 @@
 #include "cluster/survey.h"
 
 #include <future>
-#include <numeric>
 
 #include "catalog/etcd_client.h"
 #include "client/status.h"
@@ -33,14 +32,19 @@ std::optional<pb::StatusReply> ask_leader(ClusterClient& client) {
   }
 }
 
-// With no leader to vouch for them, the nodes are asked one by one.
-std::vector<bool> call_each_node(ClusterClient& client) {
-  std::vector<NodeId> all(client.cluster().nodes.size());
-  std::iota(all.begin(), all.end(), 0);
-  return probe_nodes(client, all, kProbeMs);
+// Where the node has writes that `cluster recover` gave up, if it has any.
+Json find_later_records(const NodeConfig& node, const keeper::Answer& own, const KeeperAnswers& keepers) {
+  if (!own.kept_folder().empty()) return own.kept_folder();
+  if (!own.has_stamp()) return {};
+  for (const auto& [keeper, answer] : keepers)
+    if (keeper::Config config; answer.verified() && config.ParseFromString(answer.config()) &&
+                               is_in_gap(config, to_stamp(own.stamp())))
+      return node.dir.string();
+  return {};
 }
 
-Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen, bool caught_up) {
+Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen,
+                   KeeperAnswers& keepers) {
   const NodeConfig& config = cluster.nodes[node];
   std::optional<pid_t> pid = seen.up() && seen.pid() != 0 ? std::optional<pid_t>(seen.pid()) : std::nullopt;
   if (cluster.local) pid = running_pid(node_pid_file(cluster, node));
@@ -53,8 +57,10 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
           {"pid", pid ? Json(*pid) : Json()},
           {"dir", config.dir.string()},
           {"drained", config.drained},
+          {"retired", config.retired},
           {"keeper", std::ranges::count(cluster.keepers, node) > 0},
-          {"caught_up", caught_up},
+          {"caught_up", keepers[node].verified()},
+          {"later_records", find_later_records(config, keepers[node], keepers)},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
 }
@@ -92,15 +98,21 @@ Json survey_cluster(const ClusterFile& cluster) {
     return ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
   });
   const auto status = may_have_nodes_running(cluster) ? ask_leader(client) : std::nullopt;
-  const std::vector<bool> answers = status ? std::vector<bool>(cluster.nodes.size()) : call_each_node(client);
+  // With no leader to vouch for them, the nodes are asked one by one.
+  const std::vector<bool> answers =
+      status ? std::vector<bool>(cluster.nodes.size()) : probe_nodes(client, all_nodes(cluster), kProbeMs);
   KeeperAnswers keepers = asked_keepers.get();
+  NodeSet former_keepers;
+  for (int node = 0; status && node < std::min<int>(status->nodes_size(), std::ssize(cluster.nodes)); ++node)
+    if (cluster.nodes[node].drained && status->nodes(node).up()) former_keepers.insert(node);
+  keepers.merge(ask_keepers(client, former_keepers));
   Json survey = {{"leader", status ? Json(client.node_name(status->leader())) : Json()},
                  {"epoch", status ? Json(status->epoch()) : Json()}};
   for (int node = 0; node < static_cast<int>(cluster.nodes.size()); ++node) {
     pb::NodeStatus seen;
     seen.set_up(answers[node]);
     if (status && node < status->nodes_size()) seen = status->nodes(node);
-    survey["nodes"].push_back(describe_node(cluster, node, seen, keepers[node].verified()));
+    survey["nodes"].push_back(describe_node(cluster, node, seen, keepers));
   }
   for (std::future<Json>& member : members) survey["etcd"].push_back(member.get());
   return survey;

@@ -15,8 +15,8 @@ constexpr int64_t kEtcdPatienceMs = 1'500;
 
 constexpr int64_t kProbePatienceMs = 2'000;
 
-Json node_json(const ClusterClient& client, NodeId id, const pb::NodeStatus& node) {
-  const std::vector<NodeConfig>& configs = client.cluster().nodes;
+Json node_json(const ClusterClient& client, const std::vector<NodeConfig>& configs, NodeId id,
+               const pb::NodeStatus& node) {
   const pb::Heartbeat& last = node.last();
   ByteCounts sent{};
   std::copy_n(last.sent().begin(), std::min<size_t>(last.sent().size(), kCounters), sent.begin());
@@ -39,8 +39,10 @@ Json node_json(const ClusterClient& client, NodeId id, const pb::NodeStatus& nod
 
 Json cluster_json(ClusterClient& client) {
   const pb::StatusReply status = fetch_status(client, {.patience_ms = kStatusPatienceMs});
+  const ClusterFile cluster = client.cluster();
   Json nodes = Json::array();
-  for (int id = 0; id < status.nodes_size(); ++id) nodes.push_back(node_json(client, id, status.nodes(id)));
+  for (int id = 0; id < status.nodes_size(); ++id)
+    nodes.push_back(node_json(client, cluster.nodes, id, status.nodes(id)));
   return {
       {"leader", client.node_name(status.leader())}, {"epoch", status.epoch()}, {"nodes", std::move(nodes)}};
 }

@@ -153,9 +153,15 @@ std::string format_cluster_metrics(const Json& cluster, const pb::JobList& jobs,
   Exposition out;
   out.start("leader_epoch", "Grows with each change of leader.");
   out.add(label("node", cluster["leader"]), cluster["epoch"]);
-  out.add_all(kNodeMetrics, "node", cluster["nodes"]);
-  out.start("node_sent_bytes_total", "Bytes sent to other nodes, by what they were for.");
+  out.start("node_drained", "Whether the node is drained. One that is also down has no other metrics.");
+  Json nodes = Json::array();
   for (const Json& node : cluster["nodes"]) {
+    out.add(label("node", node["name"]), node["drained"]);
+    if (node["up"] || !node["drained"]) nodes.push_back(node);
+  }
+  out.add_all(kNodeMetrics, "node", nodes);
+  out.start("node_sent_bytes_total", "Bytes sent to other nodes, by what they were for.");
+  for (const Json& node : nodes) {
     for (const char* kind : kCounterNames)
       out.add(label("node", node["name"]) + "," + label("kind", kind), node["sent"][kind]);
   }

@@ -213,7 +213,8 @@ void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string
   open_.remove_if([&](const Open& open) { return open.job == job; });
 }
 
-uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
+uint64_t JobQueue::find_request(pb::JobSpec spec) const {
+  spec.set_nodes(context_.host.cluster->without_retired(spec.nodes()));
   return history_.find_request(spec, node_names(context_.registry.world()));
 }
 
@@ -312,8 +313,9 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
         record.add_more_chunks_jobs(load);
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
-    // A node that is down or drained may have files too, so only the user can leave it out.
-    *record.mutable_local_nodes() = to_id_set(select_nodes(node_names(world), spec.nodes()));
+    // A node that is down or drained may have files too, so only the user can leave it out or retire it.
+    *record.mutable_local_nodes() =
+        to_id_set(select_nodes(node_names(world), context_.host.cluster->without_retired(spec.nodes())));
   } else if (spec.input_kind() != pb::INPUT_SHARED) {
     fail(Fault::kUsage, "there is no such kind of input");
   }

@@ -50,7 +50,7 @@ class JobQueue {
 
   void inform_registry();
   pb::JobRecord new_record(uint64_t job);
-  uint64_t find_request(const pb::JobSpec& spec) const;
+  uint64_t find_request(pb::JobSpec spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
   void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
