@@ -51,8 +51,8 @@ EtcdClient::Json EtcdClient::call(const std::string& method, const Json& request
       access_.preferred = (member + 1) % members;
       if (!keep_trying())
         fail(Fault::kUnreachable,
-             "etcd has no quorum ({}): see `prefixsort cluster status`, and start its members. If their "
-             "machines are gone for good, run `prefixsort cluster recover --without NODES`",
+             "etcd has no quorum ({}): see `prefixsort cluster status`, and start its members, or name those "
+             "that are gone for good to `prefixsort cluster recover`",
              error.what());
     }
     if ((attempt + 1) % members != 0) continue;
