@@ -1,9 +1,10 @@
-// Runs the real leader on simulated nodes through two nights, and prints its CPU time and memory. In the
-// first night a node is lost for good, and the leader changes in mid-exchange and in the mirror. The second
-// night's input is rewritten, and its leader changes too. The nodes' speeds are assumed, not measured.
+// Runs the real leader on simulated nodes through a first, a rewritten and an appended night, and prints what
+// leading costs. The nodes' speeds are assumed, not measured. See simulation/strain.h for STRAIN. With
+// `faults`, a node is lost for good in the first night, and the leader changes three times.
 //
-//   simulate_scale [NODES = 10000] [GB_A_NODE = 30] [MEMORY_MIB = 3072]
+//   simulate_scale [NODES = 10000] [GB_A_NODE = 30] [MEMORY_MIB = 3072] [STRAIN = busy | bad | none] [faults]
 
+#include <cmath>
 #include <ctime>
 #include <new>
 
@@ -42,11 +43,13 @@ void operator delete(void* data, size_t /*bytes*/) noexcept { operator delete(da
 namespace prefixsort {
 namespace {
 
-constexpr double kSortBytesPerMs = 100e3;
+constexpr double kSortBytesPerMs = 220e3;
 constexpr double kLinkBytesPerMs = 12e3;  // 100 Mbit/s, less headers
-constexpr double kWireShare = 0.43;       // of the input, up to commit
-constexpr double kSegmentShare = 0.31;
+constexpr double kWireShare = 0.2;        // of the input, up to commit
+constexpr double kSegmentShare = 0.16;
 constexpr double kUpdateSpeedup = 3;  // of a range, over sorting it anew
+constexpr double kAppendedShare = 0.02;
+constexpr double kSlowCore = 2;  // how much longer the leader's code takes there than here
 constexpr uint64_t kSplitsPerNode = 64;
 constexpr uint64_t kKeyBytes = 100;
 
@@ -67,47 +70,58 @@ class ScaleRun {
         slots_(range_slots(memory_bytes, 1, nodes)),
         nodes_(time_, nodes, nodes),
         cluster_(time_, nodes_, memory_bytes,
-                 {.called = [this](uint64_t, const NodeCommand&) { ++calls_; },
-                  .ended = [this](const pb::JobRecord& record, const JobMachine&) { note_verdict(record); },
+                 {.ended = [this](const pb::JobRecord& record, const JobMachine&) { note_verdict(record); },
                   .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
-  void run() {
-    fmt::print("{:<34}{:>12}{:>8}{:>8}{:>17}{:>10}{:>10}{:>13}\n", "phase", "simulated s", "CPU s", "share",
-               "longest step ms", "calls", "peak MiB", "counted MiB");
+  void run(const Strain& strain, bool faults) {
+    fmt::print(kColumns, "phase", "simulated s", "own CPU s", "longest step ms", "calls", "calls/s",
+               "connections", "% of slow core", "losses", "peak MiB", "counted MiB");
+    cluster_.set_strain(strain);
     cluster_.elect(0);
     scrape();
     phase("assemble", [&] { return cluster_.leader()->context().registry.assembled(); });
     submit(1, 1);
-    phase("sort and plan", [&] { return share_done() >= 0; });
-    phase("exchange to 30%", [&] { return share_done() >= 0.3; });
-    cluster_.elect(1);
-    phase("new leader, to 50%", [&] { return share_done() >= 0.5; });
-    nodes_.kill(static_cast<NodeId>(nodes_.size() / 2));
-    phase("node lost, to commit", [&] { return committed_; });
-    const int64_t half_ms = time_.now_ms() + static_cast<int64_t>(static_cast<double>(node_bytes_) *
-                                                                  kSegmentShare / kLinkBytesPerMs / 3);
-    phase("mirror begun", [&] { return time_.now_ms() >= half_ms; });
-    cluster_.elect(2);
-    phase("new leader, to mirrored", [&] { return is_mirrored(); });
+    phase("first night: sort and plan", [&] { return share_done() >= 0; });
+    if (faults) {
+      phase("exchange to 30%", [&] { return share_done() >= 0.3; });
+      cluster_.elect(1);
+      phase("new leader, to 50%", [&] { return share_done() >= 0.5; });
+      nodes_.alter(static_cast<NodeId>(nodes_.size() / 2)).paused = true;
+    }
+    phase(faults ? "node lost, to commit" : "exchange, to commit", [&] { return committed_; });
+    if (faults) {
+      const int64_t half_ms = time_.now_ms() + static_cast<int64_t>(static_cast<double>(node_bytes_) *
+                                                                    kSegmentShare / kLinkBytesPerMs / 3);
+      phase("mirror begun", [&] { return time_.now_ms() >= half_ms; });
+      cluster_.elect(2);
+    }
+    phase(faults ? "new leader, to mirrored" : "mirror", [&] { return is_mirrored(); });
     rest("clearing away");
-    rest("idle");
     submit(2, kUpdateSpeedup);
-    phase("second night: sort and plan", [&] { return share_done() >= 0; });
-    phase("update to 50%", [&] { return share_done() >= 0.5; });
-    cluster_.elect(3);
-    phase("new leader, to commit", [&] { return committed_; });
+    phase("rewritten: sort and plan", [&] { return share_done() >= 0; });
+    if (faults) {
+      phase("update to 50%", [&] { return share_done() >= 0.5; });
+      cluster_.elect(3);
+    }
+    phase(faults ? "new leader, to commit" : "update, to commit", [&] { return committed_; });
+    rest("clearing away");
+    submit(3, 4 * kUpdateSpeedup, kAppendedShare);
+    phase("appended, to commit", [&] { return committed_; });
     rest("clearing away");
     rest("idle");
     const Records& records = cluster_.records();
-    const auto plan = records.get<pb::Plan>("plan", 1).value_or(pb::Plan());
+    const auto plan = records.get<pb::Plan>("plan", 3).value_or(pb::Plan());
     fmt::print("{} nodes, {} ranges, {} leaders; the second night {} the first\n", nodes_.size(),
                plan.weights_size(), cluster_.epoch(),
                records.job(2).base_job() == 1 ? "updated" : "did not use");
   }
 
  private:
+  static constexpr std::string_view kColumns =
+      "{:<28}{:>12}{:>10}{:>16}{:>9}{:>8}{:>12}{:>15}{:>7}{:>9}{:>12}\n";
+
   // The leader's CPU time also passes on the simulated clock, so a leader that cannot keep up delays the job.
-  int64_t measure(bool leaders, const std::function<void()>& work) {
+  double measure(bool leaders, const std::function<void()>& work) {
     const bool outer = std::exchange(in_leader, leaders);
     const double start_ms = cpu_ms();
     const double before_ms = busy_ms_;
@@ -115,24 +129,29 @@ class ScaleRun {
     busy_ms_ += (static_cast<int>(leaders) - static_cast<int>(outer)) * (cpu_ms() - start_ms);
     in_leader = outer;
     longest_step_ms_ = std::max(longest_step_ms_, busy_ms_ - before_ms);
-    return static_cast<int64_t>(busy_ms_) - static_cast<int64_t>(before_ms);
+    return kSlowCore * (busy_ms_ - before_ms);
   }
 
   // A node's ranges share its link, and so do its copies.
-  void submit(uint64_t job, double speedup) {
+  void submit(uint64_t job, double speedup, double added_share = 0) {
     const uint64_t bytes = nodes_.size() * node_bytes_;
     const double range_bytes = static_cast<double>(bytes) / static_cast<double>(sizing_.ranges);
+    const double share = added_share > 0 ? added_share : 1;
     const auto whole = [](double ms) { return static_cast<int64_t>(ms); };
     nodes_.set_costs(
-        {.split_ms = whole(static_cast<double>(node_bytes_) / kSplitsPerNode / kSortBytesPerMs),
+        {.split_ms = whole(share * static_cast<double>(node_bytes_) / kSplitsPerNode / kSortBytesPerMs),
          .range_ms = whole(slots_ * range_bytes * kWireShare / kLinkBytesPerMs * 8 / 9 / speedup),
          .protect_ms = whole(range_bytes / kSortBytesPerMs),
          .copy_ms = whole(3 * range_bytes * kSegmentShare / kLinkBytesPerMs)});
     Buckets keys;
     const uint64_t buckets = sizing_.sampling.max_keys();
+    const auto bucket_bytes =
+        static_cast<uint64_t>(share * static_cast<double>(bytes) / static_cast<double>(buckets));
     for (uint64_t bucket = 0; bucket < buckets; ++bucket)
-      keys[bucket] = {bytes / buckets / kKeyBytes, bytes / buckets, job};
-    nodes_.set_input(job, {{std::move(keys)}, kSplitsPerNode * nodes_.size(), 1.0 / 3});
+      keys[bucket] = {bucket_bytes / kKeyBytes, bucket_bytes, job};
+    if (added_share == 0) files_.clear();
+    files_.push_back(std::move(keys));
+    nodes_.set_input(job, {files_, kSplitsPerNode * nodes_.size(), 1.0 / 3});
     job_ = job;
     committed_ = false;
     cluster_.submit(job, spec_of(pb::INPUT_SHARED), [=, this](const Reply& reply) {
@@ -187,6 +206,8 @@ class ScaleRun {
   void phase(std::string_view name, const std::function<bool()>& over) {
     const int64_t start_ms = time_.now_ms();
     const double start_busy_ms = busy_ms_;
+    const StrainedMachines::Counts before = cluster_.counts();
+    const unsigned losses_before = cluster_.losses();
     while (!over()) {
       time_.step();
       if (!failure_.empty()) fail(Fault::kFailed, "the job failed: {}", failure_);
@@ -195,11 +216,17 @@ class ScaleRun {
     }
     const auto elapsed_ms = static_cast<double>(time_.now_ms() - start_ms);
     const double busy_ms = busy_ms_ - start_busy_ms;
-    fmt::print("{:<34}{:>12.0f}{:>8.1f}{:>7.1f}%{:>17.0f}{:>10}{:>10.1f}{:>13.1f}\n", name, elapsed_ms / 1000,
-               busy_ms / 1000, 100 * busy_ms / elapsed_ms, std::exchange(longest_step_ms_, 0),
-               std::exchange(calls_, 0),
-               static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20),
-               static_cast<double>(cluster_.take_most_memory_bytes()) / (1 << 20));
+    const StrainedMachines::Counts& after = cluster_.counts();
+    const uint64_t calls = after.calls - before.calls;
+    const auto tenths = [](double number) { return fmt::format("{:.1f}", number); };
+    fmt::print(kColumns, name, tenths(elapsed_ms / 1000), fmt::format("{:.2f}", busy_ms / 1000),
+               std::lround(std::exchange(longest_step_ms_, 0)), calls,
+               std::lround(1000 * static_cast<double>(calls) / elapsed_ms),
+               after.connections - before.connections,
+               tenths(100 * ((kSlowCore * busy_ms) + after.cpu_ms - before.cpu_ms) / elapsed_ms),
+               cluster_.losses() - losses_before,
+               tenths(static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20)),
+               tenths(static_cast<double>(cluster_.take_most_memory_bytes()) / (1 << 20)));
     static_cast<void>(std::fflush(stdout));
   }
 
@@ -212,7 +239,7 @@ class ScaleRun {
   uint64_t job_ = 0;
   bool committed_ = false;
   std::string failure_;
-  uint64_t calls_ = 0;
+  std::vector<Buckets> files_;
   double busy_ms_ = 0;
   double longest_step_ms_ = 0;
 };
@@ -223,9 +250,11 @@ class ScaleRun {
 int main(int count, char** words) {
   try {
     const auto number = [&](int at, uint64_t usual) { return count > at ? std::stoull(words[at]) : usual; };
+    const std::map<std::string, prefixsort::Strain> strains = {
+        {"none", {}}, {"busy", prefixsort::kBusyNight}, {"bad", prefixsort::kBadNight}};
     prefixsort::ScaleRun(static_cast<uint32_t>(number(1, 10'000)), number(2, 30) * 1'000'000'000,
                          number(3, 3072) << 20)
-        .run();
+        .run(strains.at(count > 4 ? words[4] : "busy"), count > 5);
   } catch (const std::exception& error) {
     fmt::print(stderr, "simulate_scale: {}\n", error.what());
     return 1;

@@ -70,7 +70,7 @@ class ClusterClient::LeaderCall {
     const auto cluster = is_first ? client_.cluster_.get() : client_.reread();
     for (size_t asked = 0; asked < (is_first ? 1 : kInformants); ++asked) {
       // Keepers are the first to know of a new leader, and are easy to find among many nodes that are down.
-      const bool asks_keeper = asked == kInformants - 1 && is_watched(cluster->nodes.size());
+      const bool asks_keeper = asked == kInformants - 1;
       const auto node = asks_keeper ? cluster->keepers[random_id() % cluster->keepers.size()]
                                     : static_cast<NodeId>(client_.next_informant_++ % cluster->nodes.size());
       calls_.start(kHintTag, node, find_leader_request(),

@@ -103,8 +103,7 @@ std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
   std::set<NodeId> nodes = job_.crashed;
   for (NodeId node = 0; node < job_.record.nodes(); ++node) {
     const NodeView& view = job_.world.nodes.at(node);
-    if (view.started_ms > job_.submitted_ms || (at_verdict && !view.up && view.overdue && !view.drained))
-      nodes.insert(node);
+    if (view.started_ms > job_.submitted_ms || (at_verdict && !view.up && !view.drained)) nodes.insert(node);
   }
   return nodes;
 }

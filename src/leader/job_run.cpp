@@ -137,8 +137,6 @@ void JobRun::advance(int64_t now_ms) {
     start_planning(*source_set);
   } else if (!plan_ && !planning_ && machine_.budget().audited()) {
     if (record_.base_job() == 0) training_.guess(shape(), resume_planning());
-  } else if (!context_.registry.knows_who_is_absent(now_ms)) {
-    return;
   } else if (phase_ == Phase::kConfirmed) {
     phase_ = Phase::kRunning;
     if (scheduler && machine_.can_commit()) commit(*scheduler);
@@ -414,8 +412,8 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   record_.set_ended_unix_ms(context_.host.unix_ms());
   note_inputs();
   if (const auto& scheduler = machine_.scheduler()) report_.set_ranges_kept(scheduler->kept_ranges());
-  const std::set<NodeId> crashed = machine_.crashed(true);
-  report_.mutable_crashed()->Assign(crashed.begin(), crashed.end());
+  absent_ = machine_.crashed(true);
+  name_crashed();
   context_.registry.set_payer(record_.id(), nullptr);
   askers_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
@@ -427,38 +425,51 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   count_finally(next_count_ms_);
 }
 
+// A node that is down at the verdict may only have had its connections broken. It counts as absent only if
+// it also stays silent for the whole limit, so the report waits for that or for its return.
+bool JobRun::doubts_an_absence() const {
+  const Liveness& liveness = context_.registry.liveness();
+  const bool is_early = context_.host.steady_ms() < last_count_ms_;
+  return std::ranges::any_of(absent_, [&](NodeId node) {
+    return !context_.registry.world().up(node) && !liveness.silent(node) &&
+           (is_early || liveness.overdue(node));
+  });
+}
+
+void JobRun::name_crashed() {
+  const std::set<NodeId> certain = machine_.crashed(false);
+  report_.clear_crashed();
+  for (const NodeId node : absent_) {
+    if (certain.contains(node) || context_.registry.liveness().silent(node) || has_restarted(report_, node))
+      report_.add_crashed(node);
+  }
+}
+
 // The verdict's own bytes can only be counted after it. Work that it has cut short goes on sending for a
 // moment, so the nodes are asked until their counts stand still.
 void JobRun::count_finally(int64_t now_ms) {
-  if (now_ms < next_count_ms_) return;
+  if (now_ms < next_count_ms_ || (counted_ && doubts_an_absence())) return;
   next_count_ms_ = INT64_MAX;
   const Charge closing{record_.id(), Counter::kSort, true};
-  collect_counts(context_, record_, closing, true,
-                 [self = shared_from_this(), closing](const auto& round) {
-                   const uint64_t before_bytes = exchanged_bytes(self->report_);
-                   merge_counts(self->report_, round);
-                   // A node that seemed absent may only have had no time to report back.
-                   for (const pb::Counts& counts : round) {
-                     const NodeId node = counts.own().node();
-                     const auto named = std::ranges::find(self->report_.crashed(), node);
-                     if (named != self->report_.crashed().end() && !has_restarted(self->report_, node) &&
-                         !self->machine_.crashed(false).contains(node)) {
-                       self->report_.mutable_crashed()->erase(named);
-                     }
-                   }
-                   const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
-                   const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
-                                                     std::ranges::any_of(round, &pb::Counts::busy));
-                   if (moving && self->context_.host.steady_ms() < self->last_count_ms_) {
-                     self->next_count_ms_ =
-                         self->context_.host.steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
-                     return;
-                   }
-                   name_unknown(self->context_, self->report_, round, self->record_);
-                   store_report(self->context_, self->report_, closing);
-                   self->phase_ = Phase::kOver;
-                 },
-                 {report_.crashed().begin(), report_.crashed().end()});
+  collect_counts(
+      context_, record_, closing, true,
+      [self = shared_from_this(), closing](const auto& round) {
+        const uint64_t before_bytes = exchanged_bytes(self->report_);
+        merge_counts(self->report_, round);
+        self->counted_ = true;
+        const bool cut_short = self->record_.state() != pb::JOB_COMMITTED;
+        const bool moving = cut_short && (exchanged_bytes(self->report_) != before_bytes ||
+                                          std::ranges::any_of(round, &pb::Counts::busy));
+        if ((moving && self->context_.host.steady_ms() < self->last_count_ms_) || self->doubts_an_absence()) {
+          self->next_count_ms_ = self->context_.host.steady_ms() + (heartbeat_ms(self->record_.nodes()) / 2);
+          return;
+        }
+        self->name_crashed();
+        name_unknown(self->context_, self->report_, round, self->record_);
+        store_report(self->context_, self->report_, closing);
+        self->phase_ = Phase::kOver;
+      },
+      {absent_.begin(), absent_.end()});
 }
 
 bool JobRun::waiting() const { return machine_.waiting(); }

@@ -52,6 +52,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   bool advance_input(int64_t now_ms);
   void record_crashes();
+  bool doubts_an_absence() const;
+  void name_crashed();
   void count_finally(int64_t now_ms);
   ModelTraining::Answered resume_planning();
   void start_planning(const SourceSet& source_set);
@@ -87,6 +89,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   pb::Report report_;
   int64_t next_count_ms_ = INT64_MAX;  // after the verdict
   int64_t last_count_ms_ = 0;
+  bool counted_ = false;
+  std::set<NodeId> absent_;  // at the verdict, and those that had crashed before
   uint64_t cpu_at_start_ms_;
 };
 

@@ -58,6 +58,7 @@ class Leader {
   bool running() const { return running_; }
   // Thread-safe, and does not block.
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
+  void hear(Peer peer) { machine_.hear(peer); }
 
  private:
   void run();

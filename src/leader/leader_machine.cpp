@@ -27,13 +27,12 @@ void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>
         });
     return;
   }
-  if (request.has_suspect()) {
-    call->answer({});
-    mailbox_->post(
-        [this, node = request.suspect()] { context_.registry.suspect(node, context_.host.steady_ms()); });
-    return;
-  }
   mailbox_->post([this, request = std::move(request), call = guard(call)] { serve(request, call); });
+}
+
+void LeaderMachine::hear(Peer peer) {
+  mailbox_->post_quietly(
+      [=, this, at_ms = context_.host.steady_ms()] { context_.registry.hear(peer, at_ms); });
 }
 
 std::shared_ptr<Incoming> LeaderMachine::guard(const std::shared_ptr<Incoming>& call) {
@@ -65,11 +64,12 @@ void LeaderMachine::check_term() {
 void LeaderMachine::turn(int64_t now_ms) {
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kLeaderTickMs;
-    context_.registry.expire(now_ms);
+    context_.registry.tick(now_ms);
+    const Liveness& liveness = context_.registry.liveness();
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
-    if (context_.registry.hears_no_other_machine(now_ms)) fail(Fault::kStale, "no other machine reaches it");
+    if (liveness.hears_no_other_machine()) fail(Fault::kStale, "no other machine reaches it");
     // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.
-    if (jobs_.busy() && context_.records.term().falters() && context_.registry.hears_most_late(now_ms)) {
+    if (jobs_.busy() && context_.records.term().falters() && liveness.hears_most_late()) {
       fail(Fault::kStale, "both etcd and the nodes are slow to reach it, so its own link is at fault");
     }
   }

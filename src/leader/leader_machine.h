@@ -15,6 +15,8 @@ class LeaderMachine {
 
   // Thread-safe, and does not block.
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& call);
+  // The peer has sent something to the leader's node. Thread-safe too.
+  void hear(Peer peer);
   // If the call is dropped unanswered, as when the term ends, its client looks for the next leader.
   static std::shared_ptr<Incoming> guard(const std::shared_ptr<Incoming>& call);
   // Answers an `open_table` on the caller's thread, without waiting for a write to the catalogue. A table

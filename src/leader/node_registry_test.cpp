@@ -33,7 +33,9 @@ class NodeRegistryTest : public testing::Test {
       options.address_of = [this](NodeId peer) {
         return fmt::format("127.0.0.1:{}", networks_[peer].port());
       };
-      networks_.emplace_back(options).serve([this](const std::shared_ptr<Incoming>& call) { serve(call); });
+      networks_.emplace_back(options).serve([=, this](const std::shared_ptr<Incoming>& call) {
+        if (node != refusing_) serve(call);
+      });
       cluster.nodes.push_back({.name = fmt::format("n{}", node), .machine = fmt::format("m{}", node)});
     }
     env_.emplace(
@@ -72,7 +74,7 @@ class NodeRegistryTest : public testing::Test {
         registry_->hear(test_options(node, false).self, {}, now_ms_);
         ASSERT_TRUE(soon([&] { return registry_->world().up(node); }));
       }
-      registry_->expire(now_ms_);
+      registry_->tick(now_ms_);
     }
   }
 
@@ -105,6 +107,7 @@ class NodeRegistryTest : public testing::Test {
   std::vector<pb::FileInfo> listed_;
   std::vector<Ids> cancels_;  // the nodes that each names
   std::atomic<unsigned> inventories_ = 0;
+  std::atomic<NodeId> refusing_ = kNoNode;
   std::map<int, Charge> charges_;  // of the last request of each kind
   std::vector<std::shared_ptr<Incoming>> unanswered_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
@@ -117,8 +120,11 @@ class NodeRegistryTest : public testing::Test {
 };
 
 TEST_F(NodeRegistryTest, ANewLeaderWaitsForAllButTheSilentOldOne) {
+  refusing_ = 2;
   pass(200, {0, 1});
   EXPECT_FALSE(registry_->assembled());
+  ASSERT_TRUE(soon([&] { return registry_->incarnation(2) != 0; }));
+  refusing_ = kNoNode;
   pass(100, {0, 1, 2});
   EXPECT_TRUE(registry_->assembled());
 }
@@ -127,11 +133,11 @@ TEST_F(NodeRegistryTest, OneLateNodeIsNoSignOfTheLeadersOwnLink) {
   pass(100, {0, 1, 2, 3});
   pass(1500, {0, 1, 2});
   EXPECT_TRUE(registry_->world().nodes[3].overdue);
-  EXPECT_FALSE(registry_->hears_most_late(now_ms_));
+  EXPECT_FALSE(registry_->liveness().hears_most_late());
   pass(1500, {0, 3});
-  EXPECT_TRUE(registry_->hears_most_late(now_ms_));
+  EXPECT_TRUE(registry_->liveness().hears_most_late());
   pass(2500, {0, 1, 2, 3});
-  EXPECT_FALSE(registry_->hears_most_late(now_ms_));
+  EXPECT_FALSE(registry_->liveness().hears_most_late());
 }
 
 TEST_F(NodeRegistryTest, ReceiptsStandInForInventories) {
@@ -182,15 +188,18 @@ TEST_F(NodeRegistryTest, OnlyOpenJobsKeepTheMetadataOfTheirSources) {
   EXPECT_EQ(runs(7), 0U);
 }
 
-TEST_F(NodeRegistryTest, LossesThatComeTogetherAreAnnouncedTogether) {
+TEST_F(NodeRegistryTest, OnlyTheTasksThatNeedALostNodeAreTold) {
   pass(100, {0, 1, 2, 3});
-  NodeCommand range{.task = 1, .node = 0};
-  range.request.mutable_run_range();
-  registry_->run(7, range, [] {}, [](const Outcome&) {});
-  for (const NodeId node : {1, 2, 3}) registry_->lose(node, "its machine has failed");
-  pass(100, {0});
-  ASSERT_TRUE(soon([&] { return cancels_.size() >= 2; }));
-  EXPECT_EQ(cancels_, (std::vector<Ids>{{1}, {2, 3}}));
+  for (const auto& [node, target] : {std::pair<NodeId, NodeId>{0, 3}, {0, 3}, {1, 2}, {2, kNoNode}}) {
+    NodeCommand range{.task = 1, .node = node, .target = target};
+    range.request.mutable_run_range();
+    registry_->run(7, range, [] {}, [](const Outcome&) {});
+  }
+  for (const NodeId node : {3, 2}) {
+    registry_->lose(node, "its machine has failed");
+    ASSERT_TRUE(soon([&] { return !cancels_.empty() && cancels_.back() == Ids{node}; }));
+  }
+  EXPECT_EQ(cancels_, (std::vector<Ids>{{3}, {2}}));
 }
 
 TEST_F(NodeRegistryTest, CallingOffACopyCountsAsTheCopyDoes) {
@@ -204,39 +213,22 @@ TEST_F(NodeRegistryTest, CallingOffACopyCountsAsTheCopyDoes) {
   EXPECT_EQ(charges_[pb::Request::kCancel].counter, Counter::kMirror);
 }
 
-TEST_F(NodeRegistryTest, ANodeIsNotOverdueBeforeItCanHaveFoundTheNewLeader) {
-  pass(silence_limit_ms(kNodes), {0, 1});
-  EXPECT_FALSE(registry_->world().nodes[2].overdue);
-  EXPECT_TRUE(registry_->world().nodes[3].overdue) << "the old leader";
-  pass(200, {0, 1});
-  EXPECT_TRUE(registry_->world().nodes[2].overdue);
+TEST_F(NodeRegistryTest, ANewLeaderNeedsOneCallForANodeThatHasNotFoundIt) {
+  registry_->tick(now_ms_);
+  ASSERT_TRUE(soon([&] { return registry_->nodes_up().size() == 3; }));
+  registry_->tick(now_ms_);
+  EXPECT_TRUE(registry_->assembled());
+  EXPECT_EQ(inventories_, 3U) << "the silent old leader is left alone";
 }
 
-TEST_F(NodeRegistryTest, ASuspectIsLostOnlyIfItIgnoresItsSummons) {
-  pass(200, {0, 1, 2, 3});
-  for (const NodeId node : {1, 2}) registry_->suspect(node, now_ms_);
-  EXPECT_TRUE(soon([&] { return charges_.contains(pb::Request::kSummon); }));
-  pass(100, {0, 1, 3});
-  pass(kSummonsMs + 100, {0, 3});
-  EXPECT_TRUE(registry_->world().up(1));
-  EXPECT_FALSE(registry_->world().up(2));
-}
-
-TEST_F(NodeRegistryTest, AfterTwoLateAnswersOnlyTheSilenceLimitCountsForAWhile) {
-  const auto is_lost_by_summons = [&](NodeId node, const std::vector<NodeId>& others) {
-    pass(200, {0, 1, 2, 3});
-    registry_->suspect(node, now_ms_);
-    pass(kSummonsMs + 200, others);
-    return !registry_->world().up(node);
-  };
-  EXPECT_TRUE(is_lost_by_summons(1, {0, 2, 3}));
-  EXPECT_TRUE(is_lost_by_summons(2, {0, 1, 3}));
-  EXPECT_FALSE(is_lost_by_summons(3, {0, 1, 2}));
-  pass(silence_limit_ms(kNodes), {0, 1, 2});
-  EXPECT_FALSE(registry_->world().up(3));
+TEST_F(NodeRegistryTest, AnyFrameOfItsPresentLifeKeepsANodeUp) {
   pass(100, {0, 1, 2, 3});
-  pass(late_answers_memory_ms(kNodes), {0, 1, 2, 3});
-  EXPECT_TRUE(is_lost_by_summons(1, {0, 2, 3}));
+  for (int second = 0; second < 5; ++second) {
+    registry_->hear(test_options(1, false).self, now_ms_);
+    registry_->hear({2, test_options(2, false).self.incarnation + 1}, now_ms_);
+    pass(1000, {0, 3});
+  }
+  EXPECT_EQ(registry_->nodes_up(), (std::vector<NodeId>{0, 1, 3}));
 }
 
 TEST_F(NodeRegistryTest, TheSpillBuffersDoWithoutWhatTheLeaderHoldsUntilItsTermEnds) {

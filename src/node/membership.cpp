@@ -28,18 +28,29 @@ std::optional<NodeId> ask_a_keeper(Network& network, const ClusterFile& cluster,
 
 }  // namespace
 
-// The size of cluster whose timing this node keeps towards the leader.
+// The size of cluster whose timing this node keeps towards the leader. By its own heartbeats, a leader
+// tells whether its network's thread keeps up.
 size_t Membership::pace(const ClusterFile& cluster) const {
   const bool is_keeper = std::ranges::count(cluster.keepers, node_.self.node) > 0;
-  return is_keeper ? keeper_pace(cluster.nodes.size()) : cluster.nodes.size();
+  return is_keeper || leader_ == node_.self.node ? kKeeperPace : cluster.nodes.size();
 }
 
-// A node that leads finds out from its own lease whether it still does.
-void Membership::note_summons(NodeId from) {
-  if (leader_ == node_.self.node && from != node_.self.node) return;
-  if (leader_.exchange(from) != from) answered_ms_ = steady_ms();
-  departed_ = kNoNode;
-  next_heartbeat_ms_ = 0;
+pb::Heartbeat Membership::report_to(NodeId leader) {
+  // A node that leads finds out from its own lease whether it still does.
+  if (leader_ != node_.self.node && leader_.exchange(leader) != leader) {
+    departed_ = kNoNode;
+    answered_ms_ = heard_ms_ = steady_ms();
+    // Or all nodes' heartbeats would come as close together as the roll call.
+    const auto gap_ms = static_cast<uint64_t>(heartbeat_gap_ms(pace(*node_.cluster.get())));
+    next_heartbeat_ms_ = steady_ms() + static_cast<int64_t>(random_id() % gap_ms);
+  }
+  return take_heartbeat();
+}
+
+void Membership::hear(Peer peer) {
+  if (leader_ != node_.self.node) return;
+  const std::lock_guard lock(mutex_);
+  if (own_leader_) own_leader_->hear(peer);
 }
 
 // Called at each tick, so a longer gap shows that the process was not run.
@@ -56,15 +67,8 @@ void Membership::measure_usage() {
   bottleneck_ = find_bottleneck(std::exchange(usage_, now), now, node_.limits.threads);
 }
 
-void Membership::send_heartbeat() {
-  measure_usage();
-  const NodeId leader = leader_;
-  const size_t nodes = pace(*node_.cluster.get());
-  if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
-  next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
-
-  pb::Request request;
-  pb::Heartbeat& beat = *request.mutable_heartbeat();
+pb::Heartbeat Membership::take_heartbeat() {
+  pb::Heartbeat beat;
   const Traffic traffic = node_.network.meter().total();
   beat.set_inventory_version(node_.store.version());
   beat.set_pid(static_cast<uint32_t>(::getpid()));
@@ -79,6 +83,18 @@ void Membership::send_heartbeat() {
   beat.set_input_bytes(node_.input_bytes);
   beat.mutable_sent()->Assign(traffic.sent.begin(), traffic.sent.end());
   beat.set_received(std::reduce(traffic.received.begin(), traffic.received.end()));
+  return beat;
+}
+
+void Membership::send_heartbeat() {
+  measure_usage();
+  const NodeId leader = leader_;
+  const size_t nodes = pace(*node_.cluster.get());
+  if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
+  next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
+
+  pb::Request request;
+  *request.mutable_heartbeat() = take_heartbeat();
   node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;
@@ -96,11 +112,15 @@ void Membership::follow_election() {
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
-  const int64_t trust_ms = 1000 + heartbeat_gap_ms(pace(*cluster)) + period_ms;
+  const int64_t gap_ms = heartbeat_gap_ms(pace(*cluster));
+  const int64_t trust_ms = 1000 + gap_ms + period_ms;
   const bool is_trusted = steady_ms() - answered_ms_ < trust_ms && leader_ != departed_;
   if (is_trusted || steady_ms() < next_election_ms_) return;
+  // A new leader calls every node. So one that has had a leader asks at about the pace of its heartbeats,
+  // and a slow leader among the keepers gets no flood of questions.
+  const int64_t pause_ms = last_leader_ == kNoNode && leader_ == kNoNode ? period_ms : gap_ms;
   next_election_ms_ =
-      steady_ms() + (period_ms / 4) + static_cast<int64_t>(random_id() % 1024) * period_ms / 2048;
+      steady_ms() + (pause_ms / 4) + static_cast<int64_t>(random_id() % 1024) * pause_ms / 2048;
   if (leader_ != kNoNode) last_leader_ = leader_;
   try {
     if (!may_call_etcd(*cluster, node_.self.node)) {

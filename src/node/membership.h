@@ -24,7 +24,10 @@ class Membership {
   void hand_over();
   void note_hand_over(NodeId from, const pb::HandOver& news);
 
-  void note_summons(NodeId from);
+  // A leader has asked for the whole inventory. The answer stands in for a heartbeat.
+  pb::Heartbeat report_to(NodeId leader);
+  // Any request proves its sender's life, which matters if this node leads.
+  void hear(Peer peer);
 
   NodeId leader() const { return leader_; }
   // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
@@ -34,6 +37,7 @@ class Membership {
   size_t pace(const ClusterFile& cluster) const;
   bool may_campaign(const ClusterFile& cluster) const;
   void measure_usage();
+  pb::Heartbeat take_heartbeat();
   bool campaign(int64_t silence_ms);
   size_t tell_all(const pb::HandOver& news);
   void replace_own_leader(std::unique_ptr<Leader> leader);
@@ -54,7 +58,7 @@ class Membership {
   int64_t ticked_ms_ = steady_ms();
   int64_t stopped_ms_ = 0;
   UsageReading usage_{ticked_ms_, process_cpu_ms(), core_ticks()};
-  pb::Bottleneck bottleneck_ = pb::BOTTLENECK_NONE;
+  std::atomic<pb::Bottleneck> bottleneck_ = pb::BOTTLENECK_NONE;
   std::mutex election_mutex_;
   int64_t next_campaign_ms_ = 0;
   std::mutex mutex_;

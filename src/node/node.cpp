@@ -55,12 +55,7 @@ void Node::run() {
   using namespace std::chrono_literals;
   log("started", "{} is serving", context_.name);
   const auto tick = std::chrono::milliseconds(tick_ms(context_.cluster.get()->nodes.size()));
-  const std::jthread heartbeats([&] {
-    repeat(tick, [&] {
-      membership_.send_heartbeat();
-      watcher_.step(membership_.leader());
-    });
-  });
+  const std::jthread heartbeats([&] { repeat(tick, [&] { membership_.send_heartbeat(); }); });
   const std::jthread elections([&] {
     repeat(tick, [&] {
       context_.cluster.poll();
@@ -131,6 +126,7 @@ void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repa
 }
 
 void Node::receive(Call call) {
+  membership_.hear(call->from);
   try {
     const auto request = std::make_shared<pb::Request>(parse<pb::Request>(std::exchange(call->body, {})));
     if (request->epoch() != 0) check_epoch(request->epoch(), call->from.node);
@@ -192,9 +188,6 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;
-    case pb::Request::kSummon:
-      answer(call, [&] { membership_.note_summons(call->from.node); });
-      return true;
     case pb::Request::kCatalog:
       answer_on(records_, call, [=, this] { return catalog_.serve_peer(request->catalog()); });
       return true;
@@ -220,6 +213,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.unclosed_sessions.forget_all_but(open_jobs);
           context_.file_digests.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
+          *inventory.mutable_heartbeat() = membership_.report_to(call->from.node);
         }
         return inventory;
       });

@@ -8,7 +8,6 @@
 #include "node/membership.h"
 #include "node/slice_server.h"
 #include "node/upload_watch.h"
-#include "node/watcher.h"
 
 namespace prefixsort {
 
@@ -42,7 +41,6 @@ class Node {
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
   Membership membership_{context_, catalog_};
-  Watcher watcher_{context_};
   ConfigSync config_sync_{context_};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};

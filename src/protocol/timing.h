@@ -11,54 +11,38 @@ constexpr int64_t kLeaderTickMs = 50;
 // How long a client waits for a leader to answer.
 constexpr int64_t kClientPatienceMs = 30'000;
 
-// The unit of a cluster's waits: time enough for the leader to hear once from every node.
+// The unit of a cluster's waits: time enough for the leader to call every node once.
 constexpr int64_t heartbeat_ms(size_t nodes) {
   return std::max<int64_t>(400, 2 * static_cast<int64_t>(nodes));
 }
 
-// The leader takes at most 200 heartbeats a second. It is an origin too, and the slowest one sets a job's
-// pace.
+// The leader takes at most 80 heartbeats a second. A call costs it half a millisecond of a slow core, and
+// leading must fit in a tenth of one.
 constexpr int64_t heartbeat_gap_ms(size_t nodes) {
-  return std::max<int64_t>(400, 5 * static_cast<int64_t>(nodes));
+  return std::max<int64_t>(400, 25 * static_cast<int64_t>(nodes) / 2);
 }
 
-// A node that has been silent for this long is doubted, and then declared lost.
+// A node that has not been heard for this long is overdue, and then declared lost.
 constexpr int64_t overdue_limit_ms(size_t nodes) {
   return heartbeat_gap_ms(nodes) + (2 * heartbeat_ms(nodes));
 }
 constexpr int64_t silence_limit_ms(size_t nodes) {
   return overdue_limit_ms(nodes) + 2400 + heartbeat_ms(nodes);
 }
+// A leader that has seen sound nodes, or itself, run late waits up to this much longer.
+constexpr int64_t kMostDoubtMs = 16'000;
+constexpr int64_t longest_silence_ms(size_t nodes) { return silence_limit_ms(nodes) + kMostDoubtMs; }
 
-// How often a node looks whether a heartbeat, a probe or an election is due.
+// How often a node looks whether a heartbeat or an election is due.
 constexpr int64_t tick_ms(size_t nodes) { return std::min<int64_t>(heartbeat_ms(nodes) / 8, 250); }
 
-// In a larger cluster the silence limit would pass five seconds, so nodes watch each other. A watcher that
-// gets no answer tells the leader. That summons a heartbeat, and declares the node lost if none comes.
-constexpr bool is_watched(size_t nodes) { return nodes > 200; }
-constexpr size_t kWatchers = 2;
-// How far down the list, and round, a node's wards are.
-constexpr size_t watch_stride(size_t nodes, size_t watcher) {
-  return (watcher + 1) * nodes / (kWatchers + 1);
-}
-constexpr int64_t kWatchGapMs = 750;
-constexpr int64_t kWatchTimeoutMs = 1000;
-constexpr int64_t kSummonsMs = 2800;
-// Two answers that come too late, within this time, suspend that rule for as long.
-constexpr int64_t late_answers_memory_ms(size_t nodes) { return 10 * silence_limit_ms(nodes); }
-// The leader itself summons a node whose watchers are down, after this much silence.
-constexpr int64_t kUnwatchedGapMs = 2000;
-// A new leader summons every node, at this pace.
-constexpr size_t kSummonsPerTick = 25;
-constexpr int64_t roll_call_ms(size_t nodes) {
-  return static_cast<int64_t>((nodes / kSummonsPerTick) + 1) * kLeaderTickMs;
-}
-// By then every sound node has found a new leader.
-constexpr int64_t assembly_ms(size_t nodes) {
-  return is_watched(nodes) ? roll_call_ms(nodes) + kSummonsMs : silence_limit_ms(nodes);
-}
-// The keepers watch the leader: they send heartbeats and hold elections as in a cluster of this size.
-constexpr size_t keeper_pace(size_t nodes) { return is_watched(nodes) ? 1 : nodes; }
+// A new leader calls every node, at this pace, and goes on without the rest once none has answered for a
+// while.
+constexpr size_t kRollCallsPerTick = 25;
+constexpr int64_t kGatheringMs = 4000;
+// The keepers watch the leader, and are the first to know of a new one. They send heartbeats and hold
+// elections as in a cluster of this size.
+constexpr size_t kKeeperPace = 1;
 
 // A client renews its pin this often, and the pin lapses after this much time in which it could have.
 constexpr int64_t kPinRenewalMs = 5'000;

@@ -2,13 +2,13 @@
 
 #include <fmt/ranges.h>
 
-#include <bit>
-
 namespace prefixsort {
 namespace {
 
 constexpr int64_t kLeaseMs = 4000;
 constexpr int64_t kUptimeMs = 1'000'000;  // of the leader's machine, when the simulation begins
+
+using Way = StrainedMachines::Way;
 
 // With PREFIXSORT_TRACE set, the leader's log and calls are printed.
 bool is_traced() {
@@ -61,6 +61,7 @@ class SimulatedCluster::Env : public LeaderEnv {
     owner_.hooks_.running(false, [&] { owner_.call_node(node, request, options, std::move(done)); });
   }
   void disconnect(NodeId node) override {
+    owner_.machines_.disconnect(node, Way::kFromLeader);
     for (auto& [number, done] : std::exchange(owner_.open_calls_[node], {}))
       done({.error = Error(Fault::kUnreachable, "the connection was closed")});
   }
@@ -77,6 +78,7 @@ class SimulatedCluster::Env : public LeaderEnv {
   }
   void write_log(std::string_view event, std::string_view message) override {
     constexpr size_t kLinesKept = 40;
+    owner_.losses_ += event == "node_lost" ? 1 : 0;
     owner_.log_.push_back(fmt::format("{} ms: {}: {}", owner_.time_.now_ms(), event, message));
     if (is_traced()) fmt::print("{}\n", owner_.log_.back());
     if (owner_.log_.size() > kLinesKept) owner_.log_.pop_front();
@@ -88,12 +90,7 @@ class SimulatedCluster::Env : public LeaderEnv {
 };
 
 SimulatedCluster::SimulatedCluster(Timeline& time, SimulatedNodes& nodes, uint64_t memory_bytes, Hooks hooks)
-    : time_(time),
-      nodes_(nodes),
-      hooks_(std::move(hooks)),
-      open_calls_(nodes.size()),
-      doomed_(nodes.size()),
-      misses_(nodes.size()) {
+    : time_(time), nodes_(nodes), hooks_(std::move(hooks)), open_calls_(nodes.size()), doomed_(nodes.size()) {
   ClusterFile file{.keepers = {0, 1, 2}, .memory_bytes = memory_bytes};
   for (NodeId node = 0; node < nodes.size(); ++node)
     file.nodes.push_back(
@@ -107,6 +104,25 @@ SimulatedCluster::SimulatedCluster(Timeline& time, SimulatedNodes& nodes, uint64
 }
 
 SimulatedCluster::~SimulatedCluster() { depose(0); }
+
+// ---- Strain ----
+
+void SimulatedCluster::set_strain(const Strain& strain) {
+  machines_.set(strain);
+  for (NodeId node = 0; node < nodes_.size(); ++node) nodes_.alter(node).slowness = machines_.draw_slowness();
+}
+
+void SimulatedCluster::wait(int64_t delay_ms, const std::function<void()>& then) {
+  if (delay_ms == 0) return then();
+  time_.after(delay_ms, then);
+}
+
+// A frame waits for its sender to run, then for the leader's machine, and then for the leader's core.
+void SimulatedCluster::reach_leader(NodeId from, const std::function<void()>& then) {
+  wait(machines_.stall_left_ms(from), [=, this] {
+    wait(machines_.stall_left_ms(last_leader_), [=, this] { wait(machines_.handle_frame(), then); });
+  });
+}
 
 // ---- Elections ----
 
@@ -132,9 +148,12 @@ void SimulatedCluster::elect(NodeId node) {
   last_leader_ = node;
   leader_life_ = nodes_[node].life;
   renewed_ms_ = time_.now_ms();
-  busy_until_ms_ = time_.now_ms() + hooks_.running(true, [&] {
+  for (NodeId other = 0; other < nodes_.size(); ++other) {
+    for (const Way way : {Way::kFromLeader, Way::kToLeader}) machines_.disconnect(other, way);
+  }
+  busy_until_ms_ = time_.now_ms() + machines_.lead(hooks_.running(true, [&] {
     leader_ = std::make_unique<LeaderMachine>(*env_, std::make_unique<Term>(*this));
-  });
+  }));
   wake();
 }
 
@@ -151,25 +170,11 @@ void SimulatedCluster::tick(size_t number) {
   const auto ticks = static_cast<size_t>(heartbeat_gap_ms(nodes_.size()) / kLeaderTickMs);
   for (size_t node = number % ticks; node < nodes_.size(); node += ticks)
     send_heartbeat(static_cast<NodeId>(node));
-  if (is_watched(nodes_.size()) && number % (kWatchGapMs / kLeaderTickMs) == 0) watch_nodes();
+  if (const size_t own_ticks = heartbeat_gap_ms(kKeeperPace) / kLeaderTickMs;
+      leader_ && ticks > own_ticks && number % own_ticks == 0)
+    send_heartbeat(last_leader_);
   wake();
   time_.after(kLeaderTickMs, [=, this] { tick(number + 1); });
-}
-
-// As node/watcher.cpp does it, for all nodes at once.
-void SimulatedCluster::watch_nodes() {
-  const size_t count = nodes_.size();
-  for (NodeId node = 0; node < count; ++node) {
-    misses_[node] = nodes_[node].answers() ? 0 : misses_[node] + 1;
-    for (size_t at = 0; at < kWatchers && std::has_single_bit(misses_[node]); ++at) {
-      const auto watcher = static_cast<NodeId>((node + count - watch_stride(count, at)) % count);
-      pb::Request report;
-      report.set_suspect(node);
-      time_.after(kWatchTimeoutMs, [=, this] {
-        if (nodes_[watcher].answers()) call_leader({watcher, nodes_[watcher].life}, {}, report, {}, nullptr);
-      });
-    }
-  }
 }
 
 void SimulatedCluster::drain(NodeId node) {
@@ -188,10 +193,10 @@ void SimulatedCluster::wake() {
 void SimulatedCluster::step() {
   woken_ = false;
   watch_leader();
-  if (!leader_ || nodes_[last_leader_].paused) return;
+  if (!leader_ || nodes_[last_leader_].paused || machines_.stall_left_ms(last_leader_) > 0) return;
   env_->cluster = file_;
   bool over = false;
-  busy_until_ms_ = time_.now_ms() + hooks_.running(true, [&] {
+  busy_until_ms_ = time_.now_ms() + machines_.lead(hooks_.running(true, [&] {
     try {
       leader_->step();
     } catch (const Error& error) {
@@ -199,7 +204,7 @@ void SimulatedCluster::step() {
       env_->log("stepped_down", "{}", error.what());
       over = true;
     }
-  });
+  }));
   if (!newly_doomed_.empty()) {
     hooks_.deleting([&] {
       for (const auto& [node, name] : std::exchange(newly_doomed_, {})) doomed_[node].insert(to_key(name));
@@ -219,11 +224,16 @@ void SimulatedCluster::call_leader(Peer from, Charge charge, pb::Request request
   call->from = from;
   call->charge = charge;
   call->connection = std::move(connection);
-  watch_leader();
-  if (!leader_ || nodes_[last_leader_].paused) return call->refuse({Fault::kStale, "no leader answers"});
-  const bool wakes = !request.has_heartbeat();
-  hooks_.running(true, [&] { leader_->deliver(std::move(request), call); });
-  if (wakes) wake();
+  const auto deliver = [=, this] {
+    watch_leader();
+    if (!leader_ || nodes_[last_leader_].paused) return call->refuse({Fault::kStale, "no leader answers"});
+    hooks_.running(true, [&] { leader_->deliver(request, call); });
+    machines_.handle_frame();  // the answer
+    if (!request.has_heartbeat()) wake();
+  };
+  if (from.node == kNoNode || !leader_) return deliver();
+  const int64_t dial_ms = from.node == last_leader_ ? 0 : machines_.connect(from.node, Way::kToLeader);
+  wait(dial_ms, [=, this] { reach_leader(from.node, deliver); });
 }
 
 void SimulatedCluster::send_heartbeat(NodeId node) {
@@ -281,11 +291,14 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
   }
   const uint64_t life = nodes_[node].life;
   const auto respond = [=, this](Reply reply) {
-    reply.from = {node, life};
-    time_.after(1 + jitter_ms(), [=, this, reply = std::move(reply)] { end_call(node, number, reply); });
+    if (!reply.error || reply.error->fault() != Fault::kUnreachable) reply.from = {node, life};
+    time_.after(1 + jitter_ms(), [=, this, reply = std::move(reply)] {
+      reach_leader(node, [=, this] { end_call(node, number, reply); });
+    });
   };
+  const int64_t delay_ms = std::max(machines_.connect(node, Way::kFromLeader), machines_.handle_frame());
   if (!nodes_[node].alive) return respond({.error = Error(Fault::kUnreachable, "refused")});
-  time_.after(jitter_ms(), [=, this, request = std::move(command.request)]() mutable {
+  time_.after(delay_ms + jitter_ms(), [=, this, request = std::move(command.request)]() mutable {
     arrive(node, life, charge.job, std::move(request), respond);
   });
 }
@@ -298,13 +311,11 @@ void SimulatedCluster::arrive(NodeId node, uint64_t life, uint64_t job, pb::Requ
     unread_[node].emplace_back([=, this] { arrive(node, life, job, request, respond); });
     return;
   }
-  const bool is_summons = request.has_summon();
   if (request.has_get_inventory() && request.get_inventory().since() == 0 &&
       request.epoch() >= nodes_[node].epoch)
     doomed_[node].clear();
   for (const pb::FileName& name : request.delete_files().names()) doomed_[node].erase(to_key(name));
   nodes_.serve(node, job, std::move(request), std::move(respond));
-  if (is_summons) send_heartbeat(node);
 }
 
 void SimulatedCluster::read_sockets() {
@@ -330,7 +341,7 @@ void SimulatedCluster::note_write(const Catalog::Records& changes) {
     if (!value.empty()) stored_[key] = value;
   }
   for (const auto& [key, value] : changes) {
-    if (!key.starts_with("job/")) continue;
+    if (!key.starts_with("job/") || value.empty()) continue;
     const auto record = parse<pb::JobRecord>(std::string_view(value).substr(1));
     if (record.state() > pb::JOB_RUNNING && !record.has_summary() && machine(record.id()) != nullptr)
       hooks_.ended(record, *machine(record.id()));

@@ -4,6 +4,7 @@
 
 #include "leader/leader_machine.h"
 #include "simulation/nodes.h"
+#include "simulation/strain.h"
 
 // This folder runs the real leader on simulated time, nodes and catalogue. A seed decides everything.
 namespace prefixsort {
@@ -20,12 +21,12 @@ class SimulatedCluster {
     std::function<void(const pb::JobRecord&, const JobMachine&)> ended = [](const auto&, const auto&) {};
     // Must call `order` once. From then on, `is_doomed` is true of the files that a step has had deleted.
     std::function<void(const std::function<void()>& order)> deleting = [](const auto& order) { order(); };
-    // Must call `work` once: it is the leader's, or else the simulation's on the leader's stack. Returns how
-    // long the leader stays busy with it.
-    std::function<int64_t(bool leaders, const std::function<void()>& work)> running = [](bool,
-                                                                                         const auto& work) {
+    // Must call `work` once: it is the leader's, or else the simulation's on the leader's stack. Returns the
+    // milliseconds of CPU that the leader needed for it.
+    std::function<double(bool leaders, const std::function<void()>& work)> running = [](bool,
+                                                                                        const auto& work) {
       work();
-      return 0;
+      return 0.0;
     };
   };
 
@@ -40,6 +41,7 @@ class SimulatedCluster {
   void lose_heartbeats(bool lost) { loses_heartbeats_ = lost; }
   // Each message takes up to this much longer, so that they overtake each other.
   void set_jitter(int64_t jitter_ms) { jitter_ms_ = jitter_ms; }
+  void set_strain(const Strain& strain);
 
   // As a client: asks whoever leads, until there is an answer.
   void ask(const pb::Request& request, const Network::Callback& done);
@@ -59,6 +61,8 @@ class SimulatedCluster {
   bool is_doomed(NodeId node, const FileKey& file) const { return doomed_[node].contains(file); }
   // The most that a leader has taken from its node since the last call.
   uint64_t take_most_memory_bytes() { return std::exchange(most_memory_bytes_, 0); }
+  const StrainedMachines::Counts& counts() const { return machines_.counts(); }
+  unsigned losses() const { return losses_; }  // of nodes, as leaders have declared them
   std::string last_log_lines() const;
 
  private:
@@ -66,7 +70,6 @@ class SimulatedCluster {
   class Env;
 
   void tick(size_t number);
-  void watch_nodes();
   void watch_leader();
   void depose(int64_t vacant_ms);
   void wake();
@@ -76,6 +79,8 @@ class SimulatedCluster {
                    Network::Callback done);
   void call_node(NodeId node, const std::string& bytes, CallOptions options, Network::Callback done);
   void arrive(NodeId node, uint64_t life, uint64_t job, pb::Request request, Network::Callback respond);
+  void wait(int64_t delay_ms, const std::function<void()>& then);
+  void reach_leader(NodeId from, const std::function<void()>& then);
   void read_sockets();
   void end_call(NodeId node, uint64_t number, const Reply& reply);
   void note_write(const Catalog::Records& changes);
@@ -84,6 +89,7 @@ class SimulatedCluster {
   Timeline& time_;
   SimulatedNodes& nodes_;
   Hooks hooks_;
+  StrainedMachines machines_{time_, nodes_.size()};
   std::shared_ptr<const ClusterFile> file_;
   Catalog::Records stored_;
   std::mutex records_mutex_;
@@ -107,8 +113,8 @@ class SimulatedCluster {
   std::vector<std::set<FileKey>> doomed_;                          // by node
   std::map<NodeId, std::vector<std::function<void()>>> unread_;    // requests, by paused nodes
   std::vector<PlacedFile> newly_doomed_;
-  std::vector<unsigned> misses_;  // of each node's watchers
   std::deque<std::string> log_;
+  unsigned losses_ = 0;
 };
 
 // Of a job with the usual settings.

@@ -138,7 +138,7 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
     case pb::Request::kCancel:
       cancel(node, job, request.cancel());
       return {};
-    default:  // such as a summons, or a text model
+    default:  // such as a text model
       return {};
   }
 }
@@ -147,6 +147,7 @@ pb::Inventory SimulatedNodes::inventory(NodeId node, const pb::GetInventory& req
   pb::Inventory inventory = nodes_[node].disk.inventory(request.since());
   if (request.since() != 0) return inventory;
   inventory.set_uptime_ms(static_cast<uint64_t>(time_.now_ms() - nodes_[node].started_ms));
+  *inventory.mutable_heartbeat() = take_heartbeat(node);
   const auto is_open = [&](uint64_t job) { return std::ranges::count(request.open_jobs(), job) > 0; };
   for (const Shared& task : nodes_[node].tasks) {
     task->suspended = task->request.has_run_range();

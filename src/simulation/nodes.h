@@ -48,7 +48,8 @@ class SimulatedNodes {
     bool alive = true;
     bool paused = false;
     bool slow = false;
-    double speed = 1;  // at its own ranges, with `set_range_work`
+    double slowness = 1;  // at all of its tasks
+    double speed = 1;     // at its own ranges, with `set_range_work`
     unsigned tasks_to_fail = 0;
     unsigned pulls_to_fail = 0;       // as they begin, whatever other tasks the node has
     unsigned tasks_to_fail_late = 0;  // once they have pulled

@@ -67,9 +67,9 @@ std::vector<const pb::FileInfo*> SimulatedNodes::recovery_files_of(const Task& t
 }
 
 void SimulatedNodes::later(const Shared& task, int64_t usual_ms) {
-  const int64_t slowness = nodes_[task->node].slow ? 10 : 1;
-  time_.after(1 + (slowness * time_.between_ms(usual_ms * 3 / 4, usual_ms * 5 / 4)),
-              [=, this] { resume(task); });
+  const double slowness = nodes_[task->node].slow ? 10 : nodes_[task->node].slowness;
+  const auto drawn_ms = static_cast<double>(time_.between_ms(usual_ms * 3 / 4, usual_ms * 5 / 4));
+  time_.after(1 + static_cast<int64_t>(slowness * drawn_ms), [=, this] { resume(task); });
 }
 
 void SimulatedNodes::resume(const Shared& task) {

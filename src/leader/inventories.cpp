@@ -1,0 +1,165 @@
+#include "leader/inventories.h"
+
+#include <algorithm>
+
+namespace prefixsort {
+
+void Inventories::catch_up(NodeId node, uint64_t version) {
+  Node& state = nodes_[node];
+  // A running task's changes are fetched when it ends, and charged to its job.
+  const bool behind = version > state.version && state.changes_due == 0;
+  if (state.asking || (world_.up(node) && !behind)) return;
+  state.next_charge = world_.up(node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
+  ask(node);
+}
+
+void Inventories::forget(NodeId node) {
+  const Node old = std::exchange(nodes_[node], {.changes_due = nodes_[node].changes_due});
+  for (const Done& done : old.asked) mailbox_.post(done);
+  for (const Done& done : old.waiting) mailbox_.post(done);
+}
+
+void Inventories::expect_changes(NodeId node, int orders) {
+  if (node != kNoNode) nodes_[node].changes_due += orders;
+}
+
+void Inventories::ask(NodeId node) {
+  Node& state = nodes_[node];
+  invariant(!state.asking && state.asked.empty(), "a node is asked for one inventory at a time");
+  state.asking = true;
+  state.asked = std::exchange(state.waiting, {});
+  pb::Request request;
+  request.mutable_get_inventory()->set_since(state.version);
+  if (state.version == 0)
+    request.mutable_get_inventory()->mutable_open_jobs()->Assign(open_jobs_.begin(), open_jobs_.end());
+  const auto answered = [this, node, generation = calls_.session(node).generation,
+                         asked_ms = env_.steady_ms()](const Reply& reply) {
+    if (calls_.session(node).generation != generation) return;
+    if (reply.error || reply.from.incarnation != calls_.session(node).incarnation)
+      return calls_.lose(node, reply.error ? reply.error->what() : "it has restarted");
+    take(node, parse<pb::Inventory>(reply.body), asked_ms);
+    nodes_[node].asking = false;
+    const std::vector<Done> served = std::exchange(nodes_[node].asked, {});
+    if (!nodes_[node].waiting.empty()) ask(node);
+    for (const Done& done : served) done();
+  };
+  calls_.call_with_retry(node, request, state.next_charge, answered);
+}
+
+void Inventories::take(NodeId node, const pb::Inventory& inventory, int64_t asked_ms) {
+  Node& state = nodes_[node];
+  if (state.version == 0) {
+    index_.clear(node);
+    state.fence = inventory.fence();
+    listed_(node, inventory, asked_ms);
+  }
+  state.version = inventory.version();
+  for (const pb::FileName& name : inventory.removed()) {
+    state.relisted.erase(to_key(name));
+    index_.remove(node, name);
+  }
+  for (const pb::FileInfo& info : inventory.added()) add_file(node, info);
+}
+
+void Inventories::add_file(NodeId node, const pb::FileInfo& info) {
+  if (Node& state = nodes_[node]; state.doomed.contains(to_key(info.name()))) {
+    state.relisted[to_key(info.name())] = info;
+    return;
+  }
+  index_.add(node, std::ranges::count(open_jobs_, info.name().job()) > 0 ? info : abridged(info));
+}
+
+void Inventories::set_open_jobs(Ids jobs) {
+  for (const uint64_t job : std::exchange(open_jobs_, std::move(jobs))) {
+    if (std::ranges::count(open_jobs_, job) == 0) index_.of_job(job).abridge();
+  }
+}
+
+// Only the very next change is taken, so a receipt can never hide a removal or undo one.
+bool Inventories::take_receipt(const pb::Receipt& receipt) {
+  if (!world_.up(receipt.node()) || receipt.incarnation() != calls_.session(receipt.node()).incarnation)
+    return false;
+  Node& state = nodes_[receipt.node()];
+  if (receipt.version() <= state.version) return true;
+  if (state.asking || receipt.version() != state.version + 1) return false;
+  state.version = receipt.version();
+  add_file(receipt.node(), receipt.info());
+  return true;
+}
+
+void Inventories::refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
+  const Done count_down = [left = std::make_shared<size_t>(nodes.size() + 1),
+                           done = std::make_shared<Done>(std::move(done))] {
+    if (--*left == 0) (*done)();
+  };
+  mailbox_.post(count_down);
+  for (const NodeId node : nodes) {
+    if (!world_.up(node)) {
+      mailbox_.post(count_down);
+      continue;
+    }
+    Node& state = nodes_[node];
+    state.waiting.push_back(count_down);
+    state.next_charge = charge;
+    if (!state.asking) ask(node);
+  }
+}
+
+bool Inventories::is_current(const pb::Counts& counts) const {
+  const NodeId node = counts.own().node();
+  return counts.inventory_version() == nodes_.at(node).version &&
+         counts.own().incarnation() == calls_.session(node).incarnation;
+}
+
+void Inventories::remove(const std::vector<PlacedFile>& files, Charge charge) {
+  std::map<NodeId, pb::Request> orders;
+  for (const auto& [node, name] : files) {
+    if (!world_.up(node)) continue;
+    index_.remove(node, name);
+    *orders[node].mutable_delete_files()->add_names() = name;
+  }
+  for (auto& [node, order] : orders) {
+    const auto is_chunk = [](const pb::FileName& name) { return name.kind() == pb::KIND_CHUNK; };
+    const bool ends_load = std::ranges::all_of(order.delete_files().names(), is_chunk);
+    order_deletion(node, std::move(order), ends_load ? Charge{charge.job, Counter::kLoad, true} : charge);
+  }
+}
+
+void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) {
+  order.mutable_delete_files()->set_fence(nodes_[node].fence);
+  expect_changes(node, 1);
+  ++deletions_[charge.job].orders;
+  std::vector<FileKey> files;
+  for (const pb::FileName& name : order.delete_files().names())
+    nodes_[node].doomed.insert(files.emplace_back(to_key(name)));
+  const uint64_t generation = calls_.session(node).generation;
+  const Done listed = [=, this, files = std::move(files), job = charge.job] {
+    if (calls_.session(node).generation == generation) end_deletion(node, files);
+    invariant(deletions_[job].orders > 0, "an order to delete ends once");
+    if (--deletions_[job].orders > 0) return;
+    const auto ended = deletions_.extract(job);
+    for (const Done& done : ended.mapped().waiting) done();
+  };
+  calls_.call_with_retry(node, std::move(order), charge, [=, this](const Reply& reply) {
+    expect_changes(node, -1);
+    if (reply.error && calls_.session(node).generation == generation) calls_.lose(node, reply.error->what());
+    refresh({node}, charge, listed);
+  });
+}
+
+// What is still listed has arrived again since, or could not be deleted.
+void Inventories::end_deletion(NodeId node, const std::vector<FileKey>& files) {
+  Node& state = nodes_[node];
+  for (const FileKey& file : files) {
+    invariant(!state.doomed.extract(file).empty(), "a file is doomed until its order has ended");
+    if (const auto held = state.relisted.extract(file)) add_file(node, held.mapped());
+  }
+}
+
+void Inventories::after_deletions(uint64_t job, Done done) {
+  const auto found = deletions_.find(job);
+  if (found == deletions_.end()) return done();
+  found->second.waiting.push_back(std::move(done));
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "job/world.h"
+#include "leader/env.h"
+#include "leader/mailbox.h"
+#include "protocol/rpc.h"
+
+namespace prefixsort {
+
+// All of the leader's calls to nodes. Callbacks run on the leader's thread, never inside a call.
+class NodeCalls {
+ public:
+  struct Hooks {
+    std::function<void(Peer, int64_t at_ms)> heard;
+    std::function<void(NodeId, std::string_view why)> lose;
+  };
+  struct Session {
+    uint64_t incarnation = 0;  // the life that the node was last heard from in
+    uint64_t generation = 0;   // rises at each loss, to void the answers of before
+  };
+
+  NodeCalls(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch, const World& world, Hooks hooks)
+      : env_(env), mailbox_(std::move(mailbox)), epoch_(epoch), world_(world), hooks_(std::move(hooks)) {}
+
+  void add_nodes() { sessions_.resize(world_.nodes.size()); }
+  uint64_t epoch() const { return epoch_; }
+  const Session& session(NodeId node) const { return sessions_[node]; }
+  void set_incarnation(Peer peer) { sessions_[peer.node].incarnation = peer.incarnation; }
+
+  // A call without a time limit ends at the latest when its node is declared lost.
+  void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done);
+  // For a request that is safe to repeat. It is sent again if its connection breaks, as long as its job can
+  // pay.
+  void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done,
+                       unsigned tries = 0);
+  // Takes sorting bytes from a running job, if it has that many. Null once it has ended.
+  void set_payer(uint64_t job, std::function<bool(uint64_t)> pay);
+  // For a caller that cannot go on with the node. It leads to `hang_up`.
+  void lose(NodeId node, std::string_view why) const { hooks_.lose(node, why); }
+  // Fails the node's open calls.
+  void hang_up(NodeId node);
+
+ private:
+  bool pay(Charge charge, uint64_t bytes);
+
+  LeaderEnv& env_;
+  std::shared_ptr<Mailbox> mailbox_;
+  uint64_t epoch_;
+  const World& world_;
+  Hooks hooks_;
+  std::vector<Session> sessions_;
+  std::map<uint64_t, std::function<bool(uint64_t)>> payers_;  // by job
+};
+
+}  // namespace prefixsort
