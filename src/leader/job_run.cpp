@@ -2,6 +2,7 @@
 
 #include "base/keyed_hash.h"
 #include "base/usage.h"
+#include "job/matches.h"
 #include "job/tally.h"
 #include "job/update_plan.h"
 #include "job/versions.h"
@@ -374,8 +375,14 @@ void JobRun::commit(const Scheduler& scheduler) {
   TallyBase base;
   if (job.base && uses_base())
     base = {job.base->version.totals(), job.extends_base(), scheduler.shared_segments()};
+  MatchCount matches(context_.records.get<pb::Dataset>("chunks", record_.id()).value_or(pb::Dataset()),
+                     job.files, machine_.sources(), winners);
+  const auto base_files =
+      job.extends_base() ? tables_.reusable_files(record_.base_job(), record_.spec()) : std::nullopt;
+  if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);
   Tally result;
   try {
+    matches.check();
     result = tally(job.files, winners, scheduler.splitters(), base);
     report_.set_prefix_sum(result.report.prefix_sum());
     check_guards(result.report.kept().keys());
@@ -386,6 +393,8 @@ void JobRun::commit(const Scheduler& scheduler) {
   report_.clear_input();
   report_.MergeFrom(result.report);
   report_.set_races(scheduler.races());
+  matches.describe(report_);
+  if (base_files && record_.spec().merge()) matches.add_reused(*base_files);
   Records::Change change;
   change.put("manifest", record_.id(), result.manifest);
   if (job.base && uses_base()) {
@@ -393,8 +402,10 @@ void JobRun::commit(const Scheduler& scheduler) {
   } else {
     record_.clear_base_job();
   }
-  if (const auto files = file_list_.finish(job.files.attempts.at(winners.front()).metadata.input(), report_))
+  if (auto files = file_list_.finish(job.files.attempts.at(winners.front()).metadata.input(), report_)) {
+    if (!files->removals_digest().empty()) *files->mutable_matches() = matches.sum();
     change.put("files", record_.id(), *files);
+  }
   record_.set_version(
       tables_.add_version(record_.spec(), record_.id(), mirror_state_at_commit(record_), change));
   end(pb::JOB_COMMITTED, "", std::move(change));

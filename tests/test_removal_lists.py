@@ -1,0 +1,77 @@
+"""--remove lists: as people save them, and what they matched."""
+
+import gzip
+
+import pytest
+from placed_input import deal, place, report_of
+from sorted_keys import as_lines, job_of, read, submit, urls
+
+
+@pytest.fixture
+def name(tmp_path):
+    return tmp_path.name
+
+
+@pytest.fixture
+def remove(shared_cluster, name, tmp_path):
+    def run(verb, text, *words, keys=()):
+        (tmp_path / "list").write_bytes(text)
+        words = (verb, name, "--remove", tmp_path / "list", *words)
+        return shared_cluster.run(*words, stdin=as_lines(keys), check=False)
+
+    return run
+
+
+@pytest.mark.parametrize("verb", ["submit", "merge"])
+@pytest.mark.parametrize(
+    "text, cause",
+    [
+        (b"a\r\nb\r\n", b"CRLF"),
+        (b"a\nb\r\n", b"CRLF"),
+        (b"a\rb\r", b"CR line ends"),
+        (b"\xef\xbb\xbfa\nb\n", b"byte order mark"),
+        (gzip.compress(b"\xef\xbb\xbfa\r\nb\r\n", mtime=0), b"byte order mark"),
+        ("a\r\nb\r\n".encode("utf-16"), b"UTF-16"),
+    ],
+    ids=["crlf", "mixed", "cr", "bom", "packed-bom", "utf-16"],
+)
+def test_a_list_that_an_editor_has_changed_is_refused(shared_cluster, name, remove, verb, text, cause):
+    keys = [b"a", b"b", b"c"]
+    submit(shared_cluster, name, keys=keys)
+    done = remove(verb, text, keys=keys if verb == "submit" else [])
+    assert done.returncode == 1 and cause in done.stderr, done.stderr
+    assert shared_cluster.json("ls", name, "--json")["version"] == 1
+
+
+def test_a_key_may_end_in_cr_or_start_with_a_byte_order_mark(shared_cluster, name, remove):
+    keys = [b"a", b"a\r", b"b", b"b\r", b"\xef\xbb\xbfa"]
+    assert b" 1 of 2 listed keys matched nothing" in remove("submit", b"a\r\nabsent\n", keys=keys).stderr
+    assert b" 0 of 2 listed keys" in remove("merge", b"b\r\n\xef\xbb\xbfa\n").stderr
+    assert read(shared_cluster, name) == [b"a", b"b"]
+    assert shared_cluster.run("merge", name, "--remove-prefix", "a\r", check=False).returncode == 2
+
+
+def test_a_listed_key_counts_once_wherever_it_is_found(shared_cluster, name, remove):
+    keys = sorted(set(urls(3000)))
+    listed = as_lines([*keys[::10], *keys[:50:10], b"absent", b"absent", b"gone", b"late"])
+    pattern = place(shared_cluster, name, deal(keys + keys[:1001], 4))
+
+    def counts(*words, **options):
+        report = report_of(shared_cluster, job_of(remove(*words, **options)))
+        assert report["listed"]["keys"] == len(keys[::10]) + 3 and report["listed"]["exact"]
+        return report["listed"]["unmatched"], report["files_reused"]
+
+    assert counts("submit", listed, "--local", pattern) == (3, 0)
+    assert counts("submit", listed, "--local", pattern) == (3, 4)
+    submit(shared_cluster, name, keys=keys)
+    assert counts("merge", listed, keys=[keys[0], keys[10], b"late"]) == (2, 0)
+    assert read(shared_cluster, name) == sorted(set(keys) - set(keys[::10]))
+
+
+def test_a_long_list_gets_an_exact_count_or_says_that_it_is_a_bound(shared_cluster, name, remove):
+    keys = sorted(set(urls(6000)))
+    listed = as_lines([*keys[::2], *(b"absent%d" % number for number in range(500))])
+    pattern = place(shared_cluster, name, deal(keys, 4))
+    assert b" at least 500 of " in remove("submit", listed, "--local", pattern).stderr
+    submit(shared_cluster, name, keys=keys)
+    assert b"  500 of " in remove("merge", listed).stderr
