@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/haste.h"
 #include "client/cluster_client.h"
 #include "protocol/timing.h"
 
@@ -20,7 +21,7 @@ std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job) {
 void PinRenewer::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   std::condition_variable_any alarm;
-  while (!alarm.wait_for(lock, stop, std::chrono::milliseconds(kPinRenewalMs),
+  while (!alarm.wait_for(lock, stop, std::chrono::milliseconds(hastened(kPinRenewalMs)),
                          [&] { return stop.stop_requested(); })) {
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expired(); });
     const auto pins = pins_;

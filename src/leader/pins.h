@@ -23,8 +23,9 @@ class Pins {
   // Call at each turn in which requests are served. Returns whether a pin has lapsed.
   bool age(int64_t now_ms) {
     served_ms_ += std::min(now_ms - std::exchange(aged_ms_, now_ms).value_or(now_ms), kLeaderStallMs);
-    return std::erase_if(renewed_ms_,
-                         [&](const auto& pin) { return served_ms_ - pin.second >= hastened(kPinMs); }) > 0;
+    const int64_t lapse_ms = std::max(hastened(kPinMs), 8 * kLeaderStallMs);
+    return std::erase_if(renewed_ms_, [&](const auto& pin) { return served_ms_ - pin.second >= lapse_ms; }) >
+           0;
   }
 
  private:
