@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/borrowed.h"
 #include "base/usage.h"
 #include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
@@ -28,6 +29,7 @@ void prepare_process(const ClusterFile& cluster) {
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 16, 256 << 20)));
   // NOLINTEND(concurrency-mt-unsafe)
+  most_workspaces = codec_workspaces(cluster);
 }
 
 sigset_t stop_signals() {

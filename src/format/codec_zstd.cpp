@@ -6,16 +6,17 @@
 #include <memory>
 #include <new>
 
+#include "base/borrowed.h"
+
 namespace prefixsort {
 namespace {
 
-ZSTD_CCtx* thread_packer() {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  if (!context) throw std::bad_alloc();
-  return context.get();
-}
+// Up to 1.3 MB, by the level and the longest input so far.
+struct ZstdPacker {
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
+};
 
+// Each thread has its own, of 0.1 MB, so that a look-up never waits for one.
 ZSTD_DCtx* thread_unpacker() {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
@@ -23,8 +24,9 @@ ZSTD_DCtx* thread_unpacker() {
   return context.get();
 }
 
-ZSTD_CCtx* packer_at(int level) {
-  ZSTD_CCtx* context = thread_packer();
+ZSTD_CCtx* at_level(const ZstdPacker& packer, int level) {
+  ZSTD_CCtx* context = packer.context.get();
+  if (context == nullptr) throw std::bad_alloc();
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
   if (level < 0) {  // keys gain more from coding their bytes than from a long search for repeats
@@ -41,7 +43,9 @@ ZSTD_CCtx* packer_at(int level) {
 }  // namespace
 
 size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
-  const size_t size = ZSTD_compress2(packer_at(level), out.data(), out.size(), raw.data(), raw.size());
+  Borrowed<ZstdPacker> packer;
+  const size_t size =
+      ZSTD_compress2(at_level(*packer, level), out.data(), out.size(), raw.data(), raw.size());
   return ZSTD_isError(size) ? 0 : size;
 }
 
@@ -50,7 +54,8 @@ size_t zstd_pack(std::string_view raw, std::span<const Repeat> repeats, std::spa
                 offsetof(Repeat, literal_bytes) == offsetof(ZSTD_Sequence, litLength) &&
                 offsetof(Repeat, copied_bytes) == offsetof(ZSTD_Sequence, matchLength));
   if (out.size() < 2 * ZSTD_FRAMEHEADERSIZE_MAX) return 0;  // zstd 1.5.4 would write past it
-  ZSTD_CCtx* context = packer_at(-1);
+  Borrowed<ZstdPacker> packer;
+  ZSTD_CCtx* context = at_level(*packer, -1);
   ZSTD_CCtx_setParameter(context, ZSTD_c_blockDelimiters, ZSTD_sf_explicitBlockDelimiters);
   const size_t size = ZSTD_compressSequences(context, out.data(), out.size(),
                                              reinterpret_cast<const ZSTD_Sequence*>(repeats.data()),

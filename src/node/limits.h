@@ -72,4 +72,7 @@ inline int heap_arenas(const ClusterFile& cluster) {
   return static_cast<int>(std::clamp<uint64_t>(cluster.memory_bytes / kBytesPerArena, 1, cluster.threads));
 }
 
+// How many threads may be in each codec at once. One workspace for each of the codecs takes about 4 MiB.
+inline size_t codec_workspaces(const ClusterFile& cluster) { return cluster.memory_bytes / (32 << 20); }
+
 }  // namespace prefixsort
