@@ -12,6 +12,20 @@ Segment::Segment(const pb::FileName& name, const std::function<File(const pb::Fi
   if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open);
 }
 
+uint64_t Segment::deltas_cursor_bytes() const {
+  if (!parent_) return 0;
+  // A long key starts a block, so no key is much longer than the longest first key.
+  uint64_t key_bytes = 0;
+  for (uint64_t block = 0; block < file_.blocks();) {
+    for (const BlockSize& size : file_.block_sizes(block)) {
+      key_bytes = std::max<uint64_t>(key_bytes, size.first_key_bytes);
+      ++block;
+    }
+  }
+  constexpr uint64_t kBlockAndIndexBytes = 64 << 10;
+  return key_bytes + kBlockAndIndexBytes + parent_->deltas_cursor_bytes();
+}
+
 std::string Segment::key_near(uint64_t ordinal) const {
   std::string best;
   for (const Segment* layer = this; layer != nullptr && ordinal > 0; layer = layer->parent()) {

@@ -24,6 +24,9 @@ class Segment {
   const Segment* parent() const { return parent_.get(); }
   uint64_t keys() const { return parent_ ? metadata_.kept().keys() : file_.keys(); }
 
+  // About how much memory a cursor holds for the deltas: a block and a key of each.
+  uint64_t deltas_cursor_bytes() const;
+
   // A key from which a cursor reaches the ordinal within a block of each layer.
   std::string key_near(uint64_t ordinal) const;
 

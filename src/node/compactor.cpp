@@ -43,6 +43,15 @@ Need need_of(const Store& store, const pb::FileName& name) {
   return has_outlived_pins || deltas > kMostDeltas ? Need::kNow : Need::kNotYetKnown;
 }
 
+void attempt(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::exception& error) {
+    const auto* ours = dynamic_cast<const Error*>(&error);
+    if (ours == nullptr || ours->fault() != Fault::kMissing) log("flattening_failed", "{}", error.what());
+  }
+}
+
 }  // namespace
 
 void flatten_stored(NodeContext& node, const pb::FileName& name, const std::function<void()>& check) {
@@ -59,6 +68,17 @@ void flatten_stored(NodeContext& node, const pb::FileName& name, const std::func
   node.store.publish((model ? tight : whole).path(), name, true);
 }
 
+void limit_layers(NodeContext& node, const pb::FileName& name) {
+  attempt([&] {
+    const pb::SegmentMetadata metadata = node.store.info(name).segment();
+    if (!metadata.has_parent() || metadata.change().none()) return;
+    if (node.store.open_segment(name).deltas_cursor_bytes() <= node.limits.merge_bytes) return;
+    static std::mutex one_at_a_time;  // each takes that much memory too
+    const std::lock_guard turn(one_at_a_time);
+    flatten_stored(node, name, [] {});
+  });
+}
+
 void Compactor::step() {
   if (running_.exchange(true)) return;
   worker_.post([this] {
@@ -73,15 +93,6 @@ void Compactor::run() {
   bool put_off = false;
   // The shallow ones first, since flattening one makes those above it shallower.
   std::multimap<size_t, pb::FileName> deltas;
-  const auto attempt = [](const auto& work) {
-    try {
-      work();
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kMissing) log("flattening_failed", "{}", error.what());
-    } catch (const std::filesystem::filesystem_error& error) {
-      log("flattening_failed", "{}", error.what());
-    }
-  };
   for (const pb::FileName& name : node_.store.names()) {
     if (name.kind() == pb::KIND_SEGMENT)
       attempt([&] { deltas.emplace(node_.store.layers_of(name).size(), name); });

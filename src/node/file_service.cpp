@@ -98,6 +98,7 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
     node.store.publish(draft.path(), request.name());
   }
   pb::Receipt receipt = node.receipt(request.name());
+  limit_layers(node, request.name());
   receipt.mutable_info()->clear_segment();
   receipt.mutable_info()->clear_covers();
   return receipt;

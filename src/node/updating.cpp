@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
+#include "node/compactor.h"
 #include "node/remote_slices.h"
 #include "node/removal_lists.h"
 #include "node/repairing.h"
@@ -79,6 +80,7 @@ void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, 
   task.check();
   node.store.publish(delta.path(), name);
   *outcome.add_receipts() = node.receipt(name);
+  limit_layers(node, name);
 }
 
 }  // namespace prefixsort
