@@ -17,7 +17,7 @@ thread_local int failure = 0;
 
 template <typename Result, typename... Args>
 Result call_or_fail(const char* name, Result failed, Args... args) {
-  if (calls_until_failure == 0 || --calls_until_failure > 0)
+  if (std::exchange(calls_until_failure, std::max(0, calls_until_failure - 1)) != 1)
     return reinterpret_cast<Result (*)(Args...)>(::dlsym(RTLD_NEXT, name))(args...);
   errno = failure;
   return failed;

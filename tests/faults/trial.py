@@ -44,7 +44,8 @@ def play(bed: Testbed, name: str, options: Event) -> None:
     bed.kill(bed.nodes)
     for node in bed.nodes:
         for at_ms, what in re.findall(DAMAGE, bed.log(node)):
-            bed.record.add("damage", end=int(at_ms) / 1000, seen_by=node.name, machine=node.machine, what=what)
+            seen = {"seen_by": node.name, "machine": node.machine, "what": what}
+            bed.record.add("damage", end=int(at_ms) / 1000, **seen)
 
 
 def count(checker: Checker) -> Counter[str]:
