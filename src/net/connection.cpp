@@ -100,7 +100,7 @@ void Connection::read() {
   if (handshake_) shake_hands(input);
   if (handshake_) return;
   take_frames(input);
-  deadline_ms_ = steady_ms() + kSilenceLimitMs;
+  deadline_ms_ = (context_.heard_ms[peer_.node] = steady_ms()) + kSilenceLimitMs;
 }
 
 void Connection::shake_hands(std::string_view& input) {

@@ -28,7 +28,8 @@ struct NetworkContext {
   std::unordered_set<std::shared_ptr<Connection>> connections;
   // How long new connections have taken of late. Some networks hold up the first packets to a peer.
   double connect_ms = 0;
-  std::function<void(NodeId)> on_silence;  // at each tick while a connection to the peer is silent
+  std::unordered_map<NodeId, int64_t> heard_ms;  // when each node last sent anything, on any connection
+  std::function<void(NodeId)> on_silence;        // at each tick while a connection to the peer is silent
   std::atomic<uint64_t> connection_count = 0;
   std::atomic<uint64_t> messages_sent = 0;
 };

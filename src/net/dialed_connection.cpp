@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kConnectLimitMs = 10'000;
 constexpr int64_t kAnswerMs = 250;  // far above a round trip in a cluster
+constexpr int64_t kQuietMs = 2000;
 
 }  // namespace
 
@@ -20,7 +21,6 @@ std::shared_ptr<DialedConnection> DialedConnection::self() {
 }
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
-  if (calls_.empty()) busy_since_ms_ = steady_ms();
   ++awaited_;
   const uint64_t number = calls_.add(options.charge, [this, done = std::move(done)](Reply reply) {
     --awaited_;
@@ -47,6 +47,7 @@ void DialedConnection::give_up(uint64_t call, const Error& error, Outage outage)
 }
 
 void DialedConnection::release_calls() {
+  if (connected() && peer_is_heard(steady_ms())) return;
   for (const uint64_t number : calls_.numbers()) {
     const OpenCalls::Call* call = calls_.find(number);
     if (call != nullptr && !(call->stays && established()))
@@ -55,7 +56,7 @@ void DialedConnection::release_calls() {
 }
 
 void DialedConnection::dial() {
-  busy_since_ms_ = steady_ms();
+  dialed_ms_ = steady_ms();
   enlist(kConnectLimitMs);
   try {
     address_ = context().options.address_of(peer().node);
@@ -115,14 +116,18 @@ bool DialedConnection::heard_since(int64_t since_ms) {
   return connected() && steady_ms() - path_state(socket()).silent_ms > since_ms;
 }
 
+bool DialedConnection::peer_is_heard(int64_t now_ms) {
+  return now_ms - context().heard_ms[peer().node] < kQuietMs + static_cast<int64_t>(4 * context().connect_ms);
+}
+
+// A crowded link loses a packet or two of one connection all the time. Four in a row, and it loses most.
 bool DialedConnection::is_silent(int64_t now_ms) {
-  if (connected() && calls_.empty()) return false;
-  const int64_t since_ms = now_ms - kAnswerMs - static_cast<int64_t>(4 * context().connect_ms) -
-                           (connected() ? keepalive_ms() : 0);
-  if (busy_since_ms_ > since_ms) return false;
-  // Behind a deep queue, answers take seconds.
-  const PathState path = connected() ? path_state(socket()) : PathState{INT64_MAX / 2};
-  return now_ms - std::min(path.silent_ms, now_ms - busy_since_ms_) + (4 * path.round_trip_ms) <= since_ms;
+  if (!connected())
+    return now_ms - dialed_ms_ > kAnswerMs + static_cast<int64_t>(4 * context().connect_ms) &&
+           !peer_is_heard(now_ms);
+  if (calls_.empty()) return false;
+  const PathState path = path_state(socket());
+  return path.resends >= 4 || (std::max(path.resends, path.keepalives) >= 3 && !peer_is_heard(now_ms));
 }
 
 Error DialedConnection::unreachable(const std::string& reason) const {

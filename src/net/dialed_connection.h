@@ -17,11 +17,12 @@ class DialedConnection final : public Connection {
   void dial();
   void watch(int64_t now_ms) override;
   using Connection::connected;
-  // Whether the peer's kernel has answered nothing for so long that another way is worth a try. A process
-  // that is paused or slow is not silent, since its kernel still answers.
+  // Whether the peer's kernel has left so much unanswered that another way is worth a try. A process that is
+  // paused or slow is not silent, since its kernel still answers.
   bool is_silent(int64_t now_ms);
   bool heard_since(int64_t since_ms);
-  // Fails the calls that can take another way. A request that has left stays, if its caller chose the way.
+  // Fails the calls that can take another way. A request that has left stays if its caller chose the way, or
+  // if other connections show that the link is only crowded.
   void release_calls();
   // When its last call ended. Nothing while a caller waits for a reply.
   std::optional<int64_t> idle_since_ms() const;
@@ -32,6 +33,7 @@ class DialedConnection final : public Connection {
   void connect(const Endpoint& endpoint);
   void give_up(uint64_t call, const Error& error, Outage outage);
   int64_t keepalive_ms();
+  bool peer_is_heard(int64_t now_ms);
   Error unreachable(const std::string& reason) const;
 
   Charge charge_of(const Frame& header) override;
@@ -45,7 +47,7 @@ class DialedConnection final : public Connection {
   size_t awaited_ = 0;  // calls that have neither ended nor timed out
   int64_t last_ended_ms_ = 0;
   bool probing_often_ = false;
-  int64_t busy_since_ms_ = 0;  // it has had open calls ever since
+  int64_t dialed_ms_ = 0;
 };
 
 }  // namespace prefixsort

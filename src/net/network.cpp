@@ -50,6 +50,7 @@ struct Network::State {
   bool is_connected(NodeId peer, Lane lane);
   std::shared_ptr<DialedConnection> open(NodeId peer, Lane lane, Charge charge);
   std::vector<std::shared_ptr<DialedConnection>> silent(NodeId peer);
+  bool silent_since(NodeId peer, int64_t since_ms);
   void release_calls(NodeId peer);
   bool works_again(NodeId peer, int64_t since_ms);
   void accept();
@@ -67,8 +68,8 @@ struct Network::State {
   OpenCalls own_calls;
   Relays relays{context.options,
                 {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
-                 [this](NodeId peer) { return !silent(peer).empty(); },
-                 std::bind_front(&State::release_calls, this), std::bind_front(&State::works_again, this)}};
+                 std::bind_front(&State::silent_since, this), std::bind_front(&State::release_calls, this),
+                 std::bind_front(&State::works_again, this)}};
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   bool stopping = false;
@@ -170,6 +171,11 @@ std::vector<std::shared_ptr<DialedConnection>> Network::State::silent(NodeId pee
     if (connection && connection->is_silent(steady_ms())) found.push_back(std::move(connection));
   }
   return found;
+}
+
+bool Network::State::silent_since(NodeId peer, int64_t since_ms) {
+  return std::ranges::any_of(silent(peer),
+                             [&](const auto& connection) { return !connection->heard_since(since_ms); });
 }
 
 void Network::State::release_calls(NodeId peer) {

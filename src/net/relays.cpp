@@ -96,7 +96,7 @@ void Relays::call(NodeId peer, std::string request, CallOptions options, Network
       std::erase(routes_[peer].relays, relay);
       lock.unlock();
       search(peer, true);
-      reply.rerouted = relays_to(peer);
+      reply.rerouted = true;
     }
     if (const auto call = open_.extract(name)) call.mapped()(std::move(reply));
   });
@@ -145,7 +145,7 @@ void Relays::note_silence(NodeId peer) {
   } else if (direct_calls_[peer] > 0) {
     // The peer may have found a way already.
     const NodeId relay = std::exchange(route_to(peer).came_through, kNoNode);
-    relay == kNoNode ? search(peer, false) : add_relay(peer, relay);
+    relay == kNoNode ? search(peer, false) : add_relay(peer, relay, now_ms_);
   }
 }
 
@@ -172,16 +172,18 @@ void Relays::ask_candidates(NodeId peer, size_t count) {
   std::ranges::partition(candidates, [&](NodeId node) { return links_.is_connected(node, Lane::kMain); });
   candidates.resize(std::min(count, candidates.size()));
   for (const NodeId relay : candidates) {
-    call_through(relay, peer, envelop({}, Kind::kPing), {{}, kLongestWaitMs}, [=, this](const Reply& reply) {
-      if (!reply.error) add_relay(peer, relay);
-    });
+    call_through(relay, peer, envelop({}, Kind::kPing), {{}, kLongestWaitMs},
+                 [=, this, asked_ms = now_ms_](const Reply& reply) {
+                   if (!reply.error) add_relay(peer, relay, asked_ms);
+                 });
   }
 }
 
-void Relays::add_relay(NodeId peer, NodeId relay) {
+// Behind a deep queue the ping returns too, but what was sent before it has then returned first.
+void Relays::add_relay(NodeId peer, NodeId relay, int64_t asked_ms) {
   Route& route = routes_.at(peer);
   const bool is_first = route.relays.empty();
-  if (is_first && !route.failed && !links_.is_silent(peer)) return;
+  if (is_first && !route.failed && !links_.silent_since(peer, asked_ms)) return;
   std::unique_lock lock(mutex_);
   if (std::ranges::count(route.relays, relay) == 0) route.relays.push_back(relay);
   if (!is_first) return;

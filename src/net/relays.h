@@ -20,7 +20,7 @@ class Relays {
   struct Links {
     std::function<void(NodeId, std::string, CallOptions, Network::Callback)> call;  // with no relay
     std::function<bool(NodeId, Lane)> is_connected;
-    std::function<bool(NodeId)> is_silent;
+    std::function<bool(NodeId, int64_t)> silent_since;
     std::function<void(NodeId)> release_calls;         // those on its silent connections
     std::function<bool(NodeId, int64_t)> works_again;  // since that time
   };
@@ -58,7 +58,7 @@ class Relays {
   Route& route_to(NodeId peer);
   void search(NodeId peer, bool failed);
   void ask_candidates(NodeId peer, size_t count);
-  void add_relay(NodeId peer, NodeId relay);
+  void add_relay(NodeId peer, NodeId relay, int64_t asked_ms);
   bool relays_to(NodeId peer) const { return routes_.contains(peer) && !routes_.at(peer).relays.empty(); }
 
   const NetworkOptions& options_;

@@ -32,7 +32,7 @@ class RelaysTest : public testing::Test {
           options_.back(),
           Relays::Links{
               call, [this](NodeId, Lane) { return connected_; },
-              [this, node](NodeId peer) { return node == 0 && peer == 1 && !silent_.empty(); },
+              [this, node](NodeId peer, int64_t) { return node == 0 && peer == 1 && !silent_.empty(); },
               [this](NodeId) { fail_silent_calls(); },
               [this, node](NodeId peer, int64_t) { return !cut_.contains(std::minmax(node, peer)); }});
     }

@@ -12,7 +12,6 @@ namespace prefixsort {
 namespace {
 
 constexpr int kBacklog = 65535;  // the kernel lowers it to net.core.somaxconn
-constexpr int kProbeIntervalSeconds = 4;
 // What the kernel has taken can no longer be overtaken by a small message.
 constexpr int kUnsentBytes = 128 << 10;
 
@@ -99,20 +98,21 @@ void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceLimitMs);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalSeconds);
   probe_path(socket, kIdleProbeGapMs);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
 void probe_path(Socket& socket, int64_t gap_ms) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(std::max<int64_t>(1, gap_ms / 1000)));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(std::clamp<int64_t>(gap_ms / 4000, 1, 4)));
 }
 
 PathState path_state(Socket& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv), info.tcpi_rtt / 1000};
+  return {std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv), info.tcpi_rtt / 1000,
+          info.tcpi_retransmits, info.tcpi_probes};
 }
 
 }  // namespace prefixsort

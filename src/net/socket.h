@@ -44,6 +44,8 @@ constexpr int64_t kIdleProbeGapMs = 300'000;
 struct PathState {
   int64_t silent_ms = 0;  // since the peer's kernel last sent anything
   int64_t round_trip_ms = 0;
+  unsigned resends = 0;     // of one segment, so far in vain
+  unsigned keepalives = 0;  // unanswered
 };
 PathState path_state(Socket& socket);
 
