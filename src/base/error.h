@@ -34,6 +34,11 @@ class Error : public std::runtime_error {
   Fault fault_;
 };
 
+inline Fault fault_of(const std::exception& error) {
+  const auto* ours = dynamic_cast<const Error*>(&error);
+  return ours != nullptr ? ours->fault() : Fault::kFailed;
+}
+
 template <typename... Args>
 [[noreturn]] void fail(Fault fault, fmt::format_string<Args...> format, Args&&... args) {
   throw Error(fault, fmt::format(format, std::forward<Args>(args)...));

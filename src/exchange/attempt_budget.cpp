@@ -27,7 +27,8 @@ std::optional<AttemptBudget::Ticket> AttemptBudget::draw(const Need& need) {
       return ticket.hops * (call_cost_bytes(need.request_bytes + reply_bytes) + kHandshakeBytes);
     };
     // Many calls are open at once, so none takes all that there is.
-    uint64_t reply_bytes = std::clamp<uint64_t>(left_bytes / 8, 8 * kLeastReplyBytes, 2 * kMaxPacketBytes);
+    uint64_t reply_bytes = std::clamp<uint64_t>(std::min(left_bytes / 8, need.likely_reply_bytes),
+                                                8 * kLeastReplyBytes, 2 * kMaxPacketBytes);
     if (need.most_reply_bytes != 0) reply_bytes = std::min(reply_bytes, need.most_reply_bytes);
     while (reply_bytes > kLeastReplyBytes && price(reply_bytes) > left_bytes) reply_bytes /= 2;
     if (price(reply_bytes) > left_bytes) return std::nullopt;

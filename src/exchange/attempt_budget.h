@@ -20,9 +20,10 @@ class AttemptBudget {
     Counter counter = Counter::kSort;
     bool repeat = false;
     uint64_t request_bytes = 0;
-    uint64_t most_reply_bytes = 0;  // 0 for a whole packet
-    uint64_t fee_bytes = 0;         // from the allowance in any case, and never given back
-    bool relayed = false;           // both hops are paid from the allowance
+    uint64_t most_reply_bytes = 0;             // 0 for a whole packet
+    uint64_t likely_reply_bytes = UINT64_MAX;  // no more is paid for, so that many calls can be open
+    uint64_t fee_bytes = 0;                    // from the allowance in any case, and never given back
+    bool relayed = false;                      // both hops are paid from the allowance
   };
   struct Ticket {
     Counter counter = Counter::kSort;
@@ -51,6 +52,7 @@ class AttemptBudget {
   bool repeats(Counter counter) const;
 
   bool prepaid() const { return funds_.prepaid(); }
+  bool ample() const { return funds_.ample(); }
   const pb::Spending& spending() const { return spending_; }
   pb::RunningAttempt so_far() const;  // from any thread
 

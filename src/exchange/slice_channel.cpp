@@ -6,13 +6,15 @@
 namespace prefixsort {
 namespace {
 
-// Replies are unpacked as each origin finishes, so only this many are ever half received.
-constexpr size_t kOriginsAtOnce = 32;
+// A small step is unpacked while its other replies are on their way. A large one stays packed, in a third of
+// the memory, until it has them all and a core to merge them on.
+constexpr uint64_t kUnpackedEarlyBytes = 4 << 20;
 
 struct Conversation {
   explicit Conversation(Scratch& scratch) : reply(scratch) {}
   SpillBuffer reply;
   std::optional<SpillBuffer::Reader> asks;  // while some are unsent
+  bool whole = false;
 };
 
 pb::SliceRequest next_asks(Conversation& conversation, SpillBuffer::Reader& asks) {
@@ -30,33 +32,38 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
   const bool copies = step.step == pb::SliceRequest::TAILS || step.step == pb::SliceRequest::WHOLE;
   const Counter counter = copies ? Counter::kReplication : Counter::kSort;
   std::map<size_t, Conversation> open;
-  auto waiting = step.positions.begin();
-  const auto open_more = [&] {
-    for (; waiting != step.positions.end() && open.size() < kOriginsAtOnce; ++waiting) {
-      Conversation& conversation = open.try_emplace(*waiting, scratch).first->second;
-      pb::SliceRequest request;
-      request.set_step(step.step);
-      if (step.asks) request = next_asks(conversation, conversation.asks.emplace(step.asks(*waiting)));
-      channel.start(*waiting, std::move(request), counter);
-    }
+  for (const size_t position : step.positions) {
+    Conversation& conversation = open.try_emplace(position, scratch).first->second;
+    pb::SliceRequest request;
+    request.set_step(step.step);
+    if (step.asks) request = next_asks(conversation, conversation.asks.emplace(step.asks(position)));
+    channel.start(position, std::move(request), counter);
+  }
+  const auto take = [&](size_t position) {
+    const auto ended = open.extract(position);
+    const Conversation& conversation = ended.mapped();
+    if (conversation.whole && !step.take_whole)
+      fail(Fault::kCorrupt, "an origin sent whole keys out of turn");
+    (conversation.whole ? step.take_whole : step.take)(position, conversation.reply);
   };
-  for (open_more(); !open.empty();) {
+  uint64_t received_bytes = 0;
+  for (size_t left = open.size(); left > 0;) {
     const auto [position, reply] = channel.next();
     Conversation& conversation = open.at(position);
     if (!reply.packet().empty()) conversation.reply.add_text(reply.packet());
+    conversation.reply.seal();
+    conversation.whole = reply.whole();
+    received_bytes += reply.packet().size();
     if (conversation.asks) {
       channel.start(position, next_asks(conversation, *conversation.asks), counter);
     } else if (reply.more()) {
       channel.start(position, {}, counter);
-    } else {
-      SpillBuffer packets = std::move(conversation.reply);
-      open.erase(position);
-      open_more();  // first, so that the link works while we unpack
-      packets.seal();
-      if (reply.whole() && !step.take_whole) fail(Fault::kCorrupt, "an origin sent whole keys out of turn");
-      (reply.whole() ? step.take_whole : step.take)(position, packets);
+    } else if (--left > 0 && received_bytes <= kUnpackedEarlyBytes) {
+      take(position);
     }
   }
+  channel.begin_merging();
+  while (!open.empty()) take(open.begin()->first);
 }
 
 }  // namespace prefixsort

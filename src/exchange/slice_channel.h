@@ -22,6 +22,8 @@ class SliceChannel {
   virtual void start(size_t position, pb::SliceRequest request, Counter counter) = 0;
   // Waits for any answer. Throws if an origin fails, or the attempt is cancelled.
   virtual Answer next() = 0;
+  // A step's replies are all here. Waits until the node has a core for what follows.
+  virtual void begin_merging() {}
 };
 
 // One step of the protocol with many origins at once.

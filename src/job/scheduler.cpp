@@ -231,6 +231,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   }
   if (race) ranges_[number].moved = everything();
   *funds->mutable_earlier() = ranges_[number].moved;
+  funds->set_ample(job_.budget.can_spare(job_.budget.usual_bytes(number)));
   NodeCommand command{.node = owner,
                       .target = mirror_first_ ? kNoNode : intake_->recovery_target(owner, number, weight)};
   if (update) command.target = base_partner(number, owner);
@@ -251,11 +252,20 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   return true;
 }
 
-// What the leader knows of a large cluster can take the memory that ranges would have on its node.
+// The leader is an origin too, and every range needs every origin. Among many nodes, leading is work enough.
 bool Scheduler::may_own(NodeId node) const {
-  constexpr uint64_t kLeaderBytesPerNode = 32 << 10;
-  const bool leader_is_full = load_.size() * kLeaderBytesPerNode > job_.memory_bytes / 4;
-  return job_.picker.trusted(node) && !(leader_is_full && node == job_.leader);
+  constexpr size_t kManyNodes = 64;
+  return job_.picker.trusted(node) && (node != job_.leader || load_.size() < kManyNodes);
+}
+
+// A range that waits holds no slot, as far as the node has memory for it. But if its origin were replaced, it
+// would be sorted again, so the budget must be able to spare that.
+unsigned Scheduler::slots_taken(NodeId node) const {
+  const unsigned waiting = std::min(load_[node], job_.world.nodes[node].waiting_ranges);
+  const bool may_wait = waiting > 0 && load_[node] < most_open_ranges(job_.memory_bytes) &&
+                        (job_.record.spec().input_kind() == pb::INPUT_LOCAL ||
+                         job_.budget.can_spare(work_.size() * job_.budget.usual_bytes(0)));
+  return load_[node] - (may_wait ? waiting : 0);
 }
 
 // The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
@@ -269,7 +279,7 @@ std::vector<NodeId> Scheduler::owners() const {
     if (!may_own(node)) continue;
     ++keeping;
     whole += job_.picker.reaches_all(node) ? 1 : 0;
-    if (load_[node] < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
+    if (slots_taken(node) < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
   }
   if (whole < keeping && 3 * whole >= keeping) {
     std::erase_if(nodes, [&](NodeId node) { return !job_.picker.reaches_all(node); });
@@ -292,8 +302,8 @@ void Scheduler::hand_out(const SourceSet& source_set) {
     for (const NodeId node : nodes) {
       if (next == pending_.end()) return;
       const uint64_t weight = ranges_[queue_[*next]].weight;
-      if (load_[node] > level || !intake_->may_own(node, weight) || !health_.may_own(node, load_[node]))
-        continue;
+      const unsigned taken = slots_taken(node);
+      if (taken > level || !intake_->may_own(node, weight) || !health_.may_own(node, taken)) continue;
       const bool paid = start_attempt(queue_[*next], node, source_set, first ? load_[node] * range_bytes : 0);
       next = paid ? pending_.erase(next) : std::next(next);
     }

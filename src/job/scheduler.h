@@ -94,6 +94,7 @@ class Scheduler {
   std::vector<std::pair<double, uint64_t>> last_tasks() const;
   void race(const SourceSet& source_set);
   bool may_own(NodeId node) const;
+  unsigned slots_taken(NodeId node) const;
 
   // See scheduler_updates.cpp.
   void hand_out_updates(const SourceSet& source_set);

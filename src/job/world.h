@@ -23,6 +23,7 @@ struct NodeView {
   // These change without a new version.
   NodeId waiting_on = kNoNode;
   NodeId cut_from = kNoNode;
+  unsigned waiting_ranges = 0;  // that only a few origins hold up
   uint64_t sent_bytes = 0;      // since it started
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
   bool overdue = false;         // it has missed some heartbeats

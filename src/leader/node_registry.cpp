@@ -57,6 +57,7 @@ void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
   members_[node].heartbeat = heartbeat;
   NodeView& view = world_.nodes[node];
   view.waiting_on = heartbeat.has_waiting_on() ? heartbeat.waiting_on() : kNoNode;
+  view.waiting_ranges = heartbeat.waiting_ranges();
   view.cut_from =
       heartbeat.cut_from() < members_.size() && heartbeat.has_cut_from() ? heartbeat.cut_from() : kNoNode;
   view.sent_bytes = std::reduce(heartbeat.sent().begin(), heartbeat.sent().end());

@@ -21,6 +21,7 @@ class BaseSlices : public SliceChannel {
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
   const pb::Change& removed() const { return removed_; }  // what the removals did to that slice
+  void begin_merging() override { channel_.begin_merging(); }
 
  private:
   const pb::RunRange& command_;

@@ -3,9 +3,11 @@
 #include <atomic>
 
 #include "base/clock.h"
+#include "base/slots.h"
 #include "base/spill_buffer.h"
 #include "catalog/cluster_watch.h"
 #include "delta/removals.h"
+#include "exchange/puller.h"
 #include "exchange/segment_writer.h"
 #include "input/digest_cache.h"
 #include "mirror/pace.h"
@@ -21,7 +23,6 @@
 #include "node/store.h"
 #include "node/tasks.h"
 #include "node/write_back.h"
-#include "protocol/call_window.h"
 
 namespace prefixsort {
 
@@ -49,10 +50,12 @@ struct NodeContext {
   Restorer restorer{store, limits.copy_models};
   SpillBudget buffers;
   CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4,
-                           [this] { return window.links_are_busy(); }};
+                           [this] { return puller.links_are_busy(); }};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
-  CallWindow window{network, limits.open_calls};
+  Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2};
+  // More ranges than that would only push each other out of the cache.
+  Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once)};
   Tasks tasks;
   Attempts attempts;
   WriteBack write_back;
@@ -68,6 +71,7 @@ struct NodeContext {
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;
+  std::atomic<uint32_t> waiting_ranges = 0;
   std::atomic<NodeId> cut_from = kNoNode;
   std::atomic<int64_t> serving_wait_ms = 0;
 };

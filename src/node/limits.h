@@ -39,6 +39,7 @@ struct Limits {
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
+    lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
@@ -48,6 +49,7 @@ struct Limits {
 
   unsigned threads;
   unsigned ranges_at_once;
+  bool lets_ranges_wait;  // beside those
   unsigned serving_threads;
   size_t copy_models;  // of other nodes
   uint64_t sort_bytes;

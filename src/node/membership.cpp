@@ -73,6 +73,7 @@ pb::Heartbeat Membership::take_heartbeat() {
   beat.set_inventory_version(node_.store.version());
   beat.set_pid(static_cast<uint32_t>(::getpid()));
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
+  beat.set_waiting_ranges(node_.waiting_ranges);
   beat.set_cut_from(node_.cut_from.exchange(kNoNode));
   beat.set_serving_wait_ms(static_cast<uint32_t>(node_.serving_wait_ms.exchange(0)));
   beat.set_bottleneck(bottleneck_);

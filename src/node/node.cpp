@@ -151,12 +151,10 @@ void Node::check_epoch(uint64_t epoch, NodeId sender) {
 bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
-    case pb::Request::kSlice:
+    case pb::Request::kSlices:
       answer_on(serving_, call, [=, this, arrived_ms = steady_ms()] {
         context_.effort.note_wait(context_.serving_wait_ms = steady_ms() - arrived_ms);
-        pb::SliceReply reply = slices_.serves(call->charge, call->from.node)
-                                   ? slices_.answer(request->slice(), job, call->from)
-                                   : SliceServer::refusal();
+        pb::SliceReplies reply = slices_.answer(request->slices(), call->charge, call->from);
         reply.set_held_ms(static_cast<uint32_t>(std::min<int64_t>(steady_ms() - arrived_ms, 10'000)));
         return reply;
       });

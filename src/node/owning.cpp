@@ -86,11 +86,9 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
         node.effort.next_codec(steady_ms(), packing) == Codec::kSmall)
       parcel.emplace().set_plan_epoch(epoch);
     log("range_done",
-        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; node {} held a call for {} ms; "
-        "{} of {} slices came whole{}",
+        "range {}: ordered in {} ms and {} tie rounds, written in {} ms; {} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
-        channel.longest_hold().origin, channel.longest_hold().ms, pull.whole_slices(), source_set.size(),
-        packing.fold_cdx ? "; CDX lines were folded" : "");
+        pull.whole_slices(), source_set.size(), packing.fold_cdx ? "; CDX lines were folded" : "");
     for (const NodeId origin : outcome.troubled()) {
       log("slice_asked_again", "job {}: range {} was finished after node {} was asked again", job_name(job),
           command.range(), origin);
@@ -136,9 +134,8 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& 
       own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
     }
   } catch (const std::exception& error) {
-    const auto* ours = dynamic_cast<const Error*>(&error);
     outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));
-    outcome.set_fault(static_cast<uint32_t>(ours != nullptr ? ours->fault() : Fault::kFailed));
+    outcome.set_fault(static_cast<uint32_t>(fault_of(error)));
   }
   // Only an audit can tell what a failed fetch of the plan has cost.
   if (!lacks_plan) outcome.mutable_spending()->MergeFrom(budget.spending());

@@ -1,17 +1,21 @@
 #pragma once
 
+#include <condition_variable>
+#include <deque>
 #include <map>
 
-#include "exchange/attempt_budget.h"
+#include "base/workers.h"
+#include "exchange/puller.h"
 #include "exchange/slice_channel.h"
 #include "node/context.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
 
-// The channel to a source set's origins over the network. A call whose connection fails is made again, as far
-// as the budget can pay, while the calls to the other origins go on.
-class RemoteSlices : public SliceChannel {
+// One attempt's channel to its origins. It pays for each request as the node's puller sends it. One that is
+// lost goes again from where its reply broke off, as far as the budget can pay, while the other origins go
+// on.
+class RemoteSlices : public SliceChannel, private Puller::Pull {
  public:
   // These outlive the channel, which settles with them as it ends.
   struct Accounting {
@@ -29,75 +33,84 @@ class RemoteSlices : public SliceChannel {
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
-
-  // Of all calls, the one that spent longest at its origin.
-  struct Hold {
-    NodeId origin = kNoNode;
-    uint32_t ms = 0;
-  };
-  Hold longest_hold() const { return longest_hold_; }
+  void begin_merging() override;
 
  private:
-  struct Origin {
+  struct Slice {
     uint32_t turns = 0;
     uint32_t rounds = 0;
-    Counter counter = Counter::kSort;  // of its latest step
-    bool open = false;                 // it may have a session
+    bool open = false;  // its origin may have a session
     bool finished = false;
     bool reopened = false;  // so its budget may have been spent before
     bool fragile = false;   // its connection has broken, so packets come in pieces
   };
   // One request, until all of its reply is here.
-  struct Request {
+  struct Turn {
     pb::SliceRequest request;
     bool copies = false;
     AttemptBudget::Need need;
-    std::optional<AttemptBudget::Ticket> ticket;  // while a call is open
     std::string packet;
+    uint64_t left_bytes = 0;  // of that packet
     // The reply to the first call is counted at its worst if it was lost, until its size is known.
     uint64_t guessed_bytes = 0;
-    unsigned resumptions = 0;  // of the task, when the call went
-    unsigned failures = 0;     // since anything last came
+    unsigned legs = 0;       // two while a relay overtakes a dead link
+    unsigned dead_legs = 0;  // of those, the ones on such a link
+    unsigned failures = 0;   // since anything last came
     int64_t failing_since_ms = 0;
-    int64_t due_ms = 0;
   };
 
+  bool has_room() const override;
+  Charge charge_of(size_t position) const override;
+  int kind_of(size_t position) const override { return turns_.at(position).request.step(); }
+  std::optional<Puller::Leg> pay(size_t position, const Puller::Way& way, pb::SliceCall& call) override;
+  void settle(const Puller::Leg& leg, const Puller::Result& result) override;
+  void overtake(const Puller::Leg& leg) override;
+
   NodeId peer(size_t position) const { return origin_of(source_set_[position]); }
-  size_t funds_tag() const { return source_set_.size(); }
   bool local(size_t position) const { return peer(position) == node_.self.node; }
-  uint64_t worst_reply_bytes(const Request& turn) const;
-  bool call(size_t position, Request& turn);
-  void call_held();
-  void ask_for_funds();
-  void take_funds(const Reply& reply);
-  void take_failure(size_t position, const Reply& reply);
-  std::optional<Answer> take_reply(size_t position, const Reply& reply);
-  [[noreturn]] void give_up(size_t position, const Error& error);
+  Turn* turn_of(const Puller::Leg& leg);
+  void take_failure(const Puller::Leg& leg, const Puller::Result& result, Turn& turn);
+  bool take_piece(const Puller::Leg& leg, pb::SliceReply& piece, Turn& turn);
+  void stop(const Error& error);
   void close(size_t position);
-  void check();
+  void find_funds(int64_t now_ms);
+  void watch(int64_t now_ms);
+  void let_others_pass();
 
   NodeContext& node_;
   const Task& task_;
-  uint64_t job_;
-  Ids source_set_;
-  pb::SliceRequest opening_;
+  const uint64_t job_;
+  const Ids source_set_;
+  const pb::SliceRequest opening_;
+  const uint64_t longest_reply_bytes_;
+  const Counter copy_counter_;
+  const bool patient_;
+  const uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());
+  // Sessions of this job that the next call to their origin will close.
+  const std::shared_ptr<PerJob<std::multimap<NodeId, uint64_t>>::Locked> unclosed_;
+
+  // These are under the puller's lock.
   AttemptBudget& budget_;
   pb::RangeOutcome& outcome_;
-  uint64_t longest_reply_bytes_;
-  Counter copy_counter_;
-  bool patient_;
-  std::vector<Origin> origins_;
-  std::map<size_t, Request> turns_;  // by position
-  std::vector<size_t> held_;         // those that wait for their time, or for money
-  Calls calls_;                      // tagged by position; then comes the call to the leader
-  uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());  // older pulls go first
+  std::vector<Slice> slices_;
+  std::map<size_t, Turn> turns_;  // by position
+  std::deque<Answer> answers_;
+  size_t answer_bytes_ = 0;
+  std::optional<Error> error_;
+  bool unpaid_ = false;  // a request waits for money
+  std::condition_variable changed_;
+
+  // These are the attempt's own thread's.
+  Calls funds_{node_.network, [] {}};
   uint64_t asked_bytes_ = 0;  // while the leader has yet to answer
   int64_t starved_since_ms_ = 0;
   int64_t next_ask_ms_ = 0;
   unsigned failed_asks_ = 0;
-  Hold longest_hold_;
-  size_t last_position_ = 0;
-  int64_t last_change_ms_ = steady_ms();  // when the position last heard from was a different one
+  int64_t watched_ms_ = 0;
+  int64_t busy_ms_ = steady_ms();  // when it last had requests for more than a few origins
+  int64_t answered_ms_ = busy_ms_;
+  std::optional<Workers::Waiting> waiting_;
+  std::shared_ptr<void> core_;
 };
 
 }  // namespace prefixsort

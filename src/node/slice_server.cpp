@@ -99,20 +99,36 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
   return reply;
 }
 
+pb::SliceReplies SliceServer::answer(const pb::SliceCall& call, Charge charge, Peer owner) {
+  pb::SliceReplies replies;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const uint64_t finished : call.closes()) sessions_.erase({owner, finished});
+    const auto fenced = fenced_.find(charge.job);
+    replies.set_fenced(charge.counter == Counter::kSort && fenced != fenced_.end() &&
+                       std::ranges::binary_search(fenced->second, owner.node));
+  }
+  uint64_t reply_bytes = 0;
+  for (const pb::SliceRequest& request : call.slices()) {
+    if (replies.fenced() || reply_bytes > call.credit_bytes()) break;
+    pb::SliceReply& reply = *replies.add_slices();
+    try {
+      reply = answer(request, charge.job, owner);
+    } catch (const std::exception& error) {
+      reply.set_fault(static_cast<uint32_t>(fault_of(error)));
+      reply.set_error(fmt::format("{}: {}", node_.name, error.what()));
+    }
+    reply_bytes += reply.packet().size();
+  }
+  return replies;
+}
+
 pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job, Peer owner) {
   const Name name(owner, request.session());
   const auto close = [&] {
     const std::lock_guard lock(mutex_);
     sessions_.erase(name);
   };
-  if (request.step() == pb::SliceRequest::CLOSE) {
-    close();
-    return {};
-  }
-  if (!request.closes().empty()) {
-    const std::lock_guard lock(mutex_);
-    for (const uint64_t finished : request.closes()) sessions_.erase({owner, finished});
-  }
   std::shared_ptr<Session> session = find(name, request, job);
   std::unique_lock session_lock(session->mutex);
   // The same request, from a connection that has failed since, was ahead of this one and ended the session.
@@ -148,13 +164,6 @@ void SliceServer::fence(uint64_t job, Ids owners) {
   fenced_[job] = std::move(owners);
 }
 
-bool SliceServer::serves(Charge charge, NodeId owner) {
-  const std::lock_guard lock(mutex_);
-  const auto found = fenced_.find(charge.job);
-  return charge.counter != Counter::kSort || found == fenced_.end() ||
-         !std::ranges::binary_search(found->second, owner);
-}
-
 Ids SliceServer::ranges_served(uint64_t job, const Ids& owners) {
   const std::lock_guard lock(mutex_);
   Ids ranges;
@@ -162,12 +171,6 @@ Ids SliceServer::ranges_served(uint64_t job, const Ids& owners) {
     if (std::ranges::binary_search(owners, owners_[job][range])) ranges.push_back(range);
   }
   return ranges;
-}
-
-pb::SliceReply SliceServer::refusal() {
-  pb::SliceReply reply;
-  reply.set_fenced(true);
-  return reply;
 }
 
 void SliceServer::close_job(uint64_t job) {

@@ -15,11 +15,10 @@ class SliceServer {
  public:
   explicit SliceServer(NodeContext& node) : node_(node) {}
 
+  pb::SliceReplies answer(const pb::SliceCall& call, Charge charge, Peer owner);
   pb::SliceReply answer(const pb::SliceRequest& request, uint64_t job, Peer owner);
   // The leader has written these owners off, so nothing pays for more of their sorting.
   void fence(uint64_t job, Ids owners);
-  bool serves(Charge charge, NodeId owner);
-  static pb::SliceReply refusal();
   // The ranges whose slices one of these owners was the last to ask for.
   Ids ranges_served(uint64_t job, const Ids& owners);
   void close_job(uint64_t job);

@@ -4,24 +4,15 @@ namespace prefixsort {
 
 constexpr int64_t kCheckEveryMs = 100;
 
-Network::Callback Calls::expect(size_t tag) {
+void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
   ++in_flight_;
-  return [inbox = inbox_, tag](Reply reply) {
+  network_.call(peer, request.SerializeAsString(), options, [inbox = inbox_, tag](Reply reply) {
     {
       const std::lock_guard lock(inbox->mutex);
       inbox->replies.push_back({tag, std::move(reply)});
     }
     inbox->arrived.notify_one();
-  };
-}
-
-void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options) {
-  network_.call(peer, request.SerializeAsString(), options, expect(tag));
-}
-
-void Calls::start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options,
-                  CallWindow& window, CallWindow::Priority turn) {
-  window.start(turn, {peer, request.SerializeAsString(), options, expect(tag), alive_});
+  });
 }
 
 Calls::Finished Calls::next() {

@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 
-#include "protocol/call_window.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {
@@ -24,9 +23,6 @@ class Calls {
   Calls(Network& network, std::function<void()> check) : network_(network), check_(std::move(check)) {}
 
   void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options);
-  // The same, when the window has room.
-  void start(size_t tag, NodeId peer, const pb::Request& request, CallOptions options, CallWindow& window,
-             CallWindow::Priority turn);
   size_t in_flight() const { return in_flight_; }
   Finished next();
   // As `next`, but gives up after the time, and needs no call in flight.
@@ -41,10 +37,7 @@ class Calls {
     std::deque<Finished> replies;
   };
 
-  Network::Callback expect(size_t tag);
-
   Network& network_;
-  std::shared_ptr<const bool> alive_ = std::make_shared<const bool>();
   std::function<void()> check_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   size_t in_flight_ = 0;

@@ -43,8 +43,7 @@ void answer_or_refuse(Incoming& call, const Work& work, const std::string& error
       call.answer(work().SerializeAsString());
     }
   } catch (const std::exception& error) {
-    const auto* ours = dynamic_cast<const Error*>(&error);
-    call.refuse({ours != nullptr ? ours->fault() : Fault::kFailed, error_prefix + error.what()});
+    call.refuse({fault_of(error), error_prefix + error.what()});
   }
 }
 

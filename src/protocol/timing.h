@@ -69,11 +69,16 @@ constexpr int64_t funds_patience_ms(size_t nodes) { return 4 * silence_limit_ms(
 // How often the coordinator goes through all of a job's sources or ranges when nothing has changed.
 constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
 
+// How many ranges a node has memory for, those that wait for a late origin included.
+constexpr unsigned most_open_ranges(uint64_t memory_bytes) {
+  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, 64));
+}
+
 // How many ranges a node works on at once: enough that its link is busy while one is being merged.
 // The fewer the nodes, the fewer calls each range has to fill it with.
 constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads, size_t nodes) {
   const size_t more = std::clamp<size_t>(160 / nodes, 4, 7);
-  return static_cast<unsigned>(std::clamp<uint64_t>(memory_bytes >> 25, 2, threads + more));
+  return std::min(most_open_ranges(memory_bytes), static_cast<unsigned>(threads + more));
 }
 
 // Where the cores are the limit, more ranges only push each other out of the cache.

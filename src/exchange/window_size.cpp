@@ -1,4 +1,4 @@
-#include "protocol/window_size.h"
+#include "exchange/window_size.h"
 
 #include <algorithm>
 
@@ -38,12 +38,16 @@ double WindowSize::expected_bytes(int kind) const {
   return found == reply_bytes_.end() ? kFirstGuessBytes : found->second;
 }
 
-void WindowSize::note_reply(int kind, size_t reply_bytes, int64_t started_ms, int64_t now_ms) {
+void WindowSize::note_reply(int kind, size_t reply_bytes) {
+  follow(reply_bytes_.try_emplace(kind, expected_bytes(kind)).first->second,
+         static_cast<double>(reply_bytes));
+}
+
+void WindowSize::note_call(size_t reply_bytes, int64_t held_ms, int64_t started_ms, int64_t now_ms) {
   const int64_t took_ms = now_ms - started_ms;
   if (round_trip_ms_ < 0 || took_ms < round_trip_ms_) round_trip_ms_ = took_ms;
   follow(took_ms_, static_cast<double>(std::min(took_ms, kLapseMs)));
-  follow(reply_bytes_.try_emplace(kind, expected_bytes(kind)).first->second,
-         static_cast<double>(reply_bytes));
+  follow(held_ms_, static_cast<double>(std::min(held_ms, kLapseMs)));
   follow(any_reply_bytes_, static_cast<double>(reply_bytes));
 
   constexpr int64_t kPeriodMs = 200;
@@ -54,10 +58,6 @@ void WindowSize::note_reply(int kind, size_t reply_bytes, int64_t started_ms, in
   peak_bytes_per_ms_ = std::max(kFade * peak_bytes_per_ms_, period_bytes_ / static_cast<double>(passed_ms));
   period_start_ms_ = now_ms;
   period_bytes_ = 0;
-}
-
-void WindowSize::note_held(int64_t held_ms) {
-  follow(held_ms_, static_cast<double>(std::min(held_ms, kLapseMs)));
 }
 
 }  // namespace prefixsort

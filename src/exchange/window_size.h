@@ -21,9 +21,9 @@ class WindowSize {
   // Calls of one kind get replies of about one size.
   double expected_bytes(int kind) const;
 
-  void note_reply(int kind, size_t reply_bytes, int64_t started_ms, int64_t now_ms);
-  // For each reply: how long its request waited, and was worked on, at the other end.
-  void note_held(int64_t held_ms);
+  void note_reply(int kind, size_t reply_bytes);
+  // `held_ms` is how long the call waited, and was worked on, at the other end.
+  void note_call(size_t reply_bytes, int64_t held_ms, int64_t started_ms, int64_t now_ms);
 
  private:
   int64_t round_trip_ms_ = -1;       // the shortest seen

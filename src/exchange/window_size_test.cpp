@@ -1,4 +1,4 @@
-#include "protocol/window_size.h"
+#include "exchange/window_size.h"
 
 #include <gtest/gtest.h>
 
@@ -12,10 +12,10 @@ WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms,
                          size_t reply_bytes = kReplyBytes) {
   constexpr int64_t kQueuedMs = 20;
   WindowSize size;
-  size.note_reply(0, reply_bytes, 0, round_trip_ms);
+  size.note_call(reply_bytes, 0, 0, round_trip_ms);
   for (int64_t now_ms = 1000; now_ms < 20'000; now_ms += gap_ms) {
-    size.note_reply(0, reply_bytes, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
-    size.note_held(held_ms);
+    size.note_call(reply_bytes, held_ms, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
+    size.note_reply(0, reply_bytes);
   }
   return size;
 }
@@ -49,7 +49,7 @@ TEST(WindowSize, OnlyTimeInTheLinksQueuesShowsThatTheyAreBusy) {
 
 TEST(WindowSize, EachKindOfCallHasItsOwnSize) {
   WindowSize size = after_replies(2, 0, 0);
-  for (int left = 300; left > 0; --left) size.note_reply(1, 500, 20'000, 20'001);
+  for (int left = 300; left > 0; --left) size.note_reply(1, 500);
   EXPECT_NEAR(size.expected_bytes(0), kReplyBytes, 10);
   EXPECT_NEAR(size.expected_bytes(1), 500, 10);
 }

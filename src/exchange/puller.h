@@ -1,0 +1,134 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "exchange/attempt_budget.h"
+#include "exchange/window_size.h"
+#include "net/network.h"
+
+namespace prefixsort {
+
+// Makes all of a node's calls for slices, over all its ranges. Thread-safe, and must outlive its calls.
+//
+// - One window limits the bytes that it has asked for. Left to TCP, a dozen origins answer at once, overflow
+// the
+//   queue in front of the link, and a third of all bytes is sent twice.
+// - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the link
+// nothing.
+// - An origin that is late gets no further call until it has answered, and one that fails gets a rest.
+// - Small requests to one origin share a call, whichever ranges they are for.
+class Puller {
+ public:
+  // How a request is about to travel.
+  struct Way {
+    bool relayed = false;
+    bool may_heal = false;  // the link that it goes round has not been dead for long
+    bool rides = false;     // behind another request, so the origin may leave it unanswered
+    size_t expected_bytes = 0;
+  };
+  // One request's part in one call.
+  struct Leg {
+    size_t position = 0;
+    uint32_t turn = 0;
+    uint32_t from_byte = 0;
+    AttemptBudget::Ticket ticket;
+    uint64_t request_bytes = 0;
+    bool repeat = false;
+    unsigned resumptions = 0;  // of its task, when the call went
+  };
+  // With neither a reply nor an error, the origin has left it for later.
+  struct Result {
+    pb::SliceReply* reply = nullptr;
+    std::optional<Error> error;
+    Outage outage = Outage::kNone;
+    bool answered = false;  // by the origin, if only with an error
+    bool lost = false;      // the request has left, and a reply may have too
+    bool fenced = false;
+    uint64_t wire_bytes = 0;
+  };
+
+  // One attempt's requests. The puller's mutex is held in all of these.
+  class Pull {
+   public:
+    virtual ~Pull() = default;
+    virtual bool has_room() const = 0;  // for more replies
+    virtual Charge charge_of(size_t position) const = 0;
+    virtual int kind_of(size_t position) const = 0;  // as for WindowSize
+    // Pays for the request and adds it to the call, unless it must wait.
+    virtual std::optional<Leg> pay(size_t position, const Way& way, pb::SliceCall& call) = 0;
+    virtual void settle(const Leg& leg, const Result& result) = 0;
+    // The leg's link is dead, but another way is open.
+    virtual void overtake(const Leg& leg) = 0;
+
+   private:
+    friend class Puller;
+    std::map<std::pair<uint64_t, size_t>, NodeId> queue_;  // by the origin's place in the order, and position
+  };
+
+  Puller(Network& network, NodeId self, size_t most_calls, size_t credit_bytes)
+      : network_(network), self_(self), most_calls_(most_calls), credit_bytes_(credit_bytes) {}
+
+  std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+  bool links_are_busy();
+
+  // These need the lock.
+  void join(Pull& pull) { pulls_.push_back(&pull); }
+  void leave(Pull& pull);  // its open legs are settled as lost
+  void ask(Pull& pull, size_t position, NodeId origin);
+  void withdraw(Pull& pull, size_t position, NodeId origin) {
+    pull.queue_.erase({place_of(origin), position});
+  }
+  // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
+  void pump();
+  bool has_room() const;
+
+ private:
+  struct Origin {
+    unsigned prompt_calls = 0;
+    unsigned late_calls = 0;  // direct ones
+    bool detoured = false;    // at the last look, there was a way round those
+    unsigned failures = 0;
+    int64_t due_ms = 0;
+    int64_t relayed_since_ms = 0;
+  };
+  struct Call {
+    struct Part {
+      Pull* pull;  // null once it has left
+      Leg leg;
+      int kind;
+    };
+    NodeId origin = kNoNode;
+    NodeId relay = kNoNode;
+    int64_t started_ms = 0;
+    double expected_bytes = 0;
+    bool prompt = false;  // so it takes room in the window
+    bool late = false;
+    bool overtaken = false;
+    std::vector<Part> parts;
+  };
+  using Calls = std::list<Call>;
+
+  uint64_t place_of(NodeId origin) const;
+  void mark_late(int64_t now_ms);
+  void free_room(Call& call);
+  bool start_next(int64_t now_ms);
+  bool start(Pull& first, size_t position, NodeId origin, int64_t now_ms);
+  void finish(Calls::iterator call, const Reply& reply);
+
+  Network& network_;
+  const NodeId self_;
+  const size_t most_calls_;
+  const size_t credit_bytes_;  // of a call's reply, but for its last packet
+  std::mutex mutex_;
+  std::list<Pull*> pulls_;       // oldest first
+  std::vector<Origin> origins_;  // by node
+  Calls calls_;
+  size_t prompt_calls_ = 0;
+  double expected_bytes_ = 0;  // of those
+  int64_t marked_ms_ = 0;
+  WindowSize window_;
+};
+
+}  // namespace prefixsort
