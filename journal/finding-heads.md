@@ -97,3 +97,5 @@ Each cell is ties, hashed, whole. Rounds are those of the worst range for ties, 
 
 Ties stay. They send fewer bytes on most inputs, need no global step, and their ledger proves the bound on any input. A
 hashed start of 4 bytes merely met it on these.
+
+The program that ran these rivals, `bench/heads_rivals`, was last on main at fe4677d.
