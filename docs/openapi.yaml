@@ -233,6 +233,50 @@ paths:
           description: The versions, afterwards
           content: {application/json: {schema: {$ref: "#/components/schemas/Versions"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/takedowns:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      summary: The table's takedowns, oldest first, and lifted ones too
+      responses:
+        "200":
+          description: The takedowns
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [takedowns]
+                properties: {takedowns: {type: array, items: {$ref: "#/components/schemas/Takedown"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Hide keys from every new read of any version, and leave them out of every later job
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: At most 256 KiB, with at least one prefix or key
+              additionalProperties: false
+              properties:
+                prefixes: {type: array, items: {type: string, minLength: 1}}
+                keys: {type: array, items: {type: string}}
+                reason: {type: string, maxLength: 1000}
+      responses:
+        "201":
+          description: The takedown, which is durable and in force
+          content: {application/json: {schema: {$ref: "#/components/schemas/Takedown"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/takedowns/{takedown}/lift:
+    parameters:
+      - {$ref: "#/components/parameters/table"}
+      - {name: takedown, in: path, required: true, schema: {type: string, pattern: "^[0-9]+$"}}
+    post:
+      summary: End a takedown. Keys that a job has dropped do not come back
+      responses:
+        "200":
+          description: The takedown, afterwards
+          content: {application/json: {schema: {$ref: "#/components/schemas/Takedown"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
       summary: The nodes, as of their last heartbeats
@@ -316,6 +360,17 @@ components:
     IfVersion: {type: [integer, string], description: Fail unless the table is at this version; 0 for no table}
     Keep: {type: [integer, string], description: How many versions the table keeps from now on; 2 at first}
     Timestamp: {type: string, pattern: "^[0-9]{0,14}$"}
+    Takedown:
+      type: object
+      required: [id, state, added_unix_ms, lifted_unix_ms, prefixes, keys, reason]
+      properties:
+        id: {type: string}
+        state: {enum: [active, lifted]}
+        added_unix_ms: {type: integer}
+        lifted_unix_ms: {type: [integer, "null"]}
+        prefixes: {type: array, items: {type: string}}
+        keys: {type: integer, description: How many whole keys it names}
+        reason: {type: string}
     Versions:
       type: object
       required: [current, keep, versions]

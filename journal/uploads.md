@@ -55,3 +55,12 @@ file shows no gain in either. The client got only one or two cores on this machi
 - **Every node unpacking a shared gzip file, and keeping its share.** One node reads each split, or the byte counts would mean nothing.
 - **Sorting chunks while later ones arrive.** A job fixes its input before it starts. Sorting a plain file took a quarter of its job's time,
   and about a tenth of the time from a client, which bounds the gain.
+
+## A killed upload in the way
+
+An upload holds its place in its table's queue, and a killed client's place was given up only when its pin lapsed. The next job waited 28 s on
+loopback. A wait of 203 s was reported too, but did not come back in three tries (from a pipe, from files, and over HTTP, which took 0.1 s).
+
+Letting the next job pass would break the order of commits if the client were only slow. Ending a load as soon as its connection closes would
+fail it on any reset. So it ends once its connection has closed, a renewal is 2 s overdue, and another job waits: 7 s at most. A client whose
+machine goes silent still has its 30 s.

@@ -2,10 +2,12 @@
 
 import contextlib
 import random
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
-from cluster_fixture import freeze_when, wait_until
+from cluster_fixture import PIN_SECONDS, freeze_when, wait_until
 
 pytestmark = pytest.mark.timed
 
@@ -52,3 +54,21 @@ def test_those_of_a_silent_node_go_soon(cluster):
         freeze_in_mid_upload(cluster, cluster.pid("n3"), uploads)
         wait_until(lambda: not uploads(), "the uploads to go", timeout=20)
         client.kill()
+
+
+def test_a_killed_upload_soon_gives_way_to_its_tables_next_job_but_a_paused_one_does_not(shared_cluster):
+    def start(table):
+        client = shared_cluster.start("submit", table, stdin=subprocess.PIPE)
+        client.stderr.readline()
+        return client
+
+    with start("upload-killed") as killed, start("upload-paused") as paused:
+        killed.kill()
+        paused.send_signal(signal.SIGSTOP)
+        try:
+            queued = shared_cluster.run("submit", "upload-paused", "--detach", stdin=b"second\n").stdout
+            shared_cluster.run("submit", "upload-killed", stdin=b"key\n", timeout=PIN_SECONDS / 2)
+        finally:
+            paused.send_signal(signal.SIGCONT)
+        assert b"as version 1" in paused.communicate(b"first\n")[1]
+    assert b"as version 2" in shared_cluster.run("job", "wait", queued.decode().strip()).stderr

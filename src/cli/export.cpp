@@ -41,8 +41,9 @@ void run_export(ClusterClient& client, const ExportArguments& arguments) {
   const auto [parts, kept] =
       arguments.shared || to_s3 ? export_on_nodes(table, options) : export_table(table, options);
   bar.clear();
-  tell("exported {} to {}: {} in {}{}, {}", arguments.table, arguments.dir,
-       format_count(totals.keys(), "key"), format_count(parts, "part"),
+  tell("exported {} to {}: {}{} in {}{}, {}", arguments.table, arguments.dir,
+       format_count(totals.keys(), "key"),
+       table.taken_down().empty() ? "" : ", less any that are taken down,", format_count(parts, "part"),
        kept > 0 ? fmt::format(" ({} from an earlier try)", kept) : "",
        format_duration(steady_ms() - start_ms));
 }

@@ -9,6 +9,7 @@ struct ReadOptions {
   std::vector<OrdinalSpan> slices;  // in order, and none empty
   KeyBounds bounds;
   NodeId only_holder = kNoNode;  // see CopyCall
+  bool as_stored = false;        // with the keys that are taken down, which the caller must show to nobody
 };
 
 // Stored blocks or a layered page, which have passed their checksums. They may start before the wanted keys,

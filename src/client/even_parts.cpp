@@ -36,7 +36,7 @@ void guess_ordinals(const Part& part, Cuts& cuts) {
 }
 
 void find_ordinals(OpenTable& table, const Part& part, std::span<uint64_t> cuts) {
-  TableCursor cursor(table, {.slices = {part.slice}});
+  TableCursor cursor(table, {.slices = {part.slice}, .as_stored = true});
   uint64_t ordinal = part.slice.begin;
   for (uint64_t bytes = 0; !cuts.empty();) {
     if (!cursor.next()) fail(Fault::kCorrupt, "part {} is shorter than it is listed", part.number);

@@ -37,7 +37,7 @@ Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
   }
   advance(totals.bytes - reported_bytes);
   writer.finish();
-  return totals;
+  return totals += cursor.hidden();
 }
 
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table) {

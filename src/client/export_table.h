@@ -24,6 +24,7 @@ Exported export_table(OpenTable& table, const ExportOptions& options);
 
 // Its steps, which an export on the nodes has too. `advance` gets the bytes read since it was last called.
 std::vector<Slices> plan_parts(OpenTable& table, std::optional<uint64_t> count);
+// The totals include the keys that are taken down.
 Totals write_part(OpenTable& table, const Slices& slices, PartWriter& writer,
                   const std::function<void(uint64_t)>& advance);
 void check_totals(const std::vector<Totals>& parts, const pb::TableSummary& table);

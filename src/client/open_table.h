@@ -6,6 +6,7 @@
 
 #include "client/cluster_client.h"
 #include "client/key_bounds.h"
+#include "delta/hidden_keys.h"
 
 namespace prefixsort {
 
@@ -32,6 +33,9 @@ class OpenTable {
   const pb::TableSummary& summary() const { return view_.summary(); }
   const pb::Layout& layout() const { return view_.layout(); }
   const auto& spread_copy() const { return view_.spread_copy(); }
+  // As of its opening.
+  const HiddenKeys& taken_down() const { return taken_down_; }
+  const pb::HiddenKeys& taken_down_message() const { return view_.taken_down(); }
   size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
   pb::RangeView range(size_t range) const;
   OrdinalSpan whole(size_t range) const;
@@ -57,6 +61,7 @@ class OpenTable {
   mutable std::mutex mutex_;
   std::mutex cutting_;
   pb::TableView view_;
+  HiddenKeys taken_down_{view_.taken_down()};
   struct Delay {
     double last = 0;
     double lasting = 0;

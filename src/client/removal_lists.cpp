@@ -22,6 +22,24 @@ InputPieces pieces_of(const ChunkFile& chunk) {
   return only({.file = File(copy, "the keys to remove"), .is_chunk = true});
 }
 
+SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options) {
+  if (keys.totals().keys == 0) return {};
+  LineReader lines(pieces_of(keys));
+  const auto new_path = [&] { return options.scratch / fmt::format("prefixsort-list-{:x}", random_id()); };
+  const Runs runs = write_runs(lines, {.memory_bytes = options.memory_bytes,
+                                       .expected_bytes = keys.totals().bytes,
+                                       .file = kSourceRunOptions,
+                                       .new_path = new_path});
+  SourceRuns opened;
+  for (const Path& path : runs.paths) {
+    opened.push_back(std::make_unique<KeyFile>(File::open(path)));
+    std::filesystem::remove(path);
+  }
+  return opened;
+}
+
+}  // namespace
+
 void check_prefix(const std::string& prefix) {
   // An unset variable in a script would otherwise take every key, and a line of a CRLF file none.
   if (prefix.empty() || prefix.size() > kMaxKeyBytes || prefix.find('\n') != std::string::npos ||
@@ -44,24 +62,6 @@ void read_list(InputPiece list, const LineReaderOptions& reading,
     take({buffer.data(), size});
   }
 }
-
-SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options) {
-  if (keys.totals().keys == 0) return {};
-  LineReader lines(pieces_of(keys));
-  const auto new_path = [&] { return options.scratch / fmt::format("prefixsort-list-{:x}", random_id()); };
-  const Runs runs = write_runs(lines, {.memory_bytes = options.memory_bytes,
-                                       .expected_bytes = keys.totals().bytes,
-                                       .file = kSourceRunOptions,
-                                       .new_path = new_path});
-  SourceRuns opened;
-  for (const Path& path : runs.paths) {
-    opened.push_back(std::make_unique<KeyFile>(File::open(path)));
-    std::filesystem::remove(path);
-  }
-  return opened;
-}
-
-}  // namespace
 
 RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::string>& prefixes,
                            const Options& options)

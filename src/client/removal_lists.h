@@ -9,6 +9,11 @@
 
 namespace prefixsort {
 
+// These two refuse what would silently remove too much or too little. `take` gets whole lines.
+void check_prefix(const std::string& prefix);
+void read_list(InputPiece list, const LineReaderOptions& reading,
+               const std::function<void(std::string_view lines)>& take);
+
 // Lists of keys to remove, and prefixes, read once and sorted. They are identified by a digest, so that the
 // next job can tell that it has the same.
 class RemovalLists {

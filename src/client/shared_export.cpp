@@ -11,7 +11,7 @@ namespace {
 uint64_t id_of(const OpenTable& table, const pb::ExportStep& step, const std::vector<Slices>& parts) {
   uint64_t id = checksum(
       fmt::format("{} {} {}", table.summary().totals().digest(), step.format(), step.zipnum_block_bytes()),
-      table.summary().job());
+      table.summary().job() ^ table.summary().takedowns());
   for (const Slices& slices : parts) {
     id = checksum("part", id);
     for (const OrdinalSpan& slice : slices)
@@ -25,6 +25,7 @@ pb::ExportStep::Part describe_part(const OpenTable& table, uint64_t number, cons
   part.set_number(number);
   *part.mutable_table()->mutable_summary() = table.summary();
   *part.mutable_table()->mutable_layout() = table.layout();
+  *part.mutable_table()->mutable_taken_down() = table.taken_down_message();
   for (const OrdinalSpan& slice : slices) {
     *part.mutable_table()->add_ranges() = table.range(slice.range);
     pb::ExportStep::Span& span = *part.add_spans();

@@ -5,7 +5,11 @@
 namespace prefixsort {
 
 TableCursor::TableCursor(OpenTable& table, ReadOptions options)
-    : table_(table), stream_(table, std::move(options)) {}
+    : table_(table),
+      taken_down_(options.as_stored || table.taken_down().empty()
+                      ? std::nullopt
+                      : std::make_optional<HiddenKeyMatcher>(table.taken_down())),
+      stream_(table, std::move(options)) {}
 
 bool TableCursor::next() {
   for (;;) {
@@ -21,6 +25,10 @@ bool TableCursor::next() {
     if (batch_.may_pass_bound && stored.key >= stream_.bounds().to) return false;
     // In this order, the key's two words are not reloaded as one vector just after they were stored.
     range_totals_.add(stored.key, end - begin);
+    if (taken_down_ && taken_down_->matches(stored.key)) [[unlikely]] {
+      hidden_.add(stored.key, end - begin);
+      continue;
+    }
     entry_ = {stored.key, 0, end - begin};
     return true;
   }

@@ -78,7 +78,7 @@ class PartLister {
       take(std::exchange(cut, cut + some.keys_size()), some);
     };
     PartCutter cutter(take_cut, table_.layout().part_bytes());
-    TableCursor cursor(table_, {.slices = {table_.whole(range_)}});
+    TableCursor cursor(table_, {.slices = {table_.whole(range_)}, .as_stored = true});
     for (uint64_t keys = 1; cursor.next(); ++keys) {
       cutter.add(cursor.entry().key.size() + 1, cursor.entry().count);
       if (keys % kKeysPerPoll == 0 && call.poll(accept, 0)) return take(first, sizes);

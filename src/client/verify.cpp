@@ -137,7 +137,7 @@ class Verifier {
   // The cursor checks the count and the digest.
   Edges read_copy(size_t range, NodeId holder) {
     PartCheck parts(read_parts(table_, range, holder));
-    TableCursor cursor(table_, {.slices = {table_.whole(range)}, .only_holder = holder});
+    TableCursor cursor(table_, {.slices = {table_.whole(range)}, .only_holder = holder, .as_stored = true});
     Edges edges;
     for (bool first = true; cursor.next(); first = false) {
       const std::string_view key = cursor.entry().key;

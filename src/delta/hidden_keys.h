@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "exchange/key_list.h"
 #include "protocol/records.pb.h"
 
@@ -9,11 +11,18 @@ namespace prefixsort {
 struct HiddenKeys {
   HiddenKeys() = default;
   explicit HiddenKeys(const pb::HiddenKeys& message) : keys(message.keys()), prefixes(message.prefixes()) {}
+  static pb::HiddenKeys to_message(const std::set<std::string>& keys, const std::set<std::string>& prefixes);
 
   bool empty() const { return keys.size() + prefixes.size() == 0; }
+  // Their text, and what it takes to hold each.
+  uint64_t listed_bytes() const;
+  static constexpr uint64_t kBytesPerKey = 32;
 
   KeyList keys;
   KeyList prefixes;
 };
+
+// Any reader and any node may have to hold all of a table's. Throws kBadInput if those are too many.
+void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes);
 
 }  // namespace prefixsort

@@ -121,14 +121,7 @@ void answer_accepted(const ApiCall& call, uint64_t job) {
 }
 
 void submit(const ApiCall& call) {
-  std::string text;
-  call.connection.read_body(kMaxJsonBytes, [&](std::string_view piece) { text += piece; });
-  const auto refuse_nesting = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    if (depth > 2) fail(Fault::kUsage, "a job's fields are not nested");
-    return true;
-  };
-  const Json body = Json::parse(text, refuse_nesting, false);
-  if (!body.is_object()) fail(Fault::kUsage, "the body must be a JSON object; see docs/http.md");
+  const Json body = call.read_fields(kMaxJsonBytes);
   HttpJob job;
   for (const auto& [name, value] : body.items()) take_field(job, name, value);
   const bool removes = !job.removed_keys.empty() || !job.removed_prefixes.empty();

@@ -45,7 +45,8 @@ std::optional<pb::TableSummary> fetch_current(const ApiCall& call) {
 }  // namespace
 
 std::string entity_tag(const pb::TableSummary& version) {
-  return fmt::format("\"{}-{}\"", version.version(), job_name(version.job()));
+  const std::string hiding = version.takedowns() == 0 ? "" : fmt::format("-{:x}", version.takedowns());
+  return fmt::format("\"{}-{}{}\"", version.version(), job_name(version.job()), hiding);
 }
 
 bool is_conditional(const RequestHead& request) {

@@ -28,6 +28,18 @@ unsigned status_of(const std::exception& error) {
   }
 }
 
+Json ApiCall::read_fields(uint64_t max_bytes) const {
+  std::string text;
+  connection.read_body(max_bytes, [&](std::string_view piece) { text += piece; });
+  const auto refuse_nesting = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    if (depth > 2) fail(Fault::kUsage, "the fields are not nested");
+    return true;
+  };
+  Json body = Json::parse(text, refuse_nesting, false);
+  if (!body.is_object()) fail(Fault::kUsage, "the body must be a JSON object; see docs/http.md");
+  return body;
+}
+
 namespace {
 
 void refuse(HttpConnection& connection, ResponseHead head, const std::string& message) {
@@ -40,7 +52,8 @@ void route(Gateway& gateway, HttpConnection& connection, const Target& target) {
   const std::string_view method =
       connection.request().is_read() ? "GET" : connection.request().method.c_str();
   std::vector<std::string_view> allowed;
-  for (const auto routes : {job_routes, table_routes, version_routes, cdx_routes, cluster_routes}) {
+  for (const auto routes :
+       {job_routes, table_routes, version_routes, takedown_routes, cdx_routes, cluster_routes}) {
     for (const Route& route : routes()) {
       auto names = target.match(route.path);
       if (!names) continue;

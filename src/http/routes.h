@@ -15,6 +15,8 @@ struct ApiCall {
   const Target& target;
   std::vector<std::string> names;  // the variable steps of its path
 
+  // A JSON object whose fields are plain values, or arrays of them.
+  Json read_fields(uint64_t max_bytes) const;
   void answer(const Json& json, unsigned status = 200) const {
     connection.respond({status}, to_text(json, -1));
   }
@@ -31,6 +33,7 @@ struct Route {
 std::vector<Route> job_routes();
 std::vector<Route> table_routes();
 std::vector<Route> version_routes();
+std::vector<Route> takedown_routes();
 std::vector<Route> cdx_routes();
 std::vector<Route> cluster_routes();
 

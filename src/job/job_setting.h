@@ -59,11 +59,14 @@ struct JobSetting {
 
   ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
+  bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
   // The keys that reused files stand for have had the same removals already, or none.
   bool removes_from_base() const {
+    if (!base || !extends_base()) return false;
+    const pb::JobRecord& earlier = base->version.record;
     const std::string& removals = record.spec().removals_digest();
-    return base && extends_base() && !removals.empty() &&
-           (record.spec().merge() || removals != base->version.record.spec().removals_digest());
+    return (!removals.empty() && (record.spec().merge() || removals != earlier.spec().removals_digest())) ||
+           !std::ranges::includes(to_ids(earlier.takedowns()), to_ids(record.takedowns()));
   }
   // For work that must be done.
   bool pay(uint64_t bytes) {

@@ -4,6 +4,7 @@
 
 #include "job/versions.h"
 #include "leader/counting.h"
+#include "leader/takedowns.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -153,6 +154,24 @@ void JobQueue::start_jobs() {
   }
 }
 
+void JobQueue::hear_loader(uint64_t job, const Call& call) {
+  if (loading_.contains(job)) loaders_[job] = {call->connection, context_.host.steady_ms()};
+}
+
+// A killed client's connection closes at once, and a live one would have dialled again for its next renewal.
+// Even so, it gets all of its pin's time unless another job waits.
+bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
+  constexpr int64_t kRedialMs = 2'000;
+  if (!tables_.pinned(load)) return true;
+  const auto loader = loaders_.find(load);
+  if (loader == loaders_.end() || !loader->second.connection.expired() ||
+      now_ms - loader->second.heard_ms < kPinRenewalMs + kRedialMs)
+    return false;
+  return std::ranges::any_of(open_, [&](const Open& open) {
+    return !open.run && job_ahead_of(context_.records.job(open.job)) == load;
+  });
+}
+
 void JobQueue::advance(int64_t now_ms) {
   open_.remove_if([&](const Open& open) {
     if (!open.run || !open.run->over()) return false;
@@ -165,8 +184,10 @@ void JobQueue::advance(int64_t now_ms) {
   }
   inform_registry();
   for (const uint64_t job : std::set(loading_)) {
-    if (!tables_.pinned(job)) end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
+    if (is_abandoned(job, now_ms))
+      end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
+  std::erase_if(loaders_, [&](const auto& loader) { return !loading_.contains(loader.first); });
   history_.advance(now_ms, [&] {
     TableManager::Jobs jobs = jobs_in_use();
     jobs.read.merge(jobs.open);
@@ -303,6 +324,9 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
   record.set_state(pb::JOB_QUEUED);
   const World& world = context_.registry.world();
   record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
+  if (const Ids takedowns = takedowns_of_job(context_.records, spec.table(), request.base_job());
+      !takedowns.empty())
+    *record.mutable_takedowns() = to_id_set(takedowns);
   if (spec.input_kind() == pb::INPUT_UPLOAD && upload) {
     record.set_chunks_job(job);
   } else if (spec.input_kind() == pb::INPUT_DATASET) {

@@ -25,6 +25,8 @@ class JobQueue {
   const JobRun* find_run(uint64_t job) const;  // null unless it runs, or its report is being completed
 
   pb::Accepted begin_load(const pb::BeginLoad& request);
+  // Any call of a loading client shows that it lives.
+  void hear_loader(uint64_t job, const Call& call);
   void commit_load(const pb::CommitLoad& request, const Call& call);
   void fail_load(const pb::FailLoad& request);
   void fail_loads(const std::string& error);  // all that are under way
@@ -48,7 +50,13 @@ class JobQueue {
     int64_t deadline_ms = 0;
   };
 
+  struct Loader {
+    std::weak_ptr<const void> connection;
+    int64_t heard_ms = 0;
+  };
+
   void inform_registry();
+  bool is_abandoned(uint64_t load, int64_t now_ms) const;
   pb::JobRecord new_record(uint64_t job);
   uint64_t find_request(pb::JobSpec spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
@@ -67,6 +75,7 @@ class JobQueue {
   JobHistory history_{context_.records, context_.registry.file_index(), context_.memory.limit_bytes()};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
+  std::map<uint64_t, Loader> loaders_;  // of those, the ones that this leader has heard from
   std::list<Watcher> watchers_;
   uint64_t last_sequence_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "job/versions.h"
 #include "leader/table_views.h"
+#include "leader/takedowns.h"
 
 namespace prefixsort {
 namespace {
@@ -111,7 +112,11 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
         return status;
       });
     case pb::Request::kBeginLoad:
-      return answer([&] { return jobs_.begin_load(request.begin_load()); });
+      return answer([&] {
+        const pb::Accepted accepted = jobs_.begin_load(request.begin_load());
+        jobs_.hear_loader(request.begin_load().job(), call);
+        return accepted;
+      });
     case pb::Request::kCommitLoad:
       return hand_over([&] { jobs_.commit_load(request.commit_load(), call); });
     case pb::Request::kFailLoad:
@@ -135,6 +140,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
         return view;
       });
     case pb::Request::kPin:
+      jobs_.hear_loader(request.pin(), call);
       return answer([&] { pin(request.pin()); });
     case pb::Request::kLocate:
       return answer([&] { return locate_range(context_, tables_, request.locate()); });
@@ -153,6 +159,8 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
         roll_back(request.rollback());
         return list_versions(context_, tables_, request.rollback().name());
       });
+    case pb::Request::kTakedown:
+      return answer([&] { return serve_takedown(context_, request.takedown()); });
     case pb::Request::kRemove:
       return answer([&] { remove(request.remove()); });
     default:

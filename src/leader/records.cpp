@@ -113,8 +113,30 @@ void Records::apply(const std::string& key, std::string_view value) {
   } else {
     values_.erase(key);
     if (present) values_[key] = value;
+    if (key.starts_with("takedown/")) index_takedown(parse<pb::Takedown>(content_of(value)));
   }
   memory_bytes_ += held_bytes(key);
+}
+
+void Records::index_takedown(pb::Takedown record) {
+  constexpr uint64_t kEntryBytes = 600;
+  const auto bytes_of = [](const Takedown& one) {
+    return one.record.id() == 0 ? 0
+                                : kEntryBytes + one.record.reason().size() +
+                                      (2 * (one.hidden.keys.bytes() + one.hidden.prefixes.bytes()));
+  };
+  Takedown& held = takedowns_[record.table()][record.id()];
+  memory_bytes_ -= bytes_of(held);
+  held.hidden = HiddenKeys(record.hidden());
+  record.clear_hidden();
+  held.record = std::move(record);
+  memory_bytes_ += bytes_of(held);
+}
+
+const Records::Takedowns& Records::takedowns(const std::string& table) const {
+  static const Takedowns none;
+  const auto found = takedowns_.find(table);
+  return found == takedowns_.end() ? none : found->second;
 }
 
 void Records::check(const Change& change) const {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "catalog/catalog.h"
+#include "delta/hidden_keys.h"
 #include "protocol/ids.h"
 #include "protocol/rpc.h"
 
@@ -18,7 +19,7 @@ namespace prefixsort {
 //   chunks/ID     Dataset      report/ID     Report
 //   input/ID      JobInput     files/ID      InputFiles
 //   dataset/NAME  the id of the load, as a varint
-//   removals/0    Removals
+//   removals/0    Removals     takedown/REQUEST  Takedown
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as
 // version 1. Records with lines for every node are stored as the byte 2 and a packed block (format/codec.h).
@@ -69,6 +70,12 @@ class Records {
   pb::Table table_or_empty(const std::string& name) const;
   const std::map<std::string, uint64_t>& datasets() const { return datasets_; }
   uint64_t dataset(const std::string& name) const;  // throws kMissing
+  struct Takedown {
+    pb::Takedown record;  // without `hidden`
+    HiddenKeys hidden;
+  };
+  using Takedowns = std::map<uint64_t, Takedown>;  // by id
+  const Takedowns& takedowns(const std::string& table) const;
   // The loads whose chunks make up the dataset that this load stored. It is the last.
   Ids loads_in(uint64_t load) const;
   // Those whose chunks are a job's input.
@@ -88,6 +95,7 @@ class Records {
   void check(const Change& change) const;
   uint64_t held_bytes(const std::string& key) const;
   void apply(const std::string& key, std::string_view value);
+  void index_takedown(pb::Takedown record);
 
   std::unique_ptr<Catalog::Term> term_;
   std::mutex& state_mutex_;
@@ -97,7 +105,8 @@ class Records {
   std::map<uint64_t, pb::JobRecord> jobs_;
   std::map<std::string, pb::Table> tables_;
   std::map<std::string, uint64_t> datasets_;
-  std::map<std::string, std::string> values_;  // the rest, as stored
+  std::map<std::string, Takedowns> takedowns_;  // by table; these are in `values_` too
+  std::map<std::string, std::string> values_;   // the rest, as stored
 };
 
 }  // namespace prefixsort

@@ -6,6 +6,7 @@
 #include "base/haste.h"
 #include "job/versions.h"
 #include "leader/counting.h"
+#include "leader/takedowns.h"
 
 namespace prefixsort {
 namespace {
@@ -208,6 +209,7 @@ std::optional<pb::InputFiles> TableManager::reusable_files(uint64_t job, const p
   if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
   if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
     return std::nullopt;
+  if (has_lifted_takedown(context_.records, context_.records.job(job))) return std::nullopt;
   return files;
 }
 

@@ -1,7 +1,9 @@
 #include "leader/table_views.h"
 
+#include "base/checksum.h"
 #include "exchange/plan.h"
 #include "job/versions.h"
+#include "leader/takedowns.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -34,6 +36,8 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
   summary.set_stored_bytes(stored_bytes(context, subject));
+  if (const Ids hiding = takedowns_since(context.records, subject.record); !hiding.empty())
+    summary.set_takedowns(checksum(to_id_set(hiding).SerializeAsString()));
   return summary;
 }
 
@@ -126,6 +130,11 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   pb::TableView view;
   *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
   *view.mutable_layout() = table.record.spec().layout();
+  if (view.summary().takedowns() != 0) {
+    *view.mutable_taken_down() =
+        hidden_keys(context.records, table_name, takedowns_since(context.records, table.record),
+                    Bounds::of_message(bounds));
+  }
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
@@ -147,11 +156,14 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
 }
 
 pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
-  const std::optional<pb::Dataset> uploaded = context.records.get<pb::Dataset>("chunks", job);
-  if (!uploaded) fail(Fault::kCancelled, "the job has ended");
+  const pb::JobRecord& record = context.records.job(job);
+  if (record.state() > pb::JOB_RUNNING) fail(Fault::kCancelled, "the job has ended");
+  const pb::Dataset uploaded = context.records.get<pb::Dataset>("chunks", job).value_or(pb::Dataset());
   const auto& held = context.registry.file_index().of_job(job).chunks;
   pb::RemovalChunks located;
-  for (const pb::Chunk& chunk : uploaded->chunks()) {
+  *located.mutable_taken_down() =
+      hidden_keys(context.records, record.spec().table(), to_ids(record.takedowns()), {});
+  for (const pb::Chunk& chunk : uploaded.chunks()) {
     if (chunk.role() == pb::Chunk::INPUT) continue;
     pb::RemovalChunks::Placed& placed = *located.add_chunks();
     *placed.mutable_chunk() = chunk;

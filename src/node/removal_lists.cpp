@@ -18,7 +18,7 @@ class ChunkFetcher {
 
   pb::RemovalChunks locate() {
     pb::Request request;
-    request.mutable_locate_removals();
+    request.set_locate_removals(true);
     return parse<pb::RemovalChunks>(call(node_.commander, request));
   }
 

@@ -14,12 +14,13 @@ from . import (
     replacing,
     retried,
     scenarios,
+    takedowns,
     waiting,
 )
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | waiting.CASES | retried.CASES
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
-SCENARIOS |= crowded.CASES | racks.CASES | one_machine.CASES
+SCENARIOS |= crowded.CASES | racks.CASES | one_machine.CASES | takedowns.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.

@@ -1,0 +1,85 @@
+#include <fmt/ranges.h>
+
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/takedowns.h"
+
+namespace prefixsort {
+namespace {
+
+struct TakedownOptions {
+  std::string table;
+  std::vector<std::string> prefixes;
+  std::vector<Path> lists;
+  std::string reason;
+  uint64_t id = 0;
+  bool json = false;
+};
+
+void add(ClusterClient& client, const TakedownOptions& options) {
+  NewTakedown takedown(client, options.table);
+  for (const std::string& prefix : options.prefixes) takedown.add_prefix(prefix);
+  if (!options.lists.empty()) {
+    const InputPieces lists = open_files(options.lists);
+    while (std::optional<InputPiece> list = lists()) takedown.add_list(std::move(*list));
+  }
+  write_to_output(fmt::format("{}\n", takedown.commit(options.reason).id()));
+}
+
+void list(ClusterClient& client, const TakedownOptions& options) {
+  const Json json = takedowns_json(list_takedowns(client, options.table));
+  if (options.json) return write_to_output(to_text(json));
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "STATE", "ADDED", "LIFTED", "KEYS", "PREFIXES", "REASON"}};
+  for (const Json& one : json["takedowns"]) {
+    const std::vector<std::string> prefixes = one["prefixes"];
+    rows.push_back({one["id"], one["state"], format_time(one["added_unix_ms"]),
+                    one["lifted_unix_ms"].is_null() ? "-" : format_time(one["lifted_unix_ms"]),
+                    format_count(one["keys"]),
+                    prefixes.empty() ? "-" : fmt::to_string(fmt::join(prefixes, " ")), one["reason"]});
+  }
+  write_to_output(format_columns("<<<<><<", rows));
+}
+
+void lift(ClusterClient& client, const TakedownOptions& options) {
+  lift_takedown(client, options.table, options.id);
+  tell("takedown {} of {} is lifted; keys that a job has dropped return only with new input", options.id,
+       options.table);
+}
+
+void define_takedown(CLI::App& program) {
+  auto options = std::make_shared<TakedownOptions>();
+  CLI::App& takedown =
+      *program.add_subcommand("takedown", "Hide keys from all readers and later jobs of a table");
+  takedown.require_subcommand(1);
+  const auto define = [&](const char* name, auto action, const char* description) -> CLI::App& {
+    CLI::App& command = *takedown.add_subcommand(name, description);
+    command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
+    command.callback([options, action, load_cluster = add_cluster_option(command)] {
+      ClusterClient client(load_cluster());
+      action(client, *options);
+    });
+    return command;
+  };
+  CLI::App& adding = define("add", add, "Take keys down at once, and print the takedown's id");
+  adding.add_option("--prefix", options->prefixes, "The keys that start with this")
+      ->allow_extra_args(false)
+      ->type_name("P");
+  adding.add_option("--keys", options->lists, "The keys in this file, one a line")
+      ->allow_extra_args(false)
+      ->type_name("FILE");
+  adding.add_option("--reason", options->reason, "Why, for `takedown list`")->type_name("TEXT");
+  define("list", list, "List a table's takedowns, lifted ones too")
+      .add_flag("--json", options->json, "Print JSON");
+  define("lift", lift, "End a takedown")
+      .add_option("id", options->id, "The takedown")
+      ->required()
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->type_name("ID");
+}
+
+const Command takedown_command(define_takedown);
+
+}  // namespace
+}  // namespace prefixsort

@@ -1,0 +1,122 @@
+#include "client/takedowns.h"
+
+#include <algorithm>
+
+#include "client/removal_lists.h"
+#include "client/table_cursor.h"
+#include "protocol/ids.h"
+#include "protocol/names.h"
+
+namespace prefixsort {
+namespace {
+
+pb::TakedownList ask(ClusterClient& client, const std::string& table, pb::TakedownRequest takedown) {
+  check_name("table", table);
+  takedown.set_table(table);
+  pb::Request request;
+  *request.mutable_takedown() = std::move(takedown);
+  return client.ask<pb::TakedownList>(request);
+}
+
+pb::Takedown find(const pb::TakedownList& list, uint64_t value, uint64_t (pb::Takedown::*field)() const) {
+  const auto found = std::ranges::find(list.takedowns(), value, field);
+  invariant(found != list.takedowns().end(), "the leader lists what it has changed");
+  return *found;
+}
+
+}  // namespace
+
+NewTakedown::NewTakedown(ClusterClient& client, std::string table)
+    : client_(client), table_(std::move(table)) {
+  check_name("table", table_);
+}
+
+void NewTakedown::insert(std::string_view key, std::set<std::string>& into) {
+  if (into.emplace(key).second)
+    check_hidden_bytes(bytes_ += key.size() + HiddenKeys::kBytesPerKey, node_memory_bytes_);
+}
+
+void NewTakedown::add_prefix(const std::string& prefix) {
+  check_prefix(prefix);
+  insert(prefix, prefixes_);
+}
+
+void NewTakedown::add_key(std::string_view key) {
+  if (key.find('\n') != std::string_view::npos) fail(Fault::kUsage, "a key cannot hold an LF");
+  insert(key, keys_);
+}
+
+void NewTakedown::add_list(InputPiece list) {
+  constexpr size_t kMostLookUps = 100;
+  const std::string name = list.file.path().string();
+  std::vector<std::string> keys_with_cr;
+  read_list(std::move(list), {}, [&](std::string_view lines) {
+    for (size_t end = 0; !lines.empty(); lines.remove_prefix(end + 1)) {
+      const std::string_view key = lines.substr(0, end = lines.find('\n'));
+      add_key(key);
+      if (key.find('\r') != std::string_view::npos && keys_with_cr.size() < kMostLookUps)
+        keys_with_cr.emplace_back(key);
+    }
+  });
+  if (!keys_with_cr.empty()) check_line_ends(name, keys_with_cr);
+}
+
+// CRs are taken to be meant if the table has one of these keys.
+void NewTakedown::check_line_ends(const std::string& list, const std::vector<std::string>& keys_with_cr) {
+  for (const std::string& key : keys_with_cr) {
+    const KeyBounds bounds{key, key + '\0'};
+    OpenTable table(client_, table_, bounds);
+    if (TableCursor(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true}).next())
+      return;
+  }
+  fail(Fault::kBadInput,
+       "{} has CRLF or CR line ends, but table {} has none of its keys with their CR, so nothing was added. "
+       "Convert it to LF line ends, as dos2unix does",
+       list, table_);
+}
+
+pb::Takedown NewTakedown::commit(const std::string& reason) {
+  constexpr size_t kMostReasonBytes = 1000;
+  if (keys_.empty() && prefixes_.empty()) fail(Fault::kUsage, "a takedown needs a prefix or a key");
+  if (reason.size() > kMostReasonBytes)
+    fail(Fault::kUsage, "the reason is longer than {} bytes; shorten it", kMostReasonBytes);
+  pb::TakedownRequest request;
+  pb::Takedown& takedown = *request.mutable_add();
+  takedown.set_request(random_id());
+  takedown.set_reason(reason);
+  takedown.set_key_count(keys_.size());
+  *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_);
+  return find(ask(client_, table_, request), takedown.request(), &pb::Takedown::request);
+}
+
+pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table) {
+  return ask(client, table, {});
+}
+
+pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id) {
+  pb::TakedownRequest request;
+  request.set_lift(id);
+  return find(ask(client, table, request), id, &pb::Takedown::id);
+}
+
+Json takedown_json(const pb::Takedown& takedown) {
+  const HiddenKeys hidden(takedown.hidden());
+  Json prefixes = Json::array();
+  for (KeyList::Cursor cursor(hidden.prefixes); cursor.next();) prefixes.push_back(cursor.entry().key);
+  const bool lifted = takedown.lifted_unix_ms() != 0;
+  return {{"id", std::to_string(takedown.id())},
+          {"state", lifted ? "lifted" : "active"},
+          {"added_unix_ms", takedown.added_unix_ms()},
+          {"lifted_unix_ms", lifted ? Json(takedown.lifted_unix_ms()) : Json()},
+          {"prefixes", std::move(prefixes)},
+          {"keys", takedown.key_count()},
+          {"reason", takedown.reason()}};
+}
+
+Json takedowns_json(const pb::TakedownList& list) {
+  Json takedowns = Json::array();
+  for (const pb::Takedown& takedown : list.takedowns()) takedowns.push_back(takedown_json(takedown));
+  return {{"takedowns", std::move(takedowns)}};
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "client/cluster_client.h"
+#include "client/json.h"
+#include "input/line_reader.h"
+
+namespace prefixsort {
+
+// A takedown as it is put together. Every method throws as soon as that is too large.
+class NewTakedown {
+ public:
+  NewTakedown(ClusterClient& client, std::string table);
+
+  void add_prefix(const std::string& prefix);
+  void add_key(std::string_view key);
+  void add_list(InputPiece list);
+  // Returns once it is durable and in force.
+  pb::Takedown commit(const std::string& reason);
+
+ private:
+  void insert(std::string_view key, std::set<std::string>& into);
+  void check_line_ends(const std::string& list, const std::vector<std::string>& keys_with_cr);
+
+  ClusterClient& client_;
+  std::string table_;
+  uint64_t node_memory_bytes_ = client_.cluster().memory_bytes;
+  std::set<std::string> keys_;
+  std::set<std::string> prefixes_;
+  uint64_t bytes_ = 0;
+};
+
+pb::TakedownList list_takedowns(ClusterClient& client, const std::string& table);
+pb::Takedown lift_takedown(ClusterClient& client, const std::string& table, uint64_t id);
+
+Json takedown_json(const pb::Takedown& takedown);
+Json takedowns_json(const pb::TakedownList& list);
+
+}  // namespace prefixsort

@@ -1,0 +1,38 @@
+#include "delta/hidden_keys.h"
+
+#include "base/error.h"
+#include "base/size.h"
+
+namespace prefixsort {
+
+pb::HiddenKeys HiddenKeys::to_message(const std::set<std::string>& keys,
+                                      const std::set<std::string>& prefixes) {
+  const auto stored = [](const std::set<std::string>& sorted) {
+    KeyList list;
+    for (const std::string& key : sorted) list.add(key, 1);
+    return list.stored();
+  };
+  pb::HiddenKeys message;
+  message.set_keys(stored(keys));
+  message.set_prefixes(stored(prefixes));
+  return message;
+}
+
+uint64_t HiddenKeys::listed_bytes() const {
+  uint64_t bytes = 0;
+  for (const KeyList* list : {&keys, &prefixes}) {
+    for (KeyList::Cursor cursor(*list); cursor.next();) bytes += cursor.entry().key.size() + kBytesPerKey;
+  }
+  return bytes;
+}
+
+void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes) {
+  const uint64_t most_bytes = std::min<uint64_t>(node_memory_bytes / 64, 32 << 20);
+  if (listed_bytes <= most_bytes) return;
+  fail(Fault::kBadInput,
+       "the takedowns in force on a table may list {} on this cluster, with {} bytes more for each key, so "
+       "nothing was added; name prefixes, lift others, or drop the keys with `merge --remove`",
+       format_size(most_bytes), HiddenKeys::kBytesPerKey);
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,43 @@
+#include "client/takedowns.h"
+#include "http/routes.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr uint64_t kMaxJsonBytes = 256 << 10;
+
+void list(const ApiCall& call) { call.answer(takedowns_json(list_takedowns(call.client, call.names[0]))); }
+
+void add(const ApiCall& call) {
+  const Gateway::Slot turn = call.gateway.take_lookup_turn();
+  const Json body = call.read_fields(kMaxJsonBytes);
+  NewTakedown takedown(call.client, call.names[0]);
+  std::string reason;
+  for (const auto& [name, value] : body.items()) {
+    if (name != "prefixes" && name != "keys" && name != "reason")
+      fail(Fault::kUsage, "'{}' is not a field of a takedown; give prefixes, keys or reason", name);
+    for (const Json& item : value.is_array() && name != "reason" ? value : Json::array({value})) {
+      if (!item.is_string()) fail(Fault::kUsage, "'{}' takes only strings", name);
+      const std::string text = item;
+      if (name == "prefixes") takedown.add_prefix(text);
+      if (name == "keys") takedown.add_key(text);
+      if (name == "reason") reason = text;
+    }
+  }
+  call.answer(takedown_json(takedown.commit(reason)), 201);
+}
+
+void lift(const ApiCall& call) {
+  call.answer(
+      takedown_json(lift_takedown(call.client, call.names[0], parse_number("a takedown", call.names[1]))));
+}
+
+}  // namespace
+
+std::vector<Route> takedown_routes() {
+  return {{"GET", "/v1/tables/*/takedowns", list},
+          {"POST", "/v1/tables/*/takedowns", add},
+          {"POST", "/v1/tables/*/takedowns/*/lift", lift}};
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,110 @@
+#include "leader/takedowns.h"
+
+#include <algorithm>
+#include <set>
+
+namespace prefixsort {
+namespace {
+
+Ids takedowns_in_force(const Records& records, const std::string& table) {
+  Ids ids;
+  for (const auto& [id, takedown] : records.takedowns(table)) {
+    if (takedown.record.lifted_unix_ms() == 0) ids.push_back(id);
+  }
+  return ids;
+}
+
+void write(Records& records, const pb::Takedown& takedown) {
+  records.write(Records::Change().put("takedown", takedown.request(), takedown), {});
+}
+
+void add(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
+  Records& records = context.records;
+  if (records.get<pb::Takedown>("takedown", takedown.request())) return;
+  // They outlast their table, but a name that has never had one is more likely a slip.
+  if (records.takedowns(table).empty()) records.table(table);
+  uint64_t bytes = HiddenKeys(takedown.hidden()).listed_bytes();
+  context.memory.check(3 * bytes);
+  for (const uint64_t id : takedowns_in_force(records, table))
+    bytes += records.takedowns(table).at(id).hidden.listed_bytes();
+  check_hidden_bytes(bytes, context.host.cluster->memory_bytes);
+  takedown.set_id(records.takedowns(table).size() + 1);
+  takedown.set_table(table);
+  takedown.set_added_unix_ms(context.host.unix_ms());
+  takedown.clear_lifted_unix_ms();
+  write(records, takedown);
+}
+
+// A job must leave out the same keys on all nodes, so its takedowns keep theirs.
+void lift(LeaderContext& context, const std::string& table, uint64_t id) {
+  Records& records = context.records;
+  const auto found = records.takedowns(table).find(id);
+  if (found == records.takedowns(table).end())
+    fail(Fault::kMissing, "table {0} has no takedown {1}; `prefixsort takedown list {0}` shows them", table,
+         id);
+  if (found->second.record.lifted_unix_ms() != 0) return;
+  const auto applies_it = [&](const auto& entry) {
+    const pb::JobRecord& job = entry.second;
+    return job.state() <= pb::JOB_RUNNING && job.spec().table() == table &&
+           std::ranges::binary_search(to_ids(job.takedowns()), id);
+  };
+  pb::Takedown takedown =
+      records.get<pb::Takedown>("takedown", found->second.record.request()).value_or(pb::Takedown());
+  takedown.set_lifted_unix_ms(context.host.unix_ms());
+  if (std::ranges::none_of(records.jobs(), applies_it)) takedown.mutable_hidden()->clear_keys();
+  write(records, takedown);
+}
+
+}  // namespace
+
+pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request) {
+  const std::string& table = request.table();
+  if (request.has_add()) add(context, table, request.add());
+  if (request.has_lift()) lift(context, table, request.lift());
+  if (context.records.takedowns(table).empty()) context.records.table(table);  // throws if there is none
+  pb::TakedownList list;
+  for (const auto& [id, takedown] : context.records.takedowns(table)) {
+    pb::Takedown& listed = *list.add_takedowns() = takedown.record;
+    listed.mutable_hidden()->set_prefixes(takedown.hidden.prefixes.stored());
+  }
+  return list;
+}
+
+Ids takedowns_of_job(const Records& records, const std::string& table, uint64_t reused_job) {
+  const Ids inherited = reused_job == 0 ? Ids() : to_ids(records.job(reused_job).takedowns());
+  Ids ids;
+  std::ranges::set_union(takedowns_in_force(records, table), inherited, std::back_inserter(ids));
+  return ids;
+}
+
+Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
+  Ids ids;
+  std::ranges::set_difference(takedowns_in_force(records, job.spec().table()), to_ids(job.takedowns()),
+                              std::back_inserter(ids));
+  return ids;
+}
+
+bool has_lifted_takedown(const Records& records, const pb::JobRecord& job) {
+  return !std::ranges::includes(takedowns_in_force(records, job.spec().table()), to_ids(job.takedowns()));
+}
+
+pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,
+                           const Bounds& bounds) {
+  const auto is_before_end = [&](std::string_view key) { return !bounds.to || key < *bounds.to; };
+  std::set<std::string> keys;
+  std::set<std::string> prefixes;
+  for (const uint64_t id : takedowns) {
+    const HiddenKeys& hidden = records.takedowns(table).at(id).hidden;
+    const size_t end = hidden.keys.count_while(is_before_end);
+    for (size_t at = hidden.keys.count_while([&](std::string_view key) { return key < bounds.from; });
+         at < end; ++at)
+      keys.insert(hidden.keys.key(at));
+    for (KeyList::Cursor cursor(hidden.prefixes); cursor.next() && is_before_end(cursor.entry().key);) {
+      const std::string_view prefix = cursor.entry().key;
+      if (prefix >= bounds.from || bounds.from.starts_with(prefix)) prefixes.emplace(prefix);
+    }
+  }
+  return HiddenKeys::to_message(keys, prefixes);
+}
+
+}  // namespace prefixsort

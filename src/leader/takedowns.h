@@ -1,0 +1,25 @@
+#pragma once
+
+#include "exchange/plan.h"
+#include "leader/context.h"
+
+namespace prefixsort {
+
+// A *takedown* hides keys from every reader of a table's name until it is lifted. Each job leaves out those
+// that are in force when it is submitted, so readers need only be told of the ones that their version's job
+// lacked.
+
+// Adds or lifts one, durably, and lists them all.
+pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
+
+// Those in force, and those of the version whose keys stand for files that the client has not sent, if any.
+Ids takedowns_of_job(const Records& records, const std::string& table, uint64_t reused_job);
+// Those whose keys the job's version may still hold.
+Ids takedowns_since(const Records& records, const pb::JobRecord& job);
+// Whether the job has left out keys that later ones must not.
+bool has_lifted_takedown(const Records& records, const pb::JobRecord& job);
+// What some takedowns hide between these bounds.
+pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,
+                           const Bounds& bounds);
+
+}  // namespace prefixsort

@@ -1,0 +1,138 @@
+"""Takedowns: keys that no read gives and every later job leaves out."""
+
+import gzip
+import subprocess
+
+import pytest
+from cluster_fixture import Cluster
+from http_client import Api
+from placed_input import check_answer, deal, place, report_of
+from sorted_keys import as_lines, job_of, read, submit
+
+KEYS = sorted(
+    b"org,%s)/%04d 20200101000000 http://x/ text/html 200 D - - 1 2 a.warc.gz" % (host, number)
+    for host in (b"a", b"gone", b"gone-not", b"z")
+    for number in range(1500)
+)
+PREFIX, LISTED = "org,gone)", [KEYS[0], KEYS[700], KEYS[-1]]
+LEFT = [key for key in KEYS if not key.startswith(PREFIX.encode()) and key not in LISTED]
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("takedowns")
+    with Cluster(folder, options=["--output-root", folder]) as started:
+        yield started
+
+
+@pytest.fixture
+def name(tmp_path):
+    return tmp_path.name
+
+
+def take_down(cluster, table, *words, listed=LISTED):
+    words = words or ("--prefix", PREFIX, "--keys", "-")
+    return cluster.run("takedown", "add", table, *words, stdin=as_lines(listed)).stdout.decode().strip()
+
+
+def test_no_read_of_any_version_gives_the_keys(nodes, name):
+    api, path = Api(nodes, node=1), f"/v1/tables/{name}"
+    for keys in (KEYS + LISTED, KEYS):
+        parts = submit(nodes, name, "--part-size=32K", "--mirror=before-commit", keys=keys)["parts"]
+    tag = api.open("GET", f"{path}/keys?limit=1").headers["ETag"]
+    assert api.get(f"{path}/cdx?url=gone.org/*").count(b"\n") == 1500
+    take_down(nodes, name)
+
+    assert read(nodes, name) == read(nodes, f"{name}@1") == LEFT
+    assert [key for part in range(parts) for key in read(nodes, name, "--part", part)] == LEFT
+    assert read(nodes, name, "--prefix", PREFIX + "/07") == read(nodes, name, "--prefix", KEYS[700]) == []
+    assert api.get(f"{path}/keys?limit=2", headers={"If-None-Match": tag}) == as_lines(LEFT[:2])
+    assert api.get(f"{path}/cdx?url=gone.org/*") == api.get(f"{path}@1/cdx?url=gone.org/0007") == b""
+    assert api.get(f"{path}/cdx?url=a.org/*").count(b"\n") == 1498
+    assert api.get(f"{path}/cdx?url=z.org/*&limit=-1") == as_lines(LEFT[-1:])
+    for number, words in enumerate(["", "--parts=5", "--format=zipnum", "--shared --format=zipnum"]):
+        nodes.run("export", name, folder := nodes.folder.parent / f"{name}-{number}", *words.split())
+        text = b"".join(part.read_bytes() for part in sorted(folder.glob("*-0*")))
+        assert (gzip.decompress(text) if "--format=zipnum" in words else text) == as_lines(LEFT)
+    nodes.run("verify", name)
+    nodes.run("rollback", name)
+    assert read(nodes, name) == LEFT
+
+
+@pytest.mark.parametrize("kind", ["local", "upload"])
+def test_later_jobs_leave_the_keys_out_and_still_reuse_files(nodes, name, kind):
+    pattern = place(nodes, name, deal(KEYS, 4))
+    source = ["--local", pattern] if kind == "local" else sorted(nodes.inputs.glob(f"{name}-*"))
+
+    def night(keys, *words):
+        done = nodes.run("submit", name, *source, "--mirror=before-commit", *words)
+        report = report_of(nodes, job_of(done))
+        check_answer(nodes, name, report, keys)
+        assert report["keys"] + report["dropped"]["removed"] == len(KEYS) and report["keys"] == len(keys)
+        return report["files_reused"]
+
+    night(KEYS)
+    first = take_down(nodes, name, "--prefix", PREFIX)
+    assert night([key for key in KEYS if not key.startswith(PREFIX.encode())]) == 4
+    second = take_down(nodes, name, "--keys", "-")
+    assert night(LEFT) == night(LEFT) == 4
+    night(LEFT, "--from-scratch")
+    nodes.run("takedown", "lift", name, second)
+    assert read(nodes, name) == LEFT
+    night(sorted(LEFT + LISTED))
+    nodes.run("merge", name, stdin=as_lines([PREFIX.encode() + b"/new", b"zzz"]))
+    nodes.run("takedown", "lift", name, first)
+    assert read(nodes, name) == sorted([*LEFT, *LISTED, b"zzz"])
+
+
+def test_it_waits_for_no_job_and_outlasts_its_table(nodes, name):
+    submit(nodes, name, keys=KEYS)
+    with nodes.start("submit", name, stdin=subprocess.PIPE) as stuck:
+        stuck.stderr.readline()
+        queued = nodes.run("submit", name, "--detach", stdin=as_lines(KEYS)).stdout.decode().strip()
+        takedown = take_down(nodes, name)
+        assert read(nodes, name) == LEFT
+        stuck.communicate(b"key\n")
+    nodes.run("job", "wait", queued)
+    assert read(nodes, name) == LEFT
+    nodes.run("takedown", "lift", name, takedown)
+    assert read(nodes, name) == KEYS
+    take_down(nodes, name)
+    nodes.run("rm", name)
+    assert submit(nodes, name, keys=KEYS)["keys"] == len(LEFT)
+
+
+def test_the_list_keeps_lifted_ones_with_times_and_reasons(nodes, name):
+    api, path = Api(nodes), f"/v1/tables/{name}/takedowns"
+    submit(nodes, name, keys=[b"a", b"b", b"c"])
+    first = take_down(nodes, name, "--prefix=a", "--reason=court order 7")
+    second = api.call("POST", path, {"keys": ["b"], "prefixes": ["x"], "reason": "asked"}, status=201)
+    assert read(nodes, name) == [b"c"]
+    lifted = api.call("POST", f"{path}/{first}/lift")
+    assert read(nodes, name) == [b"a", b"c"]
+    assert api.call("POST", f"{path}/{first}/lift") == lifted
+    assert api.get(path) == nodes.json("takedown", "list", name, "--json") == {"takedowns": [lifted, second]}
+    assert lifted["added_unix_ms"] <= second["added_unix_ms"] <= lifted["lifted_unix_ms"]
+    assert (lifted["state"], lifted["prefixes"]) == ("lifted", ["a"])
+    assert (second["state"], second["keys"]) == ("active", 1)
+    assert b"court order 7" in nodes.run("takedown", "list", name).stdout
+    api.call("POST", f"{path}/9/lift", status=404)
+    for body in [{}, {"prefixes": [""]}, {"keys": [1]}, {"prefix": "a"}, {"keys": ["a\nb"]}]:
+        api.call("POST", path, body, status=400)
+
+
+def test_what_would_not_do_as_meant_is_refused(nodes, name):
+    submit(nodes, name, keys=[b"a", b"b", b"b\r"])
+    many = as_lines(b"%0100d" % number for number in range(9000))
+    take_down(nodes, name, "--keys=-", listed=[b"b\r", *many.split()])
+    for table, text, code, cause in [
+        (name, b"a\r\n", 1, b"CRLF"),
+        (name, b"\xef\xbb\xbfa\n", 1, b"byte order mark"),
+        (name, b"", 2, b"needs a prefix or a key"),
+        (name, many, 1, b"may list 2.00 MiB"),
+        ("no-such-table", b"a\n", 1, b"there is no table"),
+    ]:
+        done = nodes.run("takedown", "add", table, "--keys=-", stdin=text, check=False)
+        assert done.returncode == code and cause in done.stderr, done.stderr
+    assert read(nodes, name) == [b"a", b"b"]
+    assert len(nodes.json("takedown", "list", name, "--json")["takedowns"]) == 1
