@@ -1,34 +1,49 @@
 #include "delta/base_matcher.h"
 
+#include <numeric>
+
 #include "exchange/key_record.h"
 #include "exchange/rice.h"
-#include "format/fixed_record.h"
 
 namespace prefixsort {
 
 namespace {
 
-// The table has two cells a key.
-constexpr size_t home_of(uint64_t fingerprint) { return fingerprint >> (kSpareFingerprintBits - 1); }
-constexpr uint32_t tag_of(uint64_t fingerprint) { return fingerprint % 128; }
-
 // How many keys ahead memory is prefetched, since nearly every access misses the cache.
 constexpr size_t kAhead = 16;
 
-}  // namespace
-
-// Nearly every claim is of one copy that matches one key, and is stored as that match alone.
-inline void BaseMatcher::Claim::write(SpillBuffer& claims) const {
-  const uint32_t plain = count == 1 && words == 0 ? match : kSeveral;
-  claims.add_bytes(bytes_of(plain));
-  if (plain == kSeveral) claims.add_bytes(bytes_of(*this));
+template <typename Item>
+void add_array(const std::vector<Item>& items, SpillBuffer& buffer) {
+  buffer.add_text({reinterpret_cast<const char*>(items.data()), items.size() * sizeof(Item)});
 }
 
-inline BaseMatcher::Claim BaseMatcher::Claim::read(SpillBuffer::Reader& claims) {
-  const auto plain = take_record<uint32_t>(claims.fields());
-  if (plain != kSeveral) return {.count = 1, .match = plain};
-  invariant(claims.more(), "a claim follows its mark");
-  return take_record<Claim>(claims.fields());
+template <typename Item>
+void read_array(SpillBuffer::Reader& reader, std::vector<Item>& items) {
+  invariant(reader.more(), "a packet's claims are whole");
+  const std::string_view bytes = reader.fields().sized();
+  items.resize(bytes.size() / sizeof(Item));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(items.data()));
+}
+
+}  // namespace
+
+void BaseMatcher::Claims::write(SpillBuffer& buffer) const {
+  add_array(all, buffer);
+  add_array(repeated, buffer);
+  add_array(counts, buffer);
+}
+
+bool BaseMatcher::Claims::read(SpillBuffer::Reader& reader) {
+  if (!reader.more()) return false;
+  read_array(reader, all);
+  read_array(reader, repeated);
+  read_array(reader, counts);
+  return true;
+}
+
+uint64_t BaseMatcher::Claims::count_at(uint64_t at) const {
+  const auto found = std::ranges::lower_bound(repeated, at);
+  return found != repeated.end() && *found == at ? counts[found - repeated.begin()] : 1;
 }
 
 BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer& copy,
@@ -46,20 +61,12 @@ BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, 
     }
     for (size_t at = first; const Hash128 hash : hasher.take()) keys_[at++].hash = hash;
   }
-  overclaimed_.resize(keys_.size());
+  overclaimed_.resize((keys_.size() / 64) + 1);
   modulus_ = keys_.size() << kSpareFingerprintBits;
-  fill_table();
-}
-
-void BaseMatcher::fill_table() {
-  table_.resize(home_of(modulus_) + 1);
-  for (size_t at = 0; at < keys_.size(); ++at) {
-    if (at + kAhead < keys_.size())
-      __builtin_prefetch(&table_[home_of(fingerprint_of(keys_[at + kAhead].hash, modulus_))]);
-    const uint64_t fingerprint = fingerprint_of(keys_[at].hash, modulus_);
-    size_t cell = home_of(fingerprint);
-    while (table_[cell].number != 0) cell = cell + 1 < table_.size() ? cell + 1 : 0;
-    table_[cell] = {static_cast<uint32_t>(at + 1), tag_of(fingerprint)};
+  FingerprintTable& table = table_.emplace(modulus_);
+  for (uint32_t at = 0; at < keys_.size(); ++at) {
+    if (at + kAhead < keys_.size()) table.prefetch(fingerprint_at(at + kAhead));
+    table.add(fingerprint_at(at), at);
   }
 }
 
@@ -69,88 +76,83 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   opening.set_most_keys(2 * keys_.size());
 }
 
-// A key far from its home may have the tag of another fingerprint. That is one more, and rare, wrong match.
-[[gnu::always_inline]] inline uint32_t BaseMatcher::find(const Claim& claim) const {
-  uint32_t found = kNone;
-  for (size_t cell = home_of(claim.fingerprint); table_[cell].number != 0;
-       cell = cell + 1 < table_.size() ? cell + 1 : 0) {
-    const uint32_t at = table_[cell].number - 1;
-    if (table_[cell].tag == tag_of(claim.fingerprint) &&
-        (claim.words == 0 || more_of(keys_[at].hash, kHashWordBits * claim.words) == claim.more))
-      found = found == kNone ? at : kSeveral;
-  }
-  return found;
+// Counts the claim's copies as the base's key. A negated count takes them back.
+[[gnu::always_inline]] inline void BaseMatcher::stake(Claim claim, uint64_t count, Slice& slice) {
+  BaseKey& key = keys_[claim.index];
+  key.claims += count;
+  if (key.claims > key.count) overclaimed_[claim.index / 64] |= uint64_t{1} << (claim.index % 64);
+  slice.unexplained -= key.hash * static_cast<int64_t>(count);
 }
 
-[[gnu::always_inline]] inline void BaseMatcher::rematch(Claim& claim, Slice& slice, uint32_t match) {
-  if (claim.match < kFetched) {
-    keys_[claim.match].claims -= claim.count;
-    slice.unexplained += keys_[claim.match].hash * claim.count;
-  }
-  slice.unmatched += (match > kFetched ? 1 : 0);
-  slice.unmatched -= (claim.match > kFetched ? 1 : 0);
-  claim.match = match;
-  if (match < kFetched) {
-    keys_[match].claims += claim.count;
-    if (keys_[match].claims > keys_[match].count) overclaimed_[match] = true;
-    slice.unexplained -= keys_[match].hash * claim.count;
-  }
+// Unlike the table, it looks at the keys' hashes.
+BaseMatcher::Claim BaseMatcher::find(uint64_t fingerprint, std::optional<uint64_t> word) const {
+  const Claim::State alone = word ? Claim::kConfirmed : Claim::kMatched;
+  const Claim::State among_others = word ? Claim::kUnmatched : Claim::kSeveral;
+  Claim found{.state = Claim::kUnmatched};
+  unsigned fitting = 0;
+  table_->for_each(fingerprint, [&](uint32_t index) {
+    const Hash128 hash = keys_[index].hash;
+    if (fingerprint_of(hash, modulus_) == fingerprint && (!word || word_of(hash) == *word))
+      found = {index, ++fitting == 1 ? alone : among_others};
+  });
+  return found;
 }
 
 void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
   std::vector<uint64_t> fingerprints;
-  std::vector<uint64_t> repeated;
-  std::vector<uint32_t> matches;
-  bool first = true;
-  for (SpillBuffer::Reader packets(reply); packets.more(); first = false) {
+  auto& [all, repeated, counts] = claims_;
+  for (SpillBuffer::Reader packets(reply); packets.more(); claims_.write(slice.claims)) {
     ByteReader packet(packets.fields().sized());
-    if (first) slice.unexplained = to_hash(packet.bytes(sizeof(Hash128)));
+    slice.unexplained += to_hash(packet.bytes(sizeof(Hash128)));
     read_rice(packet, fingerprints);
     read_rice(packet, repeated);
-    if (std::ranges::any_of(fingerprints, [&](uint64_t one) { return one >= modulus_; }))
-      fail(Fault::kCorrupt, "an origin sent a fingerprint that is too large");
-    matches.resize(fingerprints.size());
-    for (size_t at = 0; at < fingerprints.size(); ++at) {
-      if (at + kAhead < fingerprints.size()) __builtin_prefetch(&table_[home_of(fingerprints[at + kAhead])]);
-      matches[at] = find({.fingerprint = static_cast<uint32_t>(fingerprints[at])});
+    if (std::ranges::any_of(fingerprints, [&](uint64_t one) { return one >= modulus_; }) ||
+        std::ranges::any_of(repeated, [&](uint64_t at) { return at >= fingerprints.size(); }))
+      fail(Fault::kCorrupt, "an origin sent a fingerprint or a place that is too large");
+    all.resize(fingerprints.size());
+    for (size_t at = 0; at < all.size(); ++at) {
+      if (at + kAhead < all.size()) table_->prefetch(fingerprints[at + kAhead]);
+      const auto [keys, index] = table_->find(fingerprints[at]);
+      all[at] = {index, keys == 0 ? Claim::kUnmatched : (keys == 1 ? Claim::kMatched : Claim::kSeveral)};
     }
-    auto next_repeated = repeated.begin();
-    for (size_t at = 0; at < fingerprints.size(); ++at) {
-      if (at + kAhead < matches.size() && matches[at + kAhead] < kFetched) {
-        const BaseKey* const key = &keys_[matches[at + kAhead]];
+    for (size_t at = 0; at < all.size(); ++at) {
+      if (at + kAhead < all.size()) {
+        const BaseKey* const key = &keys_[all[at + kAhead].index];
         __builtin_prefetch(key);
         __builtin_prefetch(reinterpret_cast<const char*>(key + 1) - 1);
       }
-      Claim claim{.count = 1, .fingerprint = static_cast<uint32_t>(fingerprints[at]), .match = kFetched};
-      if (next_repeated != repeated.end() && *next_repeated == at) {
-        claim.count = packet.varint();
-        ++next_repeated;
-      }
-      rematch(claim, slice, matches[at]);
-      claim.write(slice.claims);
+      if (fingerprint_at(all[at].index) != fingerprints[at]) [[unlikely]]
+        all[at] = find(fingerprints[at], std::nullopt);
+      stake(all[at], all[at].holds() ? 1 : 0, slice);
+    }
+    counts.clear();
+    for (const uint64_t at : repeated) {
+      counts.push_back(packet.varint());
+      if (all[at].holds()) stake(all[at], counts.back() - 1, slice);
     }
   }
-  if (first) fail(Fault::kCorrupt, "an origin sent no digest");
   slice.claims.seal();
 }
 
-// Most wrong matches show at once: a new key takes an old one's fingerprint, so that one is claimed too
-// often. The rest show in the digest, and then all of that slice's matches are in doubt.
-bool BaseMatcher::write_asks(Slice& slice, bool first_round) {
-  // To fetch both claimants costs fewer bytes than the round in which the false one would follow.
-  constexpr uint64_t kFewClaims = 2;
-  const bool doubts_all = !first_round && slice.unmatched == 0;
+// Asks about each claim that is not matched, or whose match is in doubt: first for its word, then for its
+// key.
+bool BaseMatcher::write_asks(Slice& slice, Doubt doubt) {
   slice.asks.clear();
   AskWriter asks(slice.asks);
-  uint64_t place = 0;
-  for (SpillBuffer::Reader claims(slice.claims); claims.more(); ++place) {
-    const Claim claim = Claim::read(claims);
-    if (claim.match == kNone) {
-      asks.add({place, true});
-    } else if (claim.match == kSeveral || (claim.match != kFetched && doubts_all)) {
-      asks.add({place, claim.words == kHashWords});
-    } else if (claim.match != kFetched && first_round && overclaimed_[claim.match]) {
-      asks.add({place, keys_[claim.match].count < kFewClaims});
+  uint64_t first_place = 0;
+  for (SpillBuffer::Reader reader(slice.claims); claims_.read(reader); first_place += claims_.all.size()) {
+    for (size_t at = 0; at < claims_.all.size(); ++at) {
+      const Claim claim = claims_.all[at];
+      if (claim.state > Claim::kFetched) {
+        asks.add({first_place + at, claim.state == Claim::kUnmatched});
+      } else if (doubt == Doubt::kOverclaimed) {
+        // To fetch both claimants of a single key costs fewer bytes than a round for the false one.
+        if (((overclaimed_[claim.index / 64] >> (claim.index % 64)) & 1) != 0)
+          asks.add({first_place + at, keys_[claim.index].count == 1});
+      } else if (doubt == Doubt::kAll ? claim.holds()
+                                      : doubt == Doubt::kMatched && claim.state == Claim::kMatched) {
+        asks.add({first_place + at, doubt == Doubt::kAll});
+      }
     }
   }
   return asks.finish();
@@ -159,21 +161,24 @@ bool BaseMatcher::write_asks(Slice& slice, bool first_round) {
 void BaseMatcher::take_words(Slice& slice, PacketReader& reply) {
   SpillBuffer changed(scratch_);
   AskReader asks(slice.asks);
-  std::optional<Ask> ask = asks.next();
-  uint64_t place = 0;
-  for (SpillBuffer::Reader claims(slice.claims); claims.more(); ++place) {
-    Claim claim = Claim::read(claims);
-    if (ask && ask->place == place) {
-      if (!ask->key) {
-        if (claim.match < kFetched)
-          claim.fingerprint = static_cast<uint32_t>(fingerprint_of(keys_[claim.match].hash, modulus_));
-        reply.expect_next();
-        claim.more |= reply.number() << (kHashWordBits * claim.words++);
-      }
-      rematch(claim, slice, ask->key ? kFetched : find(claim));
-      ask = asks.next();
+  std::optional<Ask> next = asks.next();
+  std::vector<Ask> asked;
+  uint64_t first_place = 0;
+  for (SpillBuffer::Reader reader(slice.claims); claims_.read(reader); claims_.write(changed)) {
+    std::vector<Claim>& all = claims_.all;
+    for (asked.clear(); next && next->place < first_place + all.size(); next = asks.next()) {
+      asked.push_back({next->place - first_place, next->key});
+      __builtin_prefetch(&keys_[all[asked.back().place].index]);
     }
-    claim.write(changed);
+    for (const Ask& ask : asked) table_->prefetch(fingerprint_at(all[ask.place].index));
+    for (const auto [at, key] : asked) {
+      const uint64_t count = claims_.count_at(at);
+      if (all[at].holds()) stake(all[at], -count, slice);
+      if (!key) reply.expect_next();
+      all[at] = key ? Claim{.state = Claim::kFetched} : find(fingerprint_at(all[at].index), reply.number());
+      if (all[at].holds()) stake(all[at], count, slice);
+    }
+    first_place += all.size();
   }
   changed.seal();
   slice.claims = std::move(changed);
@@ -181,9 +186,14 @@ void BaseMatcher::take_words(Slice& slice, PacketReader& reply) {
 
 void BaseMatcher::take_fetched(Slice& slice, const SpillBuffer& keys) {
   std::vector<uint64_t> counts;
-  for (KeyRecordCursor key(keys); key.next(); counts.push_back(key.entry().count))
-    hasher_.add(key.entry().key);
-  slice.unexplained -= sum_of(hasher_.take(), counts);
+  KeyRecordCursor key(keys);
+  for (bool more = key.next(); more; counts.clear()) {
+    for (; more && counts.size() < KeyHasher::kBatchKeys; more = key.next()) {
+      hasher_.add(key.entry().key);
+      counts.push_back(key.entry().count);
+    }
+    slice.unexplained -= std::inner_product(counts.begin(), counts.end(), hasher_.take().begin(), Hash128{0});
+  }
 }
 
 void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, const Packing& packing,
@@ -203,8 +213,12 @@ void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, co
   const auto is_explained = [&](size_t at) { return slices_[at].unexplained == 0; };
   for (bool first = true; std::erase_if(positions, is_explained), !positions.empty(); first = false) {
     SliceStep more{.step = pb::SliceRequest::MORE};
+    // Most wrong matches show at once: a new key takes an old one's fingerprint, so that one is claimed too
+    // often. The rest show in the digest, and then all of that slice's matches are in doubt.
     for (const size_t at : positions) {
-      if (write_asks(slices_[at], first)) {
+      const auto asks = [&](Doubt doubt) { return write_asks(slices_[at], doubt); };
+      if (first ? asks(Doubt::kOverclaimed)
+                : asks(Doubt::kNone) || asks(Doubt::kMatched) || asks(Doubt::kAll)) {
         more.positions.push_back(at);
       } else if (!first) {
         fail(Fault::kCorrupt, "an origin's keys do not add up to its digest");
@@ -222,8 +236,11 @@ void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, co
   slices_.clear();
 }
 
-void BaseMatcher::write_counts(SpillBuffer& counts) const {
-  for (const BaseKey& key : keys_) counts.add_number(key.claims);
+void BaseMatcher::write_changes(uint64_t first_index, SpillBuffer& changes) const {
+  for (size_t at = 0; at < keys_.size(); ++at) {
+    const BaseKey& key = keys_[at];
+    if (key.claims != key.count || key.count == UINT8_MAX) changes.add_numbers(first_index + at, key.claims);
+  }
 }
 
 }  // namespace prefixsort

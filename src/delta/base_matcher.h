@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "delta/fingerprint_table.h"
 #include "delta/segment.h"
 #include "exchange/fingerprints.h"
 #include "exchange/owner_slice.h"
@@ -15,7 +16,7 @@ class BaseMatcher {
  public:
   // What it holds for each key of the base, at most.
   static constexpr uint64_t kBytesPerKey = 33;
-  static constexpr uint64_t kMostKeys = 1 << 24;
+  static constexpr uint64_t kMostKeys = kMostHashes;
 
   // Takes up to `most_keys` entries from the cursor, which stands on the first of them. It is left standing
   // on the next, if `has_more`. The entries are appended to `copy`, which is quicker to read than the base.
@@ -30,8 +31,11 @@ class BaseMatcher {
   // the lower bound of the slices.
   void match(SliceChannel& channel, std::vector<size_t> positions, const Packing& packing,
              std::string_view from, std::deque<OwnerSlice>& fetched);
-  // Appends the number of matched copies of each of the base's keys, in key order.
-  void write_counts(SpillBuffer& counts) const;
+  // Appends tonight's count of each of the base's keys that has another count than before, in key order: its
+  // index, counted from `first_index`, and the count. A key that the base has 255 times or more may be listed
+  // in any case.
+  void write_changes(uint64_t first_index, SpillBuffer& changes) const;
+  uint64_t keys() const { return keys_.size(); }
 
  private:
   struct [[gnu::packed]] BaseKey {
@@ -39,48 +43,53 @@ class BaseMatcher {
     uint64_t claims : 56 = 0;
     uint64_t count : 8 = 0;  // at most 255
   };
-  // A cell of a hash table with linear probing. Its home is its key's fingerprint, scaled to the table.
-  struct Cell {
-    uint32_t number : 25 = 0;  // one more than a position in `keys_`; 0 if it is free
-    uint32_t tag : 7 = 0;      // the fingerprint's low bits
-  };
   // What is known of one of an origin's keys.
   struct Claim {
-    uint64_t count = 0;
-    uint64_t more = 0;  // of its hash
-    uint32_t fingerprint = 0;
-    uint32_t match : 28 = 0;  // a position in `keys_`, or one of the three below
-    uint32_t words : 4 = 0;   // in `more`
+    enum State : uint8_t {
+      kMatched,    // by its fingerprint
+      kConfirmed,  // and by its word
+      kFetched,
+      kSeveral,  // keys have its fingerprint, such as the one at `index`
+      kUnmatched,
+    };
+    bool holds() const { return state <= kConfirmed; }
 
-    [[gnu::always_inline]] void write(SpillBuffer& claims) const;
-    // It lacks its fingerprint if that is its match's.
-    [[gnu::always_inline]] static Claim read(SpillBuffer::Reader& claims);
+    uint32_t index : kIndexBits = 0;  // in `keys_`
+    State state : 32 - kIndexBits = kMatched;
   };
-  static constexpr uint32_t kNone = (1 << 28) - 1;
-  static constexpr uint32_t kSeveral = kNone - 1;
-  static constexpr uint32_t kFetched = kNone - 2;
+  // One packet's claims.
+  struct Claims {
+    void write(SpillBuffer& buffer) const;
+    bool read(SpillBuffer::Reader& reader);
+    uint64_t count_at(uint64_t at) const;
+
+    std::vector<Claim> all;
+    std::vector<uint64_t> repeated;  // positions
+    std::vector<uint64_t> counts;    // of those
+  };
   struct Slice {
     explicit Slice(Scratch& scratch) : claims(scratch), asks(scratch) {}
 
     SpillBuffer claims;
     SpillBuffer asks;
     Hash128 unexplained = 0;  // its digest, less all keys that are matched or fetched
-    uint64_t unmatched = 0;   // claims that fit no key, or several
   };
+  enum class Doubt : uint8_t { kOverclaimed, kNone, kMatched, kAll };
 
-  void fill_table();
-  void rematch(Claim& claim, Slice& slice, uint32_t match);
-  uint32_t find(const Claim& claim) const;
+  void stake(Claim claim, uint64_t count, Slice& slice);
+  uint64_t fingerprint_at(size_t index) const { return fingerprint_of(keys_[index].hash, modulus_); }
+  Claim find(uint64_t fingerprint, std::optional<uint64_t> word) const;
   void take_fingerprints(Slice& slice, const SpillBuffer& reply);
-  bool write_asks(Slice& slice, bool first_round);
+  bool write_asks(Slice& slice, Doubt doubt);
   void take_words(Slice& slice, PacketReader& reply);
   void take_fetched(Slice& slice, const SpillBuffer& keys);
 
   KeyHasher& hasher_;
   Scratch& scratch_;
   std::vector<BaseKey> keys_;  // in key order
-  std::vector<Cell> table_;
-  std::vector<bool> overclaimed_;  // by position: the key has had more claims than copies
+  std::optional<FingerprintTable> table_;
+  std::vector<uint64_t> overclaimed_;  // a bit for each key that has had more claims than copies
+  Claims claims_;                      // the packet at hand
   uint64_t modulus_ = 0;
   bool has_more_;
   std::deque<Slice> slices_;

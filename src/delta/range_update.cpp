@@ -5,7 +5,6 @@
 
 #include "delta/base_matcher.h"
 #include "exchange/key_record.h"
-#include "exchange/parcel.h"
 #include "exchange/range_summary.h"
 #include "exchange/spill_merge.h"
 
@@ -39,6 +38,7 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);
   first_ordinal_ = base.ordinal();
+  uint64_t matched_keys = 0;
   Bounds window = options_.bounds;
   for (bool first = true, more = base.next(); first || more; first = false) {
     options_.check();
@@ -49,7 +49,8 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
     matcher.set_terms(opening);
     if (!first || more) *opening.mutable_bounds() = window.to_message();
     matcher.match(*options_.connect(opening), positions_, options_.packing, window.from, fetched_);
-    matcher.write_counts(counts);
+    matcher.write_changes(matched_keys, counts);
+    matched_keys += matcher.keys();
     join_fetched();
     window.from = window.to.value_or("");
   }
@@ -88,8 +89,11 @@ bool RangeUpdate::leaves_base_as_it_is() const {
 
 void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata) {
   added_.seal();
-  KeyFileWriter delta(std::move(out), kDeltaOptions);
-  if (same_shape && removals == nullptr && leaves_base_as_it_is()) {
+  std::optional<SegmentCursor> unread;
+  const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();
+  if (!stays && !counts_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
+  DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_);
+  if (stays) {
     const pb::SegmentMetadata& base = base_.metadata();
     *metadata.mutable_read() = *metadata.mutable_kept() = base.kept();
     *metadata.mutable_first() = base.first();
@@ -97,71 +101,62 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
     metadata.set_distinct_keys(base.distinct_keys());
     metadata.set_prefix_sum(base.prefix_sum());
     metadata.set_parts(base.parts());
-    metadata.mutable_change()->set_none(true);
-    for (uint64_t record = 0; record < base_.top().records(Section::kParts); ++record)
-      delta.add_record(Section::kParts, base_.top().record(Section::kParts, record));
+    delta.keep_all();
+    delta.copy_parts(base_.top());
+  } else if (unread) {
+    apply(*unread, delta, removals, same_shape, metadata);
   } else {
-    if (counts_) {
-      KeyRecordCursor base(base_keys_);
-      apply(base, first_ordinal_, delta, removals, metadata);
-    } else {
-      SegmentCursor base(base_, options_.bounds);
-      apply(base, base.ordinal(), delta, removals, metadata);
-    }
-    const bool same_keys = metadata.change().added_keys() == 0 && metadata.kept().keys() == base_.keys();
-    metadata.mutable_change()->set_none(same_shape && same_keys);
+    KeyRecordCursor base(base_keys_);
+    apply(base, delta, removals, same_shape, metadata);
   }
-  finish_segment(delta, metadata);
+  delta.finish(same_shape, metadata);
 }
 
-// `ordinal` is that of the key that `base` gives first.
 template <typename Cursor>
-void RangeUpdate::apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, const Removals* removals,
+void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
                         pb::SegmentMetadata& metadata) {
   constexpr uint64_t kKeysPerCheck = 1 << 14;
-  constexpr size_t kMostBoundBytes = 200;
   const Bounds& bounds = options_.bounds;
   KeyRecordCursor added(added_);
   std::optional<SpillBuffer::Reader> counts;
   if (counts_) counts.emplace(*counts_);
+  const auto next_change = [&] { return counts && counts->more() ? counts->fields().varint() : UINT64_MAX; };
+  uint64_t changed_index = next_change();
+  uint64_t index = 0;
+  // Where all of the base is in the range, only the keys that change need a checksum.
+  uint64_t read_digest = same_shape ? base_.metadata().kept().digest() : 0;
+  uint64_t kept_digest = read_digest;
   std::optional<RemovalFilter> filter;
   if (removals != nullptr) filter.emplace(*removals, bounds.from);
 
-  RangeSummary summary(delta, bounds, options_.layout);
-  SpanWriter removed(delta);
+  RangeSummary summary(delta.file(), bounds, options_.layout);
   SkippingLcp summary_lcp;
-  SkippingLcp delta_lcp;
   Totals left_out;
-  uint64_t added_keys = 0;
-  removed.add(0, ordinal);
-  if (ordinal > 0) metadata.mutable_change()->set_from(bounds.from.substr(0, kMostBoundBytes));
   PairMerge merge;
   for (uint64_t step = 0; merge.next(base, added); ++step) {
     if (step % kKeysPerCheck == 0) options_.check();
     const uint64_t held = merge.in_left() ? base.entry().count : 0;
     uint64_t count = held;
-    if (held > 0 && counts) {
-      invariant(counts->more(), "each key of the base has been matched");
+    if (held > 0 && index++ == changed_index) {
       count = counts->fields().varint();
+      changed_index = next_change();
     }
     if (merge.in_right()) count += added.entry().count;
     if (filter && filter->removes(merge.key())) left_out.add(merge.key(), std::exchange(count, 0));
     summary_lcp.pass(merge.lcp());
-    delta_lcp.pass(merge.lcp());
-    if (count > 0) summary.add({merge.key(), summary_lcp.take(), count});
+    if (count > 0) summary.add<false>({merge.key(), summary_lcp.take(), count});
 
     const uint64_t kept = options_.layout.unique() ? std::min<uint64_t>(count, 1) : count;
-    if (kept < held) removed.add(ordinal + kept, ordinal + held);
-    ordinal += held;
-    if (kept > held) {
-      delta.add({merge.key(), delta_lcp.take(), kept - held});
-      added_keys += kept - held;
+    if (const uint64_t summed = same_shape ? held : 0; count != summed || kept != summed) {
+      const uint64_t digest = checksum(merge.key());
+      read_digest += (count - summed) * digest;
+      kept_digest += (kept - summed) * digest;
     }
+    delta.add(merge.key(), merge.lcp(), held, kept);
   }
-  removed.add(ordinal, base_.keys());
-  removed.finish();
   summary.finish(metadata);
-  metadata.mutable_change()->set_added_keys(added_keys);
+  metadata.mutable_read()->set_digest(read_digest);
+  metadata.mutable_kept()->set_digest(kept_digest);
   *metadata.mutable_change()->mutable_left_out() = to_message(left_out);
   if (filter) *metadata.mutable_change()->mutable_matches() = filter->matches();
 }

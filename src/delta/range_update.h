@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/keyed_hash.h"
+#include "delta/delta_writer.h"
 #include "delta/removals.h"
-#include "delta/segment.h"
 #include "exchange/owner_slice.h"
 #include "exchange/slice_channel.h"
 
@@ -38,7 +38,7 @@ class RangeUpdate {
  private:
   bool leaves_base_as_it_is() const;
   template <typename Cursor>
-  void apply(Cursor& base, uint64_t ordinal, KeyFileWriter& delta, const Removals* removals,
+  void apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
              pb::SegmentMetadata& metadata);
   void join_fetched();
 
@@ -48,8 +48,8 @@ class RangeUpdate {
   std::vector<size_t> positions_;
   std::deque<OwnerSlice> fetched_;
   SpillBuffer added_{scratch_};  // all fetched keys, merged
-  // After `compare`: the base's keys within the bounds, the ordinal of the first, and tonight's count of
-  // each.
+  // After `compare`: the base's keys within the bounds, the ordinal of the first, and the counts that have
+  // changed (see BaseMatcher::write_changes).
   SpillBuffer base_keys_{scratch_};
   uint64_t first_ordinal_ = 0;
   std::optional<SpillBuffer> counts_;

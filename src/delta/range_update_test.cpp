@@ -30,6 +30,7 @@ class Nights {
     bool extends = false;
     bool unique = false;
     Bounds bounds;
+    bool same_shape = false;
     uint64_t window_keys = 1 << 20;
     std::function<void(const TestChannel::Call&, pb::SliceReply&)> change_reply;
   };
@@ -83,9 +84,19 @@ class Nights {
     pb::SegmentMetadata metadata;
     *metadata.mutable_parent() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
     const Path path = folder_.new_path();
-    update.write(File::create(path), nullptr, false, metadata);
+    update.write(File::create(path), nullptr, night.same_shape, metadata);
     files_.push_back(path);
     return bytes;
+  }
+
+  // As when a holder has sorted the range by heads.
+  void store_as_delta(const KeyCounts& keys, const Bounds& bounds, bool same_shape) {
+    pb::Update update;
+    *update.mutable_base() = file_name(1, pb::KIND_SEGMENT, files_.size() - 1);
+    update.set_same_shape(same_shape);
+    const Path path = folder_.new_path();
+    write_as_delta(Nights(keys).current(), bounds, current(), update, File::create(path), [] {});
+    files_.push_back(path);
   }
 
   void flatten_current() {
@@ -138,8 +149,8 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
         if (const uint64_t stay = random() % 8 == 0 ? count / 2 : count; stay > 0) input[key] += stay;
       }
       // A range that is split keeps a part of its parent.
-      if (keys.size() > 4 && random() % 6 == 0)
-        bounds = {std::next(keys.begin())->first, keys.rbegin()->first};
+      night.same_shape = keys.size() <= 4 || random() % 6 != 0;
+      if (!night.same_shape) bounds = {std::next(keys.begin())->first, keys.rbegin()->first};
       night.bounds = bounds;
       night.origins = deal(input, random);
       night.window_keys = random() % 2 == 0 ? 50 : 1 << 20;
@@ -152,9 +163,49 @@ TEST(RangeUpdate, AnyChainOfNightsMatchesAMultiset) {
       const Segment segment = nights.current();
       expect_every_way_to_read(segment, keys, random);
       EXPECT_EQ(to_totals(segment.metadata().read()), totals_of(read));
+      EXPECT_EQ(to_totals(segment.metadata().kept()), totals_of(keys));
       EXPECT_EQ(segment.metadata().prefix_sum(), prefix_sum(read, naive_prefixes(read)));
     }
   }
+}
+
+TEST(RangeUpdate, AWholeSegmentIsStoredAsItsDifference) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    KeyCounts before = keys_within(awkward_origins(seed));
+    Nights nights(before);
+    nights.store_as_delta(before, {}, true);
+    EXPECT_TRUE(nights.current().metadata().change().none());
+
+    const Bounds bounds{seed % 2 == 0 || before.size() < 2 ? "" : std::next(before.begin())->first};
+    KeyCounts keys = keys_within({before, keys_within(awkward_origins(seed + (seed % 3)))}, bounds);
+    std::erase_if(keys, [&](const auto&) { return random() % 4 == 0; });
+    uint64_t added_keys = 0;
+    for (auto& [key, count] : keys) {
+      count = random() % 2 == 0 ? 1 : count;
+      added_keys += count - std::min(count, before[key]);
+    }
+    nights.store_as_delta(keys, bounds, bounds.from.empty());
+    const Segment segment = nights.current();
+    expect_every_way_to_read(segment, keys, random);
+    EXPECT_EQ(segment.metadata().change().added_keys(), added_keys);
+    EXPECT_EQ(segment.top().records(Section::kParts), keys.empty() ? 0 : 1);
+  }
+}
+
+TEST(FingerprintTable, KeysThatOverflowABucketAreFound) {
+  constexpr uint32_t kKeys = 40;
+  constexpr uint64_t kModulus = kKeys << kSpareFingerprintBits;
+  FingerprintTable table(kModulus);
+  for (uint32_t index = 0; index < kKeys; ++index) table.add(kModulus - 1 - index, index);
+  for (uint32_t index = 0; index < kKeys; ++index) {
+    EXPECT_EQ(table.find(kModulus - 1 - index).keys, 1);
+    EXPECT_EQ(table.find(kModulus - 1 - index).index, index);
+  }
+  EXPECT_EQ(table.find(kModulus - 1 - kKeys).keys, 0);
+  table.add(kModulus - 1, kKeys);
+  EXPECT_EQ(table.find(kModulus - 1).keys, 2);
 }
 
 TEST(RangeUpdate, AKeyThatStaysCostsUnderTwoBytes) {
@@ -187,31 +238,34 @@ TEST(RangeUpdate, NearlyEverySliceNeedsOneRoundOfAsks) {
 }
 
 // Only one who knows the secret can do this.
-std::string find_collision(std::string_view key, unsigned more_bytes) {
-  constexpr uint64_t kModulus = 1 << kSpareFingerprintBits;
+std::string find_collision(std::string_view key, bool same_word) {
+  constexpr uint64_t kModulus = 2 << kSpareFingerprintBits;
   constexpr uint64_t kBatch = 1 << 12;
   KeyHasher hasher(kSecret);
   hasher.add(key);
   const Hash128 wanted = hasher.take().front();
   for (uint64_t first = 0;; first += kBatch) {
     for (uint64_t at = 0; at < kBatch; ++at) hasher.add(std::to_string(first + at));
-    const std::vector<Hash128> hashes = hasher.take();
+    const std::span<const Hash128> hashes = hasher.take();
     for (uint64_t at = 0; at < kBatch; ++at) {
       if (fingerprint_of(hashes[at], kModulus) == fingerprint_of(wanted, kModulus) &&
-          more_of(hashes[at], 8 * more_bytes) == more_of(wanted, 8 * more_bytes))
+          (word_of(hashes[at]) == word_of(wanted)) == same_word)
         return std::to_string(first + at);
     }
   }
 }
 
 TEST(RangeUpdate, AForcedCollisionCostsRoundsButNoKey) {
-  for (const unsigned more_bytes : {0, 1, 2}) {
-    const std::string twin = find_collision("old", more_bytes);
+  for (const bool same_word : {false, true}) {
+    const std::string twin = find_collision("old", same_word);
     for (const Origins& origins :
          {Origins{{{twin, 1}}}, Origins{{{twin, 1}, {"old", 1}}}, Origins{{{twin, 2}}, {{"old", 1}}}}) {
-      Nights nights({{"old", 1}});
-      nights.run({.origins = origins});
-      EXPECT_TRUE(keys_of(nights.current()) == keys_within(origins));
+      for (const KeyCounts& base :
+           {KeyCounts{{"old", 1}}, KeyCounts{{"old", 3}}, KeyCounts{{"old", 1}, {twin, 1}}}) {
+        Nights nights(base);
+        nights.run({.origins = origins});
+        EXPECT_TRUE(keys_of(nights.current()) == keys_within(origins));
+      }
     }
   }
 }

@@ -1,118 +1,188 @@
 #include "exchange/fingerprinted_slice.h"
 
-#include "exchange/key_record.h"
+#include <deque>
+
 #include "exchange/rice.h"
 #include "format/fixed_record.h"
-#include "strings/pair_merge.h"
 
 namespace prefixsort {
 namespace {
 
-struct Hashed {
-  Hash128 hash;
-  uint64_t count;
-  uint64_t index;
-};
+using RunKey = FingerprintedSlice::RunKey;
 
-struct Place {
-  uint64_t index;
-  uint64_t more;
+// Enough for blocks of 512 KiB. That leaves 32 bits of a place for the blocks.
+constexpr uint64_t kNumbersPerBlock = 1 << 18;
+
+// Calls `visit(entry, number)` on the run's keys within the bounds, until it returns false. Numbers count
+// from the run's start.
+template <typename Visit>
+bool visit_keys(const KeyFile& run, const Bounds& bounds, std::string& stored, Visit visit) {
+  std::optional<KeyBound> from(bounds.from);
+  std::optional<KeyBound> to(bounds.to);
+  BlockDecoder keys;
+  for (uint64_t block = run.block_of_key(bounds.from); block < run.blocks(); ++block) {
+    keys.load(run.view_block(block, stored));
+    uint64_t number = block * kNumbersPerBlock;
+    for (bool more = true; more; more = keys.next(), ++number) {
+      if (to && to->is_reached_by(keys.entry())) return true;
+      if (from && !from->is_reached_by(keys.entry())) continue;
+      from.reset();
+      if (!visit(keys.entry(), number)) return false;
+    }
+    invariant(number <= (block + 1) * kNumbersPerBlock, "a run has small blocks");
+  }
+  return true;
+}
+
+// A cursor over chosen keys of one run. It reads only the blocks that have one, and those only that far.
+class ChosenKeys {
+ public:
+  ChosenKeys(const KeyFile& run, std::string& stored, Scratch& scratch)
+      : run_(run), stored_(stored), chosen_(scratch) {}
+
+  // In ascending order, and all before `next`.
+  void choose(uint64_t number, uint64_t count) { chosen_.add_numbers(number, count); }
+
+  bool next() {
+    if (!number_) chosen_.seal();
+    if (!reader_.more()) return false;
+    const uint64_t wanted = reader_.fields().varint();
+    uint64_t number = number_.value_or(UINT64_MAX);
+    uint32_t lcp = UINT32_MAX;
+    if (number / kNumbersPerBlock != wanted / kNumbersPerBlock) {
+      keys_.load(run_.view_block(wanted / kNumbersPerBlock, stored_));
+      number = wanted - (wanted % kNumbersPerBlock);
+      lcp = keys_.entry().lcp;
+    }
+    for (; number < wanted && keys_.next(); ++number) lcp = std::min(lcp, keys_.entry().lcp);
+    if (number != wanted) fail(Fault::kCorrupt, "a run has changed since it was first read");
+    number_ = number;
+    entry_ = {keys_.entry().key, lcp, reader_.fields().varint()};
+    return true;
+  }
+  const Entry& entry() const { return entry_; }
+
+ private:
+  const KeyFile& run_;
+  std::string& stored_;
+  SpillBuffer chosen_;
+  SpillBuffer::Reader reader_{chosen_};
+  std::optional<uint64_t> number_;
+  BlockDecoder keys_;
+  Entry entry_;
 };
 
 }  // namespace
 
-bool FingerprintedSlice::open(SliceCursor keys, const Terms& terms, SpillBuffer& reply) {
+// A slice too large to order in memory goes in several ascending lists. Each doubling of their number costs a
+// bit a key.
+bool FingerprintedSlice::open(const Keys& keys, const Terms& terms, SpillBuffer& reply) {
+  constexpr uint64_t kBytesPerKey = sizeof(Hash128) + sizeof(RunKey) + (2 * sizeof(uint64_t));
+  const uint64_t list_keys =
+      std::clamp<uint64_t>(scratch_.budget().merge_bytes / kBytesPerKey, 64, kMostHashes);
+  runs_ = keys.runs;
   KeyHasher hasher(terms.secret);
-  SpillBuffer hashed(scratch_);
-  std::vector<uint64_t> counts;
-  Hash128 digest = 0;
-  uint64_t key_count = 0;
-  for (bool more = keys.next(); more;) {
-    for (counts.clear(); more && counts.size() < KeyHasher::kBatchKeys; more = keys.next()) {
-      const Entry& entry = keys.entry();
-      KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(keys_);
-      hasher.add(entry.key);
-      counts.push_back(entry.count);
-    }
-    const std::vector<Hash128> hashes = hasher.take();
-    digest += sum_of(hashes, counts);
-    for (size_t at = 0; at < hashes.size(); ++at)
-      hashed.add_bytes(bytes_of(Hashed{hashes[at], counts[at], key_count++}));
-    if (key_count > terms.most_keys) return false;
-  }
-  keys_.seal();
-  hashed.seal();
-  sent_words_.resize(key_count);
-
-  // The digest shares the first packet with fingerprints, which saves a call.
-  std::string packet = to_bytes(digest);
-  std::vector<uint64_t> fingerprints;
-  fingerprints.reserve(std::min<uint64_t>(key_count, kPlacesPerPacket));
-  std::vector<uint64_t> repeated;
-  std::string repeats;
-  const auto flush = [&] {
-    append_rice(fingerprints, packet);
-    fingerprints.clear();
-    append_rice(std::exchange(repeated, {}), packet);
-    reply.add_text(std::exchange(packet, {}) + std::exchange(repeats, {}));
+  std::vector<RunKey> listed;
+  uint64_t first_number = 0;
+  const auto add = [&](const Entry& entry, uint64_t number) {
+    hasher.add(entry.key);
+    listed.push_back({first_number + number, entry.count});
+    if (listed.size() < list_keys) return true;
+    add_packets(hasher.take(), listed, terms.modulus, reply);
+    listed.clear();
+    return place_count_ <= terms.most_keys;
   };
-  // A slice too large to order in memory is taken in bands of its hashes.
-  constexpr uint64_t kBytesPerKey = 64;
-  const uint64_t bands =
-      1 + (key_count * kBytesPerKey / std::max(kBytesPerKey, scratch_.budget().merge_bytes));
-  std::vector<Hashed> taken;
-  std::vector<Hash128> within_band;
-  const uint64_t band_keys = (key_count / bands) + (bands > 1 ? key_count / bands / 8 : 0);
-  taken.reserve(band_keys);
-  within_band.reserve(band_keys);
-  for (uint64_t band = 0; band < bands; ++band, taken.clear(), within_band.clear()) {
-    for (SpillBuffer::Reader records(hashed); records.more();) {
-      const auto key = take_record<Hashed>(records.fields());
-      if (fingerprint_of(key.hash, bands) != band) continue;
-      taken.push_back(key);
-      within_band.push_back(key.hash * bands);
-    }
-    for (const uint32_t at : order_by_fingerprint(within_band)) {
-      const Hashed& key = taken[at];
-      if (fingerprints.size() == kPlacesPerPacket) flush();
-      if (key.count > 1) {
-        repeated.push_back(fingerprints.size());
-        append_varint(repeats, key.count);
-      }
-      fingerprints.push_back(fingerprint_of(key.hash, terms.modulus));
-      places_.add_bytes(bytes_of(Place{key.index, more_of(key.hash, kHashWords * kHashWordBits)}));
-    }
+  for (std::string stored; const auto& run : runs_) {
+    if (!visit_keys(*run, keys.bounds, stored, add)) return false;
+    first_number += run->blocks() * kNumbersPerBlock;
   }
-  flush();
+  add_packets(hasher.take(), listed, terms.modulus, reply);
   places_.seal();
-  return true;
+  repeats_.seal();
+  return place_count_ <= terms.most_keys;
+}
+
+// A key that several runs have takes one place, and is read from the first.
+void FingerprintedSlice::add_packets(std::span<const Hash128> hashes, std::span<const RunKey> keys,
+                                     uint64_t modulus, SpillBuffer& reply) {
+  const std::vector<uint64_t> order = order_by_fingerprint(hashes);
+  std::vector<uint64_t> fingerprints(std::min(order.size(), kPlacesPerPacket));
+  std::vector<uint64_t> places(fingerprints.size());
+  for (size_t at = 0; at < order.size();) {
+    Hash128 digest = 0;
+    std::vector<uint64_t> repeated;
+    std::string counts;
+    size_t size = 0;
+    for (; at < order.size() && size < kPlacesPerPacket; ++size) {
+      const Hash128 hash = hashes[order[at] % kMostHashes];
+      RunKey key = keys[order[at] % kMostHashes];
+      while (++at < order.size() && hashes[order[at] % kMostHashes] == hash)
+        key.count += keys[order[at] % kMostHashes].count;
+      digest += hash * key.count;
+      fingerprints[size] = fingerprint_of(hash, modulus);
+      places[size] = (key.number << kHashWordBits) + word_of(hash);
+      if (key.count == 1) continue;
+      repeated.push_back(size);
+      append_varint(counts, key.count);
+      repeats_.add_numbers(place_count_ + size, key.count);
+    }
+    std::string packet = to_bytes(digest);
+    append_rice(std::span(fingerprints).first(size), packet);
+    append_rice(repeated, packet);
+    reply.add_text(packet + counts);
+    places_.add_text({reinterpret_cast<const char*>(places.data()), size * sizeof(uint64_t)});
+    place_count_ += size;
+  }
+  list_ends_.push_back(place_count_);
 }
 
 void FingerprintedSlice::answer(const SpillBuffer& asks, const std::function<void(uint64_t)>& take_word,
-                                const std::function<void(const Entry&)>& take_key) {
-  std::vector<bool> wanted;
-  SpillBuffer::Reader places(places_);
-  uint64_t next_place = 0;
-  for (AskReader reader(asks); const std::optional<Ask> ask = reader.next();) {
-    if (ask->place < next_place || ask->place >= sent_words_.size() ||
-        (!ask->key && sent_words_[ask->place] == kHashWords))
-      fail(Fault::kCorrupt, "an owner asked for a key or a hash that the slice does not have");
-    Place place{};
-    for (; next_place <= ask->place && places.more(); ++next_place)
-      place = take_record<Place>(places.fields());
-    if (ask->key) {
-      wanted.resize(sent_words_.size());
-      wanted[place.index] = true;
-    } else {
-      take_word((place.more >> (kHashWordBits * sent_words_[ask->place]++)) % (1 << kHashWordBits));
+                                const std::function<void(const Entry&)>& take_key) const {
+  std::string stored;
+  std::deque<ChosenKeys> runs;
+  for (const auto& run : runs_) runs.emplace_back(*run, stored, scratch_);
+  // Each list's keys have higher numbers than the last one's.
+  std::vector<RunKey> chosen;
+  const auto end_list = [&] {
+    std::ranges::sort(chosen, {}, &RunKey::number);
+    size_t run = 0;
+    uint64_t first_number = 0;
+    for (const RunKey& key : chosen) {
+      for (; key.number >= first_number + (runs_[run]->blocks() * kNumbersPerBlock); ++run)
+        first_number += runs_[run]->blocks() * kNumbersPerBlock;
+      runs[run].choose(key.number - first_number, key.count);
     }
+    chosen.clear();
+  };
+  auto list_end = list_ends_.begin();
+  SpillBuffer::Reader arrays(places_);
+  SpillBuffer::Reader repeats(repeats_);
+  ByteReader places;
+  uint64_t next_place = 0;
+  uint64_t repeat_end = 0;  // one more than the place of the last repeat that was read
+  uint64_t repeat_count = 0;
+  for (AskReader reader(asks); const std::optional<Ask> ask = reader.next(); ++next_place) {
+    if (ask->place < next_place || ask->place >= place_count_)
+      fail(Fault::kCorrupt, "an owner asked for a key or a hash that the slice does not have");
+    while (ask->place >= next_place + (places.rest().size() / sizeof(uint64_t)) && arrays.more()) {
+      next_place += places.rest().size() / sizeof(uint64_t);
+      places = ByteReader(arrays.fields().sized());
+    }
+    places.bytes((ask->place - std::exchange(next_place, ask->place)) * sizeof(uint64_t));
+    const auto place = take_record<uint64_t>(places);
+    if (!ask->key) {
+      take_word(word_of(place));
+      continue;
+    }
+    while (repeat_end <= ask->place && repeats.more()) {
+      repeat_end = repeats.fields().varint() + 1;
+      repeat_count = repeats.fields().varint();
+    }
+    for (; ask->place >= *list_end; ++list_end) end_list();
+    chosen.push_back({place >> kHashWordBits, repeat_end == ask->place + 1 ? repeat_count : 1});
   }
-  KeyRecordCursor keys(keys_);
-  SkippingLcp lcp;
-  for (size_t index = 0; index < wanted.size() && keys.next(); ++index) {
-    lcp.pass(keys.entry().lcp);
-    if (wanted[index]) take_key({keys.entry().key, lcp.take(), keys.entry().count});
-  }
+  end_list();
+  for (MergedCursor<ChosenKeys> keys(pointers_to(runs)); keys.next();) take_key(keys.entry());
 }
 
 }  // namespace prefixsort

@@ -1,25 +1,35 @@
 #include "exchange/fingerprints.h"
 
+#include <bit>
 #include <numeric>
 
 #include "exchange/rice.h"
 
 namespace prefixsort {
 
-std::vector<uint32_t> order_by_fingerprint(std::span<const Hash128> hashes) {
-  std::vector<uint32_t> indexes(hashes.size());
-  std::vector<uint32_t> starts(hashes.size());
-  for (const Hash128 hash : hashes) ++starts[fingerprint_of(hash, hashes.size())];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  const auto word = [&](uint32_t index) { return static_cast<uint64_t>(hashes[index]); };
-  for (uint32_t index = 0; index < hashes.size(); ++index)
-    indexes[--starts[fingerprint_of(hashes[index], hashes.size())]] = index;
-  // Buckets hold one hash on average, so an insertion sort has little left to do.
-  for (size_t at = 1; at < indexes.size(); ++at) {
-    for (size_t to = at; to > 0 && word(indexes[to - 1]) > word(indexes[to]); --to)
-      std::swap(indexes[to - 1], indexes[to]);
+// Two passes of a radix sort, over four times as many values as there are hashes, leave an insertion sort
+// little to do.
+std::vector<uint64_t> order_by_fingerprint(std::span<const Hash128> hashes) {
+  const auto bits = static_cast<unsigned>(std::bit_width(hashes.size()) + 4) / 2;
+  const auto high = [&](uint64_t lead) { return lead >> (64 - bits); };
+  const auto low = [&](uint64_t lead) { return high(lead << bits); };
+  std::vector<uint32_t> high_starts(size_t{1} << bits);
+  std::vector<uint32_t> low_starts(size_t{1} << bits);
+  for (const Hash128 hash : hashes) {
+    ++high_starts[high(lead_of(hash))];
+    ++low_starts[low(lead_of(hash))];
   }
-  return indexes;
+  std::exclusive_scan(high_starts.begin(), high_starts.end(), high_starts.begin(), 0U);
+  std::exclusive_scan(low_starts.begin(), low_starts.end(), low_starts.begin(), 0U);
+  std::vector<uint64_t> by_low(hashes.size());
+  for (uint64_t index = 0; index < hashes.size(); ++index)
+    by_low[low_starts[low(lead_of(hashes[index]))]++] = lead_of(hashes[index]) + index;
+  std::vector<uint64_t> order(hashes.size());
+  for (const uint64_t lead : by_low) order[high_starts[high(lead)]++] = lead;
+  for (size_t at = 1; at < order.size(); ++at) {
+    for (size_t to = at; to > 0 && order[to - 1] > order[to]; --to) std::swap(order[to - 1], order[to]);
+  }
+  return order;
 }
 
 void AskWriter::add(Ask ask) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <numeric>
 #include <optional>
 #include <span>
 #include <vector>
@@ -15,42 +14,40 @@ namespace prefixsort {
 // journal/recognising-keys.md has the rivals.
 //
 // A key's *fingerprint* is its hash, scaled to the *modulus*: the owner's number of keys times 32. The origin
-// sends its slice's fingerprints in ascending order, and the owner names keys by their *place* in that list.
+// sends its slice's fingerprints, and the owner names keys by their *place* in that list.
 //
-//   FINGERPRINTS  packets of  fingerprints | places in the packet of keys that repeat | their counts
-//                 The first starts with the slice's digest:16, which is the sum of its keys' hashes.
+//   FINGERPRINTS  packets of  digest:16 | fingerprints | places in the packet of keys that repeat | their
+//   counts
+//                 Fingerprints ascend within a packet. The digest is the sum of its keys' hashes.
 //   MORE          asks: packets of places, each doubled, plus one if the key itself is wanted
-//                 reply: a record with the next *word* of hash for each of the others; then the wanted keys,
-//                 in key order, as for HEADS
+//                 reply: a record with the *word* for each of the others, which is 14 more bits of its hash;
+//                 then the wanted keys, in key order, as for HEADS
 //
-// Lists are Rice-coded (rice.h). A wrong match shows as a wrong digest, and costs only another round.
+// Lists are Rice-coded (rice.h). A wrong match shows as a wrong digest, and costs only another round. No
+// reply depends on earlier asks.
 constexpr unsigned kSpareFingerprintBits = 5;
 constexpr unsigned kHashWordBits = 14;  // two bytes as a varint
-constexpr unsigned kHashWords = 4;
 constexpr size_t kPlacesPerPacket = 1 << 14;
 
-inline uint64_t fingerprint_of(Hash128 hash, uint64_t modulus) {
-  return static_cast<uint64_t>((static_cast<Hash128>(static_cast<uint64_t>(hash)) * modulus) >> 64);
-}
+// The most hashes that are ordered or matched at once. Each then fits in a word with its index.
+constexpr unsigned kIndexBits = 24;
+constexpr uint64_t kMostHashes = uint64_t{1} << kIndexBits;
 
-// The first bits of the half of the hash that the fingerprint does not use.
-inline uint64_t more_of(Hash128 hash, unsigned bits) {
-  return static_cast<uint64_t>(hash >> 64) & ((uint64_t{1} << bits) - 1);
+// The bits of a hash that its fingerprint rests on.
+inline uint64_t lead_of(Hash128 hash) { return static_cast<uint64_t>(hash) & ~(kMostHashes - 1); }
+inline uint64_t word_of(Hash128 hash) { return static_cast<uint64_t>(hash) % (1 << kHashWordBits); }
+inline uint64_t fingerprint_of(Hash128 hash, uint64_t modulus) {
+  return static_cast<uint64_t>((static_cast<Hash128>(lead_of(hash)) * modulus) >> 64);
 }
 
 // What an owner wants to know about the key at a place.
 struct Ask {
   uint64_t place = 0;
-  bool key = false;  // or else the next word of its hash
+  bool key = false;  // or else its word
 };
 
-// The digest of keys with these hashes and counts.
-inline Hash128 sum_of(std::span<const Hash128> hashes, std::span<const uint64_t> counts) {
-  return std::inner_product(hashes.begin(), hashes.end(), counts.begin(), Hash128{0});
-}
-
-// The indexes of some hashes by ascending fingerprint, whatever the modulus. It is a bucket sort.
-std::vector<uint32_t> order_by_fingerprint(std::span<const Hash128> hashes);
+// The indexes of some hashes by ascending fingerprint, whatever the modulus. Each is added to its lead.
+std::vector<uint64_t> order_by_fingerprint(std::span<const Hash128> hashes);
 
 // Writes one round's asks.
 class AskWriter {

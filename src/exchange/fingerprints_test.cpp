@@ -2,6 +2,7 @@
 #include <random>
 #include <set>
 
+#include "base/cpu.h"
 #include "exchange/fingerprints.h"
 #include "exchange/rice.h"
 
@@ -38,7 +39,7 @@ TEST(KeyHasher, EveryByteTheLengthAndTheSecretCount) {
     std::string secret(KeyedHash::kSecretBytes, 's');
     secret[changed] = 't';
     KeyHasher hasher(secret);
-    for (const size_t length : {1, 2, 15, 16, 17, 31, 32, 33, 100, 4095, 4096, 4097}) {
+    for (const size_t length : {1, 2, 63, 64, 65, 127, 128, 129, 256, 257, 4095, 4096, 4097}) {
       // The first third of the secret is for long keys alone.
       if (changed != 32 && (changed == 0) != (length > 4096)) continue;
       for (size_t at = 0; at <= length; ++at, ++keys) {
@@ -52,13 +53,40 @@ TEST(KeyHasher, EveryByteTheLengthAndTheSecretCount) {
   EXPECT_EQ(seen.size(), keys);
 }
 
+TEST(KeyHasher, EveryProcessorGivesTheSameHashes) {
+  std::mt19937_64 random(1);
+  KeyHasher hasher(KeyedHash::new_secret());
+  for (std::string key; key.size() < 700; key += static_cast<char>(random())) {
+    for (const CpuLevel level : {CpuLevel::kBase, CpuLevel::kAvx2, CpuLevel::kAvx512}) {
+      cpu_level = std::min(level, best_cpu_level());
+      hasher.add(key);
+    }
+    const std::span<const Hash128> hashes = hasher.take();
+    ASSERT_EQ(std::ranges::count(hashes, hashes.front()), 3) << key.size();
+  }
+}
+
+TEST(Fingerprints, HashesAreOrderedForAnyModulus) {
+  std::mt19937_64 random(1);
+  for (const size_t count : {0, 1, 2, 3, 100, 5000}) {
+    std::vector<Hash128> hashes(count);
+    for (Hash128& hash : hashes) hash = random() % 8 == 0 ? hashes.front() : random();
+    std::vector<uint64_t> expected;
+    expected.reserve(count);
+    for (const Hash128 hash : hashes) expected.push_back(lead_of(hash) + expected.size());
+    std::ranges::sort(expected);
+    EXPECT_EQ(order_by_fingerprint(hashes), expected);
+  }
+}
+
 TEST(KeyHasher, AHashDoesNotDependOnItsBatch) {
   KeyHasher hasher(KeyedHash::new_secret());
   for (int number = 0; number < 1000; ++number) hasher.add(std::to_string(number));
-  const std::vector<Hash128> together = hasher.take();
+  std::vector<Hash128> together;
+  std::ranges::copy(hasher.take(), std::back_inserter(together));
   for (size_t number = 0; number < 1000; ++number) {
     hasher.add(std::to_string(number));
-    ASSERT_TRUE(hasher.take() == std::vector{together.at(number)});
+    ASSERT_TRUE(std::ranges::equal(hasher.take(), std::vector{together.at(number)}));
   }
 }
 

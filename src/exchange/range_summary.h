@@ -15,7 +15,9 @@ class RangeSummary {
   // The sizes of the parts go to `file`. The bounds must outlive it.
   RangeSummary(KeyFileWriter& file, const Bounds& bounds, const pb::Layout& layout);
 
-  // Keys ascend strictly, with exact LCPs, and with their counts before -u.
+  // Keys ascend strictly, with exact LCPs, and with their counts before -u. Without `kDigests`, the caller
+  // must fill those in.
+  template <bool kDigests = true>
   [[gnu::always_inline]] void add(const Entry& entry) {
     if (distinct_keys_++ == 0) [[unlikely]] {
       add_first(entry.key);
@@ -25,8 +27,9 @@ class RangeSummary {
     if (to_ && to_->is_reached_by(entry)) fail_on_order();
     last_ = {entry.key.size(), entry.lcp, entry.count};
     parts_.add(entry.key.size() + 1, unique_ ? 1 : entry.count);
-    read_.add(entry.key, entry.count);
-    if (unique_) kept_.add(entry.key, 1);
+    const Totals one{1, entry.key.size() + 1, kDigests ? checksum(entry.key) : 0};
+    read_ += {entry.count, one.bytes * entry.count, one.digest * entry.count};
+    if (unique_) kept_ += one;
   }
   uint64_t distinct_keys() const { return distinct_keys_; }
   void finish(pb::SegmentMetadata& metadata);

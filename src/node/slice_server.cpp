@@ -32,7 +32,8 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
 
   if (local) slice.stay_local();
   choose_codec(session);
-  const auto open_slice = [&](const SourceRuns& runs) {
+  const auto open_slice = [&](std::shared_ptr<const SourceRuns> opened) {
+    const SourceRuns& runs = *(session.runs = std::move(opened));
     switch (request.step()) {
       case pb::SliceRequest::WHOLE:
         return slice.open_whole(runs, bounds);
@@ -46,9 +47,10 @@ void SliceServer::open(Session& session, const pb::SliceRequest& request, bool l
     }
   };
   if (request.has_base())
-    return open_slice(base_as_source(node_, session.job, request, bounds, session.removed));
+    return open_slice(std::make_shared<const SourceRuns>(
+        base_as_source(node_, session.job, request, bounds, session.removed)));
   const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
-  node_.store.check_on_failure(source, [&] { open_slice(*runs_of(source)); });
+  node_.store.check_on_failure(source, [&] { open_slice(runs_of(source)); });
 }
 
 std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const pb::SliceRequest& request,

@@ -33,7 +33,8 @@ class SliceServer {
     const uint64_t job;
     std::atomic<int64_t> used_ms = steady_ms();
     std::mutex mutex;
-    bool adapts = false;  // its codec to the cores that are free
+    bool adapts = false;                     // its codec to the cores that are free
+    std::shared_ptr<const SourceRuns> runs;  // which the slice may read again
     std::optional<OriginSlice> slice;
     pb::SliceReply removed;  // from a base's slice, until the first reply has said so
     uint32_t turns = 0;
