@@ -76,11 +76,15 @@ class LeaderTerm final : public Catalog::Term {
   uint64_t write_locked(const Catalog::Records& changes, Charge charge) {
     const uint64_t bytes_before = store_.wire_bytes();
     const Stamp next{epoch_, head_.sequence + 1};
-    or_end_term([&] {
+    if (!holds()) fail(Fault::kStale, "this node no longer leads");
+    try {
       store_.write(head_, next, changes, charge);
       feed_->add(next, changes, charge);
       feed_->await_quorum();
-    });
+    } catch (const std::exception& error) {
+      lease_->end(error.what());
+      fail(Fault::kStale, "{}", error.what());
+    }
     head_ = next;
     return store_.wire_bytes() - bytes_before;
   }
@@ -118,16 +122,6 @@ class LeaderTerm final : public Catalog::Term {
       names.push_back(keepers_.name(keeper));
     log("keepers_changed", "a write now needs {} of {}", rule.required().empty() ? "most" : "all",
         fmt::join(names, ", "));
-  }
-
-  void or_end_term(const std::function<void()>& action) {
-    if (!holds()) fail(Fault::kStale, "this node no longer leads");
-    try {
-      action();
-    } catch (const std::exception& error) {
-      lease_->end(error.what());
-      fail(Fault::kStale, "{}", error.what());
-    }
   }
 
   std::shared_ptr<Shared> shared_;

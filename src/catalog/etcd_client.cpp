@@ -88,10 +88,11 @@ bool EtcdClient::member_serves(size_t member, int64_t timeout_ms) {
   return member_reads(member, true, timeout_ms);
 }
 
-bool EtcdClient::member_serves_after_election(size_t member, int64_t timeout_ms) {
+bool EtcdClient::member_serves_after_election(size_t member) {
+  constexpr int64_t kAnswerMs = 1500;
   const KeepTrying keep_trying = for_ms(kElectionMs);
-  while (member_reads(member, false, timeout_ms)) {
-    if (member_serves(member, timeout_ms)) return true;
+  while (member_reads(member, false, kAnswerMs)) {
+    if (member_serves(member, kAnswerMs)) return true;
     if (!keep_trying()) break;
     std::this_thread::sleep_for(kPauseBetweenRounds);
   }

@@ -13,6 +13,9 @@ namespace prefixsort {
 constexpr std::string_view kEtcdHeadKey = "1/h";
 constexpr std::string_view kEtcdLeaderKey = "leader";
 
+// The time that a member gets to show that it is there.
+constexpr int64_t kEtcdProbeMs = 1000;
+
 // What the etcd clients of one process share.
 struct EtcdAccess {
   EtcdAccess(const ClusterFile& cluster, Meter* meter);
@@ -42,9 +45,9 @@ class EtcdClient {
   Json call_member(size_t member, const std::string& method, const Json& request, int64_t timeout_ms,
                    Charge charge = {});
   // Whether the member answers a read that needs a quorum.
-  bool member_serves(size_t member, int64_t timeout_ms);
+  bool member_serves(size_t member, int64_t timeout_ms = kEtcdProbeMs);
   // The same, but a member that runs gets the time to elect a new leader.
-  bool member_serves_after_election(size_t member, int64_t timeout_ms);
+  bool member_serves_after_election(size_t member);
 
   uint64_t wire_bytes() const { return wire_bytes_; }
 

@@ -107,11 +107,8 @@ void Lease::end(std::string_view reason) {
 Json Lease::guard() const { return leader_lease_is(id_); }
 
 void Lease::announce(EtcdClient& etcd, uint64_t epoch) const {
-  run_guarded(etcd, Json::array({put_leader(self_, epoch, id_)}));
-}
-
-void Lease::run_guarded(EtcdClient& etcd, const Json& operations) const {
-  const Json request = {{"compare", Json::array({guard()})}, {"success", operations}};
+  const Json request = {{"compare", Json::array({guard()})},
+                        {"success", Json::array({put_leader(self_, epoch, id_)})}};
   if (!holds() || !etcd.call("kv/txn", request, while_held()).value("succeeded", false))
     fail(Fault::kStale, "this node no longer leads");
 }

@@ -44,7 +44,6 @@ class Lease {
  private:
   void renew_until_ended(EtcdAccess& access, size_t member);
   void renew(EtcdClient& etcd, size_t member);
-  void run_guarded(EtcdClient& etcd, const nlohmann::json& operations) const;
 
   EtcdClient etcd_;    // kept connected: a link that is too bad to lead over is too bad for a handshake
   size_t member_ = 0;  // that it is connected to

@@ -133,23 +133,23 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
                "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
                "it is stopped.\n",
                name);
-  const bool is_up =
+  const bool runs =
       await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
   const bool serves_catalog =
       std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
   const bool can_be_spared =
-      next_machine(cluster, cluster.keepers) || (!is_up && cluster.keepers.size() > kFewestGoodKeepers);
+      next_machine(cluster, cluster.keepers) || (!runs && cluster.keepers.size() > kFewestGoodKeepers);
   if (serves_catalog && !can_be_spared) {
     fmt::print(stderr,
                "{0} is drained, but serves the catalogue: {1}, or run `prefixsort cluster replace {0}`.\n",
-               name, is_up ? "leave it running" : "start it again");
+               name, runs ? "leave it running" : "start it again");
     return;
   }
   if (serves_catalog) {
     fmt::print(stderr, "No data needs {} now. Handing over its part of the catalogue.\n", name);
     replace(path, name, "");
   }
-  fmt::print(stderr, "{} is drained, and may {}.\n", name, is_up ? "be stopped" : "stay down");
+  fmt::print(stderr, "{} is drained, and may {}.\n", name, runs ? "be stopped" : "stay down");
 }
 
 void define_drain(CLI::App& parent) {

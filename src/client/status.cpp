@@ -8,9 +8,8 @@ pb::StatusReply fetch_status(ClusterClient& client, const AskOptions& options) {
   return client.ask<pb::StatusReply>(request, options);
 }
 
-pb::StatusReply fetch_status(const ClusterFile& cluster, int64_t timeout_ms) {
-  ClusterClient client(cluster);
-  return fetch_status(client, {.patience_ms = timeout_ms});
+bool is_up(const pb::StatusReply& status, NodeId node) {
+  return node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
 }
 
 }  // namespace prefixsort

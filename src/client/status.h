@@ -6,6 +6,6 @@ namespace prefixsort {
 
 // The leader's view of the nodes. Throws kUnreachable if no leader answers in time.
 pb::StatusReply fetch_status(ClusterClient& client, const AskOptions& options = {});
-pb::StatusReply fetch_status(const ClusterFile& cluster, int64_t timeout_ms);
+bool is_up(const pb::StatusReply& status, NodeId node);
 
 }  // namespace prefixsort

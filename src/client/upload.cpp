@@ -23,10 +23,6 @@ constexpr int kCommitRounds = 5;
 constexpr size_t kCopyThreads = 16;
 constexpr int64_t kFarewellPatienceMs = 2'000;
 
-bool is_up(const pb::StatusReply& status, NodeId node) {
-  return node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
-}
-
 uint64_t most_files(const ClusterFile& cluster) {
   return most_listed_files(cluster.nodes.size(), cluster.memory_bytes);
 }

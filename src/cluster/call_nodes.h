@@ -8,6 +8,8 @@
 
 namespace prefixsort {
 
+constexpr int64_t kNodeProbeMs = 1500;
+
 inline auto all_nodes(const ClusterFile& cluster) {
   return std::views::iota(NodeId{0}, static_cast<NodeId>(cluster.nodes.size()));
 }
@@ -27,7 +29,7 @@ std::map<NodeId, Reply> call_nodes(ClusterClient& client, const Nodes& nodes, co
 
 // Whether each of the nodes answers a call, by its id.
 template <typename Nodes>
-std::vector<bool> probe_nodes(ClusterClient& client, const Nodes& nodes, int64_t timeout_ms) {
+std::vector<bool> probe_nodes(ClusterClient& client, const Nodes& nodes, int64_t timeout_ms = kNodeProbeMs) {
   std::vector<bool> answers(client.cluster().nodes.size());
   for (const auto& [node, reply] : call_nodes(client, nodes, find_leader_request(), timeout_ms))
     answers[node] = !reply.error;

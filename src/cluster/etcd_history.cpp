@@ -10,7 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int64_t kProbeMs = 1000;
 constexpr int64_t kStuckMs = 15'000;
 
 // When the member last took an entry, or a piece of a snapshot. Its database is written regardless.
@@ -52,7 +51,7 @@ EtcdHistoryCheck::View EtcdHistoryCheck::read(size_t member, bool needs_quorum, 
                       {{"key", to_base64(key)},
                        {"serializable", !needs_quorum},
                        {"revision", std::to_string(revision)}}}});
-  const Json response = members_[member].call_member(member, "kv/txn", {{"success", reads}}, kProbeMs);
+  const Json response = members_[member].call_member(member, "kv/txn", {{"success", reads}}, kEtcdProbeMs);
   View view{number_field(response.at("header"), "revision"), Json::array()};
   for (const Json& range : response.at("responses"))
     for (const Json& entry : range.at("response_range").value("kvs", Json::array()))
@@ -63,7 +62,7 @@ EtcdHistoryCheck::View EtcdHistoryCheck::read(size_t member, bool needs_quorum, 
 // Reads that a quorum confirms never go back in time, and one revision has one content on all members.
 bool EtcdHistoryCheck::contradicts(size_t peer) {
   const uint64_t before = read(peer, true).revision;
-  const bool serves = members_[index_].member_serves(index_, kProbeMs);
+  const bool serves = members_[index_].member_serves(index_);
   const View own = read(index_, serves);
   if ((serves && own.revision < before) || own.revision > read(peer, true).revision) return true;
   return read(peer, false, own.revision).keys != own.keys;
@@ -71,10 +70,10 @@ bool EtcdHistoryCheck::contradicts(size_t peer) {
 
 // A member never gives up entries that it has committed, so the leader's cannot follow them.
 bool EtcdHistoryCheck::is_stuck() {
-  if (members_[index_].member_serves(index_, kProbeMs) || !answers_peers(index_)) return false;
+  if (members_[index_].member_serves(index_) || !answers_peers(index_)) return false;
   size_t serving = 0;
   for (size_t peer = 0; peer < members_.size(); ++peer)
-    if (peer != index_ && members_[peer].member_serves(peer, kProbeMs) && answers_peers(peer)) ++serving;
+    if (peer != index_ && members_[peer].member_serves(peer) && answers_peers(peer)) ++serving;
   const auto progress = last_progress(cluster_.etcd[index_].dir);
   return std::exchange(last_write_, progress) == progress && serving > members_.size() / 2;
 }
@@ -82,7 +81,8 @@ bool EtcdHistoryCheck::is_stuck() {
 // The client port stays silent until the member has joined in. The peer port answers while it runs.
 bool EtcdHistoryCheck::answers_peers(size_t member) const {
   try {
-    EtcdConnection(access_.credentials, cluster_.etcd[member].peer_address).post("/version", "", kProbeMs);
+    EtcdConnection(access_.credentials, cluster_.etcd[member].peer_address)
+        .post("/version", "", kEtcdProbeMs);
     return true;
   } catch (const Error&) {
     return false;

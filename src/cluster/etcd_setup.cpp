@@ -22,7 +22,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int64_t kProbeMs = 1000;
 constexpr int64_t kMembershipMs = 5000;
 constexpr const char* kMarkName = "joined";
 constexpr const char* kIdName = "id";
@@ -102,7 +101,7 @@ void EtcdSetup::reserve_space() {
 
 void EtcdSetup::clear_space_alarm() {
   constexpr int64_t kShrinkMs = 60'000;
-  const auto call = [&](const std::string& method, const Json& request, int64_t timeout_ms = kProbeMs) {
+  const auto call = [&](const std::string& method, const Json& request, int64_t timeout_ms = kEtcdProbeMs) {
     return etcd_.call_member(index_, method, request, timeout_ms);
   };
   bool is_raised = false;
@@ -131,11 +130,11 @@ void EtcdSetup::clear_space_alarm() {
   }
 }
 
-bool EtcdSetup::serves() { return etcd_.member_serves(index_, kProbeMs); }
+bool EtcdSetup::serves() { return etcd_.member_serves(index_); }
 
 std::optional<size_t> EtcdSetup::find_serving_peer() {
   for (size_t peer = 0; peer < cluster_.etcd.size(); ++peer)
-    if (peer != index_ && etcd_.member_serves(peer, kProbeMs)) return peer;
+    if (peer != index_ && etcd_.member_serves(peer)) return peer;
   return std::nullopt;
 }
 
@@ -148,7 +147,7 @@ bool EtcdSetup::was_removed(size_t peer) {
 
 bool EtcdSetup::all_serve() {
   for (size_t member = 0; member < cluster_.etcd.size(); ++member)
-    if (!etcd_.member_serves(member, kProbeMs)) return false;
+    if (!etcd_.member_serves(member)) return false;
   return true;
 }
 

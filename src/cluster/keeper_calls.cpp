@@ -10,11 +10,10 @@
 namespace prefixsort {
 
 KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const keeper::Request& request) {
-  constexpr int64_t kAnswerMs = 1500;
   pb::Request message;
   message.set_catalog(request.SerializeAsString());
   KeeperAnswers answers;
-  for (const auto& [node, reply] : call_nodes(client, nodes, message, kAnswerMs))
+  for (const auto& [node, reply] : call_nodes(client, nodes, message, kNodeProbeMs))
     if (!reply.error) answers[node] = parse<keeper::Answer>(reply.body);
   return answers;
 }

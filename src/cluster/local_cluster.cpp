@@ -106,8 +106,7 @@ class Startup {
 
  private:
   bool member_is_ready(EtcdClient& etcd, size_t member) const {
-    return etcd.member_serves(member, kProbeMs) &&
-           inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
+    return etcd.member_serves(member) && inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
   }
 
   static bool keeper_is_verified(ClusterClient& client, NodeId keeper) {
@@ -123,8 +122,7 @@ class Startup {
     }
     // The pid tells a restarted node from its earlier life, which the leader may still take for up.
     for (int node = 0; node < static_cast<int>(nodes_.size()); ++node)
-      if (node >= status.nodes_size() || !status.nodes(node).up() ||
-          static_cast<pid_t>(status.nodes(node).pid()) != nodes_[node].process.pid())
+      if (!is_up(status, node) || static_cast<pid_t>(status.nodes(node).pid()) != nodes_[node].process.pid())
         return &nodes_[node];
     return nullptr;
   }

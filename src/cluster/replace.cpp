@@ -16,7 +16,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kProbeMs = 1500;
 constexpr int64_t kCatchUpMs = 120'000;
 
 // The position among `nodes` of the one on this node's machine.
@@ -24,10 +23,6 @@ std::optional<size_t> find_beside(const ClusterFile& cluster, const std::vector<
   for (size_t at = 0; at < nodes.size(); ++at)
     if (cluster.nodes[nodes[at]].machine == cluster.nodes[node].machine) return at;
   return std::nullopt;
-}
-
-bool is_up(const pb::StatusReply& status, NodeId node) {
-  return std::cmp_less(node, status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
 }
 
 // Who takes the place of `holders[at]`: the wanted node, unless it is a holder already.
@@ -45,7 +40,7 @@ std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusRepl
 void require_other_members(const ClusterFile& cluster, size_t leaving) {
   EtcdAccess access(cluster, nullptr);
   for (size_t member = 0; member < cluster.etcd.size(); ++member)
-    if (member != leaving && !EtcdClient(access).member_serves_after_election(member, kProbeMs))
+    if (member != leaving && !EtcdClient(access).member_serves_after_election(member))
       fail(Fault::kFailed, "the etcd member of {} is down: start or replace that one first",
            cluster.etcd[member].machine);
 }
@@ -107,11 +102,10 @@ bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {
   const ClusterFile before = cluster;
   EtcdAccess access(before, nullptr);
   for (size_t member = 0; member < before.etcd.size(); ++member)
-    if (EtcdClient(access).member_serves_after_election(member, kProbeMs)) return false;
+    if (EtcdClient(access).member_serves_after_election(member)) return false;
   ClusterClient client(before);
   pb::StatusReply status;
-  for (const bool answers : probe_nodes(client, all_nodes(before), kProbeMs))
-    status.add_nodes()->set_up(answers);
+  for (const bool answers : probe_nodes(client, all_nodes(before))) status.add_nodes()->set_up(answers);
   for (const NodeId node : lost) {
     const std::optional<size_t> member = cluster.find_member(cluster.nodes[node].machine);
     if (!member || is_up(status, node)) continue;
@@ -145,7 +139,7 @@ void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster) 
   for (size_t member = 0; member < cluster.etcd.size(); ++member) {
     if (cluster.etcd[member] == before.etcd[member]) continue;
     await("the etcd member of " + cluster.etcd[member].machine,
-          [&] { return EtcdClient(access).member_serves(member, kProbeMs); });
+          [&] { return EtcdClient(access).member_serves(member); });
   }
   ClusterClient client(cluster);
   await("the new keeper", [&] { return keepers_are_those_of(client, cluster); });

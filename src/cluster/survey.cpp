@@ -15,7 +15,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int64_t kLeaderMs = 2000;
-constexpr int64_t kProbeMs = 1500;
 
 // The pid of a local cluster's process, if it runs.
 std::optional<pid_t> running_pid(const Path& pid_file) {
@@ -68,8 +67,7 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
 Json describe_member(const ClusterFile& cluster, EtcdAccess& access, size_t member) {
   const EtcdConfig& config = cluster.etcd[member];
   const std::optional<pid_t> pid = cluster.local ? running_pid(etcd_pid_file(cluster, member)) : std::nullopt;
-  const bool serves =
-      (pid || !cluster.local) && EtcdClient(access).member_serves_after_election(member, kProbeMs);
+  const bool serves = (pid || !cluster.local) && EtcdClient(access).member_serves_after_election(member);
   return {{"machine", config.machine},
           {"address", config.address},
           {"state", serves ? "up" : "down"},
@@ -100,11 +98,11 @@ Json survey_cluster(const ClusterFile& cluster) {
   const auto status = may_have_nodes_running(cluster) ? ask_leader(client) : std::nullopt;
   // With no leader to vouch for them, the nodes are asked one by one.
   const std::vector<bool> answers =
-      status ? std::vector<bool>(cluster.nodes.size()) : probe_nodes(client, all_nodes(cluster), kProbeMs);
+      status ? std::vector<bool>(cluster.nodes.size()) : probe_nodes(client, all_nodes(cluster));
   KeeperAnswers keepers = asked_keepers.get();
   NodeSet former_keepers;
-  for (int node = 0; status && node < std::min<int>(status->nodes_size(), std::ssize(cluster.nodes)); ++node)
-    if (cluster.nodes[node].drained && status->nodes(node).up()) former_keepers.insert(node);
+  for (const NodeId node : all_nodes(cluster))
+    if (cluster.nodes[node].drained && status && is_up(*status, node)) former_keepers.insert(node);
   keepers.merge(ask_keepers(client, former_keepers));
   Json survey = {{"leader", status ? Json(client.node_name(status->leader())) : Json()},
                  {"epoch", status ? Json(status->epoch()) : Json()}};
