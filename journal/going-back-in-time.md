@@ -64,6 +64,10 @@ The named disk may still return. By the code, its records were then overwritten,
 after `recover` skips 1,000 epochs, and its first write records the gap. A keeper whose last write lies in a gap links its records and data files into another folder before it is overwritten.
 The leader may delete a dead job's files in the moment before that; it never deletes those of a job that it does not know. Holding back all deletions until a keeper is verified was not built, since a replaced keeper never is.
 
+The test of this failed twice on a loaded machine. Once, etcd served nothing for 60 s after the disk returned. We take it that the returning member, with its longer log, won the election and the others could not follow it;
+etcd logged nothing. `recover` now takes that member off etcd's list, so it can only join anew. And once, `cluster status` showed a restarted keeper as caught up while the record that leaves it out still stood, so stopping the
+next machine stopped the cluster. It now shows the keeper as behind until that record has gone.
+
 ## etcd
 
 Release 0.3.0 took any exit of etcd for a stale disk. With an unknown flag it erased the member's folder at each try. Now a member rejoins only on

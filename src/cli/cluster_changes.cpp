@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "client/tables.h"
 #include "cluster/drain.h"
+#include "cluster/etcd_setup.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/replace.h"
@@ -83,8 +84,13 @@ void recover(const Path& path, const std::vector<std::string>& names) {
   for (const std::string& name : names) lost.insert(cluster.find_node(name));
   require_absent(cluster, lost);
   refound_etcd_without(path, lost);
-  ClusterClient client(ClusterFile::load(path));
+  const ClusterFile now = ClusterFile::load(path);
+  ClusterClient client(now);
   recover_without(client, lost);
+  // A member that came back with later entries could win etcd's election, and the others could not follow it.
+  for (const NodeId node : lost)
+    if (const std::optional<size_t> member = now.find_member(now.nodes[node].machine))
+      EtcdSetup(now, *member).expel();
   const pb::TableList list = list_tables(client);
   fmt::print(stderr, "The cluster serves without {}. {}\n", fmt::join(names, ", "),
              list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");

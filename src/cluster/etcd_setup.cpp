@@ -145,6 +145,17 @@ bool EtcdSetup::was_removed(size_t peer) {
   return std::ranges::none_of(list.at("members"), [&](const Json& entry) { return entry.at("ID") == id; });
 }
 
+void EtcdSetup::expel() {
+  if (const std::optional<size_t> peer = find_serving_peer(); peer && !serves())
+    remove_members(*peer, [&](const Json& entry) { return is_entry_of(entry, config()); });
+}
+
+void EtcdSetup::remove_members(size_t peer, const std::function<bool(const Json& entry)>& is_meant) {
+  const Json list = call_membership(peer, "list", Json::object());
+  for (const Json& entry : list.at("members"))
+    if (is_meant(entry)) call_membership(peer, "remove", {{"ID", entry.at("ID")}});
+}
+
 bool EtcdSetup::all_serve() {
   for (size_t member = 0; member < cluster_.etcd.size(); ++member)
     if (!etcd_.member_serves(member)) return false;
@@ -196,12 +207,11 @@ EtcdSetup::Command EtcdSetup::command(int minor_version) const {
 
 EtcdSetup::Command EtcdSetup::rejoin(size_t peer, int minor_version) {
   claim_member_list(peer);
-  const Json before = call_membership(peer, "list", Json::object());
   set_disk_aside();
-  for (const Json& entry : before.at("members"))
-    if (is_entry_of(entry, config()) ||
-        std::ranges::none_of(cluster_.etcd, std::bind_front(is_entry_of, entry)))
-      call_membership(peer, "remove", {{"ID", entry.at("ID")}});
+  remove_members(peer, [&](const Json& entry) {
+    return is_entry_of(entry, config()) ||
+           std::ranges::none_of(cluster_.etcd, std::bind_front(is_entry_of, entry));
+  });
   const Json after = call_membership(peer, "add", {{"peerURLs", Json::array({url(config().peer_address)})}});
   std::vector<const EtcdConfig*> members;
   for (const Json& entry : after.at("members"))

@@ -33,6 +33,8 @@ class EtcdSetup {
   // Whether that peer's member list lacks the member that this disk belongs to.
   bool was_removed(size_t peer);
   std::optional<std::string> find_split() { return history_.find_split(); }
+  // Takes this member off the list, if the others serve and it does not.
+  void expel();
   bool all_serve();
   // If this member leads etcd, lets another take over.
   void hand_over();
@@ -47,6 +49,7 @@ class EtcdSetup {
   const EtcdConfig& config() const { return cluster_.etcd[index_]; }
   Command command_for(const std::vector<const EtcdConfig*>& members, const std::string& state,
                       int minor_version) const;
+  void remove_members(size_t peer, const std::function<bool(const nlohmann::json& entry)>& is_meant);
   void claim_member_list(size_t through);
   nlohmann::json call_membership(size_t peer, const std::string& method, const nlohmann::json& request);
 

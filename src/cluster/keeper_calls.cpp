@@ -18,6 +18,15 @@ KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const kee
   return answers;
 }
 
+bool has_caught_up(NodeId keeper, const keeper::Answer& answer) {
+  const auto counts = [&](const keeper::Rule& rule) {
+    return rule.required().empty() || std::ranges::count(rule.required(), keeper) > 0;
+  };
+  keeper::Config config;
+  return answer.verified() && config.ParseFromString(answer.config()) &&
+         std::ranges::all_of(config.rules(), counts);
+}
+
 namespace {
 
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.

@@ -8,6 +8,9 @@ namespace prefixsort {
 // Asks the nodes' keepers all at once, and returns the answers that come within a second or two.
 KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const keeper::Request& request = {});
 
+// Whether this keeper has the last write and counts towards the next, so that another may stop.
+bool has_caught_up(NodeId keeper, const keeper::Answer& answer);
+
 // Throws if one of the nodes answers.
 void require_absent(const ClusterFile& cluster, const NodeSet& lost);
 // Tells the keepers that those on `lost` are gone for good, and waits for a leader.

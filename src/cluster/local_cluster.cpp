@@ -101,16 +101,12 @@ class Startup {
     while (const Started* late = find_late_node(client)) keep_waiting_for(*late);
     // Until a restarted keeper has caught up, the cluster may not survive the next loss.
     for (const NodeId keeper : cluster_.keepers)
-      while (!keeper_is_verified(client, keeper)) keep_waiting_for(nodes_[keeper]);
+      while (!has_caught_up(keeper, ask_keepers(client, {keeper})[keeper])) keep_waiting_for(nodes_[keeper]);
   }
 
  private:
   bool member_is_ready(EtcdClient& etcd, size_t member) const {
     return etcd.member_serves(member) && inspect_etcd_disk(cluster_.etcd[member].dir) == EtcdDisk::kOwn;
-  }
-
-  static bool keeper_is_verified(ClusterClient& client, NodeId keeper) {
-    return ask_keepers(client, {keeper})[keeper].verified();
   }
 
   const Started* find_late_node(ClusterClient& client) const {

@@ -42,7 +42,7 @@ Json find_later_records(const NodeConfig& node, const keeper::Answer& own, const
   return {};
 }
 
-Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus& seen,
+Json describe_node(const ClusterFile& cluster, NodeId node, const pb::NodeStatus& seen,
                    KeeperAnswers& keepers) {
   const NodeConfig& config = cluster.nodes[node];
   std::optional<pid_t> pid = seen.up() && seen.pid() != 0 ? std::optional<pid_t>(seen.pid()) : std::nullopt;
@@ -58,7 +58,7 @@ Json describe_node(const ClusterFile& cluster, size_t node, const pb::NodeStatus
           {"drained", config.drained},
           {"retired", config.retired},
           {"keeper", std::ranges::count(cluster.keepers, node) > 0},
-          {"caught_up", keepers[node].verified()},
+          {"caught_up", has_caught_up(node, keepers[node])},
           {"later_records", find_later_records(config, keepers[node], keepers)},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
