@@ -136,3 +136,4 @@ def test_what_would_not_do_as_meant_is_refused(nodes, name):
         assert done.returncode == code and cause in done.stderr, done.stderr
     assert read(nodes, name) == [b"a", b"b"]
     assert len(nodes.json("takedown", "list", name, "--json")["takedowns"]) == 1
+    assert b"1 of 2 listed keys" in nodes.run("takedown", "add", name, "--keys=-", stdin=b"a \nb\n").stderr

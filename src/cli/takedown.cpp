@@ -25,6 +25,13 @@ void add(ClusterClient& client, const TakedownOptions& options) {
     while (std::optional<InputPiece> list = lists()) takedown.add_list(std::move(*list));
   }
   write_to_output(fmt::format("{}\n", takedown.commit(options.reason).id()));
+  try {
+    if (const auto [keys, absent] = takedown.sample(); absent > 0)
+      tell("{} of {} that were looked up matched nothing in {}", absent, format_count(keys, "listed key"),
+           options.table);
+  } catch (const Error& error) {
+    tell("the takedown is in force, but its keys could not be looked up: {}", error.what());
+  }
 }
 
 void list(ClusterClient& client, const TakedownOptions& options) {

@@ -61,14 +61,27 @@ void NewTakedown::add_list(InputPiece list) {
   if (!keys_with_cr.empty()) check_line_ends(name, keys_with_cr);
 }
 
+bool NewTakedown::is_stored(const std::string& key) {
+  const KeyBounds bounds{key, key + '\0'};
+  OpenTable table(client_, table_, bounds);
+  return TableCursor(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true}).next();
+}
+
+NewTakedown::Sample NewTakedown::sample() {
+  constexpr size_t kMostKeys = 20;
+  const size_t step = (keys_.size() + kMostKeys - 1) / kMostKeys;
+  Sample sample;
+  for (size_t at = 0; const std::string& key : keys_) {
+    if (at++ % step != 0) continue;
+    ++sample.keys;
+    sample.absent += is_stored(key) ? 0 : 1;
+  }
+  return sample;
+}
+
 // CRs are taken to be meant if the table has one of these keys.
 void NewTakedown::check_line_ends(const std::string& list, const std::vector<std::string>& keys_with_cr) {
-  for (const std::string& key : keys_with_cr) {
-    const KeyBounds bounds{key, key + '\0'};
-    OpenTable table(client_, table_, bounds);
-    if (TableCursor(table, {.slices = table.everything(), .bounds = bounds, .as_stored = true}).next())
-      return;
-  }
+  if (std::ranges::any_of(keys_with_cr, std::bind_front(&NewTakedown::is_stored, this))) return;
   fail(Fault::kBadInput,
        "{} has CRLF or CR line ends, but table {} has none of its keys with their CR, so nothing was added. "
        "Convert it to LF line ends, as dos2unix does",

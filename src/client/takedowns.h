@@ -19,8 +19,16 @@ class NewTakedown {
   // Returns once it is durable and in force.
   pb::Takedown commit(const std::string& reason);
 
+  // Looks a few of the keys up in the current version, which shows a list that is not as it was meant.
+  struct Sample {
+    uint64_t keys = 0;
+    uint64_t absent = 0;
+  };
+  Sample sample();
+
  private:
   void insert(std::string_view key, std::set<std::string>& into);
+  bool is_stored(const std::string& key);
   void check_line_ends(const std::string& list, const std::vector<std::string>& keys_with_cr);
 
   ClusterClient& client_;
