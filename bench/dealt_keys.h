@@ -20,17 +20,21 @@ inline std::vector<std::string_view> lines_of(std::string_view text) {
   return keys;
 }
 
+// `key` must not be below the last.
+inline void add_sorted(std::string_view key, SortedKeys& entries) {
+  if (entries.empty()) {
+    entries.push_back({key});
+  } else if (entries.back().key == key) {
+    ++entries.back().count;
+  } else {
+    entries.push_back({key, static_cast<uint32_t>(common_prefix(key, entries.back().key))});
+  }
+}
+
 inline SortedKeys to_entries(std::vector<std::string_view> keys) {
   std::ranges::sort(keys);
   SortedKeys entries;
-  for (const std::string_view key : keys) {
-    if (!entries.empty() && entries.back().key == key) {
-      ++entries.back().count;
-    } else {
-      entries.push_back(
-          {key, entries.empty() ? 0 : static_cast<uint32_t>(common_prefix(key, entries.back().key))});
-    }
-  }
+  for (const std::string_view key : keys) add_sorted(key, entries);
   return entries;
 }
 

@@ -1,13 +1,18 @@
-// The CPU time that the exchange takes at the origins and at the owners, in one process and with no network.
+// One node's CPU time in the exchange, as origin and as owner, in one thread and with no network.
 //
-//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu
+//   exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu [avx2]
 //
-// FILE's lines are dealt to the origins, each of which writes its share as runs under FOLDER.
+// FILE's lines are dealt to the origins, each of which writes its share as runs under FOLDER. Each range then
+// goes from the runs to a segment and a recovery file. A node serves as many slices as it pulls, so 375 MB
+// with 800 origins and one range is a tenth of a node's work when 800 nodes sort 3 TB. `avx2` keeps the
+// vector code to what most rented cores have.
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <numeric>
 
+#include "base/cpu.h"
 #include "cpu_seconds.h"
 #include "dealt_keys.h"
 #include "exchange/range_pull.h"
@@ -32,28 +37,26 @@ class TimedChannel : public TestChannel {
   double seconds = 0;
 };
 
-SourceRuns write_source(const SortedKeys& keys, const Path& folder) {
-  SourceRuns runs;
-  std::mt19937_64 random(keys.size());
-  std::vector<std::vector<std::string_view>> shares(kRuns);
-  for (const auto& entry : keys) {
-    for (uint64_t left = entry.count; left > 0; --left) shares[random() % kRuns].push_back(entry.key);
+// Deals one in `stride` of the keys to the runs of so many sources.
+std::vector<SourceRuns> write_sources(const SortedKeys& keys, size_t count, size_t stride,
+                                      const Path& folder) {
+  std::mt19937_64 random(count);
+  std::vector<SortedKeys> shares(count * kRuns);
+  for (const Entry& entry : keys) {
+    for (uint64_t left = entry.count; left > 0; --left) {
+      const size_t run = random() % (shares.size() * stride);
+      if (run < shares.size()) add_sorted(entry.key, shares[run]);
+    }
   }
-  for (const auto& share : shares) {
+  std::vector<SourceRuns> sources(count);
+  for (size_t run = 0; run < shares.size(); ++run) {
     KeyFileWriter writer(File::create(folder / "run"), kSourceRunOptions);
-    for (const Entry& entry : to_entries(share)) writer.add(entry);
+    for (const Entry& entry : shares[run]) writer.add(entry);
     writer.finish();
-    runs.push_back(std::make_unique<KeyFile>(File::open(folder / "run")));
+    sources[run / kRuns].push_back(std::make_unique<KeyFile>(File::open(folder / "run")));
     std::filesystem::remove(folder / "run");
   }
-  return runs;
-}
-
-// As large as one of so many origins, however many there are.
-SortedKeys share_of(const SortedKeys& keys, size_t origins) {
-  SortedKeys share;
-  std::ranges::sample(keys, std::back_inserter(share), std::ssize(keys) / origins, std::mt19937_64(origins));
-  return share;
+  return sources;
 }
 
 Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, bool whole,
@@ -74,17 +77,21 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, 
 }
 
 void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Path& folder,
-             double input_bytes) {
+             const Totals& input) {
   SpillBudget budget{.free_bytes = 500 << 20, .folder = folder};
   double origins_s = 0;
   double ordering_s = 0;
   double writing_s = 0;
   double wire_bytes = 0;
   double stored_bytes = 0;
+  double recovery_bytes = 0;
   double sort_bytes = 0;
   double prefix_bytes = 0;
   double calls = 0;
   double rounds = 0;
+  Totals written;
+  Ids source_set(sources.size());
+  std::iota(source_set.begin(), source_set.end(), 0);
   for (size_t range = 0; range <= plan.splitters.size(); ++range) {
     const Bounds bounds = Bounds::of_range(plan.splitters, range);
     TimedChannel channel(sources, budget,
@@ -93,11 +100,15 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     RangePull pull(channel, budget, plan.packing, sources.size(), range);
     pull.settle_order(bounds);
     const double settled_s = cpu_seconds() - channel.seconds;
-    SegmentWriter::Options options{.bounds = bounds, .codec = segment_codec(plan.packing)};
+    RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, Codec::kLight);
+    SegmentWriter::Options options{
+        .bounds = bounds, .codec = segment_codec(plan.packing), .recovery = &recovery};
     options.layout.set_part_bytes(256 << 20);
     SegmentWriter writer(File::create(folder / "segment"), options);
     pull.merge(writer);
-    prefix_bytes += static_cast<double>(writer.finish({}).prefix_sum());
+    const pb::SegmentMetadata metadata = writer.finish({});
+    prefix_bytes += static_cast<double>(metadata.prefix_sum());
+    written += to_totals(metadata.kept());
     ordering_s += settled_s - start_s;
     writing_s += cpu_seconds() - channel.seconds - settled_s;
     origins_s += channel.seconds;
@@ -108,16 +119,21 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     calls += static_cast<double>(channel.calls.size());
     rounds += pull.tie_rounds();
     stored_bytes += static_cast<double>(std::filesystem::file_size(folder / "segment"));
-    std::filesystem::remove(folder / "segment");
+    recovery_bytes += static_cast<double>(std::filesystem::file_size(folder / "recovery"));
+    for (const char* name : {"segment", "recovery"}) std::filesystem::remove(folder / name);
   }
+  if (written != input) fail(Fault::kCorrupt, "the segments do not add up to the input");
+  const auto input_bytes = static_cast<double>(input.bytes);
   const double gigabytes = input_bytes / 1e9;
   const auto ranges = static_cast<double>(plan.splitters.size() + 1);
   fmt::print(
-      "s/GB: origins {:.2f} + ordering {:.2f} + writing {:.2f} = {:.2f}; wire {:.4f} N, stored {:.3f} N; "
+      "s/GB: origins {:.2f} + ordering {:.2f} + writing {:.2f} = {:.2f}; wire {:.4f} N, recovery {:.4f} N, "
+      "stored {:.3f} N; "
       "sort {:.2f} D; {:.1f} calls a slice, {:.1f} tie rounds\n",
       origins_s / gigabytes, ordering_s / gigabytes, writing_s / gigabytes,
-      (origins_s + ordering_s + writing_s) / gigabytes, wire_bytes / input_bytes, stored_bytes / input_bytes,
-      sort_bytes / prefix_bytes, calls / ranges / static_cast<double>(sources.size()), rounds / ranges);
+      (origins_s + ordering_s + writing_s) / gigabytes, wire_bytes / input_bytes,
+      recovery_bytes / input_bytes, stored_bytes / input_bytes, sort_bytes / prefix_bytes,
+      calls / ranges / static_cast<double>(sources.size()), rounds / ranges);
 }
 
 }  // namespace
@@ -125,16 +141,27 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
 
 int main(int count, char** words) {
   using namespace prefixsort;
-  if (count != 7) {
-    fmt::print(stderr, "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu\n");
+  if (count != 7 && count != 8) {
+    fmt::print(stderr,
+               "usage: exchange_cpu FILE ORIGINS RANGES FOLDER heads|whole model|balanced|cpu [avx2]\n");
     return 2;
   }
-  const DealtKeys keys(words[1], std::stoul(words[2]));
+  if (count == 8) cpu_level = std::min(cpu_level, CpuLevel::kAvx2);
   const Path folder = words[4];
   std::vector<SourceRuns> sources;
-  for (const SortedKeys& origin : keys.origins) sources.push_back(write_source(origin, folder));
-  const Plan plan = make_plan(keys.all, std::stoul(words[3]), write_source(share_of(keys.all, 16), folder),
-                              words[5] == std::string("whole"), words[6]);
-  for (int repeat = 0; repeat < 3; ++repeat)
-    measure(sources, plan, folder, static_cast<double>(keys.text.size()));
+  std::optional<Plan> plan;
+  Totals input;
+  {
+    const std::string text = read_file(words[1]);
+    const SortedKeys keys = to_entries(lines_of(text));
+    for (const Entry& entry : keys) input.add(entry.key, entry.count);
+    sources = write_sources(keys, std::stoul(words[2]), 1, folder);
+    // The model's source is as large as one of 16, however many there are.
+    plan = make_plan(keys, std::stoul(words[3]), write_sources(keys, 1, 16, folder)[0],
+                     words[5] == std::string("whole"), words[6]);
+  }
+  // As in a node.
+  ::mallopt(M_MMAP_THRESHOLD, 16 << 20);   // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_TRIM_THRESHOLD, 128 << 20);  // NOLINT(concurrency-mt-unsafe)
+  for (int repeat = 0; repeat < 3; ++repeat) measure(sources, *plan, folder, input);
 }
