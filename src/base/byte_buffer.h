@@ -4,11 +4,13 @@
 #include <memory>
 #include <string_view>
 
+#include "base/padded.h"
 #include "base/varint.h"
 
 namespace prefixsort {
 
 // Bytes that are appended a few at a time, in a loop where a string's calls and terminators would show.
+// They are padded (padded.h).
 class ByteBuffer {
  public:
   explicit ByteBuffer(size_t capacity = 256) { grow(capacity); }
@@ -36,7 +38,8 @@ class ByteBuffer {
   }
 
   [[gnu::noinline]] void grow(size_t capacity) {
-    auto larger = std::make_unique_for_overwrite<char[]>(capacity);  // NOLINT(*-avoid-c-arrays)
+    auto larger =
+        std::make_unique_for_overwrite<char[]>(capacity + kPaddingBytes);  // NOLINT(*-avoid-c-arrays)
     at_ = std::copy(bytes_.get(), at_, larger.get());
     bytes_ = std::move(larger);
     end_ = bytes_.get() + capacity;

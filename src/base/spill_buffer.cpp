@@ -10,7 +10,7 @@ namespace prefixsort {
 namespace {
 
 SpillBuffer::Bytes allocate(size_t bytes) {
-  return std::make_unique_for_overwrite<char[]>(bytes);  // NOLINT(*-avoid-c-arrays)
+  return std::make_unique_for_overwrite<char[]>(bytes + kPaddingBytes);  // NOLINT(*-avoid-c-arrays)
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/padded.h"
 #include "base/varint.h"
 
 namespace prefixsort {
@@ -36,6 +37,7 @@ class Scratch {
 
 // Records that are written once and then read in order: in memory while the budget lasts, else on disk.
 // An algorithm on spill buffers therefore has one code path, and a large input costs it time but not memory.
+// Each record is padded (padded.h), for its writer and for its readers.
 class SpillBuffer {
  public:
   using Bytes = std::unique_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
@@ -72,10 +74,16 @@ class SpillBuffer {
   [[gnu::always_inline]] void add_number(uint64_t number) { add_numbers(number); }
   // A record whose length the reader knows. Returns the copy, which lasts until the next record.
   [[gnu::always_inline]] std::string_view add_bytes(std::string_view bytes) {
-    char* const out = room(bytes.size());
-    at_ = std::copy(bytes.begin(), bytes.end(), out);
-    if (oversized_) end_ = at_;
+    char* const out = extend(bytes.size());
+    copy_text(bytes, out);
     return {out, bytes.size()};
+  }
+  // The same, but the caller writes the bytes, at the address returned.
+  [[gnu::always_inline]] char* extend(size_t bytes) {
+    char* const out = room(bytes);
+    at_ = out + bytes;
+    if (oversized_) end_ = at_;
+    return out;
   }
 
   // Ends the writing. Must come before any reading.

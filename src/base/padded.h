@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstring>
+#include <string_view>
+
+namespace prefixsort {
+
+constexpr size_t kPaddingBytes = 128;
+
+// Text that is followed by `kPaddingBytes` that may be read.
+struct Padded : std::string_view {
+  Padded() = default;
+  explicit Padded(std::string_view text) : std::string_view(text) {}
+
+  Padded from(size_t start) const { return Padded({data() + start, size() - start}); }
+};
+
+// `out` needs room for the text and the padding. Keys differ in length, so memcpy would mispredict a branch
+// for most of them, which costs more than to copy too much.
+[[gnu::always_inline]] inline void copy_text(Padded text, char* out) {
+  std::memcpy(out, text.data(), kPaddingBytes);
+  if (text.size() > kPaddingBytes)
+    std::memcpy(out + kPaddingBytes, text.data() + kPaddingBytes, text.size() - kPaddingBytes);
+}
+[[gnu::always_inline]] inline void copy_text(std::string_view text, char* out) {
+  if (!text.empty()) std::memcpy(out, text.data(), text.size());
+}
+
+}  // namespace prefixsort
