@@ -2,37 +2,63 @@
 
 #include "base/spill_buffer.h"
 #include "exchange/key_buffer.h"
+#include "format/fixed_record.h"
 
 namespace prefixsort {
 
-// A spill buffer of front-coded keys. Each record is: LCP, count, suffix.
+// A key on a spill buffer of front-coded keys:
+//
+//   suffix bytes:12 bits | LCP:12 bits | count:7 bits | 0:1 bit | suffix
+//
+// If one of the three does not fit, all 31 bits are ones, and then come the LCP, the count and the sized suffix.
 struct KeyRecord {
   uint64_t lcp = 0;
   uint64_t count = 0;
-  std::string_view suffix;
+  std::string_view suffix;  // padded, if it was read
 
   [[gnu::always_inline]] static KeyRecord read(ByteReader& fields) {
     ByteReader copy = fields;  // it can live in registers
-    const KeyRecord record{copy.varint(), copy.varint(), copy.sized()};
+    const auto header = take_record<uint32_t>(copy);
+    const KeyRecord record = header != kLong ? KeyRecord{header >> 12 & 0xfff, header >> 24, copy.bytes(header & 0xfff)}
+                                             : KeyRecord{copy.varint(), copy.varint(), copy.sized()};
     fields = copy;
     return record;
   }
-  [[gnu::always_inline]] void write(SpillBuffer& buffer) const { buffer.add_text(suffix, lcp, count); }
+
+  [[gnu::always_inline]] void check_after(size_t last_key_bytes) const {
+    if (lcp > last_key_bytes || lcp + suffix.size() > kMaxKeyBytes) [[unlikely]]
+      fail(Fault::kCorrupt, "a key is too long, or shares more than the key before it has");
+  }
+
+  template <typename Text = std::string_view>
+  [[gnu::always_inline]] void write(SpillBuffer& buffer) const {
+    copy_text(Text(suffix), write_blank(lcp, count, suffix.size(), buffer));
+  }
+
+  // The caller writes the suffix, at the address returned.
+  [[gnu::always_inline]] static char* write_blank(uint64_t lcp, uint64_t count, size_t suffix_bytes, SpillBuffer& buffer) {
+    if ((lcp | suffix_bytes) > 0xfff || count >= 0x7f) [[unlikely]]
+      return buffer.add_blank(suffix_bytes, kLongVarint, lcp, count);
+    const auto header = static_cast<uint32_t>(suffix_bytes | lcp << 12 | count << 24);
+    char* const out = buffer.extend(sizeof header + suffix_bytes);
+    std::memcpy(out, &header, sizeof header);
+    return out + sizeof header;
+  }
+
+ private:
+  static constexpr uint32_t kLong = 0x7fffffff;
+  static constexpr uint32_t kLongVarint = 0x0fffffff;  // whose four bytes are `kLong`
 };
 
 // Reads the records as they lie on the spill buffer, without putting the keys together.
 class SuffixRecordCursor {
  public:
-  static constexpr bool kSuffixesOnly = true;
   explicit SuffixRecordCursor(const SpillBuffer& buffer) : reader_(buffer) {}
 
   [[gnu::always_inline]] bool next() {
     if (!reader_.more()) return false;
     const KeyRecord record = KeyRecord::read(reader_.fields());
-    if (record.lcp > entry_.lcp + entry_.key.size() || record.lcp + record.suffix.size() > kMaxKeyBytes)
-        [[unlikely]]
-      fail(Fault::kCorrupt, "a key is too long, or shares more than the key before it has");
-
+    record.check_after(entry_.lcp + entry_.key.size());
     entry_ = {record.suffix, static_cast<uint32_t>(record.lcp), record.count};
     return true;
   }
@@ -52,7 +78,7 @@ class KeyRecordCursor {
   bool next() {
     if (!reader_.more()) return false;
     const KeyRecord record = KeyRecord::read(reader_.fields());
-    key_.advance(record.lcp, record.suffix);
+    key_.advance(record.lcp, Padded(record.suffix));
     entry_ = {key_.view(), static_cast<uint32_t>(record.lcp), record.count};
     return true;
   }

@@ -5,25 +5,19 @@ namespace {
 
 constexpr size_t kMaxPlaneBytes = 4 << 20;
 
-// Huffman codes waste little on many sources in no order. Fewer bits than that call for a closer look.
-std::string pack_plane(std::string_view plane) {
-  constexpr size_t kLeastBits = 3;
-  std::string packed;
-  pack(plane, Codec::kQuick, packed);
-  if (8 * packed.size() >= kLeastBits * plane.size() || packed.size() < 64) return packed;
-  packed.clear();
-  pack(plane, Codec::kSmall, packed);
-  return packed;
-}
-
 }  // namespace
 
+// Huffman codes waste little on many sources in no order. Fewer bits than that call for a closer look.
 void OrderWriter::finish() {
+  constexpr size_t kLeastBits = 3;
   if (low_.empty()) return;
-  const std::string packed_low = pack_plane(low_.view());
+  std::string packed_low;
+  pack(low_.view(), Codec::kQuick, packed_low);
+  const bool has_pattern = 8 * packed_low.size() < kLeastBits * low_.size();
+  if (has_pattern && packed_low.size() >= 64) pack(low_.view(), Codec::kSmall, packed_low = {});
   std::string record;
   append_varint(record, packed_low.size());
-  record.append(packed_low).append(pack_plane(high_.view()));
+  pack(high_.view(), has_pattern ? Codec::kQuick : Codec::kHuffman, record += packed_low);
   store_(record);
   low_.clear();
   high_.clear();

@@ -20,18 +20,25 @@ class OrderWriter {
   explicit OrderWriter(std::function<void(std::string_view)> store_record)
       : store_(std::move(store_record)) {}
 
-  [[gnu::always_inline]] void add(std::span<const uint32_t> positions) {
+  // Starts the next key, with its first source.
+  [[gnu::always_inline]] void add_key(uint32_t position) {
     constexpr size_t kRecordEntries = 64 << 10;
-    for (size_t at = 0; at < positions.size(); ++at) {
-      const uint32_t entry = (positions[at] << 1) | static_cast<uint32_t>(at + 1 < positions.size());
-      low_.add_byte(static_cast<char>(entry));
-      high_.add_varint(entry >> 8);
-    }
-    if (low_.size() >= kRecordEntries) finish();
+    if (low_.size() >= kRecordEntries) [[unlikely]]
+      finish();
+    add_entry(position);
+  }
+  [[gnu::always_inline]] void add_to_last_key(uint32_t position) {
+    low_.back() |= 1;
+    add_entry(position);
   }
   void finish();
 
  private:
+  [[gnu::always_inline]] void add_entry(uint32_t position) {
+    low_.add_byte(static_cast<char>(position << 1));
+    high_.add_varint(position >> 7);
+  }
+
   std::function<void(std::string_view)> store_;
   ByteBuffer low_;
   ByteBuffer high_;

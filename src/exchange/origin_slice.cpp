@@ -10,10 +10,11 @@ namespace {
   out.end_record(count > 1);
 }
 
+template <typename Text = Padded>
 [[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known,
                                                  bool fold_cdx = false) {
   out.add_number(known);
-  out.add_piece(entry.key, known, fold_cdx);
+  out.add_piece(Text(entry.key), known, fold_cdx);
   end_with_count(out, entry.count);
 }
 
@@ -88,7 +89,7 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
     const std::string_view head = key.rest().substr(0, head_bytes);
     key.sent += head.size();
     out.add_number(std::exchange(known, next_lcp));
-    out.add_text(head);
+    out.add_text(Padded(head));
     out.end_record(key.rest().empty());
     unsent_.add_numbers(key);
   }
@@ -130,7 +131,7 @@ void OriginSlice::answer_about_fingerprints() {
     out.end_record(false);
   };
   fingerprinted_->answer(asks_, add_word,
-                         [&](const Entry& key) { add_whole_key(out, key, key.lcp, packing_.fold_cdx); });
+                         [&](const Entry& key) { add_whole_key<std::string_view>(out, key, key.lcp, packing_.fold_cdx); });
   out.finish();
   asks_.clear();
 }
@@ -170,7 +171,7 @@ void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
   for (UnsentReader keys(unsent_, grown_); keys.more();) {
     const Unsent key = keys.next();
-    if (!key.rest().empty()) out.add_piece(key.text, key.sent - key.start, packing_.fold_cdx);
+    if (!key.rest().empty()) out.add_piece(Padded(key.text), key.sent - key.start, packing_.fold_cdx);
     end_with_count(out, key.count);
   }
   out.finish();

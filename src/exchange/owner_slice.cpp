@@ -47,7 +47,7 @@ void OwnerSlice::take_heads(PacketReader heads, std::string_view lower_bound) {
     if (index == 0) {
       write_first(record, lower_bound, heads_);
     } else {
-      record.write(heads_);
+      record.write<Padded>(heads_);
     }
   }
   heads_.seal();
@@ -137,7 +137,7 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
       continue;
     }
     char* out =
-        keys_.add_blank(head.suffix.size() + growth.size() + tail.size(), head.lcp, read_count(tails));
+        KeyRecord::write_blank(head.lcp, read_count(tails), head.suffix.size() + growth.size() + tail.size(), keys_);
     for (const std::string_view piece : {head.suffix, std::string_view(growth), tail}) {
       out = std::copy(piece.begin(), piece.end(), out);
     }
@@ -155,18 +155,8 @@ void OwnerSlice::take_whole(PacketReader&& keys, std::string_view lower_bound, b
     return key;
   };
   if (keys.next()) write_first(read(), lower_bound, keys_);
-  while (keys.next()) read().write(keys_);
+  while (keys.next()) read().write<Padded>(keys_);
   keys_.seal();
-}
-
-void OwnerSlice::join(std::deque<OwnerSlice>& slices, std::span<const size_t> positions) {
-  OwnerSlice& first = slices[positions.front()];
-  std::vector<PlacedBuffer> inputs;
-  for (const size_t at : positions) inputs.push_back(slices[at].placed_keys(at));
-  SpillBuffer keys(first.scratch_);
-  SpillMerge(std::move(inputs), first.scratch_).write_rest(keys, first.positions_);
-  for (const size_t at : positions) slices[at].keys_.clear();
-  first.keys_ = std::move(keys);
 }
 
 }  // namespace prefixsort

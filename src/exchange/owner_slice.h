@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "exchange/key_record.h"
 #include "exchange/packets.h"
-#include "exchange/spill_merge.h"
 
 namespace prefixsort {
 
@@ -25,8 +25,7 @@ class OwnerSlice {
         open_(scratch),
         unsettled_(scratch),
         asks_(scratch),
-        keys_(scratch),
-        positions_(scratch) {}
+        keys_(scratch) {}
 
   void take_heads(PacketReader heads, std::string_view lower_bound);
   // Whether the origin still has parts of these keys.
@@ -50,11 +49,6 @@ class OwnerSlice {
   void take_tails(PacketReader tails, bool fold_cdx);
   void take_whole(PacketReader&& keys, std::string_view lower_bound = {}, bool fold_cdx = false);
   const SpillBuffer& keys() const { return keys_; }
-  PlacedBuffer placed_keys(size_t position) const {
-    return {&keys_, positions_.empty() ? nullptr : &positions_, position};
-  }
-  // Merges slices that came whole into the first of them, and leaves the others empty.
-  static void join(std::deque<OwnerSlice>& slices, std::span<const size_t> positions);
 
  private:
   void reopen(PacketReader* growth);
@@ -66,7 +60,6 @@ class OwnerSlice {
   SpillBuffer asks_;
   std::vector<SpillBuffer> growth_;  // of each round: tag, text
   SpillBuffer keys_;
-  SpillBuffer positions_;  // of each key, if other slices have joined this one
   unsigned rounds_ = 0;
   bool any_tied_ = false;
 };

@@ -1,7 +1,12 @@
 #include "exchange/packets.h"
 
+#include <bit>
+#include <span>
+
+#include "base/cpu.h"
 #include "format/text_model.h"
 #include "strings/entry.h"
+#include "text/window.h"
 
 namespace prefixsort {
 namespace {
@@ -17,8 +22,26 @@ void append_packed(std::string_view raw, Codec codec, std::string& out) {
 }
 
 void unpack_stream(std::string_view packed, std::string& raw, const TextModel* model = nullptr) {
-  raw.clear();
-  if (!packed.empty()) unpack(packed, kMaxStreamBytes, raw, model);
+  if (packed.empty()) return raw.clear();
+  unpack(packed, kMaxStreamBytes, raw, model);
+}
+
+constexpr size_t kMostSpareEnds = 64;
+
+// Lists -1 and then the places of LFs, until there are no more or the room is nearly used. Returns how many.
+[[gnu::always_inline]] inline size_t list_line_ends(Padded text, std::span<uint32_t> ends) {
+  ends[0] = UINT32_MAX;
+  size_t count = 1;
+  for (uint32_t at = 0; at < text.size() && count + kMostSpareEnds <= ends.size(); at += 64) {
+    uint64_t bits = text::Window<uint64_t>(text.data() + at).equal('\n');
+    uint32_t* out = &ends[count];
+    count += std::popcount(bits);
+    do {  // a few too many, since a branch for each would be mispredicted
+#pragma unroll
+      for (int i = 0; i < 4; ++i, bits &= bits - 1) *out++ = at + std::countr_zero(bits);
+    } while (bits != 0);
+  }
+  return count;
 }
 
 // A call costs the same CPU whatever it carries, so packets are sized by what is left of them. Large ones use
@@ -124,7 +147,11 @@ bool PacketReader::load() {
   unpack_stream(packet.rest(), texts_, model_);
   if (records_ == 0 || records_ > 8 * flags_.size()) fail(Fault::kCorrupt, "a packet miscounts its records");
   number_fields_ = ByteReader(numbers_);
-  text_fields_ = ByteReader(texts_);
+  const size_t text_bytes = texts_.size();
+  texts_.append(kPaddingBytes, '\0');
+  line_ends_.resize(1 + std::min(records_, text_bytes) + kMostSpareEnds);
+  line_ends_.resize(run_fastest<list_line_ends>(Padded({texts_.data(), text_bytes}), std::span(line_ends_)));
+  line_ = 0;
   return true;
 }
 

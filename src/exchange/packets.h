@@ -37,11 +37,15 @@ class PacketWriter {
   void pack_only_to_pay(std::function<bool(uint64_t)> is_paid) { is_paid_ = std::move(is_paid); }
 
   [[gnu::always_inline]] void add_number(uint64_t number) { numbers_.add_varint(number); }
-  [[gnu::always_inline]] void add_text(std::string_view text) {
-    *std::copy(text.begin(), text.end(), texts_.extend(text.size() + 1)) = '\n';
+  template <typename Text>
+  [[gnu::always_inline]] void add_text(const Text& text) {
+    char* const out = texts_.extend(text.size() + 1);
+    copy_text(text, out);
+    out[text.size()] = '\n';
   }
-  [[gnu::always_inline]] void add_piece(std::string_view key, size_t known, bool fold_cdx) {
-    add_text(fold_cdx ? folded(key, known) : key.substr(known));
+  template <typename Text>
+  [[gnu::always_inline]] void add_piece(const Text& key, size_t known, bool fold_cdx) {
+    fold_cdx ? add_text(folded(key, known)) : add_text(Text(key.substr(known)));
   }
   [[gnu::always_inline]] void end_record(bool flag) {
     if (records_ % 8 == 0) flags_.add_byte(0);
@@ -89,10 +93,11 @@ class PacketReader {
   }
   bool flag() const { return ((static_cast<uint8_t>(flags_[record_ / 8]) >> (record_ % 8)) & 1U) != 0; }
   uint64_t number() { return number_fields_.varint(); }
-  [[gnu::always_inline]] std::string_view text() {
-    const std::string_view line = text_fields_.bytes(text_fields_.rest().find('\n'));
-    text_fields_.bytes(1);
-    return line;
+  [[gnu::always_inline]] Padded text() {
+    if (line_ + 1 == line_ends_.size()) [[unlikely]]
+      fail(Fault::kCorrupt, "an origin sent too few texts");
+    const uint32_t start = line_ends_[line_] + 1;
+    return Padded({texts_.data() + start, line_ends_[++line_] - start});
   }
 
  private:
@@ -105,7 +110,8 @@ class PacketReader {
   std::string numbers_;
   std::string texts_;
   ByteReader number_fields_;
-  ByteReader text_fields_;
+  std::vector<uint32_t> line_ends_;  // of `texts_`, after -1
+  size_t line_ = 0;
   size_t record_ = 0;
   size_t records_ = 0;
 };

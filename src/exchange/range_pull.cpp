@@ -23,7 +23,7 @@ void RangePull::settle_order(const Bounds& bounds) {
   };
   heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
     slices_[at].take_whole({reply, packing_.model.get()}, bounds.from, packing_.fold_cdx);
-    note_whole(at);
+    ++whole_slices_;
   };
   run_step(channel_, scratch_, heads);
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });
@@ -71,26 +71,15 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
-// A merge of hundreds of slices misses the cache at every comparison. Two narrow ones are faster, the first
-// while its slices are still in the cache and the others on their way.
-void RangePull::note_whole(size_t position) {
-  constexpr size_t kWideSlices = 128;
-  constexpr size_t kJoinedSlices = 32;
-  ++whole_slices_;
-  if (slices_.size() <= kWideSlices) return;
-  unjoined_.push_back(position);
-  if (unjoined_.size() == kJoinedSlices) OwnerSlice::join(slices_, std::exchange(unjoined_, {}));
-}
-
-std::vector<PlacedBuffer> RangePull::placed_keys() const {
-  std::vector<PlacedBuffer> buffers;
-  for (const OwnerSlice& slice : slices_) buffers.push_back(slice.placed_keys(buffers.size()));
+std::vector<const SpillBuffer*> RangePull::key_buffers() const {
+  std::vector<const SpillBuffer*> buffers;
+  for (const OwnerSlice& slice : slices_) buffers.push_back(&slice.keys());
   return buffers;
 }
 
 void RangePull::merge(SegmentWriter& out) {
   if (positions_.empty()) {
-    for (SpillMerge tree(placed_keys(), scratch_); tree.next();) {
+    for (SpillMerge tree(key_buffers(), scratch_); tree.next();) {
       out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
     }
     return;
@@ -101,8 +90,8 @@ void RangePull::merge(SegmentWriter& out) {
             .take = [&](size_t at, const SpillBuffer& reply) {
               slices_[at].take_tails({reply, packing_.model.get()}, packing_.fold_cdx);
             }});
-  const std::vector<PlacedBuffer> buffers = placed_keys();
-  std::vector<PlacedCursor> keys(buffers.begin(), buffers.end());
+  std::vector<SuffixRecordCursor> keys;
+  for (const OwnerSlice& slice : slices_) keys.emplace_back(slice.keys());
   std::vector<SpillBuffer::Reader> rounds(orders_.begin(), orders_.end());
   while (rounds.front().more()) {
     uint64_t place = rounds.front().fields().varint();
@@ -110,10 +99,10 @@ void RangePull::merge(SegmentWriter& out) {
       invariant(round < rounds.size() && rounds[round].more(), "a later round fills each unsettled place");
       place = rounds[round].fields().varint();
     }
-    PlacedCursor& next = keys[place >> 1];
+    SuffixRecordCursor& next = keys[place >> 1];
     invariant(next.next(), "each head has a key");
     // What a key shares with the one before it in its slice, it shares with all keys between them.
-    out.add_suffix(static_cast<uint32_t>(next.position()), next.entry());
+    out.add_suffix(static_cast<uint32_t>(place >> 1), next.entry());
     next.release();
   }
 }

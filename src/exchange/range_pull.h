@@ -29,8 +29,7 @@ class RangePull {
 
  private:
   void merge_open_heads();
-  void note_whole(size_t position);
-  std::vector<PlacedBuffer> placed_keys() const;
+  std::vector<const SpillBuffer*> key_buffers() const;
 
   SliceChannel& channel_;
   Scratch scratch_;
@@ -38,7 +37,6 @@ class RangePull {
   std::deque<OwnerSlice> slices_;
   std::vector<size_t> positions_;  // of the slices whose origins have more to send
   size_t whole_slices_ = 0;
-  std::vector<size_t> unjoined_;  // of those
   // For each round, for each head that was open, in order: its slice, and whether the next round decides.
   std::deque<SpillBuffer> orders_;
 };

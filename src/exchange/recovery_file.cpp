@@ -35,7 +35,8 @@ void extract_recovery(const KeyFile& segment, const Ids& covers, File out,
   uint64_t keys = 0;
   for (KeyFileCursor cursor(segment); cursor.next(); ++keys) {
     if (keys % 4096 == 0) check();
-    recovery.add(cursor.entry(), order.next());
+    for (const uint32_t position : order.next()) recovery.note_source(position);
+    recovery.add(cursor.entry());
   }
   for (uint64_t record = 0; record < segment.records(Section::kOrder); ++record) {
     recovery.add_order_record(segment.record(Section::kOrder, record));

@@ -19,14 +19,11 @@ class RecoveryWriter {
  public:
   RecoveryWriter(File file, const Ids& source_set, const Ids& covers, Codec codec = Codec::kSmall);
 
-  // Takes every key of the range, with its sources.
-  [[gnu::always_inline]] void add(const Entry& entry, std::span<const uint32_t> positions) {
+  // Takes every key of the range, each after its sources.
+  [[gnu::always_inline]] void note_source(uint32_t position) { is_covered_ |= covered_.at(position); }
+  [[gnu::always_inline]] void add(const Entry& entry) {
     lcp_ = std::min(lcp_, entry.lcp);
-    for (const uint32_t position : positions) {
-      if (!covered_.at(position)) continue;
-      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
-      return;
-    }
+    if (std::exchange(is_covered_, false)) file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
   }
   void add_order_record(std::string_view record) { file_.add_record(Section::kOrder, record); }
   void finish(const pb::SegmentMetadata& segment);
@@ -35,6 +32,7 @@ class RecoveryWriter {
   KeyFileWriter file_;
   pb::IdSet covers_;
   std::vector<bool> covered_;
+  bool is_covered_ = false;  // the next key
   uint32_t lcp_ = 0;  // with the last key written
 };
 

@@ -13,41 +13,43 @@ SegmentWriter::SegmentWriter(File file, Options options)
       }),
       summary_(file_, options_.bounds, options_.layout) {}
 
+void SegmentWriter::add(uint32_t position, std::string_view key, uint64_t count) {
+  given_key_.advance(0, key);
+  add_suffix(position, {given_key_.view(), 0, count});
+}
+
 void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
   if (entry.lcp > key_.view().size()) fail_on_order();
-  const std::string_view key = entry.key;
-  const std::string_view held = key_.view().substr(entry.lcp);
+  const Padded key(entry.key);
+  const Padded held = key_.view().from(entry.lcp);
   const size_t lcp = common_prefix(key, held);
-  if (positions_.empty() || lcp < key.size() || lcp < held.size()) {
-    if (!positions_.empty()) {
-      const bool ascends = lcp < key.size() && (lcp == held.size() || static_cast<uint8_t>(key[lcp]) >
-                                                                          static_cast<uint8_t>(held[lcp]));
-      if (!ascends) fail_on_order();
+  if (has_key_ && lcp == key.size() && lcp == held.size()) {
+    order_.add_to_last_key(position);
+  } else {
+    if (std::exchange(has_key_, true)) [[likely]] {
+      if (byte_or_end(key, lcp) < byte_or_end(held, lcp)) fail_on_order();
       write_key();
     }
     lcp_ = static_cast<uint32_t>(entry.lcp + lcp);
-    key_.advance(lcp_, key.substr(lcp));
+    key_.advance(entry.lcp, key);
+    order_.add_key(position);
   }
   count_ += entry.count;
-  positions_.push_back(position);
+  if (options_.recovery != nullptr) options_.recovery->note_source(position);
 }
 
 [[gnu::always_inline]] inline void SegmentWriter::write_key() {
   const Entry entry{key_.view(), lcp_, options_.layout.unique() ? 1 : count_};
   if (options_.turns != nullptr && entry.key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
     turn_ = std::unique_lock(options_.turns->mutex);
-  file_.add(entry);
-  order_.add(positions_);
-
-  if (options_.recovery != nullptr) options_.recovery->add(entry, positions_);
-  summary_.add({entry.key, lcp_, count_});
+  file_.add<Padded>(entry);
+  if (options_.recovery != nullptr) options_.recovery->add(entry);
+  summary_.add({entry.key, lcp_, std::exchange(count_, 0)});
   if (summary_.distinct_keys() % 4096 == 0 && options_.check) options_.check();
-  count_ = 0;
-  positions_.clear();
 }
 
 pb::SegmentMetadata SegmentWriter::finish(pb::SegmentMetadata metadata) {
-  if (!positions_.empty()) write_key();
+  if (has_key_) write_key();
   order_.finish();
   summary_.finish(metadata);
   if (options_.all_new) metadata.mutable_change()->set_added_keys(metadata.kept().keys());

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <mutex>
-#include <vector>
 
 #include "exchange/key_buffer.h"
 #include "exchange/order.h"
@@ -38,8 +37,8 @@ class SegmentWriter {
   };
   SegmentWriter(File file, Options options);
 
-  void add(uint32_t position, std::string_view key, uint64_t count) { add_suffix(position, {key, 0, count}); }
-  // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`.
+  void add(uint32_t position, std::string_view key, uint64_t count);
+  // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`, which is padded.
   void add_suffix(uint32_t position, const Entry& entry);
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentMetadata finish(pb::SegmentMetadata metadata);
@@ -57,7 +56,8 @@ class SegmentWriter {
   KeyBuffer key_;
   uint32_t lcp_ = 0;
   uint64_t count_ = 0;
-  std::vector<uint32_t> positions_;
+  bool has_key_ = false;
+  KeyBuffer given_key_;  // padded for `add`
 };
 
 }  // namespace prefixsort

@@ -18,6 +18,7 @@ class Unfolder {
     if (lcp > key_.size()) fail(Fault::kCorrupt, "an origin sent an LCP longer than the key before");
     key_.resize(lcp);
     append_unfolded(folded, key_.append(head).append(growth));
+    key_.reserve(key_.size() + kPaddingBytes);
     return std::string_view(key_).substr(lcp);
   }
 

@@ -198,6 +198,8 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
     packer.pack_lightly();
   } else if (codec == Codec::kFields) {
     packer.pack_fields();
+  } else if (codec == Codec::kHuffman) {
+    packer.attempt(Method::kHuffman);
   } else if (codec == Codec::kNumbers) {
     packer.pack_numbers();
   } else if (codec == Codec::kBalanced) {

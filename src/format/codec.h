@@ -17,6 +17,7 @@ enum class Codec : uint8_t {
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
   kLight,     // Huffman codes alone, in a quarter of that time; but kQuick if the text repeats itself
   kFields,    // as kQuick, in three quarters of its time, for lines of many fields
+  kHuffman,   // Huffman codes alone, for bytes in no order
   kNumbers,   // as kSmall, for lengths and counts, which seldom repeat themselves
 };
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/padded.h"
 #include "base/varint.h"
 #include "format/codec.h"
 #include "strings/entry.h"
@@ -24,15 +25,16 @@ class BlockEncoder {
  public:
   explicit BlockEncoder(size_t block_bytes, uint64_t keys_before = 0);
 
+  template <typename Text = std::string_view>
   [[gnu::always_inline]] void add(const Entry& entry) {
     if (whole_bytes_ == 0) [[unlikely]] {
       add_first(entry);
       return;
     }
     const size_t suffix_bytes = entry.key.size() - entry.lcp;
-    if (suffix_bytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
-      suffixes_.resize(suffix_bytes_ + suffix_bytes);
-    std::memcpy(suffixes_.data() + suffix_bytes_, entry.key.data() + entry.lcp, suffix_bytes);
+    if (suffix_bytes + kPaddingBytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
+      suffixes_.resize(suffix_bytes_ + suffix_bytes + kPaddingBytes);
+    copy_text(Text(std::string_view(entry.key.data() + entry.lcp, suffix_bytes)), suffixes_.data() + suffix_bytes_);
     suffix_bytes_ += suffix_bytes;
     add_numbers(entry, entry.lcp, suffix_bytes);
   }

@@ -36,14 +36,15 @@ class KeyFileWriter {
   KeyFileWriter(File file, KeyFileOptions options) : KeyFileWriter(medium_of(std::move(file)), options) {}
   KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions options);
   ~KeyFileWriter();
-  // Keys must be strictly increasing, with exact LCPs.
+  // Keys must be strictly increasing, with exact LCPs. `Text` is `Padded` if they are.
+  template <typename Text = std::string_view>
   [[gnu::always_inline]] void add(const Entry& entry) {
     invariant(entry.lcp <= entry.key.size() && entry.key.size() <= kMaxKeyBytes, "a key is well formed");
     // A huge key starts a block, so that the index says where in the key space its bytes are.
     constexpr size_t kHugeBytes = 64 << 10;
     if (entry.key.size() - entry.lcp > kHugeBytes && !block_.is_empty()) [[unlikely]]
       end_block();
-    block_.add(entry);
+    block_.add<Text>(entry);
     if (block_.is_full()) end_block();
   }
   // Appends a record of at most 4 MiB to a section, at any time before `finish`. Stored as given.
