@@ -9,8 +9,8 @@
 namespace prefixsort {
 
 struct TextModel::Tables {
-  Tables(uint64_t thousandths, ByteReader& stored)
-      : usual_thousandths(thousandths), chain(load_chain(stored)), model(stored) {}
+  Tables(uint64_t thousandths, ByteReader& stored, bool is_version4)
+      : usual_thousandths(thousandths), chain(load_chain(stored)), model(stored, is_version4) {}
 
   // Text like the sample packs to this many thousandths.
   uint64_t usual_thousandths;

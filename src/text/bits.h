@@ -43,9 +43,12 @@ class BitReader {
  public:
   explicit BitReader(const char* bytes) : bytes_(bytes) {}
 
+  // The next 57 bits or more.
+  uint64_t peek() const { return bits_at(bytes_, taken_bits_); }
+  void skip(unsigned bits) { taken_bits_ += bits; }
   uint64_t take(unsigned bits) {
-    const uint64_t value = low_bits(bits_at(bytes_, taken_bits_), bits);
-    taken_bits_ += bits;
+    const uint64_t value = low_bits(peek(), bits);
+    skip(bits);
     return value;
   }
 

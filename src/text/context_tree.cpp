@@ -8,6 +8,7 @@
 
 #include "text/context_tree.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "text/prefetch.h"
@@ -16,13 +17,13 @@
 namespace prefixsort::text {
 namespace {
 
-constexpr unsigned kMostLevel = 24 * kLevelsPerBit;
-
 void require(bool holds) {
   if (!holds) fail(Fault::kCorrupt, "a text model's context tree is damaged");
 }
 
 }  // namespace
+
+unsigned level_of_count(uint32_t count) { return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit); }
 
 uint32_t count_of_level(unsigned level) {
   constexpr std::array<uint64_t, kLevelsPerBit> kRoots = {1000, 1260, 1587};
@@ -143,11 +144,6 @@ ContextTree::ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_
   leaves_.shrink_to_fit();
   slots_.shrink_to_fit();
   entries_.shrink_to_fit();
-}
-
-void ContextTree::prefetch_for_writing(size_t symbols) const {
-  prefetch_table(leaves_, symbols);
-  prefetch_table(by_key_, symbols);
 }
 
 void ContextTree::prefetch_for_reading(size_t symbols) const {

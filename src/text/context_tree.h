@@ -47,7 +47,6 @@ class ContextTree {
     }
     // No two leaves start within the same 32 slots.
     static uint32_t key_of(uint32_t leaf, uint32_t symbol) { return (leaf << (kSymbolBits - 13)) + symbol; }
-    static uint32_t leaf_of(uint32_t key, uint32_t symbol) { return (key - symbol) >> (kSymbolBits - 13); }
     Entry find(uint32_t key) const { return by_key[index.slot(key)]; }
     const Entry& at(uint32_t leaf, uint32_t slot) const {
       return entries[slots[(leaf >> 8) + (slot >> (leaf & 31))]];
@@ -70,25 +69,24 @@ class ContextTree {
   }
   uint32_t find_leaf(Features features) const { return view().find_leaf(features >> root_shift_, features); }
 
-  // `out` is a LaneWriter, or anything else that takes slots in its order.
-  [[gnu::always_inline]] void put(auto& out, size_t lane, uint32_t leaf, uint32_t symbol) const {
+  [[gnu::always_inline]] void put(LaneWriter& out, uint32_t leaf, uint32_t symbol) const {
     const uint32_t key = View::key_of(leaf, symbol);
     const Entry entry = view().find(key);
-    if (entry.key == key) return out.put(lane, entry.slots);
-    put_escaped(out, lane, leaf, symbol);
+    if (entry.key == key) return out.put(entry.slots);
+    put_escaped(out, leaf, symbol);
   }
 
-  [[gnu::always_inline]] void put_escaped(auto& out, size_t lane, uint32_t leaf, uint32_t symbol) const {
+  [[gnu::always_inline]] void put_escaped(LaneWriter& out, uint32_t leaf, uint32_t symbol) const {
     const uint32_t key = View::key_of(common_leaf_, symbol);
     const Entry entry = view().find(key);
     if (entry.key == key) {
-      out.put(lane, entry.slots);
+      out.put(entry.slots);
     } else {
-      out.put(lane, {static_cast<uint16_t>(symbol % kScale), 1});
-      out.put(lane, {static_cast<uint16_t>(symbol / kScale * kHighWidth), kHighWidth});
-      out.put(lane, view().at(common_leaf_, kScale - 1).slots);
+      out.put({static_cast<uint16_t>(symbol % kScale), 1});
+      out.put({static_cast<uint16_t>(symbol / kScale * kHighWidth), kHighWidth});
+      out.put(view().at(common_leaf_, kScale - 1).slots);
     }
-    out.put(lane, view().at(leaf, kScale - 1).slots);
+    out.put(view().at(leaf, kScale - 1).slots);
   }
 
   [[gnu::always_inline]] uint32_t take(LaneReader& in, size_t lane, uint32_t leaf) const {
@@ -106,7 +104,6 @@ class ContextTree {
     return high * kScale + low;
   }
 
-  void prefetch_for_writing(size_t symbols) const;
   void prefetch_for_reading(size_t symbols) const;
   size_t memory_bytes() const;
 
@@ -132,8 +129,11 @@ class ContextTree {
 
 // Counts are stored as logarithms, in thirds of a bit.
 constexpr unsigned kLevelsPerBit = 3;
+constexpr unsigned kMostLevel = 24 * kLevelsPerBit;
+unsigned level_of_count(uint32_t count);
+uint32_t count_of_level(unsigned level);
+
 // How many slots a leaf gets in memory.
 unsigned scale_bits_for(size_t entries, uint64_t total);
-uint32_t count_of_level(unsigned level);
 
 }  // namespace prefixsort::text

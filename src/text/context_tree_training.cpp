@@ -76,7 +76,7 @@ class Trainer {
       : entry_bits_(1 + 2 * price_bits),
         leaf_bits_(25 + 4 * price_bits),
         least_count_(2 + static_cast<uint32_t>(price_bits / 4)),
-        list_(observations.symbols, least_count_),
+        list_(observations.symbols, least_count_, ContextTree::kMostLeafEntries),
         all_(observations.symbols.size()),
         spare_(all_.size()) {
     std::vector<uint32_t> next(list_.counts().size());
@@ -89,12 +89,12 @@ class Trainer {
       escaped_bits_.push_back(log2_of(all_.size()) - log2_of(count));
   }
 
-  void write(Root root, std::string& out) {
+  void write(std::string& out) {
     list_.store(out);
     const Table common = make_table(all_);
     out += common.stored;
     count(common, 1);
-    const Split split = best_split(all_, root == Root::kFirstFeature ? 1 : kFeatures);
+    const Split split = best_split(all_);
     std::vector<Part> parts = divide(all_, split);
     std::vector<Table> tables;
     for (const Part& part : parts) count(tables.emplace_back(make_table(part.sightings)), 1);
@@ -127,15 +127,13 @@ class Trainer {
     for_each_symbol(all, [&](Sightings same) {
       if (!escapes(place_of(same[0]), same.size())) kept.emplace_back(place_of(same[0]), same.size());
     });
-    for (size_t least = least_count_; kept.size() > ContextTree::kMostLeafEntries; least += 1 + least / 4)
-      std::erase_if(kept, [&](const auto& entry) { return entry.second < least; });
     Table table{.entries = std::ssize(kept) + 1};
     append_varint(table.stored, kept.size());
     for (uint32_t last = 0; const auto& entry : kept)
       append_varint(table.stored, entry.first - std::exchange(last, entry.first));
     uint64_t total = 0;
     const auto add_count = [&](uint32_t count) {
-      const unsigned level = std::lround(log2_of(count) * kLevelsPerBit);
+      const unsigned level = level_of_count(count);
       append_varint(table.stored, level);
       total += count_of_level(level);
     };
@@ -149,8 +147,7 @@ class Trainer {
     return table;
   }
 
-  // Looks at the first `features` features.
-  Split best_split(Sightings all, size_t features) const {
+  Split best_split(Sightings all) const {
     std::array<std::array<Estimate, 256>, kFeatures> alone{};
     std::array<uint32_t, 256> counts{};
     uint32_t all_escapes = 0;
@@ -163,7 +160,7 @@ class Trainer {
       const float bits =
           log2_of(all.size()) -
           (escapes(place, same.size()) ? log2_of(all_escapes) - escaped_bits : log2_of(same.size() - 1));
-      for (size_t feature = 0; feature < features; ++feature) {
+      for (size_t feature = 0; feature < kFeatures; ++feature) {
         std::array<uint8_t, 257> seen;
         size_t distinct = 0;
         for (const uint64_t one : same) {
@@ -184,7 +181,7 @@ class Trainer {
       }
     });
     Split best{.saved_bits = leaf_bits_};
-    for (size_t feature = 0; feature < features; ++feature) {
+    for (size_t feature = 0; feature < kFeatures; ++feature) {
       Split split{feature};
       for (size_t value = 0; value < 256; ++value) {
         const float saved_bits =
@@ -231,7 +228,7 @@ class Trainer {
 
   std::string inner_node(Sightings all, const Table& whole) {
     if (all.size() < 64 || whole.entries <= 2) return '\0' + whole.stored;
-    const Split split = best_split(all, kFeatures);
+    const Split split = best_split(all);
     if (std::ranges::count(split.own, true) == 0) return '\0' + whole.stored;
     std::vector<Part> parts = divide(all, split);
     const auto before = std::pair(slots_, entries_);
@@ -260,8 +257,8 @@ class Trainer {
 
 }  // namespace
 
-void train_context_tree(const Observations& observations, Root root, float price_bits, std::string& out) {
-  Trainer(observations, price_bits).write(root, out);
+void train_context_tree(const Observations& observations, float price_bits, std::string& out) {
+  Trainer(observations, price_bits).write(out);
 }
 
 }  // namespace prefixsort::text

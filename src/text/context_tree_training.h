@@ -19,10 +19,8 @@ struct Observations {
   std::vector<uint32_t> symbols;
 };
 
-enum class Root : uint8_t { kFirstFeature, kAnyFeature };
-
 // Appends the stored form of the tree that should code text like these observations shortest. Each byte
 // of it must save `price_bits` on them.
-void train_context_tree(const Observations& observations, Root root, float price_bits, std::string& out);
+void train_context_tree(const Observations& observations, float price_bits, std::string& out);
 
 }  // namespace prefixsort::text

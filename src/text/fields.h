@@ -10,7 +10,6 @@ namespace prefixsort::text {
 
 struct Field {
   uint8_t separator() const { return identity; }
-  uint32_t symbol() const { return body.body_class() << kSeparatorBits | separator(); }
 
   uint32_t identity;  // a hash of the body, with the separator's number as its low bits
   Body body;

@@ -19,34 +19,30 @@ constexpr unsigned kScaleBits = 12;
 constexpr uint32_t kScale = 1U << kScaleBits;
 constexpr uint32_t kLeastState = 1U << 16;
 
-// A lane costs about three bytes.
-inline size_t lanes_for(size_t symbols) { return symbols >= 512 ? kMostLanes : 1; }
-
 // A symbol's chance: it owns `width` of kScale slots, from `start`.
 struct Slots {
   uint16_t start;
   uint16_t width;
 };
 
-// Takes symbols last first, and writes downwards from `at`, 2 bytes for each at most.
+// Writes one lane. Takes symbols last first, and writes downwards from `at`, 2 bytes for each at most.
 struct LaneWriter {
-  [[gnu::always_inline]] void put(size_t lane, Slots slots) {
-    uint32_t state = states[lane];
+  [[gnu::always_inline]] void put(Slots slots) {
     const bool full = state >> (32 - kScaleBits) >= slots.width;
     std::memcpy(at - 2, &state, 2);
     char* next = computed(at - 2);
     at = __builtin_unpredictable(full) ? next : at;
     state = __builtin_unpredictable(full) ? state >> 16 : state;
-    states[lane] = (state / slots.width << kScaleBits) + state % slots.width + slots.start;
+    state = (state / slots.width << kScaleBits) + state % slots.width + slots.start;
   }
 
   // Returns the start of the stream.
-  const char* finish(size_t lanes) {
-    return static_cast<char*>(std::memcpy(at - 4 * lanes, states.data(), 4 * lanes));
+  const char* finish() {
+    return static_cast<char*>(std::memcpy(at - sizeof state, &state, sizeof state));
   }
 
   char* at;
-  std::array<uint32_t, kMostLanes> states = {kLeastState, kLeastState, kLeastState, kLeastState};
+  uint32_t state = kLeastState;
 };
 
 // Knows no end: the caller sees to it that there are 2 bytes to read for each `take`.
@@ -77,7 +73,7 @@ struct LaneReader {
   }
 
   const char* at;
-  std::array<uint32_t, kMostLanes> states = LaneWriter{}.states;
+  std::array<uint32_t, kMostLanes> states = {kLeastState, kLeastState, kLeastState, kLeastState};
 };
 
 }  // namespace prefixsort::text

@@ -5,12 +5,15 @@
 //   a byte for each word: bytes shared with the last word << 4 | other bytes
 //   those other bytes
 //   a byte for each word class: its tag
+//   a byte for each word class: the length of its prefix (not in version 4)
 //   a byte: 1 if text may have copies, and then a byte for each class: its cost
 
 #include "text/lexicon.h"
 
 #include <algorithm>
 #include <utility>
+
+#include "text/prefix_code.h"
 
 namespace prefixsort::text {
 namespace {
@@ -54,25 +57,43 @@ bool Separators::add(Separator separator) {
   return true;
 }
 
-std::array<uint8_t, 1U << kClassBits> Lexicon::fixed_tags() {
-  std::array<uint8_t, 1U << kClassBits> tags = {kSpelledClass, kCopyClass};
-  for (unsigned alphabet = 0; alphabet < kAlphabets; ++alphabet) {
-    for (unsigned size = 1; size <= kMostRunBytes; ++size) {
-      const unsigned shape =
-          alphabet == kDecimal ? std::min(size, 9U) - 1 : 7 + 2 * alphabet + (size >= 32 ? 1 : 0);
-      tags[run_class(alphabet, size)] = kFirstRunClass + shape;
-    }
-  }
-  return tags;
+Lexicon::Lexicon() {
+  for (size_t number = 0; number < classes.size(); ++number) classes[number].leader = number;
 }
 
-void Lexicon::add_class(std::span<const Word> members) {
-  classes[class_count].first_word = words.size();
-  classes[class_count++].index_bits = std::countr_zero(members.size());
+void Lexicon::add_class(std::span<const Word> members, uint8_t tag, uint8_t prefix_bits) {
+  Class& added = classes[class_count];
+  added.first_word = words.size();
+  added.index_bits = std::countr_zero(members.size());
+  added.prefix_bits = prefix_bits;
+  tags[class_count++] = tag;
   words.insert(words.end(), members.begin(), members.end());
 }
 
-void Lexicon::index_words() {
+void Lexicon::index_words(bool has_groups) {
+  constexpr size_t kRow = 1U << kMostPrefixBits;
+  for (uint8_t bits = 0; bits <= kMostIndexBits; ++bits) word_codes.insert(word_codes.end(), kRow, {.bits = bits});
+  std::array<std::vector<uint16_t>, kMostGroups> groups;
+  for (size_t number = kFirstWordClass; number < class_count; ++number) {
+    code_rows[number] = classes[number].index_bits * kRow;
+    if (!has_groups) continue;
+    require(tags[number] < kMostGroups && (tags[number] > 0 || classes[number].prefix_bits == 0));
+    if (tags[number] > 0) groups[tags[number]].push_back(number);
+  }
+  for (const std::vector<uint16_t>& group : groups) {
+    if (group.empty()) continue;
+    std::string lengths;
+    for (const size_t number : group) lengths += static_cast<char>(classes[number].prefix_bits);
+    const size_t row = code_rows[group[0]] = word_codes.size();
+    word_codes.resize(row + kRow);
+    for (size_t member = 0; const uint16_t prefix : codes_of(lengths, kMostPrefixBits)) {
+      Class& one = classes[group[member++]];
+      one.leader = group[0];
+      one.prefix = prefix;
+      for (size_t at = prefix; at < kRow; at += 1U << one.prefix_bits)
+        word_codes[row + at] = WordCode(one.first_word - classes[group[0]].first_word, one.prefix_bits, one.prefix_bits + one.index_bits);
+    }
+  }
   std::vector<uint32_t> hashes(words.size());
   std::ranges::transform(words, hashes.begin(), &Word::hash);
   index = PerfectHash(hashes);
@@ -83,7 +104,8 @@ void Lexicon::index_words() {
       bodies[index.view().slot(hashes[word])] = Body(number, word, classes[number].index_bits);
 }
 
-Lexicon::Lexicon(ByteReader& stored) : separators(load_separators(stored)) {
+Lexicon::Lexicon(ByteReader& stored, bool has_groups) : Lexicon() {
+  separators = load_separators(stored);
   const std::string_view all_index_bits = stored.sized();
   size_t word_count = 0;
   unsigned most_bits = kMostIndexBits;
@@ -95,12 +117,14 @@ Lexicon::Lexicon(ByteReader& stored) : separators(load_separators(stored)) {
           word_count <= kMostWords);
   const std::vector<Word> loaded = load_words(stored, word_count);
   words.reserve(word_count);
-  for (const uint8_t index_bits : all_index_bits) add_class({&loaded[words.size()], size_t{1} << index_bits});
-  std::ranges::copy(stored.bytes(all_index_bits.size()), &tags[kFirstWordClass]);
+  const std::string_view all_tags = stored.bytes(all_index_bits.size());
+  const std::string_view all_prefix_bits = stored.bytes(has_groups ? all_index_bits.size() : 0);
+  for (size_t at = 0; at < all_index_bits.size(); ++at)
+    add_class({&loaded[words.size()], size_t{1} << all_index_bits[at]}, all_tags[at], has_groups ? all_prefix_bits[at] : 0);
   has_copies = stored.bytes(1)[0] != 0;
   for (Class& one : std::span(classes).first(has_copies ? class_count : 0))
     one.cost_bits = stored.bytes(1)[0];
-  index_words();
+  index_words(has_groups);
 }
 
 void Lexicon::store(std::string& out) const {
@@ -123,13 +147,14 @@ void Lexicon::store(std::string& out) const {
   }
   out += other_bytes;
   out.append(&tags[kFirstWordClass], &tags[class_count]);
+  for (size_t i = kFirstWordClass; i < class_count; ++i) out += static_cast<char>(classes[i].prefix_bits);
   out += static_cast<char>(has_copies);
   for (const Class& one : std::span(classes).first(has_copies ? class_count : 0))
     out += static_cast<char>(one.cost_bits);
 }
 
 size_t Lexicon::memory_bytes() const {
-  return std::span(words).size_bytes() + index.memory_bytes() + std::span(bodies).size_bytes();
+  return std::span(words).size_bytes() + index.memory_bytes() + std::span(bodies).size_bytes() + std::span(word_codes).size_bytes();
 }
 
 }  // namespace prefixsort::text

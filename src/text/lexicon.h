@@ -100,10 +100,24 @@ class Separators {
   std::array<uint8_t, 8192> numbers_{};
 };
 
+constexpr unsigned kMostPrefixBits = 8;
+
+// The classes of a *group* turn up in the same contexts, so they share the symbols of their first. A prefix
+// code before the index tells them apart.
 struct Class {
   uint16_t first_word = 0;
+  uint16_t leader = 0;  // the first of its group, or itself
+  uint8_t prefix = 0;
+  uint8_t prefix_bits = 0;
   uint8_t index_bits = 0;
   uint8_t cost_bits = 0;  // of a field's symbol and index on average: what a copy would save
+};
+
+// What a word's first 8 plain bits tell of it.
+struct WordCode {
+  uint16_t first_word = 0;  // of its class, less that of the leader
+  uint8_t prefix_bits = 0;
+  uint8_t bits = 0;  // with the index
 };
 
 // A body as it will be coded.
@@ -126,31 +140,30 @@ class Body {
 };
 
 struct Lexicon {
-  Lexicon() = default;
+  Lexicon();
   // Reads what `store` wrote. Throws kCorrupt.
-  explicit Lexicon(ByteReader& stored);
+  Lexicon(ByteReader& stored, bool has_groups);
   void store(std::string& out) const;
   size_t memory_bytes() const;
 
   // Takes 2^n words, and no more than the last time.
-  void add_class(std::span<const Word> members);
+  void add_class(std::span<const Word> members, uint8_t tag, uint8_t prefix_bits);
   // Makes the words findable. There must be one at least.
-  void index_words();
+  void index_words(bool has_groups);
 
   Separators separators;
   // For any symbol, even a damaged one.
   std::array<Class, 1U << kClassBits> classes{};
-  std::array<uint8_t, 1U << kClassBits> tags = fixed_tags();  // classes of one tag make the same context
+  std::array<uint16_t, 1U << kClassBits> code_rows{};  // where a leader's `word_codes` start
+  std::array<uint8_t, 1U << kClassBits> tags{};  // a word class's group, or 0. Version 4 has contexts in their place
   size_t class_count = kFirstWordClass;
   bool has_copies = false;  // whether looking for them is worth the time
   std::vector<Word> words;
   PerfectHash index;
   std::vector<Body> bodies;  // by slot of the index
+  std::vector<WordCode> word_codes;
 
-  static constexpr unsigned kFirstFreeTag = kFirstRunClass + 9 + 2 * (kAlphabets - 1);
-
- private:
-  static std::array<uint8_t, 1U << kClassBits> fixed_tags();
+  static constexpr unsigned kMostGroups = 64;
 };
 
 }  // namespace prefixsort::text

@@ -5,16 +5,15 @@
 #include <utility>
 
 #include "text/boundaries.h"
+#include "text/prefix_code.h"
+float knob(const char* n, float d);
 
 namespace prefixsort::text {
 namespace {
 
-// After the fixed tags come those of groups of words, then those of single words.
 constexpr unsigned kGroups = 2 * 12;
-constexpr unsigned kFirstWordTag = Lexicon::kFirstFreeTag + kGroups;
-constexpr unsigned kWordTags = 255 - kFirstWordTag;
-constexpr size_t kMostSingleWords = 800;
-constexpr uint32_t kVeryCommonCount = 500;
+const size_t kMostSingleWords = knob("SINGLES", 800);
+const uint32_t kVeryCommonCount = knob("COMMON", 500);
 constexpr uint32_t kBurstFields = 100;
 
 struct Tally {
@@ -143,12 +142,14 @@ void keep_commonest(std::vector<Tally>& tallies, size_t most_bytes) {
 
 struct WordClass {
   std::vector<Word> words;
-  unsigned tag;
+  unsigned tag = 0;
+  uint8_t prefix_bits = 0;
 };
 
 // Cuts words, commonest first, into classes of 2^n that are about equally common.
 void add_group(std::span<const Tally> members, unsigned tag, double spread, std::vector<WordClass>& classes) {
-  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses) {
+  std::vector<uint32_t> weights;
+  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses && weights.size() < 1U << kMostPrefixBits) {
     const bool crowded = kFirstWordClass + classes.size() + kGroups * kMostIndexBits / 2 > kMostClasses;
     size_t size = 1;
     while (size * 2 <= std::min<size_t>(members.size(), 1U << kMostIndexBits) &&
@@ -159,18 +160,22 @@ void add_group(std::span<const Tally> members, unsigned tag, double spread, std:
     // For front coding.
     std::ranges::sort(words, {},
                       [](const Word& word) { return std::pair(__builtin_bswap64(word.low), word.high); });
+    weights.push_back(0);
+    for (const Tally& tally : members.first(size)) weights.back() += tally.weight();
     members = members.subspan(size);
   }
+  for (size_t at = classes.size() - weights.size(); const char bits : code_lengths(weights, kMostPrefixBits))
+    classes[at++].prefix_bits = bits;
 }
 
 std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t least_count) {
-  std::vector<WordClass> classes = {{{Word()}, kFirstWordTag}};
+  std::vector<WordClass> classes = {{{Word()}}};
   // A word that is very common, or that its context foretells, gets a class to itself.
   std::array<std::vector<Tally>, kGroups> groups;
   for (const Tally& tally : tallies) {
     const bool foretold = tally.count >= 24 + 8 * least_count && tally.foreseen * 2 > tally.count;
     if (classes.size() < kMostSingleWords && (foretold || tally.count > kVeryCommonCount)) {
-      classes.push_back({{tally.word}, static_cast<unsigned>(kFirstWordTag + classes.size() % kWordTags)});
+      classes.push_back({{tally.word}});
     } else {
       groups[tally.group()].push_back(tally);
     }
@@ -178,7 +183,7 @@ std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t lea
   // A model that has had to drop words can afford few classes too.
   const double spread = std::clamp(0.5 + 0.5 * least_count, 1.5, 4.0);
   for (unsigned group = 0; group < kGroups; ++group)
-    add_group(groups[group], Lexicon::kFirstFreeTag + group, spread, classes);
+    add_group(groups[group], 1 + group, spread, classes);
   std::ranges::sort(classes, std::greater(), [](const WordClass& one) { return one.words.size(); });
   return classes;
 }
@@ -196,11 +201,8 @@ Lexicon train_lexicon(std::string_view sample, size_t most_word_bytes) {
   const uint32_t least_count = tallies.empty() ? 2 : tallies.back().weight() / 2;
   Lexicon lexicon;
   lexicon.separators = choose_separators(census, std::max(2U, least_count / 4));
-  for (const WordClass& one : make_classes(tallies, least_count)) {
-    lexicon.tags[lexicon.class_count] = one.tag;
-    lexicon.add_class(one.words);
-  }
-  lexicon.index_words();
+  for (const WordClass& one : make_classes(tallies, least_count)) lexicon.add_class(one.words, one.tag, one.prefix_bits);
+  lexicon.index_words(true);
   return lexicon;
 }
 

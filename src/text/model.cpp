@@ -1,4 +1,5 @@
-// A stored model is its phrases, a lexicon, its marks, and a context tree for each stream.
+// A stored model is its phrases, a lexicon, an automaton for the fields and one for the spelling, and a context
+// tree for each number of a copy.
 
 #include "text/model.h"
 
@@ -7,6 +8,7 @@
 #include "text/context_tree_training.h"
 #include "text/lexicon_training.h"
 
+float knob(const char* n, float d);
 namespace prefixsort::text {
 namespace {
 
@@ -19,21 +21,6 @@ std::vector<TextSegment> cut_some(std::string_view sample, const Lexicon& lexico
   return segments;
 }
 
-template <typename History>
-void observe(std::span<const typename History::Symbol> symbols, const Marks& marks, Observations& out) {
-  History history;
-  for (const uint32_t symbol : symbols) {
-    out.add(history.features(), symbol);
-    history.add(History::mark_of(symbol, marks), marks.line_ends());
-  }
-}
-
-struct BitCounter {
-  void put(size_t /*lane*/, Slots slots) { bits += kScaleBits - std::log2(static_cast<float>(slots.width)); }
-  float bits = 14;  // one imagined field, for classes never seen
-  float fields = 1;
-};
-
 class Trainer {
  public:
   // `whole_bytes` is the sample's size before its phrases were replaced.
@@ -42,59 +29,44 @@ class Trainer {
         kept_share_(static_cast<double>(sample.size()) /
                     static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
-        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
+        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(knob("TIMES", 24) * most_bytes, 256 << 10, knob("LEARN", 1 << 20)))) {
     for (const TextSegment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
 
   std::string train() {
-    choose_marks();
     measure_costs();
     decide_on_copies();
-    if (lexicon_.has_copies) choose_marks();
     std::string stored;
     lexicon_.store(stored);
-    stored += stored_marks_;
-    return stored + train_trees(std::max(most_bytes_, stored.size() + 1) - stored.size());
+    return stored + train_coders(std::max(most_bytes_, stored.size() + 1) - stored.size());
   }
 
  private:
   const Symbols& symbols_of(const TextSegment& segment) {
-    symbols_.assign(segment, finder_.find(segment, lexicon_), lexicon_, marks_);
+    symbols_.assign(segment, finder_.find(segment, lexicon_), lexicon_, field_coder_);
     return symbols_;
   }
 
-  void choose_marks() {
-    std::vector<uint32_t> all;
-    all.reserve(fields_);
-    for (const TextSegment& segment : segments_) {
-      const std::span<const uint32_t> some = symbols_of(segment).fields;
-      all.insert(all.end(), some.begin(), some.end());
-    }
-    stored_marks_.clear();
-    Marks::train(all, lexicon_, static_cast<uint32_t>(150 + 40 * price_bits_), stored_marks_);
-    ByteReader reader(stored_marks_);
-    marks_ = Marks(reader, lexicon_);
-  }
-
-  // Sets each class's cost from a trial tree that codes every field and copies none.
+  // Sets each class's cost from a trial that codes every field and copies none.
   void measure_costs() {
-    Observations all;
+    std::vector<uint32_t> all;
     for (size_t i = 0; i < segments_.size(); i += 1 + segments_.size() / 10)
-      observe<FieldHistory>(symbols_of(segments_[i]).fields, marks_, all);
+      std::ranges::copy(symbols_of(segments_[i]).fields, std::back_inserter(all));
     std::string stored;
-    train_context_tree(all, Root::kFirstFeature, price_bits_ / 2, stored);
-    ByteReader reader(stored);
-    const ContextTree tree(reader, [](uint32_t /*symbol*/) { return 0; });
-    std::vector<BitCounter> counters(lexicon_.class_count);
-    for (size_t i = 0; i < all.symbols.size(); ++i) {
-      BitCounter& counter = counters[all.symbols[i] >> kSeparatorBits];
-      tree.put(counter, 0, tree.find_leaf(all.features[i]), all.symbols[i]);
-      ++counter.fields;
+    std::vector<float> bits;
+    train_automaton(all, price_bits_ / 2, 2, stored, &bits);
+    struct Sum {
+      float bits = 14;  // one imagined field, for classes never seen
+      float fields = 1;
+    };
+    std::vector<Sum> sums(lexicon_.class_count);
+    for (size_t i = 0; i < all.size(); ++i) {
+      sums[all[i] >> kSeparatorBits].bits += bits[i];
+      ++sums[all[i] >> kSeparatorBits].fields;
     }
-    for (size_t i = 0; i < counters.size(); ++i)
-      lexicon_.classes[i].cost_bits =
-          std::lround(counters[i].bits / counters[i].fields) + lexicon_.classes[i].index_bits;
+    for (Class& one : std::span(lexicon_.classes).first(sums.size()))
+      one.cost_bits = std::lround(sums[one.leader].bits / sums[one.leader].fields) + one.prefix_bits + one.index_bits;
   }
 
   // Copies take a fifth of the time, so they must save a bit on 25 bytes of the whole text.
@@ -110,22 +82,34 @@ class Trainer {
     lexicon_.has_copies = static_cast<double>(saved_bits * 25) * kept_share_ > static_cast<double>(bytes);
   }
 
-  // Raises the price until they fit, or gives up.
-  std::string train_trees(size_t most_bytes) {
+  // Their contexts depend on the fields' coder.
+  std::array<Observations, kStreams> observe_copies(ByteReader stored_field_coder) {
     std::array<Observations, kStreams> all;
-    all[kFieldStream].features.reserve(fields_);
-    all[kFieldStream].symbols.reserve(fields_);
+    if (!lexicon_.has_copies) return all;
+    field_coder_ = Automaton(stored_field_coder);
+    for (const TextSegment& segment : segments_) {
+      for (const auto& [features, symbol, stream] : symbols_of(segment).copy_numbers) all[stream].add(features, symbol);
+    }
+    return all;
+  }
+
+  // Raises the price until they fit, or gives up.
+  std::string train_coders(size_t most_bytes) {
+    const int kRounds = knob("ROUNDS", 6);
+    std::vector<uint32_t> fields;
+    fields.reserve(fields_);
+    std::vector<uint32_t> spelling;
     for (const TextSegment& segment : segments_) {
       const Symbols& symbols = symbols_of(segment);
-      observe<FieldHistory>(symbols.fields, marks_, all[kFieldStream]);
-      observe<SpellingHistory>(symbols.spelling, marks_, all[kSpellingStream]);
-      for (const auto& [features, symbol, stream] : symbols.copy_numbers) all[stream].add(features, symbol);
+      fields.insert(fields.end(), symbols.fields.begin(), symbols.fields.end());
+      spelling.insert(spelling.end(), symbols.spelling.begin(), symbols.spelling.end());
     }
     for (int tries = 1;; ++tries) {
       std::string stored;
-      for (size_t stream = 0; stream < kStreams; ++stream)
-        train_context_tree(all[stream], stream <= kSpellingStream ? Root::kFirstFeature : Root::kAnyFeature,
-                           price_bits_, stored);
+      train_automaton(fields, price_bits_, kRounds, stored);
+      const std::array<Observations, kStreams> numbers = observe_copies(ByteReader(stored));
+      train_automaton(spelling, price_bits_, kRounds, stored);
+      for (const Observations& some : numbers) train_context_tree(some, price_bits_, stored);
       if (stored.size() <= most_bytes || tries == 4) return stored;
       const float excess = static_cast<float>(stored.size()) / static_cast<float>(most_bytes);
       price_bits_ = (price_bits_ + 2) * std::min(std::pow(1.1F * excess, 1.2F), 8.0F);
@@ -138,24 +122,26 @@ class Trainer {
   std::vector<TextSegment> segments_;
   size_t fields_ = 0;
   float price_bits_;  // what a byte of the model must save on the segments
-  std::string stored_marks_;
-  Marks marks_;
+  Automaton field_coder_;
   CopyFinder finder_;
   Symbols symbols_;
 };
 
 }  // namespace
 
-Model::Model(ByteReader& stored) : phrases(stored), lexicon(stored), marks(stored, lexicon) {
-  for (size_t stream = 0; stream < kStreams; ++stream)
-    trees[stream] = ContextTree(stored, [&](uint32_t symbol) {
-      return stream == kFieldStream ? FieldHistory::mark_of(symbol, marks)
-                                    : SpellingHistory::mark_of(symbol, marks);
-    });
+Model::Model(ByteReader& stored, bool is_version4) : phrases(stored), lexicon(stored, !is_version4) {
+  if (is_version4) {
+    version4.emplace(stored, lexicon);
+  } else {
+    field_coder = Automaton(stored);
+    spelling_coder = Automaton(stored);
+  }
+  for (ContextTree& tree : trees) tree = ContextTree(stored, [](uint32_t /*symbol*/) { return 0; });
 }
 
 size_t Model::memory_bytes() const {
-  size_t bytes = sizeof(Model) + lexicon.memory_bytes();
+  size_t bytes = sizeof(Model) + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
+  if (version4) bytes += version4->memory_bytes();
   for (const ContextTree& tree : trees) bytes += tree.memory_bytes();
   return bytes;
 }

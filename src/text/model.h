@@ -4,23 +4,27 @@
 
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "text/phrases.h"
 #include "text/symbols.h"
+#include "text/version4.h"
 
 namespace prefixsort::text {
 
 struct Model {
   // Reads what `train_model` wrote. Throws kCorrupt.
-  explicit Model(ByteReader& stored);
+  Model(ByteReader& stored, bool is_version4);
   size_t memory_bytes() const;
 
   Phrases phrases;
   Lexicon lexicon;
-  Marks marks;
+  Automaton field_coder;
+  Automaton spelling_coder;
+  std::optional<Version4Coder> version4;  // in their place. Such a model only unpacks
   std::array<ContextTree, kStreams> trees;
 };
 

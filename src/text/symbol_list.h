@@ -13,8 +13,7 @@ namespace prefixsort::text {
 // Numbers the symbols that are not rare, in their order. The rare ones share the place after the last.
 class SymbolList {
  public:
-  SymbolList(std::span<const uint32_t> seen, uint32_t least_count) {
-    constexpr size_t kMostSymbols = 8000;
+  SymbolList(std::span<const uint32_t> seen, uint32_t least_count, int64_t most_symbols) {
     for (const uint32_t symbol : seen) {
       uint32_t& row = rows_[symbol / kRowSize];
       if (row == kNoRow) {
@@ -24,7 +23,7 @@ class SymbolList {
       ++places_[row + symbol % kRowSize];
     }
     const auto is_kept = [&](uint32_t count) { return count >= least_count; };
-    while (std::ranges::count_if(places_, is_kept) > int64_t{kMostSymbols})
+    while (std::ranges::count_if(places_, is_kept) > most_symbols)
       least_count += 1 + least_count / 4;
     const uint32_t rare_place = std::ranges::count_if(places_, is_kept);
     counts_.resize(rare_place + 1);
@@ -40,6 +39,7 @@ class SymbolList {
 
   // Only for a symbol that was seen.
   uint32_t place_of(uint32_t symbol) const { return places_[rows_[symbol / kRowSize] + symbol % kRowSize]; }
+  uint32_t symbol(size_t place) const { return symbols_[place]; }
   uint32_t rare_place() const { return symbols_.size(); }
   const std::vector<uint32_t>& counts() const { return counts_; }
 

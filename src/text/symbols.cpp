@@ -16,7 +16,7 @@ struct Ends {
 };
 
 [[gnu::always_inline]] inline void put_symbols(std::span<const Field> fields, std::span<const Copy> copies,
-                                               const Marks& marks, Ends& shared_ends,
+                                               const Class* classes, const Automaton& field_coder, Ends& shared_ends,
                                                std::vector<Symbols::CopyNumber>& numbers) {
   Ends ends = shared_ends;
   const auto put_number = [&](Stream stream, Features features, uint32_t value)
@@ -29,8 +29,9 @@ struct Ends {
   for (size_t next = 0;; copies = copies.subspan(1)) {
     for (const size_t end = copies.empty() ? fields.size() : copies[0].first; next < end; ++next) {
       const Field field = fields[next];
-      *ends.symbols++ = field.symbol();
-      ends.indexes.put(field.body.index(), field.body.index_bits());
+      const Class& known = classes[field.body.body_class()];
+      *ends.symbols++ = known.leader << kSeparatorBits | field.separator();
+      ends.indexes.put(field.body.index() << known.prefix_bits | known.prefix, known.prefix_bits + field.body.index_bits());
       *ends.wordless = next;
       ends.wordless += field.body.body_class() < kFirstWordClass ? 1 : 0;
     }
@@ -38,7 +39,7 @@ struct Ends {
     const Copy copy = copies[0];
     next += copy.count;
     *ends.symbols++ = kCopyClass << kSeparatorBits | fields[next - 1].separator();
-    const CopyContext context(marks.of(ends.symbols[-2]), ends.symbols[-1], last_lines_back, copy.own_column);
+    const CopyContext context(field_coder.mark_of(ends.symbols[-2]), ends.symbols[-1], last_lines_back, copy.own_column);
     const uint32_t remaining = copy.line_size - copy.column;
     put_number(kLinesBackStream, context.for_lines_back(), copy.lines_back);
     put_number(kColumnStream, context.within_line(copy.lines_back, copy.line_size), copy.column);
@@ -77,14 +78,14 @@ struct Ends {
 }  // namespace
 
 void Symbols::assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
-                     const Marks& marks) {
+                     const Automaton& field_coder) {
   const size_t count = segment.fields().size();
   Ends ends{field_room_.make(count), wordless_.make(count),
             BitWriter(index_room_.make(5 * count + 8)),  // a copy has 39 plain bits at most
             spelling_room_.make(segment.size() + count + 32),
             BitWriter(digit_room_.make(segment.size() + 8))};
   copy_numbers.clear();
-  run_fastest<put_symbols>(segment.fields(), copies, marks, ends, copy_numbers);
+  run_fastest<put_symbols>(segment.fields(), copies, lexicon.classes.data(), field_coder, ends, copy_numbers);
   run_fastest<put_bodies>(segment, std::span(wordless_.get(), ends.wordless), lexicon.separators, ends);
   fields = {field_room_.get(), ends.symbols};
   spelling = {spelling_room_.get(), ends.spelling};

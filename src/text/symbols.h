@@ -1,21 +1,22 @@
 // The symbols of a segment. A field has a symbol, class << 8 | separator, and then, by class:
 //
-//   word      its index, in the index bits
+//   word      its class's prefix and its index, in the index bits. The symbol has the leader of its group
 //   run       groups of digits, in the digit bits
 //   spelled   its bytes and kEndOfWord, in the spelling
 //   copy      three numbers: lines back, column, and count (0 for all that remains of that line)
 
 #pragma once
 
+#include "text/automaton.h"
 #include "text/copies.h"
-#include "text/histories.h"
 
 namespace prefixsort::text {
 
-// Each has a context tree of its own.
+// An LF is never spelled.
+constexpr char kEndOfWord = '\n';
+
+// The numbers of a copy. Each has a context tree of its own.
 enum Stream : uint8_t {
-  kFieldStream,
-  kSpellingStream,
   kLinesBackStream,
   kColumnStream,
   kCountStream,
@@ -44,6 +45,25 @@ struct Number {
   uint8_t extra_bits = 0;
 };
 
+// What is known of a copy before its numbers.
+class CopyContext {
+ public:
+  CopyContext(uint8_t last_mark, uint32_t symbol, uint32_t last_lines_back, size_t column)
+      : features_(last_mark | at(1, symbol % kMostSeparators) | at(2, std::bit_width(last_lines_back)) |
+                  at(3, column)) {}
+
+  Features for_lines_back() const { return features_; }
+  // `fields` are those of the source line that are still in question.
+  Features within_line(uint32_t lines_back, size_t fields) const {
+    return features_ | at(4, std::bit_width(lines_back)) | at(5, fields);
+  }
+
+ private:
+  static Features at(unsigned place, size_t value) { return std::min<Features>(value, 255) << (8 * place); }
+
+  Features features_;
+};
+
 // A segment as it goes to the entropy coder.
 class Symbols {
  public:
@@ -54,7 +74,7 @@ class Symbols {
   };
 
   void assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
-              const Marks& marks);
+              const Automaton& field_coder);
 
   std::span<const uint32_t> fields;
   std::span<const uint8_t> spelling;

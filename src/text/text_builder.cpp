@@ -15,9 +15,12 @@ class TextBuilder {
   [[gnu::always_inline]] TextBuilder(const Model& model, const Parts& parts, std::span<char> text,
                                      Place* places, uint16_t* line_starts)
       : model_(model),
+        lexicon_(model.lexicon),
         parts_(parts),
         words_(model.lexicon.words.data()),
+        word_codes_(model.lexicon.word_codes.data()),
         indexes_(parts.index_bits.data()),
+        ahead_(indexes_.peek()),
         digits_(parts.digit_bits.data()),
         numbers_(parts.numbers),
         text_(text.data()),
@@ -46,8 +49,12 @@ class TextBuilder {
     const uint32_t body_class = static_cast<uint16_t>(symbol >> kSeparatorBits);
     const size_t start = at_;
     if (body_class >= kFirstWordClass) [[likely]] {  // classes that the lexicon lacks give its first word
-      const Class& known = model_.lexicon.classes[body_class];
-      const Word& word = words_[known.first_word + indexes_.take(known.index_bits)];
+      const uint64_t bits = ahead_;
+      const WordCode code = word_codes_[lexicon_.code_rows[body_class] + static_cast<uint8_t>(bits)];
+      ahead_ = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
+      indexes_.skip(code.bits);
+      const Word& word = words_[lexicon_.classes[body_class].first_word + code.first_word +
+                                (low_bits(bits, code.bits) >> code.prefix_bits)];
       at_ += word.size();
       std::memcpy(text_ + start, &word, sizeof word);
     } else if (body_class >= kFirstRunClass) {
@@ -55,7 +62,9 @@ class TextBuilder {
       take_run(body_class, digits_, text_ + at_);
       at_ += run_size_of(body_class);
     } else if (body_class == kCopyClass) {
-      return kHasCopies && fields_ > 0 && add_copy((&symbol)[-1] >> 24, symbol);
+      const bool is_sound = kHasCopies && fields_ > 0 && add_copy((&symbol)[-1] >> 24, symbol);
+      ahead_ = indexes_.peek();
+      return is_sound;
     } else if (!add_spelled()) {
       return false;
     }
@@ -66,9 +75,9 @@ class TextBuilder {
   [[gnu::always_inline]] void add_separator(unsigned number) {
     if (kHasCopies) {
       line_starts_[line_ + 1] = fields_;
-      line_ += model_.lexicon.separators.ends_line(number) ? 1 : 0;
+      line_ += lexicon_.separators.ends_line(number) ? 1 : 0;
     }
-    const Separator separator = model_.lexicon.separators[number];
+    const Separator separator = lexicon_.separators[number];
     std::memcpy(text_ + at_, &separator, sizeof separator);
     at_ += size_of(separator);
   }
@@ -121,9 +130,12 @@ class TextBuilder {
   }
 
   const Model& model_;
+  const Lexicon& lexicon_;
   const Parts& parts_;
   const Word* words_;
+  const WordCode* word_codes_;
   BitReader indexes_;
+  uint64_t ahead_;  // the next 36 of its bits or more
   BitReader digits_;
   LaneReader numbers_;
   char* text_;

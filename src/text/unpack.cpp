@@ -1,7 +1,6 @@
 // The reverse of pack.cpp and symbols.cpp. Each segment's bytes are first copied to a room that is so much
 // longer that the hot loops need hardly check where they read.
 
-#include "base/cpu.h"
 #include "text/model.h"
 #include "text/prefetch.h"
 #include "text/text_builder.h"
@@ -19,52 +18,14 @@ struct Workspace {
   Room<uint16_t> line_starts;
 };
 
-// Stops early if it runs past `end`.
-template <typename History>
-[[gnu::always_inline]] inline void take_symbols(LaneReader& shared_reader, const char* end, size_t lanes,
-                                                std::span<typename History::Symbol> symbols,
-                                                const ContextTree& tree, const Marks& marks) {
-  tree.prefetch_for_reading(symbols.size());
-  LaneReader reader = shared_reader;  // a copy that can live in registers
-  const ContextTree::View view = tree.view();
-  const uint32_t line_ends = marks.line_ends();
-  std::array<History, kMostLanes> histories{};
-  const auto take = [&](size_t lane, size_t place) __attribute__((always_inline)) {
-    History& history = histories[lane];
-    const ContextTree::Entry& entry =
-        view.at(view.find_leaf(history.last(), history.features()), reader.slot(lane));
-    uint32_t marked = entry.key;
-    reader.take(lane, entry.slots);
-    if (marked == ContextTree::kEscape) [[unlikely]] {
-      marked = tree.take_escaped(reader, lane);
-      marked |= uint32_t{History::mark_of(marked, marks)} << 24;
-    }
-    history.add(marked >> 24, line_ends);
-    symbols[place] = marked;
-  };
-  if (lanes == 1) {
-    for (size_t i = 0; i < symbols.size() && reader.at <= end; ++i) take(0, i);
-  } else {
-    const size_t each = symbols.size() / kMostLanes;
-    for (size_t i = 0; i < each && reader.at <= end; ++i) {
-#pragma unroll
-      for (size_t lane = 0; lane < kMostLanes; ++lane) take(lane, lane * each + i);
-    }
-    for (size_t i = each * kMostLanes; i < symbols.size(); ++i) take(kMostLanes - 1, i);
-  }
-  shared_reader = reader;
-}
-
-[[gnu::always_inline]] inline void take_fields(const Model& model, size_t lanes, std::span<uint32_t> symbols,
-                                               Parts& parts) {
-  take_symbols<FieldHistory>(parts.numbers, parts.end, lanes, symbols, model.trees[kFieldStream],
-                             model.marks);
-}
-
-[[gnu::always_inline]] inline void take_spelling(const Model& model, size_t lanes, std::span<uint8_t> bytes,
-                                                 Parts& parts) {
-  take_symbols<SpellingHistory>(parts.numbers, parts.end, lanes, bytes, model.trees[kSpellingStream],
-                                model.marks);
+// Fills both, and returns the reader for the copies' numbers.
+LaneReader take_symbols(const Model& model, std::string_view coded, std::span<uint32_t> symbols,
+                        std::span<uint8_t> spelling) {
+  if (model.version4) return model.version4->take(coded, symbols, spelling);
+  ByteReader rest(coded);
+  model.field_coder.take(rest, symbols);
+  model.spelling_coder.take(rest, spelling);
+  return {rest.rest().data(), rest.done() ? size_t{0} : 1};
 }
 
 // Returns the size of the segment's text, or 0 for damage.
@@ -86,15 +47,8 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
   };
   const std::span symbols(space.symbols.make(fields), fields);
   const std::span spelling(space.spelling.make(spelling_bytes + 32), spelling_bytes);
-  const size_t lane_count = lanes_for(fields + spelling_bytes);
-  Parts parts{symbols,
-              spelling,
-              copy_of(index_bits),
-              copy_of(digit_bits),
-              LaneReader(copy_of(lanes).data(), lane_count),
-              copy + whole.size()};
-  run_fastest<take_fields>(model, lane_count, symbols, parts);
-  run_fastest<take_spelling>(model, lane_count, spelling, parts);
+  const Parts parts{symbols, spelling, copy_of(index_bits), copy_of(digit_bits),
+              take_symbols(model, copy_of(lanes), symbols, spelling), copy + whole.size()};
   if (parts.numbers.at > parts.end) return 0;
   std::fill_n(spelling.data() + spelling.size(), 32, kEndOfWord);
   prefetch_table(model.lexicon.words, fields);
