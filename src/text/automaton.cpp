@@ -183,7 +183,8 @@ template <typename Symbol, size_t kLanes>
     value[lane] = values[transition.first_slot + (value[lane] >> bits)];
   };
   while (step > path + (each * kLanes)) put(kLanes - 1);
-  for (writer.flush(); step > path; writer.flush()) {
+  writer.flush();
+  for (size_t left = each; left > 0; --left, writer.flush()) {
 #pragma unroll
     for (size_t lane = kLanes; lane-- > 0;) put(lane);
   }

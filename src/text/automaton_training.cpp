@@ -18,7 +18,7 @@ namespace prefixsort::text {
 namespace {
 
 constexpr size_t kStates = Automaton::kMostStates + 1;  // the last is never used
-const float kPriorWeight = knob("ALPHA", 12);           // of all text's frequencies, in a state's
+const float kPriorWeight = knob("ALPHA", 24);           // of all text's frequencies, in a state's
 
 // The letters that come after some transitions.
 struct Followers {
@@ -44,7 +44,7 @@ class Trainer {
     const SymbolList list(symbols, least_count_ + 1, Automaton::kMostLetters - 1);
     std::vector<uint16_t> places(list.rare_place());
     std::iota(places.begin(), places.end(), 0);
-    std::ranges::stable_sort(places, std::greater(), [&](size_t place) { return list.counts()[place]; });
+    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(list.counts()[place], ~place); });
     places.insert(places.begin(), list.rare_place());
     std::vector<uint16_t> letter_of(places.size());
     for (const uint16_t place : places) {
@@ -163,7 +163,7 @@ void Trainer::move(const Followers& followers, size_t state, int sign) {
 }
 
 uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t home) {
-  static const float kState = knob("STATE", 30), kEntry = knob("ENTRY", 2), kStay = knob("STAY", 0.02), kNamed = knob("NAMED", 4);
+  static const float kState = knob("STATE", 80), kEntry = knob("ENTRY", 2), kStay = knob("STAY", 0.02), kNamed = knob("NAMED", 12);
   const auto total = static_cast<float>(followers.total);
   move(followers, state, -1);
   ByState bits{};
@@ -190,7 +190,7 @@ uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t h
 }
 
 void Trainer::improve(bool homes_only) {
-  static const uint32_t kLeastUses = knob("USES", 8);
+  static const uint32_t kLeastUses = knob("USES", 20);
   reweigh();
   std::vector<uint8_t> states;
   for (size_t letter = 0; letter < letters(); ++letter) {

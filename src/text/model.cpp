@@ -95,7 +95,7 @@ class Trainer {
 
   // Raises the price until they fit, or gives up.
   std::string train_coders(size_t most_bytes) {
-    const int kRounds = knob("ROUNDS", 6);
+    const int kRounds = knob("ROUNDS", 5);
     std::vector<uint32_t> fields;
     fields.reserve(fields_);
     std::vector<uint32_t> spelling;
