@@ -21,6 +21,7 @@ void SpillBuffer::open_chunk(size_t bytes) {
   const size_t usual = size_t{256} << (2 * std::min<size_t>(chunks_opened_++, 8));
   const size_t capacity = std::max(bytes, std::min(usual, scratch_->budget_.chunk_bytes));
   oversized_ = bytes > scratch_->budget_.chunk_bytes;
+  if (oversized_) oversized_bytes_ = std::max(oversized_bytes_, bytes);
   open_ = allocate(capacity);
   at_ = open_.get();
   end_ = at_ + capacity;
@@ -48,7 +49,6 @@ void SpillBuffer::spill(std::string_view content) {
   if (!file.is_open()) file = File::temporary(scratch_->budget_.folder);
   const Link link{scratch_->end_, content.size(), checksum(content)};
   file.write_at(link.offset, content);
-  if (oversized_) oversized_bytes_ = std::max(oversized_bytes_, content.size());
   if (chunks_.empty() || chunks_.back().bytes) {
     chunks_.push_back({nullptr, link});
   } else {

@@ -89,7 +89,7 @@ class SpillBuffer {
   // Ends the writing. Must come before any reading.
   void seal();
   void clear();
-  // The longest record on disk that is too long for a usual chunk. A reader holds it whole.
+  // The longest record that is too long for a usual chunk. A reader holds it whole.
   size_t oversized_bytes() const { return oversized_bytes_; }
   bool empty() const { return chunks_.empty() && at_ == open_.get(); }
 

@@ -1,14 +1,26 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
 #include "base/padded.h"
 #include "strings/entry.h"
+#include "text/window.h"
 
 namespace prefixsort {
+
+// As in strings/lcp.h, but with no branch for most keys.
+[[gnu::always_inline]] inline size_t common_prefix(Padded one, Padded other) {
+  using Bytes = text::Window<uint16_t>;
+  const size_t limit = std::min(one.size(), other.size());
+  for (size_t at = 0;; at += sizeof(Bytes)) {
+    const size_t same = std::countr_one(Bytes(one.data() + at).equal(Bytes(other.data() + at)));
+    if (same < sizeof(Bytes) || at + same >= limit) return std::min(at + same, limit);
+  }
+}
 
 // The current key of a front-coded sequence.
 class KeyBuffer {

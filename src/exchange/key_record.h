@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/spill_buffer.h"
 #include "exchange/key_buffer.h"
 #include "format/fixed_record.h"
@@ -8,9 +10,9 @@ namespace prefixsort {
 
 // A key on a spill buffer of front-coded keys:
 //
-//   suffix bytes:12 bits | LCP:12 bits | count:7 bits | 0:1 bit | suffix
+//   suffix bytes:12 bits | LCP:12 bits | count:8 bits | suffix
 //
-// If one of the three does not fit, all 31 bits are ones, and then come the LCP, the count and the sized suffix.
+// If one of the three does not fit, all 32 bits are ones, and then come the LCP, the count and the sized suffix.
 struct KeyRecord {
   uint64_t lcp = 0;
   uint64_t count = 0;
@@ -36,9 +38,14 @@ struct KeyRecord {
   }
 
   // The caller writes the suffix, at the address returned.
-  [[gnu::always_inline]] static char* write_blank(uint64_t lcp, uint64_t count, size_t suffix_bytes, SpillBuffer& buffer) {
-    if ((lcp | suffix_bytes) > 0xfff || count >= 0x7f) [[unlikely]]
-      return buffer.add_blank(suffix_bytes, kLongVarint, lcp, count);
+  [[gnu::always_inline]] static char* write_blank(uint64_t lcp, uint64_t count, size_t suffix_bytes, auto& buffer) {
+    if ((lcp | suffix_bytes) > 0xfff || count >= 0xff) [[unlikely]] {
+      std::array<char, sizeof kLong + (3 * kMaxVarintBytes)> header{};
+      std::memcpy(header.data(), &kLong, sizeof kLong);
+      const char* const end = put_varint(put_varint(put_varint(&header[sizeof kLong], lcp), count), suffix_bytes);
+      char* const out = buffer.extend(end - header.data() + suffix_bytes);
+      return static_cast<char*>(std::memcpy(out, header.data(), header.size())) + (end - header.data());
+    }
     const auto header = static_cast<uint32_t>(suffix_bytes | lcp << 12 | count << 24);
     char* const out = buffer.extend(sizeof header + suffix_bytes);
     std::memcpy(out, &header, sizeof header);
@@ -46,8 +53,7 @@ struct KeyRecord {
   }
 
  private:
-  static constexpr uint32_t kLong = 0x7fffffff;
-  static constexpr uint32_t kLongVarint = 0x0fffffff;  // whose four bytes are `kLong`
+  static constexpr uint32_t kLong = UINT32_MAX;
 };
 
 // Reads the records as they lie on the spill buffer, without putting the keys together.
