@@ -105,7 +105,7 @@ void Automaton::add_letter(uint32_t symbol) {
 
 void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
   const size_t count = number_below(kSlots / 2, stored);
-  require(transitions_.size() + count < UINT16_MAX);
+  require(shares_.size() + count < UINT16_MAX);
   std::vector<uint32_t> letters;
   for (uint64_t letter = 0; letters.size() < count; letters.push_back(letter)) {
     letter += 1 + number_below(kMostLetters, stored);
@@ -118,20 +118,19 @@ void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
   widths.back() = kSlots - std::reduce(widths.begin(), widths.end() - 1);
 
   const size_t row_size = letters_.size() + 1;
-  const size_t first = transitions_.size();
+  const size_t first = shares_.size();
   for (uint32_t at = 0, slot = state * kSlots; at <= count; slot += widths[at++]) {
     const uint64_t named = at < count ? number_below(states + 1, stored) : 0;
     const uint32_t most_bits = kSlotBits + 1 - std::bit_width(widths[at]);
-    expected_[(state * row_size) + (at < count ? letters[at] : letters_.size())] = transitions_.size();
-    transitions_.emplace_back((most_bits << 16) - (widths[at] << most_bits), slot - widths[at],
-                              (named > 0 ? named - 1 : letters_[letters[at]].home) * row_size);
+    expected_[(state * row_size) + (at < count ? letters[at] : letters_.size())] = shares_.size();
+    shares_.emplace_back((most_bits << 16) - (widths[at] << most_bits), slot - widths[at]);
+    next_rows_.push_back((named > 0 ? named - 1 : letters_[letters[at]].home) * row_size);
   }
   for (uint32_t value = 0; const uint16_t owner : spread(widths)) {
-    const Transition& transition = transitions_[first + owner];
     const uint32_t before = widths[owner]++;
     const uint32_t bits = kSlotBits + 1 - std::bit_width(before);
-    const uint32_t next = (owner < count ? transition.next_row / row_size * kSlots : 0) + (before << bits) - kSlots;
-    values_[transition.first_slot + before] = kSlots + value;
+    const uint32_t next = (owner < count ? next_rows_[first + owner] / row_size * kSlots : 0) + (before << bits) - kSlots;
+    values_[shares_[first + owner].first_slot + before] = kSlots + value;
     steps_[(state * kSlots) + value++] = letters[owner] << kLetterShift | next << 4 | bits;
   }
 }
@@ -144,24 +143,24 @@ template <typename Symbol, size_t kLanes>
   const uint32_t* const rows = self.rows_.data();
   const uint16_t* const letters = self.letter_by_symbol_.data();
   const uint16_t* const expected = self.expected_.data();
-  const Transition* const transitions = self.transitions_.data();
-  const Transition** const path = space.path.make(symbols.size());
-  const Transition** step = path;
+  const uint32_t* const next_rows = self.next_rows_.data();
+  uint16_t* const path = space.path.make(symbols.size());
+  uint16_t* step = path;
   char* const escape_room = space.escapes.make((4 * symbols.size()) + 8);
   BitWriter escapes(escape_room);
   const auto escape = [&self, &escapes](uint32_t symbol, uint32_t letter) __attribute__((noinline, cold, preserve_most)) {
     escapes.put(self.letters_[letter].escape_code, self.letters_[letter].escape_bits);
     if (letter == 0) escapes.put(symbol, sizeof(Symbol) == 1 ? 8 : kSymbolBits);
   };
-  std::array<size_t, kLanes> row{};
+  std::array<uint32_t, kLanes> row{};
   const auto follow = [&](size_t lane, uint32_t symbol) __attribute__((always_inline)) {
     const uint32_t letter = letters[rows[symbol >> 8] + (symbol & 255)];
     if (const size_t number = expected[row[lane] + letter]; number != 0) [[likely]] {
-      row[lane] = (*step++ = transitions + number)->next_row;
+      row[lane] = next_rows[*step++ = number];
       return;
     }
     escape(symbol, letter);
-    *step++ = transitions + expected[row[lane] + self.letters_.size()];
+    *step++ = expected[row[lane] + self.letters_.size()];
     row[lane] = self.letters_[letter].home * (self.letters_.size() + 1);
   };
   for (const Symbol& symbol : symbols.first(each)) {
@@ -173,14 +172,15 @@ template <typename Symbol, size_t kLanes>
   const size_t most_bytes = (2 * symbols.size()) + 32;
   char* const end = space.bits.make(most_bytes) + most_bytes;
   BackwardWriter writer{end};
+  const Share* const shares = self.shares_.data();
   const uint16_t* const values = self.values_.data();
   std::array<uint32_t, kLanes> value{};
   value.fill(kSlots);
   const auto put = [&](size_t lane) __attribute__((always_inline)) {
-    const Transition& transition = **--step;
-    const uint32_t bits = (value[lane] + transition.bits_bias) >> 16;
+    const Share& share = shares[*--step];
+    const uint32_t bits = (value[lane] + share.bits_bias) >> 16;
     writer.put(low_bits(value[lane], bits), bits);
-    value[lane] = values[transition.first_slot + (value[lane] >> bits)];
+    value[lane] = values[share.first_slot + (value[lane] >> bits)];
   };
   while (step > path + (each * kLanes)) put(kLanes - 1);
   writer.flush();
@@ -270,7 +270,7 @@ template void Automaton::take(ByteReader&, std::span<uint32_t>) const;
 
 size_t Automaton::memory_bytes() const {
   const auto bytes_of = [](const auto&... tables) { return (std::span(tables).size_bytes() + ...); };
-  return bytes_of(letters_, letter_by_symbol_, expected_, transitions_, values_, steps_, symbols_, escaped_);
+  return bytes_of(letters_, letter_by_symbol_, expected_, next_rows_, shares_, values_, steps_, symbols_, escaped_);
 }
 
 }  // namespace prefixsort::text

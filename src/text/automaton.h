@@ -21,21 +21,12 @@ class Automaton {
   static constexpr size_t kMostStates = 255;
   // The commonest symbols have a *letter* each. Letter 0 is for all others, and so always escapes.
   static constexpr size_t kMostLetters = 1024;
-#ifndef TB
-#define TB 9
-#endif
-  static constexpr unsigned kSlotBits = TB;
+  static constexpr unsigned kSlotBits = 9;
   static constexpr uint32_t kSlots = 1U << kSlotBits;  // of each state
   static constexpr unsigned kMostEscapeBits = 12;
 
-  // A letter that a state expects, or its escape.
-  struct Transition {
-    uint32_t bits_bias;  // added to a lane's value, it gives the number of bits to write, << 16
-    int32_t first_slot;  // less its number of slots
-    uint32_t next_row;
-  };
   struct Workspace {
-    Room<const Transition*> path;
+    Room<uint16_t> path;
     Room<char> bits;
     Room<char> escapes;
   };
@@ -63,6 +54,12 @@ class Automaton {
     uint8_t home;  // the next state, unless a transition names another
   };
 
+  // A letter's slots in a state.
+  struct Share {
+    uint32_t bits_bias;  // added to a lane's value, it gives the number of bits to write, << 16
+    uint32_t first_slot;  // less their number
+  };
+
   void add_letter(uint32_t symbol);
   void add_state(size_t state, size_t states, ByteReader& stored);
   uint32_t letter_of(uint32_t symbol) const { return letter_by_symbol_[rows_[symbol >> 8] + (symbol & 255)]; }
@@ -75,8 +72,9 @@ class Automaton {
   // For writing.
   std::array<uint32_t, 1U << (kSymbolBits - 8)> rows_{};
   std::vector<uint16_t> letter_by_symbol_ = std::vector<uint16_t>(256);
-  std::vector<uint16_t> expected_;  // by state and letter: a transition's number, or 0. Letter 0 has the escape's
-  std::vector<Transition> transitions_{1};
+  std::vector<uint16_t> expected_;  // by state and letter: a transition, or 0. The escape's ends the row
+  std::vector<uint32_t> next_rows_{0};  // by transition
+  std::vector<Share> shares_{1};        // likewise
   std::vector<uint16_t> values_;  // by state and slot, in order of letter
   // For reading.
   std::vector<uint32_t> steps_;    // by state and value: letter:10 | the next state and value:18 | bits to add:4

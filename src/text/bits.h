@@ -22,12 +22,17 @@ class BitWriter {
   explicit BitWriter(char* out) : at_(out) {}
 
   void put(uint64_t value, unsigned bits) {
-    held_ |= value << held_bits_;
-    held_bits_ += bits;
+    hold(value, bits);
     std::memcpy(at_, &held_, sizeof held_);
     at_ += held_bits_ / 8;
     held_ >>= held_bits_ & ~7U;
     held_bits_ %= 8;
+  }
+
+  // As `put`, which must follow within 56 bits.
+  void hold(uint64_t value, unsigned bits) {
+    held_ |= value << held_bits_;
+    held_bits_ += bits;
   }
 
   const char* end() const { return at_ + (held_bits_ + 7) / 8; }
@@ -43,8 +48,8 @@ class BitReader {
  public:
   explicit BitReader(const char* bytes) : bytes_(bytes) {}
 
-  // The next 57 bits or more.
-  uint64_t peek() const { return bits_at(bytes_, taken_bits_); }
+  // The next 57 bits or more, after some bytes.
+  uint64_t peek(size_t passed_bytes = 0) const { return bits_at(bytes_ + passed_bytes, taken_bits_); }
   void skip(unsigned bits) { taken_bits_ += bits; }
   uint64_t take(unsigned bits) {
     const uint64_t value = low_bits(peek(), bits);

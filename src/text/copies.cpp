@@ -15,8 +15,8 @@ constexpr unsigned kUnknownByteBits = 4;
 
 // About what coding it takes, if it is not copied.
 unsigned cost_bits(Field field, const Lexicon& lexicon) {
-  const uint32_t body_class = field.body.body_class();
-  const unsigned unknown_bytes = field.body.number() & (body_class < kFirstWordClass ? ~0U : 0);
+  const uint32_t body_class = field.body.body_class;
+  const unsigned unknown_bytes = field.body.number & (body_class < kFirstWordClass ? ~0U : 0);
   return lexicon.classes[body_class].cost_bits + unknown_bytes * kUnknownByteBits;
 }
 

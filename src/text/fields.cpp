@@ -22,12 +22,13 @@ namespace {
   size_t count = 0;
   for (size_t first = 0; first < cut.count; first += kBatchFields) {
     const size_t batch = std::min(kBatchFields, cut.count - first);
-    for (size_t i = 0; i < batch; ++i) {
-      const char* text = cut.text + cut.starts[first + i];
-      const size_t size = cut.body_size(first + i);
-      seen_separators[i] =
-          separator_at(text + size, std::min<size_t>(cut.size(first + i) - size, kMostSeparatorBytes + 1));
-      seen_words[i] = Word::at(text, size);
+#pragma unroll 2
+    for (size_t i = 0, start = cut.starts[first]; i < batch; ++i) {
+      const size_t end = cut.starts[first + i + 1];
+      // Wrong for a field of 57 bytes or more, but that is unknown either way.
+      const size_t size = __builtin_ctzll(bits_at(cut.outside, start) | uint64_t{1} << (end - start) % 64);
+      seen_separators[i] = separator_at(cut.text + start + size, std::min<size_t>(end - start - size, kMostSeparatorBytes + 1));
+      seen_words[i] = Word::at(cut.text + std::exchange(start, end), size);
     }
     for (size_t i = 0; i < batch; ++i) {
       const uint32_t hash = seen_words[i].hash();
@@ -37,11 +38,11 @@ namespace {
     }
     for (size_t i = 0; i < batch; ++i) {
       fields[first + i].body = bodies[slots[i]];
-      __builtin_prefetch(words + fields[first + i].body.number());
+      __builtin_prefetch(words + fields[first + i].body.number);
     }
     for (size_t i = 0; i < batch; ++i) {
       const Field& field = fields[first + i];
-      const Word& found = words[field.body.number()];
+      const Word& found = words[field.body.number];
       const uint64_t differences = (found.low ^ seen_words[i].low) | (found.high ^ seen_words[i].high) |
                                    (separators[field.separator()] ^ seen_separators[i]);
       unknown[count] = first + i;
@@ -99,9 +100,9 @@ namespace {
 size_t TextSegment::cut(std::string_view text, const Lexicon& lexicon) {
   const size_t taken = boundaries_.find(text);
   const size_t count = boundaries_.view().count;
-  const size_t unknown =
+  unknown_count_ =
       run_fastest<look_up>(boundaries_.view(), lexicon, fields_.make(count), unknown_.make(count));
-  run_fastest<settle>(boundaries_, lexicon.separators, std::span(unknown_.get(), unknown), fields_.get());
+  run_fastest<settle>(boundaries_, lexicon.separators, wordless(), fields_.get());
   return taken;
 }
 

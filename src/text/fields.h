@@ -22,6 +22,8 @@ class TextSegment {
   size_t cut(std::string_view text, const Lexicon& lexicon);
 
   std::span<const Field> fields() const { return {fields_.get(), boundaries_.view().count}; }
+  // The numbers of those that are runs or spelled.
+  std::span<const uint16_t> wordless() const { return {unknown_.get(), unknown_count_}; }
   // Followed by at least 64 bytes that may be read. `field` may be one past the last.
   const char* text_of(size_t field) const {
     return boundaries_.view().text + boundaries_.view().starts[field];
@@ -35,6 +37,7 @@ class TextSegment {
   Boundaries boundaries_;
   Room<Field> fields_;
   Room<uint16_t> unknown_;
+  size_t unknown_count_ = 0;
 };
 
 }  // namespace prefixsort::text

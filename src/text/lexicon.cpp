@@ -64,7 +64,7 @@ Lexicon::Lexicon() {
 void Lexicon::add_class(std::span<const Word> members, uint8_t tag, uint8_t prefix_bits) {
   Class& added = classes[class_count];
   added.first_word = words.size();
-  added.index_bits = std::countr_zero(members.size());
+  added.bits = prefix_bits + std::countr_zero(members.size());
   added.prefix_bits = prefix_bits;
   tags[class_count++] = tag;
   words.insert(words.end(), members.begin(), members.end());
@@ -75,33 +75,33 @@ void Lexicon::index_words(bool has_groups) {
   for (uint8_t bits = 0; bits <= kMostIndexBits; ++bits) word_codes.insert(word_codes.end(), kRow, {.bits = bits});
   std::array<std::vector<uint16_t>, kMostGroups> groups;
   for (size_t number = kFirstWordClass; number < class_count; ++number) {
-    code_rows[number] = classes[number].index_bits * kRow;
+    word_rows[number] = WordRow(classes[number].first_word, classes[number].index_bits() * kRow);
     if (!has_groups) continue;
-    require(tags[number] < kMostGroups && (tags[number] > 0 || classes[number].prefix_bits == 0));
+    require(tags[number] < kMostGroups && classes[number].prefix_bits <= kMostPrefixBits && (tags[number] > 0 || classes[number].prefix_bits == 0));
     if (tags[number] > 0) groups[tags[number]].push_back(number);
   }
   for (const std::vector<uint16_t>& group : groups) {
     if (group.empty()) continue;
     std::string lengths;
     for (const size_t number : group) lengths += static_cast<char>(classes[number].prefix_bits);
-    const size_t row = code_rows[group[0]] = word_codes.size();
+    const size_t row = word_rows[group[0]].first_code = word_codes.size();
     word_codes.resize(row + kRow);
     for (size_t member = 0; const uint16_t prefix : codes_of(lengths, kMostPrefixBits)) {
       Class& one = classes[group[member++]];
       one.leader = group[0];
       one.prefix = prefix;
       for (size_t at = prefix; at < kRow; at += 1U << one.prefix_bits)
-        word_codes[row + at] = WordCode(one.first_word - classes[group[0]].first_word, one.prefix_bits, one.prefix_bits + one.index_bits);
+        word_codes[row + at] = WordCode(one.first_word - classes[group[0]].first_word, one.prefix_bits, one.bits);
     }
   }
   std::vector<uint32_t> hashes(words.size());
   std::ranges::transform(words, hashes.begin(), &Word::hash);
   index = PerfectHash(hashes);
-  bodies.assign(index.slots(), Body(kFirstWordClass, 0, classes[kFirstWordClass].index_bits));
+  bodies.assign(index.slots(), {kFirstWordClass, 0});
   // Of two words with one hash, the later and so commoner is found.
   for (size_t number = kFirstWordClass, word = 0; number < class_count; ++number)
-    for (size_t left = size_t{1} << classes[number].index_bits; left > 0; --left, ++word)
-      bodies[index.view().slot(hashes[word])] = Body(number, word, classes[number].index_bits);
+    for (size_t left = size_t{1} << classes[number].index_bits(); left > 0; --left, ++word)
+      bodies[index.view().slot(hashes[word])] = Body(number, word);
 }
 
 Lexicon::Lexicon(ByteReader& stored, bool has_groups) : Lexicon() {
@@ -135,7 +135,7 @@ void Lexicon::store(std::string& out) const {
     out.append(reinterpret_cast<const char*>(&separator), size_of(separator));
   }
   append_varint(out, class_count - kFirstWordClass);
-  for (size_t i = kFirstWordClass; i < class_count; ++i) out += static_cast<char>(classes[i].index_bits);
+  for (size_t i = kFirstWordClass; i < class_count; ++i) out += static_cast<char>(classes[i].index_bits());
   std::string other_bytes;
   std::string_view last;
   for (const Word& word : words) {

@@ -71,7 +71,15 @@ using Separator = uint64_t;
 
 // Reads 8 bytes. A size of 8 gives a separator that has no number.
 inline Separator separator_at(const char* text, size_t size) {
-  return low_bits(bits_at(text, 0), size % 8 * 8) | uint64_t{size} << 56;
+  static constexpr auto kMasks = [] {
+    std::array<std::array<uint64_t, 9>, 2> masks{};
+    for (uint64_t count = 0; count <= 8; ++count) {
+      masks[0][count] = (uint64_t{1} << (count % 8 * 8)) - 1;
+      masks[1][count] = count << 56;
+    }
+    return masks;
+  }();
+  return (bits_at(text, 0) & kMasks[0][size]) | kMasks[1][size];
 }
 inline unsigned size_of(Separator separator) { return separator >> 56; }
 
@@ -100,16 +108,28 @@ class Separators {
   std::array<uint8_t, 8192> numbers_{};
 };
 
+// A body as it will be coded.
+struct alignas(4) Body {
+  bool operator==(const Body&) const = default;
+
+  uint16_t body_class;
+  uint16_t number;  // of a word, or else the size
+};
+
 constexpr unsigned kMostPrefixBits = 8;
 
 // The classes of a *group* turn up in the same contexts, so they share the symbols of their first. A prefix
 // code before the index tells them apart.
 struct Class {
+  unsigned index_bits() const { return bits - prefix_bits; }
+  // Classes are in order of size, largest first, so each starts at a multiple of its size.
+  uint64_t code_of(Body body) const { return low_bits(uint64_t{body.number} << prefix_bits | prefix, bits); }
+
   uint16_t first_word = 0;
   uint16_t leader = 0;  // the first of its group, or itself
   uint8_t prefix = 0;
   uint8_t prefix_bits = 0;
-  uint8_t index_bits = 0;
+  uint8_t bits = 0;  // of prefix and index
   uint8_t cost_bits = 0;  // of a field's symbol and index on average: what a copy would save
 };
 
@@ -120,23 +140,10 @@ struct WordCode {
   uint8_t bits = 0;  // with the index
 };
 
-// A body as it will be coded.
-class Body {
- public:
-  Body() = default;
-  // `number` is a word's number, or else the size.
-  Body(uint32_t body_class, uint32_t number, uint32_t index_bits = 0)
-      : packed_(index_bits << (16 + kClassBits) | body_class << 16 | number) {}
-
-  uint32_t body_class() const { return low_bits(packed_ >> 16, kClassBits); }
-  uint16_t number() const { return packed_; }
-  unsigned index_bits() const { return packed_ >> (16 + kClassBits); }
-  // Classes are in order of size, largest first, so each starts at a multiple of its size.
-  uint32_t index() const { return low_bits(packed_, index_bits()); }
-  bool operator==(const Body&) const = default;
-
- private:
-  uint32_t packed_;
+// Where the words and the word codes of a leader start.
+struct WordRow {
+  uint16_t first_word = 0;
+  uint16_t first_code = 0;
 };
 
 struct Lexicon {
@@ -154,7 +161,7 @@ struct Lexicon {
   Separators separators;
   // For any symbol, even a damaged one.
   std::array<Class, 1U << kClassBits> classes{};
-  std::array<uint16_t, 1U << kClassBits> code_rows{};  // where a leader's `word_codes` start
+  std::array<WordRow, 1U << kClassBits> word_rows{};
   std::array<uint8_t, 1U << kClassBits> tags{};  // a word class's group, or 0. Version 4 has contexts in their place
   size_t class_count = kFirstWordClass;
   bool has_copies = false;  // whether looking for them is worth the time

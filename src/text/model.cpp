@@ -66,7 +66,7 @@ class Trainer {
       ++sums[all[i] >> kSeparatorBits].fields;
     }
     for (Class& one : std::span(lexicon_.classes).first(sums.size()))
-      one.cost_bits = std::lround(sums[one.leader].bits / sums[one.leader].fields) + one.prefix_bits + one.index_bits;
+      one.cost_bits = std::lround(sums[one.leader].bits / sums[one.leader].fields) + one.bits;
   }
 
   // Copies take a fifth of the time, so they must save a bit on 25 bytes of the whole text.

@@ -9,7 +9,6 @@ namespace {
 // How far each of the rooms is filled.
 struct Ends {
   uint32_t* symbols;
-  uint16_t* wordless;  // the fields that are runs or spelled
   BitWriter indexes;
   uint8_t* spelling;
   BitWriter digits;
@@ -25,15 +24,18 @@ struct Ends {
                                 numbers.push_back({features, number.symbol, stream});
                                 ends.indexes.put(number.extra, number.extra_bits);
                               };
+  const auto put_field = [&](const Field& field, bool flush) __attribute__((always_inline)) {
+    const Class& known = classes[field.body.body_class];
+    *ends.symbols++ = known.leader << kSeparatorBits | field.separator();
+    flush ? ends.indexes.put(known.code_of(field.body), known.bits) : ends.indexes.hold(known.code_of(field.body), known.bits);
+  };
   uint32_t last_lines_back = 0;
   for (size_t next = 0;; copies = copies.subspan(1)) {
-    for (const size_t end = copies.empty() ? fields.size() : copies[0].first; next < end; ++next) {
-      const Field field = fields[next];
-      const Class& known = classes[field.body.body_class()];
-      *ends.symbols++ = known.leader << kSeparatorBits | field.separator();
-      ends.indexes.put(field.body.index() << known.prefix_bits | known.prefix, known.prefix_bits + field.body.index_bits());
-      *ends.wordless = next;
-      ends.wordless += field.body.body_class() < kFirstWordClass ? 1 : 0;
+    const size_t end = copies.empty() ? fields.size() : copies[0].first;
+    if ((end - next) % 2 != 0) put_field(fields[next++], true);
+    for (; next < end; next += 2) {
+      put_field(fields[next], false);
+      put_field(fields[next + 1], true);
     }
     if (copies.empty()) break;
     const Copy copy = copies[0];
@@ -50,19 +52,21 @@ struct Ends {
   shared_ends = ends;
 }
 
-[[gnu::always_inline]] inline void put_bodies(const TextSegment& segment, std::span<const uint16_t> wordless,
+[[gnu::always_inline]] inline void put_bodies(const TextSegment& segment, std::span<const Copy> copies,
                                               const Separators& separators, Ends& ends) {
   const Field* fields = segment.fields().data();
   uint8_t* spelling = ends.spelling;
   BitWriter digits = ends.digits;
-  for (const size_t field : wordless) {
+  for (const size_t field : segment.wordless()) {
+    while (!copies.empty() && copies[0].first + copies[0].count <= field) copies = copies.subspan(1);
+    if (!copies.empty() && copies[0].first <= field) continue;
     const char* text = segment.text_of(field);
     const Body body = fields[field].body;
-    if (body.body_class() != kSpelledClass) {
-      put_run(body.body_class(), text, digits);
+    if (body.body_class != kSpelledClass) {
+      put_run(body.body_class, text, digits);
       continue;
     }
-    size_t size = body.number();
+    size_t size = body.number;
     std::memcpy(spelling, text, 32);
     if (size > 32) [[unlikely]] {
       size = segment.body_size(field, separators);
@@ -80,13 +84,13 @@ struct Ends {
 void Symbols::assign(const TextSegment& segment, std::span<const Copy> copies, const Lexicon& lexicon,
                      const Automaton& field_coder) {
   const size_t count = segment.fields().size();
-  Ends ends{field_room_.make(count), wordless_.make(count),
+  Ends ends{field_room_.make(count),
             BitWriter(index_room_.make(5 * count + 8)),  // a copy has 39 plain bits at most
             spelling_room_.make(segment.size() + count + 32),
             BitWriter(digit_room_.make(segment.size() + 8))};
   copy_numbers.clear();
   run_fastest<put_symbols>(segment.fields(), copies, lexicon.classes.data(), field_coder, ends, copy_numbers);
-  run_fastest<put_bodies>(segment, std::span(wordless_.get(), ends.wordless), lexicon.separators, ends);
+  run_fastest<put_bodies>(segment, copies, lexicon.separators, ends);
   fields = {field_room_.get(), ends.symbols};
   spelling = {spelling_room_.get(), ends.spelling};
   index_bits = {index_room_.get(), ends.indexes.end()};

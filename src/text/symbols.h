@@ -87,7 +87,6 @@ class Symbols {
   Room<uint8_t> spelling_room_;
   Room<char> index_room_;
   Room<char> digit_room_;
-  Room<uint16_t> wordless_;
 };
 
 }  // namespace prefixsort::text

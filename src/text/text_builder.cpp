@@ -17,10 +17,7 @@ class TextBuilder {
       : model_(model),
         lexicon_(model.lexicon),
         parts_(parts),
-        words_(model.lexicon.words.data()),
-        word_codes_(model.lexicon.word_codes.data()),
         indexes_(parts.index_bits.data()),
-        ahead_(indexes_.peek()),
         digits_(parts.digit_bits.data()),
         numbers_(parts.numbers),
         text_(text.data()),
@@ -32,11 +29,11 @@ class TextBuilder {
   }
 
   [[gnu::always_inline]] size_t build() {
-    for (const uint32_t& symbol : parts_.symbols) {
-      const uint8_t separator = symbol;
-      if (at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields) || !add_body(symbol)) [[unlikely]]
+    const uint32_t* const end = std::to_address(parts_.symbols.end());
+    for (const uint32_t* symbol = add_words(parts_.symbols.data(), end); symbol != end; symbol = add_words(symbol + 1, end)) {
+      if (is_full() || !add_wordless(*symbol)) [[unlikely]]
         return 0;
-      add_separator(separator);
+      add_separator(*symbol);
     }
     const bool all_read = spelling_ == std::to_address(parts_.spelling.end()) && numbers_.done(parts_.end) &&
                           indexes_.taken_bytes() == parts_.index_bits.size() &&
@@ -45,26 +42,37 @@ class TextBuilder {
   }
 
  private:
-  [[gnu::always_inline]] bool add_body(const uint32_t& symbol) {
-    const uint32_t body_class = static_cast<uint16_t>(symbol >> kSeparatorBits);
-    const size_t start = at_;
-    if (body_class >= kFirstWordClass) [[likely]] {  // classes that the lexicon lacks give its first word
-      const uint64_t bits = ahead_;
-      const WordCode code = word_codes_[lexicon_.code_rows[body_class] + static_cast<uint8_t>(bits)];
-      ahead_ = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
+  static uint32_t class_of(uint32_t symbol) { return static_cast<uint16_t>(symbol >> kSeparatorBits); }
+  [[gnu::always_inline]] bool is_full() const { return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields); }
+
+  // Returns the first symbol that is no word. Classes that the lexicon lacks give its first word.
+  [[gnu::always_inline]] const uint32_t* add_words(const uint32_t* symbol, const uint32_t* end) {
+    const Word* const words = lexicon_.words.data();
+    const WordCode* const codes = lexicon_.word_codes.data();
+    for (uint64_t bits = indexes_.peek(); symbol != end && class_of(*symbol) >= kFirstWordClass && !is_full(); ++symbol) {
+      const WordRow row = lexicon_.word_rows[class_of(*symbol)];
+      const WordCode& code = codes[row.first_code + (bits & 255)];
+      const Word& word = words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
+      bits = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
       indexes_.skip(code.bits);
-      const Word& word = words_[lexicon_.classes[body_class].first_word + code.first_word +
-                                (low_bits(bits, code.bits) >> code.prefix_bits)];
-      at_ += word.size();
+      const size_t start = std::exchange(at_, at_ + word.size());
+      const uint8_t separator = *symbol;
       std::memcpy(text_ + start, &word, sizeof word);
-    } else if (body_class >= kFirstRunClass) {
+      if (kHasCopies) places_[fields_++] = {static_cast<uint32_t>(start), static_cast<uint32_t>(at_)};
+      add_separator(separator);
+    }
+    return symbol;
+  }
+
+  [[gnu::always_inline]] bool add_wordless(const uint32_t& symbol) {
+    const uint32_t body_class = class_of(symbol);
+    const size_t start = at_;
+    if (body_class >= kFirstRunClass) {
       if (digits_.taken_bytes() > parts_.digit_bits.size()) return false;
       take_run(body_class, digits_, text_ + at_);
       at_ += run_size_of(body_class);
     } else if (body_class == kCopyClass) {
-      const bool is_sound = kHasCopies && fields_ > 0 && add_copy((&symbol)[-1] >> 24, symbol);
-      ahead_ = indexes_.peek();
-      return is_sound;
+      return kHasCopies && fields_ > 0 && add_copy((&symbol)[-1] >> 24, symbol);
     } else if (!add_spelled()) {
       return false;
     }
@@ -72,7 +80,7 @@ class TextBuilder {
     return true;
   }
 
-  [[gnu::always_inline]] void add_separator(unsigned number) {
+  [[gnu::always_inline]] void add_separator(uint8_t number) {
     if (kHasCopies) {
       line_starts_[line_ + 1] = fields_;
       line_ += lexicon_.separators.ends_line(number) ? 1 : 0;
@@ -132,10 +140,7 @@ class TextBuilder {
   const Model& model_;
   const Lexicon& lexicon_;
   const Parts& parts_;
-  const Word* words_;
-  const WordCode* word_codes_;
   BitReader indexes_;
-  uint64_t ahead_;  // the next 36 of its bits or more
   BitReader digits_;
   LaneReader numbers_;
   char* text_;
