@@ -12,7 +12,8 @@ namespace prefixsort {
 //
 //   suffix bytes:12 bits | LCP:12 bits | count:8 bits | suffix
 //
-// If one of the three does not fit, all 32 bits are ones, and then come the LCP, the count and the sized suffix.
+// If one of the three does not fit, all 32 bits are ones, and then come the LCP, the count and the sized
+// suffix.
 struct KeyRecord {
   uint64_t lcp = 0;
   uint64_t count = 0;
@@ -21,8 +22,9 @@ struct KeyRecord {
   [[gnu::always_inline]] static KeyRecord read(ByteReader& fields) {
     ByteReader copy = fields;  // it can live in registers
     const auto header = take_record<uint32_t>(copy);
-    const KeyRecord record = header != kLong ? KeyRecord{header >> 12 & 0xfff, header >> 24, copy.bytes(header & 0xfff)}
-                                             : KeyRecord{copy.varint(), copy.varint(), copy.sized()};
+    const KeyRecord record = header != kLong
+                                 ? KeyRecord{header >> 12 & 0xfff, header >> 24, copy.bytes(header & 0xfff)}
+                                 : KeyRecord{copy.varint(), copy.varint(), copy.sized()};
     fields = copy;
     return record;
   }
@@ -38,11 +40,13 @@ struct KeyRecord {
   }
 
   // The caller writes the suffix, at the address returned.
-  [[gnu::always_inline]] static char* write_blank(uint64_t lcp, uint64_t count, size_t suffix_bytes, auto& buffer) {
+  [[gnu::always_inline]] static char* write_blank(uint64_t lcp, uint64_t count, size_t suffix_bytes,
+                                                  auto& buffer) {
     if ((lcp | suffix_bytes) > 0xfff || count >= 0xff) [[unlikely]] {
       std::array<char, sizeof kLong + (3 * kMaxVarintBytes)> header{};
       std::memcpy(header.data(), &kLong, sizeof kLong);
-      const char* const end = put_varint(put_varint(put_varint(&header[sizeof kLong], lcp), count), suffix_bytes);
+      const char* const end =
+          put_varint(put_varint(put_varint(&header[sizeof kLong], lcp), count), suffix_bytes);
       char* const out = buffer.extend(end - header.data() + suffix_bytes);
       return static_cast<char*>(std::memcpy(out, header.data(), header.size())) + (end - header.data());
     }

@@ -130,8 +130,9 @@ void OriginSlice::answer_about_fingerprints() {
     out.add_number(word);
     out.end_record(false);
   };
-  fingerprinted_->answer(asks_, add_word,
-                         [&](const Entry& key) { add_whole_key<std::string_view>(out, key, key.lcp, packing_.fold_cdx); });
+  fingerprinted_->answer(asks_, add_word, [&](const Entry& key) {
+    add_whole_key<std::string_view>(out, key, key.lcp, packing_.fold_cdx);
+  });
   out.finish();
   asks_.clear();
 }

@@ -136,8 +136,8 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
       KeyRecord{head.lcp, read_count(tails), unfolder.next(head.lcp, head.suffix, growth, tail)}.write(keys_);
       continue;
     }
-    char* out =
-        KeyRecord::write_blank(head.lcp, read_count(tails), head.suffix.size() + growth.size() + tail.size(), keys_);
+    char* out = KeyRecord::write_blank(head.lcp, read_count(tails),
+                                       head.suffix.size() + growth.size() + tail.size(), keys_);
     for (const std::string_view piece : {head.suffix, std::string_view(growth), tail}) {
       out = std::copy(piece.begin(), piece.end(), out);
     }

@@ -23,7 +23,8 @@ class RecoveryWriter {
   [[gnu::always_inline]] void note_source(uint32_t position) { is_covered_ |= covered_.at(position); }
   [[gnu::always_inline]] void add(const Entry& entry) {
     lcp_ = std::min(lcp_, entry.lcp);
-    if (std::exchange(is_covered_, false)) file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
+    if (std::exchange(is_covered_, false))
+      file_.add({entry.key, std::exchange(lcp_, UINT32_MAX), entry.count});
   }
   void add_order_record(std::string_view record) { file_.add_record(Section::kOrder, record); }
   void finish(const pb::SegmentMetadata& segment);
@@ -33,7 +34,7 @@ class RecoveryWriter {
   pb::IdSet covers_;
   std::vector<bool> covered_;
   bool is_covered_ = false;  // the next key
-  uint32_t lcp_ = 0;  // with the last key written
+  uint32_t lcp_ = 0;         // with the last key written
 };
 
 // Writes a recovery file from a finished segment. `check` is called often, and may throw to stop.

@@ -1,7 +1,10 @@
-// A loser tree with offset-value codes (Conner, 1977), like strings/loser_tree.h, but made for hundreds of inputs:
+// A loser tree with offset-value codes (Conner, 1977), like strings/loser_tree.h, but made for hundreds of
+// inputs:
 //
-// - A code holds a *column* of four bytes, so a key is read about once on its way up, not at every third level.
-// - One tree of 800 inputs comes back to each after its bytes have left the cache. So groups of 32 have a tree
+// - A code holds a *column* of four bytes, so a key is read about once on its way up, not at every third
+// level.
+// - One tree of 800 inputs comes back to each after its bytes have left the cache. So groups of 32 have a
+// tree
 //   each, which merges a batch of keys at a time for the tree above.
 
 #include "exchange/spill_merge.h"
@@ -37,7 +40,8 @@ uint32_t column_at(const char* padded, size_t bytes) {
 //   1 + the column in which they part:19 | that column of the key, inverted:32 | inverted input:13
 // Of two players seen from the same key, the larger number wins.
 uint64_t player_of(size_t input, size_t lcp, uint32_t column) {
-  return ((lcp / kColumnBytes) + 1) << kColumnShift | uint64_t{~column} << kInputBits | (kMostInputs - 1 - input);
+  return ((lcp / kColumnBytes) + 1) << kColumnShift | uint64_t{~column} << kInputBits |
+         (kMostInputs - 1 - input);
 }
 size_t input_of(uint64_t player) { return ~player % kMostInputs; }
 size_t column_start_of(uint64_t player) { return ((player >> kColumnShift) - 1) * kColumnBytes; }
@@ -67,17 +71,20 @@ class SpillMerge::Tree {
  public:
   explicit Tree(std::span<const Input> inputs) {
     // Each group would hold two more copies of a long key.
-    const bool in_groups = inputs.size() > kMostUngroupedInputs &&
-                           std::ranges::none_of(inputs, [](Input input) { return input.keys->oversized_bytes() > 0; });
+    const bool in_groups =
+        inputs.size() > kMostUngroupedInputs &&
+        std::ranges::none_of(inputs, [](Input input) { return input.keys->oversized_bytes() > 0; });
     for (size_t at = 0; at < inputs.size(); at += in_groups ? kGroupInputs : 1) {
       if (in_groups) {
-        groups_.push_back(std::make_unique<Group>(Tree(inputs.subspan(at, std::min(kGroupInputs, inputs.size() - at)))));
+        groups_.push_back(
+            std::make_unique<Group>(Tree(inputs.subspan(at, std::min(kGroupInputs, inputs.size() - at)))));
       } else {
         readers_.emplace_back(*inputs[at].keys);
       }
       positions_.push_back(inputs[at].position);
     }
-    trailer_bytes_ = in_groups || (!inputs.empty() && inputs[0].position == kPositionFollows) ? sizeof(uint32_t) : 0;
+    trailer_bytes_ =
+        in_groups || (!inputs.empty() && inputs[0].position == kPositionFollows) ? sizeof(uint32_t) : 0;
     fronts_.resize(positions_.size());
     losers_.resize(std::bit_ceil(positions_.size()));
     winner_ = build(1);
@@ -100,7 +107,8 @@ class SpillMerge::Tree {
     position = self.positions_[input];
     uint64_t player = self.advance(input);
     uint64_t* const losers = self.losers_.data();
-    for (size_t node = (self.losers_.size() + input) / 2; node > 0; node /= 2) player = self.play(player, losers[node]);
+    for (size_t node = (self.losers_.size() + input) / 2; node > 0; node /= 2)
+      player = self.play(player, losers[node]);
     self.winner_ = player;
     return true;
   }
@@ -110,8 +118,10 @@ class SpillMerge::Tree {
   [[gnu::always_inline]] static void write(Tree& self, Buffer& out, uint64_t bytes) {
     Entry entry;
     uint32_t position = 0;
-    for (uint64_t written = 0; written < bytes && take(self, entry, position); written += entry.key.size() + 8) {
-      char* const suffix = KeyRecord::write_blank(entry.lcp, entry.count, entry.key.size() + sizeof position, out);
+    for (uint64_t written = 0; written < bytes && take(self, entry, position);
+         written += entry.key.size() + 8) {
+      char* const suffix =
+          KeyRecord::write_blank(entry.lcp, entry.count, entry.key.size() + sizeof position, out);
       copy_text(Padded(entry.key), suffix);
       std::memcpy(suffix + entry.key.size(), &position, sizeof position);
     }
@@ -180,7 +190,8 @@ class SpillMerge::Tree {
     };
     const uint64_t one_code = recoded(first, one);
     const uint64_t other_code = recoded(second, other);
-    const bool first_wins = (one_code ^ other_code) < kMostInputs ? one.size <= other.size : one_code > other_code;
+    const bool first_wins =
+        (one_code ^ other_code) < kMostInputs ? one.size <= other.size : one_code > other_code;
     stored = __builtin_unpredictable(first_wins) ? other_code : one_code;
     return __builtin_unpredictable(first_wins) ? first : second;
   }
@@ -210,10 +221,12 @@ struct SpillMerge::Tree::Group {
 
 // Whole records, or nothing at the input's end.
 std::string_view SpillMerge::Tree::next_chunk(size_t input) {
-  if (groups_.empty()) return readers_[input].more() ? std::exchange(readers_[input].fields(), {}).rest() : "";
+  if (groups_.empty())
+    return readers_[input].more() ? std::exchange(readers_[input].fields(), {}).rest() : "";
   Group& group = *groups_[input];
   for (const Front& front : group.tree.fronts_) {
-    for (size_t ahead = 0; ahead < 384 && front.suffix != nullptr; ahead += 64) __builtin_prefetch(front.suffix + ahead);
+    for (size_t ahead = 0; ahead < 384 && front.suffix != nullptr; ahead += 64)
+      __builtin_prefetch(front.suffix + ahead);
   }
   group.batch.clear();
   run_fastest<write<ByteBuffer>>(group.tree, group.batch, kBatchBytes);

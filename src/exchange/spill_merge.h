@@ -9,8 +9,8 @@
 namespace prefixsort {
 
 // Merges buffers of key records. Equal keys come out one after another, earlier buffer first. A merge holds a
-// record of each input, so if the longest records outgrow the budget, neighbouring buffers are merged in earlier
-// passes.
+// record of each input, so if the longest records outgrow the budget, neighbouring buffers are merged in
+// earlier passes.
 class SpillMerge {
  public:
   SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& scratch);

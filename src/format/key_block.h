@@ -34,7 +34,8 @@ class BlockEncoder {
     const size_t suffix_bytes = entry.key.size() - entry.lcp;
     if (suffix_bytes + kPaddingBytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
       suffixes_.resize(suffix_bytes_ + suffix_bytes + kPaddingBytes);
-    copy_text(Text(std::string_view(entry.key.data() + entry.lcp, suffix_bytes)), suffixes_.data() + suffix_bytes_);
+    copy_text(Text(std::string_view(entry.key.data() + entry.lcp, suffix_bytes)),
+              suffixes_.data() + suffix_bytes_);
     suffix_bytes_ += suffix_bytes;
     add_numbers(entry, entry.lcp, suffix_bytes);
   }

@@ -7,10 +7,11 @@
 //
 // A state's last level is that of its escape. Symbols are packed as
 //
-//   sized escapes   0 to 7 bits of 0, and a 1   each lane's first value   the bits that each symbol adds to it
+//   sized escapes   0 to 7 bits of 0, and a 1   each lane's first value   the bits that each symbol adds to
+//   it
 //
-// Many symbols are cut into four lanes, which take turns so that their look-ups overlap. The last lane also has
-// what is left. An escape is the letter's code, and after letter 0 the plain symbol.
+// Many symbols are cut into four lanes, which take turns so that their look-ups overlap. The last lane also
+// has what is left. An escape is the letter's code, and after letter 0 the plain symbol.
 
 #include "text/automaton.h"
 
@@ -45,7 +46,8 @@ std::array<uint16_t, Automaton::kSlots> spread(std::span<const uint32_t> widths)
   const auto for_each_slot = [&](auto visit) {
     for (uint16_t owner = 0; owner < widths.size(); ++owner) {
       const uint32_t stride = (Automaton::kSlots << 16) / widths[owner];
-      for (uint32_t slot = 0; slot < widths[owner]; ++slot) visit(owner, ((slot * stride) + (stride / 2)) >> 16);
+      for (uint32_t slot = 0; slot < widths[owner]; ++slot)
+        visit(owner, ((slot * stride) + (stride / 2)) >> 16);
     }
   };
   std::array<uint16_t, Automaton::kSlots> starts{};
@@ -86,7 +88,8 @@ Automaton::Automaton(ByteReader& stored) : symbols_(1), escaped_(1U << kMostEsca
   for (size_t letter = 0; letter < symbols_.size(); ++letter) {
     const Letter added = letters_.emplace_back(codes[letter], lengths[letter], homes[letter]);
     require(added.home < states);
-    for (size_t at = added.escape_code; at < escaped_.size(); at += 1U << added.escape_bits) escaped_[at] = letter;
+    for (size_t at = added.escape_code; at < escaped_.size(); at += 1U << added.escape_bits)
+      escaped_[at] = letter;
   }
   expected_.resize(states * (letters_.size() + 1));
   values_.resize(states * kSlots);
@@ -114,7 +117,8 @@ void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
   letters.push_back(0);
   std::vector<uint32_t> widths;
   while (widths.size() <= count) widths.push_back(count_of_level(number_below(kMostLevel + 1, stored)));
-  scale_to_widths(std::span(widths).first(count), std::reduce(widths.begin(), widths.end(), uint64_t{0}), kSlotBits);
+  scale_to_widths(std::span(widths).first(count), std::reduce(widths.begin(), widths.end(), uint64_t{0}),
+                  kSlotBits);
   widths.back() = kSlots - std::reduce(widths.begin(), widths.end() - 1);
 
   const size_t row_size = letters_.size() + 1;
@@ -129,7 +133,8 @@ void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
   for (uint32_t value = 0; const uint16_t owner : spread(widths)) {
     const uint32_t before = widths[owner]++;
     const uint32_t bits = kSlotBits + 1 - std::bit_width(before);
-    const uint32_t next = (owner < count ? next_rows_[first + owner] / row_size * kSlots : 0) + (before << bits) - kSlots;
+    const uint32_t next =
+        (owner < count ? next_rows_[first + owner] / row_size * kSlots : 0) + (before << bits) - kSlots;
     values_[shares_[first + owner].first_slot + before] = kSlots + value;
     steps_[(state * kSlots) + value++] = letters[owner] << kLetterShift | next << 4 | bits;
   }
@@ -137,8 +142,9 @@ void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
 
 // States follow from the symbols first to last, but values only last to first.
 template <typename Symbol, size_t kLanes>
-[[gnu::always_inline]] inline void Automaton::put_lanes(const Automaton& self, std::span<const Symbol> symbols,
-                                                        Workspace& space, std::string& out) {
+[[gnu::always_inline]] inline void Automaton::put_lanes(const Automaton& self,
+                                                        std::span<const Symbol> symbols, Workspace& space,
+                                                        std::string& out) {
   const size_t each = symbols.size() / kLanes;
   const uint32_t* const rows = self.rows_.data();
   const uint16_t* const letters = self.letter_by_symbol_.data();
@@ -148,10 +154,11 @@ template <typename Symbol, size_t kLanes>
   uint16_t* step = path;
   char* const escape_room = space.escapes.make((4 * symbols.size()) + 8);
   BitWriter escapes(escape_room);
-  const auto escape = [&self, &escapes](uint32_t symbol, uint32_t letter) __attribute__((noinline, cold, preserve_most)) {
-    escapes.put(self.letters_[letter].escape_code, self.letters_[letter].escape_bits);
-    if (letter == 0) escapes.put(symbol, sizeof(Symbol) == 1 ? 8 : kSymbolBits);
-  };
+  const auto escape = [&self, &escapes](uint32_t symbol, uint32_t letter)
+                          __attribute__((noinline, cold, preserve_most)) {
+                            escapes.put(self.letters_[letter].escape_code, self.letters_[letter].escape_bits);
+                            if (letter == 0) escapes.put(symbol, sizeof(Symbol) == 1 ? 8 : kSymbolBits);
+                          };
   std::array<uint32_t, kLanes> row{};
   const auto follow = [&](size_t lane, uint32_t symbol) __attribute__((always_inline)) {
     const uint32_t letter = letters[rows[symbol >> 8] + (symbol & 255)];
@@ -270,7 +277,8 @@ template void Automaton::take(ByteReader&, std::span<uint32_t>) const;
 
 size_t Automaton::memory_bytes() const {
   const auto bytes_of = [](const auto&... tables) { return (std::span(tables).size_bytes() + ...); };
-  return bytes_of(letters_, letter_by_symbol_, expected_, next_rows_, shares_, values_, steps_, symbols_, escaped_);
+  return bytes_of(letters_, letter_by_symbol_, expected_, next_rows_, shares_, values_, steps_, symbols_,
+                  escaped_);
 }
 
 }  // namespace prefixsort::text

@@ -56,7 +56,7 @@ class Automaton {
 
   // A letter's slots in a state.
   struct Share {
-    uint32_t bits_bias;  // added to a lane's value, it gives the number of bits to write, << 16
+    uint32_t bits_bias;   // added to a lane's value, it gives the number of bits to write, << 16
     uint32_t first_slot;  // less their number
   };
 
@@ -64,7 +64,8 @@ class Automaton {
   void add_state(size_t state, size_t states, ByteReader& stored);
   uint32_t letter_of(uint32_t symbol) const { return letter_by_symbol_[rows_[symbol >> 8] + (symbol & 255)]; }
   template <typename Symbol, size_t kLanes>
-  static void put_lanes(const Automaton& self, std::span<const Symbol> symbols, Workspace& space, std::string& out);
+  static void put_lanes(const Automaton& self, std::span<const Symbol> symbols, Workspace& space,
+                        std::string& out);
   template <typename Symbol, size_t kLanes>
   static void take_lanes(const Automaton& self, ByteReader& packed, std::span<Symbol> symbols);
 
@@ -72,12 +73,13 @@ class Automaton {
   // For writing.
   std::array<uint32_t, 1U << (kSymbolBits - 8)> rows_{};
   std::vector<uint16_t> letter_by_symbol_ = std::vector<uint16_t>(256);
-  std::vector<uint16_t> expected_;  // by state and letter: a transition, or 0. The escape's ends the row
+  std::vector<uint16_t> expected_;      // by state and letter: a transition, or 0. The escape's ends the row
   std::vector<uint32_t> next_rows_{0};  // by transition
   std::vector<Share> shares_{1};        // likewise
-  std::vector<uint16_t> values_;  // by state and slot, in order of letter
+  std::vector<uint16_t> values_;        // by state and slot, in order of letter
   // For reading.
-  std::vector<uint32_t> steps_;    // by state and value: letter:10 | the next state and value:18 | bits to add:4
+  std::vector<uint32_t>
+      steps_;  // by state and value: letter:10 | the next state and value:18 | bits to add:4
   std::vector<uint32_t> symbols_;  // by letter
   std::vector<uint16_t> escaped_;  // by the next bits: a letter
 };

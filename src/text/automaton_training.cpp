@@ -1,7 +1,7 @@
-// At first there is one state. Each round follows the sample, and looks at which letters come after each letter,
-// and after each common transition. That is then led to the state that would code those letters shortest, or to a
-// new one (as in Cormack and Horspool's dynamic Markov coding). A state's own share of the sample is left out
-// when it is judged, so a split that only fits noise shows no gain.
+// At first there is one state. Each round follows the sample, and looks at which letters come after each
+// letter, and after each common transition. That is then led to the state that would code those letters
+// shortest, or to a new one (as in Cormack and Horspool's dynamic Markov coding). A state's own share of the
+// sample is left out when it is judged, so a split that only fits noise shows no gain.
 
 #include <algorithm>
 #include <cmath>
@@ -12,13 +12,15 @@
 #include "text/prefix_code.h"
 #include "text/symbol_list.h"
 
-#include <cstdlib>
-float knob(const char* n, float d) { auto* v = getenv(n); return v ? atof(v) : d; }
 namespace prefixsort::text {
 namespace {
 
 constexpr size_t kStates = Automaton::kMostStates + 1;  // the last is never used
-const float kPriorWeight = knob("ALPHA", 24);           // of all text's frequencies, in a state's
+constexpr float kPriorWeight = 24;                      // of all text's frequencies, in a state's
+// What each must save on the sample, beside the price of its bytes. Twice or half as much changes little.
+constexpr float kStateBits = 60;
+constexpr float kNamedStateBits = 10;
+constexpr uint32_t kLeastUses = 16;  // of a transition that is judged
 
 // The letters that come after some transitions.
 struct Followers {
@@ -44,13 +46,15 @@ class Trainer {
     const SymbolList list(symbols, least_count_ + 1, Automaton::kMostLetters - 1);
     std::vector<uint16_t> places(list.rare_place());
     std::iota(places.begin(), places.end(), 0);
-    std::ranges::sort(places, std::greater(), [&](size_t place) { return std::pair(list.counts()[place], ~place); });
+    std::ranges::sort(places, std::greater(),
+                      [&](size_t place) { return std::pair(list.counts()[place], ~place); });
     places.insert(places.begin(), list.rare_place());
     std::vector<uint16_t> letter_of(places.size());
     for (const uint16_t place : places) {
       letter_of[place] = symbols_.size();
       symbols_.push_back(symbols_.empty() ? 0 : list.symbol(place));
-      priors_.push_back(kPriorWeight * static_cast<float>(list.counts()[place] + 1) / static_cast<float>(symbols.size() + 1));
+      priors_.push_back(kPriorWeight * static_cast<float>(list.counts()[place] + 1) /
+                        static_cast<float>(symbols.size() + 1));
     }
     text_.reserve(symbols.size());
     for (const uint32_t symbol : symbols) text_.push_back(letter_of[list.place_of(symbol)]);
@@ -124,7 +128,8 @@ void Trainer::reweigh() {
   ends_.resize(uses_.size());
   std::exclusive_scan(uses_.begin(), uses_.end(), ends_.begin(), 0U);
   sorted_.resize(path_.size());
-  for (size_t at = 0; at < path_.size(); ++at) sorted_[ends_[path_[at]]++] = text_[std::min(at + 1, text_.size() - 1)];
+  for (size_t at = 0; at < path_.size(); ++at)
+    sorted_[ends_[path_[at]]++] = text_[std::min(at + 1, text_.size() - 1)];
   counts_ = uses_;
   log_counts_.resize(letters());
   for (size_t letter = 0; letter < letters(); ++letter) {
@@ -152,7 +157,8 @@ const Followers& Trainer::followers_of(size_t letter, auto wanted_states) {
   return followers_;
 }
 
-// Adds them to the state, or takes them away. The lanes' first letters follow nothing, so the counts are not exact.
+// Adds them to the state, or takes them away. The lanes' first letters follow nothing, so the counts are not
+// exact.
 void Trainer::move(const Followers& followers, size_t state, int sign) {
   const auto add = [sign](uint32_t& count, int64_t more) {
     return static_cast<float>(count = std::max<int64_t>(count + (sign * more), 0));
@@ -163,7 +169,6 @@ void Trainer::move(const Followers& followers, size_t state, int sign) {
 }
 
 uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t home) {
-  static const float kState = knob("STATE", 80), kEntry = knob("ENTRY", 2), kStay = knob("STAY", 0.02), kNamed = knob("NAMED", 12);
   const auto total = static_cast<float>(followers.total);
   move(followers, state, -1);
   ByState bits{};
@@ -172,7 +177,8 @@ uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t h
   float own_bits = kState + (4 * price_bits_) + (total * std::log2(total - 1 + kPriorWeight));
   for (const auto& [letter, count] : followers.counts) {
     const auto weight = static_cast<float>(count);
-    own_bits += (count >= least_count_ ? 1 + (kEntry * price_bits_) : 0) - (weight * std::log2(weight - 1 + priors_[letter]));
+    own_bits += (count >= least_count_ ? 1 + (kEntry * price_bits_) : 0) -
+                (weight * std::log2(weight - 1 + priors_[letter]));
   }
   // Nearly alone in its state, it has one of its own already.
   const bool is_alone = totals_[state] < followers.total / 8 + 4;
@@ -217,7 +223,8 @@ void Trainer::improve(bool homes_only) {
 bool Trainer::is_kept(size_t letter, size_t state) const {
   static const float kRare = knob("RARE", 3);
   const uint32_t uses = uses_[(letter * kStates) + state];
-  return letter > 0 && uses >= least_count_ && static_cast<float>(uses) * Automaton::kSlots * kRare >= static_cast<float>(totals_[state]);
+  return letter > 0 && uses >= least_count_ &&
+         static_cast<float>(uses) * Automaton::kSlots * kRare >= static_cast<float>(totals_[state]);
 }
 
 void Trainer::store(std::string& out) {
@@ -264,7 +271,9 @@ void Trainer::store(std::string& out) {
   for (const uint8_t home : homes_) out += static_cast<char>(numbers[home]);
   append_varint(out, used.size());
   out += states;
-  if (getenv("V")) fmt::print("letters {} states {}/{} bytes {} price {}\n", letters(), used.size(), states_, states.size(), price_bits_);
+  if (getenv("V"))
+    fmt::print("letters {} states {}/{} bytes {} price {}\n", letters(), used.size(), states_, states.size(),
+               price_bits_);
 }
 
 std::vector<float> Trainer::bits() {

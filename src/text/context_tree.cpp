@@ -23,7 +23,9 @@ void require(bool holds) {
 
 }  // namespace
 
-unsigned level_of_count(uint32_t count) { return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit); }
+unsigned level_of_count(uint32_t count) {
+  return std::lround(std::log2(static_cast<float>(count)) * kLevelsPerBit);
+}
 
 uint32_t count_of_level(unsigned level) {
   constexpr std::array<uint64_t, kLevelsPerBit> kRoots = {1000, 1260, 1587};

@@ -27,7 +27,8 @@ namespace {
       const size_t end = cut.starts[first + i + 1];
       // Wrong for a field of 57 bytes or more, but that is unknown either way.
       const size_t size = __builtin_ctzll(bits_at(cut.outside, start) | uint64_t{1} << (end - start) % 64);
-      seen_separators[i] = separator_at(cut.text + start + size, std::min<size_t>(end - start - size, kMostSeparatorBytes + 1));
+      seen_separators[i] = separator_at(cut.text + start + size,
+                                        std::min<size_t>(end - start - size, kMostSeparatorBytes + 1));
       seen_words[i] = Word::at(cut.text + std::exchange(start, end), size);
     }
     for (size_t i = 0; i < batch; ++i) {

@@ -37,9 +37,7 @@ struct LaneWriter {
   }
 
   // Returns the start of the stream.
-  const char* finish() {
-    return static_cast<char*>(std::memcpy(at - sizeof state, &state, sizeof state));
-  }
+  const char* finish() { return static_cast<char*>(std::memcpy(at - sizeof state, &state, sizeof state)); }
 
   char* at;
   uint32_t state = kLeastState;

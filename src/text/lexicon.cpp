@@ -72,12 +72,14 @@ void Lexicon::add_class(std::span<const Word> members, uint8_t tag, uint8_t pref
 
 void Lexicon::index_words(bool has_groups) {
   constexpr size_t kRow = 1U << kMostPrefixBits;
-  for (uint8_t bits = 0; bits <= kMostIndexBits; ++bits) word_codes.insert(word_codes.end(), kRow, {.bits = bits});
+  for (uint8_t bits = 0; bits <= kMostIndexBits; ++bits)
+    word_codes.insert(word_codes.end(), kRow, {.bits = bits});
   std::array<std::vector<uint16_t>, kMostGroups> groups;
   for (size_t number = kFirstWordClass; number < class_count; ++number) {
     word_rows[number] = WordRow(classes[number].first_word, classes[number].index_bits() * kRow);
     if (!has_groups) continue;
-    require(tags[number] < kMostGroups && classes[number].prefix_bits <= kMostPrefixBits && (tags[number] > 0 || classes[number].prefix_bits == 0));
+    require(tags[number] < kMostGroups && classes[number].prefix_bits <= kMostPrefixBits &&
+            (tags[number] > 0 || classes[number].prefix_bits == 0));
     if (tags[number] > 0) groups[tags[number]].push_back(number);
   }
   for (const std::vector<uint16_t>& group : groups) {
@@ -91,7 +93,8 @@ void Lexicon::index_words(bool has_groups) {
       one.leader = group[0];
       one.prefix = prefix;
       for (size_t at = prefix; at < kRow; at += 1U << one.prefix_bits)
-        word_codes[row + at] = WordCode(one.first_word - classes[group[0]].first_word, one.prefix_bits, one.bits);
+        word_codes[row + at] =
+            WordCode(one.first_word - classes[group[0]].first_word, one.prefix_bits, one.bits);
     }
   }
   std::vector<uint32_t> hashes(words.size());
@@ -120,7 +123,8 @@ Lexicon::Lexicon(ByteReader& stored, bool has_groups) : Lexicon() {
   const std::string_view all_tags = stored.bytes(all_index_bits.size());
   const std::string_view all_prefix_bits = stored.bytes(has_groups ? all_index_bits.size() : 0);
   for (size_t at = 0; at < all_index_bits.size(); ++at)
-    add_class({&loaded[words.size()], size_t{1} << all_index_bits[at]}, all_tags[at], has_groups ? all_prefix_bits[at] : 0);
+    add_class({&loaded[words.size()], size_t{1} << all_index_bits[at]}, all_tags[at],
+              has_groups ? all_prefix_bits[at] : 0);
   has_copies = stored.bytes(1)[0] != 0;
   for (Class& one : std::span(classes).first(has_copies ? class_count : 0))
     one.cost_bits = stored.bytes(1)[0];
@@ -154,7 +158,8 @@ void Lexicon::store(std::string& out) const {
 }
 
 size_t Lexicon::memory_bytes() const {
-  return std::span(words).size_bytes() + index.memory_bytes() + std::span(bodies).size_bytes() + std::span(word_codes).size_bytes();
+  return std::span(words).size_bytes() + index.memory_bytes() + std::span(bodies).size_bytes() +
+         std::span(word_codes).size_bytes();
 }
 
 }  // namespace prefixsort::text

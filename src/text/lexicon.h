@@ -129,7 +129,7 @@ struct Class {
   uint16_t leader = 0;  // the first of its group, or itself
   uint8_t prefix = 0;
   uint8_t prefix_bits = 0;
-  uint8_t bits = 0;  // of prefix and index
+  uint8_t bits = 0;       // of prefix and index
   uint8_t cost_bits = 0;  // of a field's symbol and index on average: what a copy would save
 };
 
@@ -162,7 +162,8 @@ struct Lexicon {
   // For any symbol, even a damaged one.
   std::array<Class, 1U << kClassBits> classes{};
   std::array<WordRow, 1U << kClassBits> word_rows{};
-  std::array<uint8_t, 1U << kClassBits> tags{};  // a word class's group, or 0. Version 4 has contexts in their place
+  std::array<uint8_t, 1U << kClassBits>
+      tags{};  // a word class's group, or 0. Version 4 has contexts in their place
   size_t class_count = kFirstWordClass;
   bool has_copies = false;  // whether looking for them is worth the time
   std::vector<Word> words;

@@ -149,7 +149,8 @@ struct WordClass {
 // Cuts words, commonest first, into classes of 2^n that are about equally common.
 void add_group(std::span<const Tally> members, unsigned tag, double spread, std::vector<WordClass>& classes) {
   std::vector<uint32_t> weights;
-  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses && weights.size() < 1U << kMostPrefixBits) {
+  while (!members.empty() && kFirstWordClass + classes.size() < kMostClasses &&
+         weights.size() < 1U << kMostPrefixBits) {
     const bool crowded = kFirstWordClass + classes.size() + kGroups * kMostIndexBits / 2 > kMostClasses;
     size_t size = 1;
     while (size * 2 <= std::min<size_t>(members.size(), 1U << kMostIndexBits) &&
@@ -182,8 +183,7 @@ std::vector<WordClass> make_classes(std::span<const Tally> tallies, uint32_t lea
   }
   // A model that has had to drop words can afford few classes too.
   const double spread = std::clamp(0.5 + 0.5 * least_count, 1.5, 4.0);
-  for (unsigned group = 0; group < kGroups; ++group)
-    add_group(groups[group], 1 + group, spread, classes);
+  for (unsigned group = 0; group < kGroups; ++group) add_group(groups[group], 1 + group, spread, classes);
   std::ranges::sort(classes, std::greater(), [](const WordClass& one) { return one.words.size(); });
   return classes;
 }
@@ -201,7 +201,8 @@ Lexicon train_lexicon(std::string_view sample, size_t most_word_bytes) {
   const uint32_t least_count = tallies.empty() ? 2 : tallies.back().weight() / 2;
   Lexicon lexicon;
   lexicon.separators = choose_separators(census, std::max(2U, least_count / 4));
-  for (const WordClass& one : make_classes(tallies, least_count)) lexicon.add_class(one.words, one.tag, one.prefix_bits);
+  for (const WordClass& one : make_classes(tallies, least_count))
+    lexicon.add_class(one.words, one.tag, one.prefix_bits);
   lexicon.index_words(true);
   return lexicon;
 }

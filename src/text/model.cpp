@@ -1,5 +1,5 @@
-// A stored model is its phrases, a lexicon, an automaton for the fields and one for the spelling, and a context
-// tree for each number of a copy.
+// A stored model is its phrases, a lexicon, an automaton for the fields and one for the spelling, and a
+// context tree for each number of a copy.
 
 #include "text/model.h"
 
@@ -29,7 +29,9 @@ class Trainer {
         kept_share_(static_cast<double>(sample.size()) /
                     static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
-        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(knob("TIMES", 24) * most_bytes, 256 << 10, knob("LEARN", 1 << 20)))) {
+        segments_(
+            cut_some(sample, lexicon_,
+                     std::clamp<size_t>(knob("TIMES", 24) * most_bytes, 256 << 10, knob("LEARN", 1 << 20)))) {
     for (const TextSegment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
@@ -88,7 +90,8 @@ class Trainer {
     if (!lexicon_.has_copies) return all;
     field_coder_ = Automaton(stored_field_coder);
     for (const TextSegment& segment : segments_) {
-      for (const auto& [features, symbol, stream] : symbols_of(segment).copy_numbers) all[stream].add(features, symbol);
+      for (const auto& [features, symbol, stream] : symbols_of(segment).copy_numbers)
+        all[stream].add(features, symbol);
     }
     return all;
   }
@@ -140,7 +143,8 @@ Model::Model(ByteReader& stored, bool is_version4) : phrases(stored), lexicon(st
 }
 
 size_t Model::memory_bytes() const {
-  size_t bytes = sizeof(Model) + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
+  size_t bytes =
+      sizeof(Model) + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
   if (version4) bytes += version4->memory_bytes();
   for (const ContextTree& tree : trees) bytes += tree.memory_bytes();
   return bytes;

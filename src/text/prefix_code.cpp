@@ -24,7 +24,8 @@ std::string code_lengths(std::span<const uint32_t> counts, unsigned most_bits) {
       parents.push_back(0);
     }
     std::string depths(parents.size(), '\0');
-    for (size_t node = parents.size(); node-- > 1;) depths[node - 1] = static_cast<char>(depths[parents[node - 1]] + 1);
+    for (size_t node = parents.size(); node-- > 1;)
+      depths[node - 1] = static_cast<char>(depths[parents[node - 1]] + 1);
     depths.resize(counts.size());
     if (std::ranges::all_of(depths, [&](uint8_t bits) { return bits <= most_bits; })) return depths;
   }

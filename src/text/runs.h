@@ -50,7 +50,8 @@ struct PlainDigits {
     auto eights = __builtin_bit_cast(Eights, digits);
 #pragma unroll
     for (const unsigned size : {1, 2, 4})
-      eights = (eights & mask(size, 16 * size)) | (eights >> (8 * size) & mask(size, 16 * size)) << (size * kBits);
+      eights = (eights & mask(size, 16 * size)) | (eights >> (8 * size) & mask(size, 16 * size))
+                                                      << (size * kBits);
 #pragma unroll
     for (int at = 0; at < 4; ++at) {
       const unsigned size_bits = kBits * std::clamp(count - (8 * at), 0, 8);
@@ -65,7 +66,8 @@ struct PlainDigits {
     bits.skip(kBits * std::min(count, 32));
 #pragma unroll
     for (const unsigned size : {4, 2, 1})
-      eights = (eights & mask(size, 16 * size)) | (eights >> (size * kBits) & mask(size, 16 * size)) << (8 * size);
+      eights = (eights & mask(size, 16 * size)) | (eights >> (size * kBits) & mask(size, 16 * size))
+                                                      << (8 * size);
     const auto digits = __builtin_bit_cast(Bytes, eights);
     Bytes characters = digits;
     int8_t added = 0;
@@ -110,7 +112,8 @@ template <unsigned kAlphabet>
     return;
   }
 #pragma unroll
-  for (unsigned i = 0; i < kRadix.group; ++i) text[i] = kRadix.characters[value / kRadix.weights[i] % kRadix.size];
+  for (unsigned i = 0; i < kRadix.group; ++i)
+    text[i] = kRadix.characters[value / kRadix.weights[i] % kRadix.size];
 }
 
 // Reads up to 32 characters more.

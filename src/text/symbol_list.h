@@ -23,8 +23,7 @@ class SymbolList {
       ++places_[row + symbol % kRowSize];
     }
     const auto is_kept = [&](uint32_t count) { return count >= least_count; };
-    while (std::ranges::count_if(places_, is_kept) > most_symbols)
-      least_count += 1 + least_count / 4;
+    while (std::ranges::count_if(places_, is_kept) > most_symbols) least_count += 1 + least_count / 4;
     const uint32_t rare_place = std::ranges::count_if(places_, is_kept);
     counts_.resize(rare_place + 1);
     for (uint32_t high = 0; high < rows_.size(); ++high) {

@@ -15,8 +15,8 @@ struct Ends {
 };
 
 [[gnu::always_inline]] inline void put_symbols(std::span<const Field> fields, std::span<const Copy> copies,
-                                               const Class* classes, const Automaton& field_coder, Ends& shared_ends,
-                                               std::vector<Symbols::CopyNumber>& numbers) {
+                                               const Class* classes, const Automaton& field_coder,
+                                               Ends& shared_ends, std::vector<Symbols::CopyNumber>& numbers) {
   Ends ends = shared_ends;
   const auto put_number = [&](Stream stream, Features features, uint32_t value)
                               __attribute__((always_inline)) {
@@ -27,7 +27,8 @@ struct Ends {
   const auto put_field = [&](const Field& field, bool flush) __attribute__((always_inline)) {
     const Class& known = classes[field.body.body_class];
     *ends.symbols++ = known.leader << kSeparatorBits | field.separator();
-    flush ? ends.indexes.put(known.code_of(field.body), known.bits) : ends.indexes.hold(known.code_of(field.body), known.bits);
+    flush ? ends.indexes.put(known.code_of(field.body), known.bits)
+          : ends.indexes.hold(known.code_of(field.body), known.bits);
   };
   uint32_t last_lines_back = 0;
   for (size_t next = 0;; copies = copies.subspan(1)) {
@@ -41,7 +42,8 @@ struct Ends {
     const Copy copy = copies[0];
     next += copy.count;
     *ends.symbols++ = kCopyClass << kSeparatorBits | fields[next - 1].separator();
-    const CopyContext context(field_coder.mark_of(ends.symbols[-2]), ends.symbols[-1], last_lines_back, copy.own_column);
+    const CopyContext context(field_coder.mark_of(ends.symbols[-2]), ends.symbols[-1], last_lines_back,
+                              copy.own_column);
     const uint32_t remaining = copy.line_size - copy.column;
     put_number(kLinesBackStream, context.for_lines_back(), copy.lines_back);
     put_number(kColumnStream, context.within_line(copy.lines_back, copy.line_size), copy.column);

@@ -16,12 +16,7 @@ namespace prefixsort::text {
 constexpr char kEndOfWord = '\n';
 
 // The numbers of a copy. Each has a context tree of its own.
-enum Stream : uint8_t {
-  kLinesBackStream,
-  kColumnStream,
-  kCountStream,
-  kStreams
-};
+enum Stream : uint8_t { kLinesBackStream, kColumnStream, kCountStream, kStreams };
 
 // A number below 2^15: small ones are symbols, and the others are cut into a size and extra bits,
 // which go with the indexes.

@@ -30,7 +30,8 @@ class TextBuilder {
 
   [[gnu::always_inline]] size_t build() {
     const uint32_t* const end = std::to_address(parts_.symbols.end());
-    for (const uint32_t* symbol = add_words(parts_.symbols.data(), end); symbol != end; symbol = add_words(symbol + 1, end)) {
+    for (const uint32_t* symbol = add_words(parts_.symbols.data(), end); symbol != end;
+         symbol = add_words(symbol + 1, end)) {
       if (is_full() || !add_wordless(*symbol)) [[unlikely]]
         return 0;
       add_separator(*symbol);
@@ -43,16 +44,20 @@ class TextBuilder {
 
  private:
   static uint32_t class_of(uint32_t symbol) { return static_cast<uint16_t>(symbol >> kSeparatorBits); }
-  [[gnu::always_inline]] bool is_full() const { return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields); }
+  [[gnu::always_inline]] bool is_full() const {
+    return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields);
+  }
 
   // Returns the first symbol that is no word. Classes that the lexicon lacks give its first word.
   [[gnu::always_inline]] const uint32_t* add_words(const uint32_t* symbol, const uint32_t* end) {
     const Word* const words = lexicon_.words.data();
     const WordCode* const codes = lexicon_.word_codes.data();
-    for (uint64_t bits = indexes_.peek(); symbol != end && class_of(*symbol) >= kFirstWordClass && !is_full(); ++symbol) {
+    for (uint64_t bits = indexes_.peek(); symbol != end && class_of(*symbol) >= kFirstWordClass && !is_full();
+         ++symbol) {
       const WordRow row = lexicon_.word_rows[class_of(*symbol)];
       const WordCode& code = codes[row.first_code + (bits & 255)];
-      const Word& word = words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
+      const Word& word =
+          words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
       bits = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
       indexes_.skip(code.bits);
       const size_t start = std::exchange(at_, at_ + word.size());

@@ -47,8 +47,12 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
   };
   const std::span symbols(space.symbols.make(fields), fields);
   const std::span spelling(space.spelling.make(spelling_bytes + 32), spelling_bytes);
-  const Parts parts{symbols, spelling, copy_of(index_bits), copy_of(digit_bits),
-              take_symbols(model, copy_of(lanes), symbols, spelling), copy + whole.size()};
+  const Parts parts{symbols,
+                    spelling,
+                    copy_of(index_bits),
+                    copy_of(digit_bits),
+                    take_symbols(model, copy_of(lanes), symbols, spelling),
+                    copy + whole.size()};
   if (parts.numbers.at > parts.end) return 0;
   std::fill_n(spelling.data() + spelling.size(), 32, kEndOfWord);
   prefetch_table(model.lexicon.words, fields);

@@ -4,11 +4,11 @@
 //   marks         for each from 1 on, two bytes: a tag, or 255 for all others; a separator's number
 //
 // Marks that end a line come first. What is left over gets mark 0 if it ends a line, or else 255. A field's
-// features are the marks of the last four, and of the two that ended the last line. A spelled byte's are the last
-// four bytes.
+// features are the marks of the last four, and of the two that ended the last line. A spelled byte's are the
+// last four bytes.
 //
-// The lanes have the field symbols, then the spelling, then in the first lane all copies' numbers. Each lane has
-// an equal stretch of the first two, and the last also what is left.
+// The lanes have the field symbols, then the spelling, then in the first lane all copies' numbers. Each lane
+// has an equal stretch of the first two, and the last also what is left.
 
 #include "text/version4.h"
 
@@ -62,8 +62,9 @@ std::vector<uint8_t> Version4Coder::load_marks(std::string_view pairs, const Lex
 
 // Stops early if it runs past `end`.
 template <typename Symbol>
-[[gnu::always_inline]] inline void Version4Coder::take_symbols(const Version4Coder& self, LaneReader& shared_reader,
-                                                               const char* end, size_t lanes, std::span<Symbol> symbols) {
+[[gnu::always_inline]] inline void Version4Coder::take_symbols(const Version4Coder& self,
+                                                               LaneReader& shared_reader, const char* end,
+                                                               size_t lanes, std::span<Symbol> symbols) {
   constexpr bool kFields = sizeof(Symbol) > 1;
   const ContextTree& tree = kFields ? self.fields_ : self.spelling_;
   tree.prefetch_for_reading(symbols.size());
@@ -74,8 +75,8 @@ template <typename Symbol>
   recent.fill(kFields ? 0 : '\n');
   std::array<uint32_t, kMostLanes> line_end{};
   const auto take = [&](size_t lane, size_t place) __attribute__((always_inline)) {
-    const ContextTree::Entry& entry =
-        view.at(view.find_leaf(recent[lane], Features{line_end[lane]} << 32 | recent[lane]), reader.slot(lane));
+    const ContextTree::Entry& entry = view.at(
+        view.find_leaf(recent[lane], Features{line_end[lane]} << 32 | recent[lane]), reader.slot(lane));
     uint32_t marked = entry.key;
     reader.take(lane, entry.slots);
     if (marked == ContextTree::kEscape) [[unlikely]] {
@@ -83,7 +84,8 @@ template <typename Symbol>
       marked |= (kFields ? self.mark_of(marked) : marked) << 24;
     }
     recent[lane] = recent[lane] << 8 | marked >> 24;
-    line_end[lane] = __builtin_unpredictable(marked >> 24 < line_ends) ? recent[lane] & 0xffff : line_end[lane];
+    line_end[lane] =
+        __builtin_unpredictable(marked >> 24 < line_ends) ? recent[lane] & 0xffff : line_end[lane];
     symbols[place] = marked;
   };
   if (lanes == 1) {
@@ -99,7 +101,8 @@ template <typename Symbol>
   shared_reader = reader;
 }
 
-LaneReader Version4Coder::take(std::string_view lanes, std::span<uint32_t> symbols, std::span<uint8_t> spelling) const {
+LaneReader Version4Coder::take(std::string_view lanes, std::span<uint32_t> symbols,
+                               std::span<uint8_t> spelling) const {
   const size_t count = symbols.size() + spelling.size() >= 512 ? kMostLanes : 1;
   LaneReader reader(lanes.data(), count);
   run_fastest<take_symbols<uint32_t>>(*this, reader, lanes.data() + lanes.size(), count, symbols);

@@ -1,5 +1,5 @@
-// Release 0.4.0 coded the field symbols and the spelling with context trees and rANS. Its tight files hold such
-// models, so this reads them, and must never change.
+// Release 0.4.0 coded the field symbols and the spelling with context trees and rANS. Its tight files hold
+// such models, so this reads them, and must never change.
 
 #pragma once
 
@@ -28,8 +28,8 @@ class Version4Coder {
     return marks_[tags_[symbol >> kSeparatorBits] << kSeparatorBits | symbol % kMostSeparators];
   }
   template <typename Symbol>
-  static void take_symbols(const Version4Coder& self, LaneReader& shared_reader, const char* end, size_t lanes,
-                           std::span<Symbol> symbols);
+  static void take_symbols(const Version4Coder& self, LaneReader& shared_reader, const char* end,
+                           size_t lanes, std::span<Symbol> symbols);
 
   std::array<uint8_t, 1U << kClassBits> tags_;  // classes of one tag make the same context
   uint32_t line_ends_ = 1;                      // the marks below this end a line
