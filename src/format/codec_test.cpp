@@ -1,6 +1,7 @@
 #include "format/codec.h"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include <random>
 #include <set>
@@ -9,14 +10,16 @@
 #include "base/varint.h"
 #include "format/ascii_frame.h"
 #include "format/codec_zstd.h"
+#include "format/test_version4_model.h"
 #include "format/text_model_tables.h"
 #include "gen/test_keys.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr std::array kCodecs = {Codec::kNone,  Codec::kFast,  Codec::kBalanced, Codec::kSmall,
-                                Codec::kQuick, Codec::kLight, Codec::kFields,   Codec::kNumbers};
+constexpr std::array kCodecs = {Codec::kNone,   Codec::kFast,    Codec::kBalanced,
+                                Codec::kSmall,  Codec::kQuick,   Codec::kLight,
+                                Codec::kFields, Codec::kNumbers, Codec::kHuffman};
 constexpr std::string_view kBase64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
 using Random = std::mt19937_64;
@@ -400,6 +403,29 @@ TEST(TextModelTest, SurvivesDamageToItself) {
   EXPECT_GT(loaded, 100);
   EXPECT_LT(loaded, 1400);
   EXPECT_TRUE(is_refused([&] { TextModel("\x7f" + stored.substr(1)); }));
+}
+
+// Tight files hold such models.
+TEST(TextModelTest, ReadsWhatVersion4Packed) {
+  std::string sample(kVersion4Sample.size(), '\0');
+  ASSERT_EQ(
+      sodium_base642bin(reinterpret_cast<uint8_t*>(sample.data()), sample.size(), kVersion4Sample.data(),
+                        kVersion4Sample.size(), "\n", nullptr, nullptr, sodium_base64_VARIANT_ORIGINAL),
+      0);
+  ByteReader fields(sample);
+  const TextModel model(fields.sized());
+  for (const size_t size : {300, 5000}) {
+    Random random(size);
+    const std::string text = lines(random, size);
+    const std::string packed(fields.sized());
+    std::string raw;
+    EXPECT_TRUE(is_refused([&] { unpack(packed, size, raw); })) << "it needs its model";
+    unpack(packed, size, raw, &model);
+    EXPECT_TRUE(raw == text);
+    expect_round_trip(text, Codec::kSmall, &model);
+    for (int round = 0; round < 500; ++round)
+      is_refused([&] { unpack(damage(packed, random), size, raw, &model); });
+  }
 }
 
 TEST(TextModelTest, StaysWithinItsSizeAndIsRepeatable) {

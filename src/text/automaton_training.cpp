@@ -71,7 +71,7 @@ class Trainer {
   size_t letters() const { return symbols_.size(); }
   void follow_sample();
   void reweigh();
-  const Followers& followers_of(size_t letter, auto is_wanted);
+  const Followers& followers_of(size_t letter, auto wanted_states);
   void move(const Followers& followers, size_t state, int sign);
   uint8_t best_state(const Followers& followers, uint8_t state, uint8_t home);
   bool is_kept(size_t letter, size_t state) const;
@@ -174,18 +174,18 @@ uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t h
   ByState bits{};
   for (size_t other = 0; other < states_; ++other) bits[other] = total * log_totals_[other];
   run_fastest<subtract>(followers, log_counts_.data(), states_, bits);
-  float own_bits = kState + (4 * price_bits_) + (total * std::log2(total - 1 + kPriorWeight));
+  float own_bits = kStateBits + (4 * price_bits_) + (total * std::log2(total - 1 + kPriorWeight));
   for (const auto& [letter, count] : followers.counts) {
     const auto weight = static_cast<float>(count);
-    own_bits += (count >= least_count_ ? 1 + (kEntry * price_bits_) : 0) -
+    own_bits += (count >= least_count_ ? 1 + (2 * price_bits_) : 0) -
                 (weight * std::log2(weight - 1 + priors_[letter]));
   }
   // Nearly alone in its state, it has one of its own already.
   const bool is_alone = totals_[state] < followers.total / 8 + 4;
   if (is_alone) bits[state] = std::min(bits[state], own_bits);
   // A move forgets what the old state knew of the letters after the next, so it must gain more than a little.
-  bits[state] -= total * kStay;
-  bits[home] -= kNamed + price_bits_;
+  bits[state] -= total / 50;
+  bits[home] -= kNamedStateBits + price_bits_;
   size_t best = std::min_element(bits.begin(), bits.begin() + states_) - bits.begin();
   if (own_bits < bits[best] && states_ < Automaton::kMostStates) {
     best = states_++;
@@ -196,7 +196,6 @@ uint8_t Trainer::best_state(const Followers& followers, uint8_t state, uint8_t h
 }
 
 void Trainer::improve(bool homes_only) {
-  static const uint32_t kLeastUses = knob("USES", 20);
   reweigh();
   std::vector<uint8_t> states;
   for (size_t letter = 0; letter < letters(); ++letter) {
@@ -221,10 +220,8 @@ void Trainer::improve(bool homes_only) {
 
 // A rarer letter would take far more than its share of the slots.
 bool Trainer::is_kept(size_t letter, size_t state) const {
-  static const float kRare = knob("RARE", 3);
   const uint32_t uses = uses_[(letter * kStates) + state];
-  return letter > 0 && uses >= least_count_ &&
-         static_cast<float>(uses) * Automaton::kSlots * kRare >= static_cast<float>(totals_[state]);
+  return letter > 0 && uses >= least_count_ && uint64_t{3} * uses * Automaton::kSlots >= totals_[state];
 }
 
 void Trainer::store(std::string& out) {
@@ -271,9 +268,6 @@ void Trainer::store(std::string& out) {
   for (const uint8_t home : homes_) out += static_cast<char>(numbers[home]);
   append_varint(out, used.size());
   out += states;
-  if (getenv("V"))
-    fmt::print("letters {} states {}/{} bytes {} price {}\n", letters(), used.size(), states_, states.size(),
-               price_bits_);
 }
 
 std::vector<float> Trainer::bits() {

@@ -6,14 +6,13 @@
 
 #include "text/boundaries.h"
 #include "text/prefix_code.h"
-float knob(const char* n, float d);
 
 namespace prefixsort::text {
 namespace {
 
 constexpr unsigned kGroups = 2 * 12;
-const size_t kMostSingleWords = knob("SINGLES", 800);
-const uint32_t kVeryCommonCount = knob("COMMON", 500);
+constexpr size_t kMostSingleWords = 800;
+constexpr uint32_t kVeryCommonCount = 500;
 constexpr uint32_t kBurstFields = 100;
 
 struct Tally {

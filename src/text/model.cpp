@@ -8,7 +8,6 @@
 #include "text/context_tree_training.h"
 #include "text/lexicon_training.h"
 
-float knob(const char* n, float d);
 namespace prefixsort::text {
 namespace {
 
@@ -29,9 +28,7 @@ class Trainer {
         kept_share_(static_cast<double>(sample.size()) /
                     static_cast<double>(std::max<size_t>(whole_bytes, 1))),
         lexicon_(train_lexicon(sample, most_bytes * 2 / 5)),
-        segments_(
-            cut_some(sample, lexicon_,
-                     std::clamp<size_t>(knob("TIMES", 24) * most_bytes, 256 << 10, knob("LEARN", 1 << 20)))) {
+        segments_(cut_some(sample, lexicon_, std::clamp<size_t>(24 * most_bytes, 256 << 10, 1 << 20))) {
     for (const TextSegment& segment : segments_) fields_ += segment.fields().size();
     price_bits_ = static_cast<float>(fields_) / static_cast<float>(most_bytes);
   }
@@ -98,7 +95,7 @@ class Trainer {
 
   // Raises the price until they fit, or gives up.
   std::string train_coders(size_t most_bytes) {
-    const int kRounds = knob("ROUNDS", 5);
+    constexpr int kRounds = 5;
     std::vector<uint32_t> fields;
     fields.reserve(fields_);
     std::vector<uint32_t> spelling;
