@@ -144,7 +144,7 @@ class SpillBuffer {
   };
 
   char* room(size_t bytes) {
-    if (static_cast<size_t>(end_ - at_) < bytes) [[unlikely]]
+    if (static_cast<size_t>(end_ - at_) <= bytes) [[unlikely]]  // an empty record is padded too
       open_chunk(bytes);
     return at_;
   }
