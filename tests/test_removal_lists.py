@@ -1,10 +1,12 @@
 """--remove lists: as people save them, and what they matched."""
 
 import gzip
+import random
+import subprocess
 
 import pytest
 from placed_input import deal, place, report_of
-from sorted_keys import as_lines, job_of, read, submit, urls
+from sorted_keys import as_lines, distinguishing_prefix_sum, job_of, read, submit, urls
 
 
 @pytest.fixture
@@ -75,3 +77,40 @@ def test_a_long_list_gets_an_exact_count_or_says_that_it_is_a_bound(shared_clust
     assert b" at least 500 of " in remove("submit", listed, "--local", pattern).stderr
     submit(shared_cluster, name, keys=keys)
     assert b"  500 of " in remove("merge", listed).stderr
+
+
+def pages(count, seed, host=b"h"):
+    rng = random.Random(seed)
+    return [b"%s%d/%s" % (host, rng.randrange(50), rng.randbytes(20).hex().encode()) for _ in range(count)]
+
+
+@pytest.mark.parametrize("case", "few flood all_listed takedown prefix unique rolled_back".split())
+def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, name, tmp_path, case):
+    cluster, keys = shared_cluster, pages(100_000, 1)
+    added = pages(60_000, 2, b"h7/8") + pages(500, 3) if case == "flood" else pages(3000, 2)
+    listed = set(keys[::20] + (added if case == "all_listed" else added[::7]))
+    if case == "takedown":
+        submit(cluster, name, keys=[b"key"])
+        cluster.run("takedown", "add", name, "--prefix=h3")
+    submit(cluster, name, "--mirror=before-commit", keys=keys + keys[:900])
+    (tmp_path / "list").write_bytes(as_lines(listed))
+    words = ["merge", name, "--local", place(cluster, name, deal(added, 4)), "--remove", tmp_path / "list"]
+    words += {"prefix": ["--remove-prefix=h3"], "unique": ["-u"]}.get(case, [])
+    if case == "rolled_back":
+        # The list is cut for a version whose ranges are not those of the base.
+        submit(cluster, name, "--mirror=before-commit", keys=pages(100_000, 4, b"h2"))
+        with cluster.start("submit", name, stdin=subprocess.PIPE) as ahead:
+            ahead.stderr.readline()
+            job = cluster.run(*words, "--detach").stdout.decode().strip()
+            cluster.run("rollback", name)
+        cluster.run("job", "wait", job)
+    else:
+        job = job_of(cluster.run(*words))
+    report = report_of(cluster, job)
+    left = [key for key in keys + keys[:900] + added if key not in listed]
+    left = [key for key in left if case not in ("takedown", "prefix") or not key.startswith(b"h3")]
+    assert read(cluster, name) == sorted(set(left) if case == "unique" else left)
+    assert report["distinguishing_prefix_sum"] == distinguishing_prefix_sum(left)
+    assert report["bytes"]["sort"] <= report["sort_bound"]
+    assert report["keys"] + sum(report["dropped"].values()) == report["input_keys"]
+    assert case == "takedown" or report["listed"]["unmatched"] == 0

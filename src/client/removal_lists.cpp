@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "client/key_bounds.h"
+#include "job/listed_keys.h"
 #include "protocol/ids.h"
 #include "sorter/runs.h"
 
@@ -38,6 +40,64 @@ SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options
   return opened;
 }
 
+// Cuts sorted keys into chunks, each key once. Thread-safe.
+class ListCutter {
+ public:
+  ListCutter(const SourceRuns& keys, pb::TableView table, uint64_t most_bytes, Path scratch)
+      : keys_(keys, {}), table_(std::move(table)), most_bytes_(most_bytes), scratch_(std::move(scratch)) {}
+
+  std::optional<NewChunk> next() {
+    // A smaller chunk costs more in calls than it saves, so it takes in the next range's keys too.
+    constexpr uint64_t kLeastBytes = 4 << 10;
+    constexpr size_t kMostBoundBytes = 200;
+    const std::lock_guard lock(mutex_);
+    if (!has_key_) return std::nullopt;
+    NewChunk chunk{ChunkFile(scratch_)};
+    chunk.description.set_role(pb::Chunk::REMOVED_KEYS);
+    const size_t first_range = range_of(keys_.entry().key);
+    size_t range = first_range;
+    std::optional<std::string> end = Bounds::of_range(splitters_, range).to;
+    std::string lines;
+    for (uint64_t bytes = 0; has_key_ && bytes < most_bytes_; has_key_ = keys_.next()) {
+      const std::string_view key = keys_.entry().key;
+      if (end && key >= *end) {
+        if (bytes >= kLeastBytes) break;
+        end = Bounds::of_range(splitters_, range = range_of(key)).to;
+      }
+      lines.append(key).push_back('\n');
+      bytes += key.size() + 1;
+      if (lines.size() > kMaxKeyBytes) chunk.file.add(std::exchange(lines, {}));
+    }
+    if (!lines.empty()) chunk.file.add(lines);
+    chunk.file.finish();
+
+    KeyBounds bounds{Bounds::of_range(splitters_, first_range).from.substr(0, kMostBoundBytes), end};
+    if (end && end->size() > kMostBoundBytes) {
+      KeyBounds wider;
+      wider.keep_prefix(end->substr(0, kMostBoundBytes));
+      bounds.to = wider.to;
+    }
+    if (table_.has_summary())
+      *chunk.description.mutable_bounds() = Bounds{bounds.from, bounds.to}.to_message();
+    const auto view = std::ranges::lower_bound(table_.ranges(), range, {}, &pb::RangeView::range);
+    if (view != table_.ranges().end()) chunk.wanted.assign(view->holders().begin(), view->holders().end());
+    return chunk;
+  }
+
+ private:
+  size_t range_of(std::string_view key) const {
+    return splitters_.count_while([&](std::string_view splitter) { return splitter <= key; });
+  }
+
+  std::mutex mutex_;
+  SliceCursor keys_;
+  bool has_key_ = keys_.next();
+  pb::TableView table_;
+  KeyList splitters_{table_.splitters()};
+  uint64_t most_bytes_;
+  Path scratch_;
+};
+
 }  // namespace
 
 void check_prefix(const std::string& prefix) {
@@ -65,15 +125,16 @@ void read_list(InputPiece list, const LineReaderOptions& reading,
 
 RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::string>& prefixes,
                            const Options& options)
-    : sorted_(options.scratch), prefixes_(options.scratch), digest_(crypto_generichash_BYTES_MIN, '\0') {
+    : scratch_(options.scratch),
+      prefixes_(prefixes.begin(), prefixes.end()),
+      digest_(crypto_generichash_BYTES_MIN, '\0') {
   crypto_generichash_state state;
   ::crypto_generichash_init(&state, nullptr, 0, digest_.size());
   const auto hash = [&](std::string_view bytes) {
     ::crypto_generichash_update(&state, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
   };
-  for (const std::string& prefix : std::set(prefixes.begin(), prefixes.end())) {
+  for (const std::string& prefix : prefixes_) {
     check_prefix(prefix);
-    prefixes_.add(prefix + '\n');
     hash(prefix + '\n');
   }
   hash("\n");
@@ -85,15 +146,32 @@ RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::strin
     });
   }
   ::crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(digest_.data()), digest_.size());
-  const SourceRuns runs = sort_keys(spool, options);
-  std::string lines;
-  for (SliceCursor sorted(runs, {}); sorted.next();) {
-    lines.append(sorted.entry().key).push_back('\n');
-    if (lines.size() > kMaxKeyBytes) sorted_.add(std::exchange(lines, {}));
-  }
-  if (!lines.empty()) sorted_.add(lines);
+  totals_ = spool.totals();
+  keys_ = sort_keys(spool, options);
 }
 
-InputPieces RemovalLists::pieces(pb::Chunk::Role role) const { return pieces_of(of(role)); }
+bool RemovalLists::goes_by_range(const pb::TableSummary& table) const {
+  return prefixes_.empty() && is_applied_by_range(totals_.keys, table.totals().keys());
+}
+
+ChunkSource RemovalLists::chunks(pb::TableView table) const {
+  // Every node fetches all chunks of a list that is not cut by range, so those are few.
+  constexpr uint64_t kWholeChunks = 16;
+  constexpr uint64_t kLeastChunkBytes = 64 << 10;
+  const uint64_t most_bytes =
+      table.has_summary() ? kMostChunkBytes
+                          : std::clamp(totals_.bytes / kWholeChunks, kLeastChunkBytes, kMostChunkBytes);
+  auto cutter = std::make_shared<ListCutter>(keys_, std::move(table), most_bytes, scratch_);
+  auto has_prefixes = std::make_shared<std::atomic<bool>>(!prefixes_.empty());
+  return [=, this](const std::function<void()>& check) -> std::optional<NewChunk> {
+    check();
+    if (!has_prefixes->exchange(false)) return cutter->next();
+    NewChunk chunk{ChunkFile(scratch_)};
+    chunk.description.set_role(pb::Chunk::REMOVED_PREFIXES);
+    for (const std::string& prefix : prefixes_) chunk.file.add(prefix + '\n');
+    chunk.file.finish();
+    return chunk;
+  };
+}
 
 }  // namespace prefixsort

@@ -4,8 +4,7 @@
 
 #include "exchange/source_runs.h"
 #include "input/line_reader.h"
-#include "load/chunk_file.h"
-#include "protocol/records.pb.h"
+#include "load/store_chunks.h"
 
 namespace prefixsort {
 
@@ -25,16 +24,19 @@ class RemovalLists {
   };
   RemovalLists(const InputPieces& keys, const std::vector<std::string>& prefixes, const Options& options);
 
-  bool empty() const { return sorted_.totals().keys + prefixes_.totals().keys == 0; }
+  bool empty() const { return keys_.empty() && prefixes_.empty(); }
   const std::string& digest() const { return digest_; }
-  const ChunkFile& of(pb::Chunk::Role role) const {
-    return role == pb::Chunk::REMOVED_KEYS ? sorted_ : prefixes_;
-  }
-  InputPieces pieces(pb::Chunk::Role role) const;
+  // Whether a merge into this table should send each key only to the holders of its range.
+  bool goes_by_range(const pb::TableSummary& table) const;
+  // The prefixes and then the keys. With the view of a table, which has its splitters, chunks of keys end
+  // where its ranges do, and ask for those ranges' holders. This must outlive the result.
+  ChunkSource chunks(pb::TableView table) const;
 
  private:
-  ChunkFile sorted_;
-  ChunkFile prefixes_;
+  Path scratch_;
+  std::set<std::string> prefixes_;
+  SourceRuns keys_;
+  Totals totals_;  // of the lists' lines
   std::string digest_;
 };
 

@@ -55,6 +55,20 @@ pb::JobSpec with_removals(pb::JobSpec spec, const RemovalLists* removals) {
   return spec;
 }
 
+// Empty if there is no such table yet, as when its first job is still ahead in the queue.
+pb::TableView view_ranges(ClusterClient& client, const std::string& table) {
+  pb::Request request;
+  request.mutable_open_table()->set_name(table);
+  request.mutable_open_table()->mutable_bounds();
+  request.mutable_open_table()->set_wants_splitters(true);
+  try {
+    return client.ask<pb::TableView>(request);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kMissing) throw;
+    return {};
+  }
+}
+
 uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec) {
   pb::Request request;
   request.mutable_begin_load()->set_job(job);
@@ -127,30 +141,19 @@ void Upload::run_or_fail(const std::function<void()>& step) {
   }
 }
 
-void Upload::store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role) {
-  // Every node fetches all chunks of removals, so those are few.
-  constexpr size_t kRemovalChunks = 16;
-  const size_t wanted = role == pb::Chunk::INPUT ? kChunksPerNode * targets_.size() : kRemovalChunks;
-  ChunkCutter cutter(std::move(pieces),
-                     {options.scratch, options.expected_bytes, wanted, options.reading, options.readers});
-  pb::Dataset stored;
-  run_or_fail([&] {
-    stored = prefixsort::store_chunks(client_.network(), cutter, placement_,
-                                      {job_, options.threads, [this] { check(); }, options.stored});
-  });
-  for (pb::Chunk& chunk : *stored.mutable_chunks()) chunk.set_role(role);
-  submit_.mutable_upload()->MergeFrom(stored);
-}
-
 void Upload::store(InputPieces pieces, const UploadOptions& options) {
   if (is_repeat()) {
     streamed_ = total_lines(std::move(pieces), options.reading);
     return;
   }
-  store_chunks(std::move(pieces), options, pb::Chunk::INPUT);
-  for (const pb::Chunk& chunk : submit_.upload().chunks()) {
-    if (chunk.role() == pb::Chunk::INPUT) streamed_ += to_totals(chunk.totals());
-  }
+  ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes,
+                                         kChunksPerNode * targets_.size(), options.reading, options.readers});
+  run_or_fail([&] {
+    const pb::Dataset stored = store_chunks(client_.network(), cutter, placement_,
+                                            {job_, options.threads, [this] { check(); }, options.stored});
+    for (const pb::Chunk& chunk : stored.chunks()) streamed_ += to_totals(chunk.totals());
+    submit_.mutable_upload()->MergeFrom(stored);
+  });
 }
 
 // The base's secret serves for the new files too, so that later loads can compare all of them.
@@ -195,11 +198,13 @@ void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) 
 }
 
 void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
-  for (const pb::Chunk::Role role : {pb::Chunk::REMOVED_KEYS, pb::Chunk::REMOVED_PREFIXES}) {
-    UploadOptions sized = options;
-    sized.expected_bytes = lists.of(role).totals().bytes;
-    if (sized.expected_bytes > 0) store_chunks(lists.pieces(role), sized, role);
-  }
+  run_or_fail([&] {
+    pb::TableView table = spec_.merge() ? view_ranges(client_, spec_.table()) : pb::TableView();
+    if (!lists.goes_by_range(table.summary())) table.Clear();
+    submit_.mutable_upload()->MergeFrom(store_chunks(client_.network(), lists.chunks(std::move(table)),
+                                                     placement_,
+                                                     {job_, options.threads, [this] { check(); }}));
+  });
 }
 
 void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes) {

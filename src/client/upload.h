@@ -49,7 +49,6 @@ class Upload {
  private:
   void check() const;
   void store_removals(const RemovalLists& lists, const UploadOptions& options);
-  void store_chunks(InputPieces pieces, const UploadOptions& options, pb::Chunk::Role role);
   void run_or_fail(const std::function<void()>& step);
   void fetch_base();
   void list_files(const pb::FileDigests& digests);

@@ -3,8 +3,6 @@
 namespace prefixsort {
 namespace {
 
-// Hashes let a key that is found in several places count once. They cost sorting bytes: 4 KB a node at most.
-constexpr uint64_t kMostHashedKeys = 1000;
 constexpr size_t kShownKeyBytes = 100;
 
 }  // namespace
@@ -13,7 +11,7 @@ constexpr size_t kShownKeyBytes = 100;
 RemovalFilter::RemovalFilter(const Removals& removals, const std::string& from)
     : listed_({removals.keys, {from}}, {removals.prefixes, {}}),
       taken_down_(removals.taken_down),
-      hashes_matches_(removals.listed_keys <= kMostHashedKeys) {}
+      hashes_matches_(removals.hashes_matches) {}
 
 bool RemovalFilter::removes(std::string_view key) {
   const std::optional<std::string_view> listed = listed_.seek(key);

@@ -39,12 +39,15 @@ struct HiddenKeyMatcher : KeyMatcher<KeyList::Cursor> {
       : KeyMatcher(KeyList::Cursor(hidden.keys), KeyList::Cursor(hidden.prefixes)) {}
 };
 
+// Hashes let a listed key that is found in several places count once. They cost sorting bytes: 4 KB a node.
+constexpr uint64_t kMostHashedKeys = 1000;
+
 // The keys that a job leaves out: --remove, --remove-prefix and its table's takedowns.
 struct Removals {
   SourceRuns keys;
   SourceRuns prefixes;
   HiddenKeys taken_down;
-  uint64_t listed_keys = 0;  // in all of the --remove lists
+  bool hashes_matches = false;
 };
 
 // Tells which of some ascending and distinct keys are left out.

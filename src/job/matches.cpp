@@ -12,7 +12,7 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const I
   for (const uint64_t attempt : winners) {
     const pb::Matches& matches = files.attempts.at(attempt).metadata.change().matches();
     add(matches);
-    least_ += matches.keys();
+    least_ += matches.repeats() ? 0 : matches.keys();
   }
   for (const uint64_t source : sources) {
     const auto found = files.sources.find(source);

@@ -53,6 +53,7 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   *command.mutable_splits() = to_id_set(splits);
   command.set_input_kind(kind_);
   command.set_has_removals(job_.has_removals());
+  command.set_listed_bytes(job_.record.listed_bytes());
   command.set_later_night(job_.may_use_base);
   if (shared() || local()) {
     command.set_split_count(static_cast<uint32_t>(count_));

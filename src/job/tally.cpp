@@ -77,6 +77,7 @@ Tally tally(const JobFiles& files, const Ids& winners, const KeyList& splitters,
     }
     *entry.mutable_kept() = metadata.kept();
     entry.set_parts(metadata.parts());
+    report.set_distinct_keys(report.distinct_keys() + metadata.distinct_keys());
     report.set_parts(report.parts() + metadata.parts());
     report.set_tie_rounds(std::max(report.tie_rounds(), metadata.tie_rounds()));
   }

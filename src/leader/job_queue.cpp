@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/listed_keys.h"
 #include "job/versions.h"
 #include "leader/counting.h"
 #include "leader/takedowns.h"
@@ -126,6 +127,10 @@ void JobQueue::start(Open& open) {
       record.base_job() == 0 && record.sequence() != 0 && !begun ? tables_.choose_base(spec) : 0;
   if (base != 0) {
     record.set_base_job(base);
+    choose_to_apply_by_range(
+        record, context_.records.get<pb::Dataset>("chunks", open.job).value_or(pb::Dataset()),
+        context_.records.job(base),
+        context_.records.get<pb::Report>("report", base).value_or(pb::Report()).distinct_keys());
     if (spec.layout().part_bytes() == 0)
       record.mutable_spec()->mutable_layout()->set_part_bytes(
           context_.records.job(base).spec().layout().part_bytes());

@@ -2,6 +2,7 @@
 
 #include "base/keyed_hash.h"
 #include "base/usage.h"
+#include "job/listed_keys.h"
 #include "job/matches.h"
 #include "job/tally.h"
 #include "job/update_plan.h"
@@ -119,6 +120,8 @@ void JobRun::advance(int64_t now_ms) {
   std::vector<NodeCommand> commands = machine_.advance(now_ms);
   record_crashes();
   for (NodeCommand& command : commands) {
+    if (record_.listed_bytes() != 0 && command.request.has_run_range())
+      add_listed_keys(*command.request.mutable_run_range());
     const auto returned = [self = shared_from_this(), task = command.task] {
       if (self->phase_ < Phase::kReporting) self->machine_.task_returned(task);
     };
@@ -144,6 +147,13 @@ void JobRun::advance(int64_t now_ms) {
   } else if (phase_ == Phase::kRunning && machine_.can_commit()) {
     confirm();
   }
+}
+
+void JobRun::add_listed_keys(pb::RunRange& run) const {
+  const auto& scheduler = machine_.scheduler();
+  invariant(scheduler.has_value(), "only the scheduler starts ranges");
+  *run.mutable_listed() = place_removals(chunks_, machine_.setting().files, context_.registry.world(),
+                                         Bounds::of_range(scheduler->splitters(), run.range()));
 }
 
 void JobRun::ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> call) {
@@ -175,6 +185,7 @@ void JobRun::start_planning(const SourceSet& source_set) {
   planning.with_base = job.may_use_base;
   if (job.base && job.extends_base() && !job.removes_from_base())
     planning.source_set.prefix_credit += job.base->prefix_sum;
+  planning.source_set.prefix_credit += record_.base_credit();
   size_and_train();
   planning.sampling = !plan_ && (planning.sizing.ranges > 1 || (job.base && !source_set.sources.empty()));
   if (planning.sampling) {
@@ -214,7 +225,7 @@ void JobRun::take_sample(const Reply& reply) {
   } else {
     const auto sample = parse<pb::Sample>(reply.body);
     planning_->sample = KeyList(sample.keys());
-    planning_->source_set.prefix_credit += sample.added_credit();
+    if (record_.listed_bytes() == 0) planning_->source_set.prefix_credit += sample.added_credit();
   }
   const JobSetting& job = machine_.setting();
   if (phase_ >= Phase::kReporting) return;
@@ -375,8 +386,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   TallyBase base;
   if (job.base && uses_base())
     base = {job.base->version.totals(), job.extends_base(), scheduler.shared_segments()};
-  MatchCount matches(context_.records.get<pb::Dataset>("chunks", record_.id()).value_or(pb::Dataset()),
-                     job.files, machine_.sources(), winners);
+  MatchCount matches(chunks_, job.files, machine_.sources(), winners);
   const auto base_files =
       job.extends_base() ? tables_.reusable_files(record_.base_job(), record_.spec()) : std::nullopt;
   if (base_files && !record_.spec().merge()) matches.add_reused(*base_files);

@@ -51,6 +51,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   };
 
   bool advance_input(int64_t now_ms);
+  void add_listed_keys(pb::RunRange& run) const;
   void record_crashes();
   bool doubts_an_absence() const;
   void name_crashed();
@@ -77,6 +78,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   LeaderContext& context_;
   TableManager& tables_;
   pb::JobRecord record_;
+  pb::Dataset chunks_ = context_.records.get<pb::Dataset>("chunks", record_.id()).value_or(pb::Dataset());
   InputSurvey survey_;
   FileListBuilder file_list_{context_, tables_, record_, survey_.input()};
   JobMachine machine_;

@@ -151,7 +151,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
     case pb::Request::kGetDatasetFiles:
       return answer([&] { return tables_.offer_dataset(request.get_dataset_files()); });
     case pb::Request::kLocateRemovals:
-      return answer([&] { return locate_removals(context_, call->charge.job); });
+      return answer([&] { return locate_removals(context_, call->charge.job, request.locate_removals()); });
     case pb::Request::kListVersions:
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:

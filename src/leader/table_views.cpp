@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "exchange/plan.h"
+#include "job/listed_keys.h"
 #include "job/versions.h"
 #include "leader/takedowns.h"
 #include "protocol/names.h"
@@ -130,6 +131,7 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   pb::TableView view;
   *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
   *view.mutable_layout() = table.record.spec().layout();
+  if (request.wants_splitters()) view.set_splitters(table.splitters.stored());
   if (view.summary().takedowns() != 0) {
     *view.mutable_taken_down() =
         hidden_keys(context.records, table_name, takedowns_since(context.records, table.record),
@@ -155,22 +157,15 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   return view;
 }
 
-pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job) {
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks) {
   const pb::JobRecord& record = context.records.job(job);
   if (record.state() > pb::JOB_RUNNING) fail(Fault::kCancelled, "the job has ended");
-  const pb::Dataset uploaded = context.records.get<pb::Dataset>("chunks", job).value_or(pb::Dataset());
-  const auto& held = context.registry.file_index().of_job(job).chunks;
   pb::RemovalChunks located;
+  if (const auto uploaded = with_chunks ? context.records.get<pb::Dataset>("chunks", job) : std::nullopt)
+    located =
+        place_removals(*uploaded, context.registry.file_index().of_job(job), context.registry.world(), {});
   *located.mutable_taken_down() =
       hidden_keys(context.records, record.spec().table(), to_ids(record.takedowns()), {});
-  for (const pb::Chunk& chunk : uploaded.chunks()) {
-    if (chunk.role() == pb::Chunk::INPUT) continue;
-    pb::RemovalChunks::Placed& placed = *located.add_chunks();
-    *placed.mutable_chunk() = chunk;
-    for (const NodeId node : held.contains(chunk.id()) ? held.at(chunk.id()) : std::vector<NodeId>()) {
-      if (context.registry.world().up(node)) placed.add_holders(node);
-    }
-  }
   return located;
 }
 

@@ -9,7 +9,7 @@ namespace prefixsort {
 pb::TableList list_tables(LeaderContext& context, TableManager& tables);
 pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name);
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
-pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job);
+pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks);
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request);
 

@@ -90,7 +90,7 @@ void ChunkCutter::flush_headers() {
 std::optional<ChunkFile> ChunkCutter::take_headers() {
   flush_headers();
   if (headers_) headers_->finish();
-  return std::move(headers_);
+  return std::exchange(headers_, std::nullopt);
 }
 
 }  // namespace prefixsort

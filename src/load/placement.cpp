@@ -20,13 +20,13 @@ Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, 
     partner_turns_[holders_[at]] = at + ((holders_.size() + 1) / 2);
 }
 
-Placement::Slot Placement::next_slot(int64_t now_ms) {
+Placement::Slot Placement::next_slot(int64_t now_ms, std::span<const NodeId> wanted) {
   const std::lock_guard lock(mutex_);
-  const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms);
+  const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms, wanted);
   return {holder, (uint64_t{holder} << 32) | chunk_counts_[holder]++};
 }
 
-NodeId Placement::next_partner(NodeId holder, int64_t now_ms) {
+NodeId Placement::next_partner(NodeId holder, int64_t now_ms, std::span<const NodeId> wanted) {
   const std::lock_guard lock(mutex_);
   const auto is_apart = [&](NodeId node) { return are_apart_(holder, node); };
   // A node that fails is likely to have taken its machine along.
@@ -40,8 +40,8 @@ NodeId Placement::next_partner(NodeId holder, int64_t now_ms) {
            });
   };
   if (std::ranges::any_of(partners_, is_best))
-    return choose(partners_, partner_turns_[holder], is_best, now_ms);
-  return choose(partners_, partner_turns_[holder], is_apart, now_ms);
+    return choose(partners_, partner_turns_[holder], is_best, now_ms, wanted);
+  return choose(partners_, partner_turns_[holder], is_apart, now_ms, wanted);
 }
 
 void Placement::report_failure(NodeId node, int64_t now_ms) {
@@ -64,7 +64,11 @@ void Placement::report_copy(NodeId holder, NodeId partner) {
 }
 
 NodeId Placement::choose(const std::vector<NodeId>& nodes, uint64_t& turn,
-                         const std::function<bool(NodeId)>& allowed, int64_t now_ms) {
+                         const std::function<bool(NodeId)>& allowed, int64_t now_ms,
+                         std::span<const NodeId> wanted) {
+  for (const NodeId node : wanted) {
+    if (std::ranges::count(nodes, node) > 0 && allowed(node) && avoid_until_ms_[node] <= now_ms) return node;
+  }
   NodeId fallback = kNoNode;
   for (size_t tried = 0; tried < nodes.size(); ++tried) {
     const NodeId node = nodes[turn++ % nodes.size()];

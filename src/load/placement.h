@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/node_id.h"
@@ -23,8 +24,9 @@ class Placement {
     NodeId holder = kNoNode;
     uint64_t chunk_id = 0;  // never repeated, and consecutive on one holder
   };
-  Slot next_slot(int64_t now_ms);
-  NodeId next_partner(NodeId holder, int64_t now_ms);
+  // Each takes one of the `wanted` nodes if that is as good as any.
+  Slot next_slot(int64_t now_ms, std::span<const NodeId> wanted = {});
+  NodeId next_partner(NodeId holder, int64_t now_ms, std::span<const NodeId> wanted = {});
   void report_failure(NodeId node, int64_t now_ms);
   // The holder has reached none of its partners, so the rest of its machine is unlikely to.
   void report_cut_off(NodeId holder, int64_t now_ms);
@@ -34,7 +36,7 @@ class Placement {
  private:
   // The next node that is allowed and has not failed lately, or else the one that failed longest ago.
   NodeId choose(const std::vector<NodeId>& nodes, uint64_t& turn, const std::function<bool(NodeId)>& allowed,
-                int64_t now_ms);
+                int64_t now_ms, std::span<const NodeId> wanted);
 
   std::mutex mutex_;
   std::vector<NodeId> holders_;

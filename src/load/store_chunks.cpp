@@ -22,17 +22,18 @@ constexpr int64_t transfer_limit_ms(uint64_t bytes) { return 60'000 + static_cas
 class Delivery {
  public:
   Delivery(Network& network, Placement& placement, uint64_t job, uint64_t bytes,
-           const std::function<void()>& check)
+           const std::function<void()>& check, std::span<const NodeId> wanted = {})
       : network_(network),
         placement_(placement),
         charge_{job, Counter::kLoad},
         bytes_(bytes),
-        check_(check) {}
+        check_(check),
+        wanted_(wanted) {}
 
   // Returns the chunk's id.
   uint64_t run(const File& file) {
     for (;;) {
-      const Placement::Slot slot = placement_.next_slot(steady_ms());
+      const Placement::Slot slot = placement_.next_slot(steady_ms(), wanted_);
       const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
       if (!send(file, name, slot.holder)) continue;
       if (add_copy(name, slot.holder)) return slot.chunk_id;
@@ -42,7 +43,7 @@ class Delivery {
 
   bool add_copy(const pb::FileName& name, NodeId holder) {
     for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
-      const NodeId partner = placement_.next_partner(holder, steady_ms());
+      const NodeId partner = placement_.next_partner(holder, steady_ms(), wanted_);
       if (!copy(name, holder, partner)) continue;
       placement_.report_copy(holder, partner);
       return true;
@@ -103,13 +104,14 @@ class Delivery {
   Charge charge_;
   uint64_t bytes_;
   const Check& check_;
+  std::span<const NodeId> wanted_;
   int failures_ = 0;
   int64_t first_failure_ms_ = 0;
 };
 
 }  // namespace
 
-pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
+pb::Dataset store_chunks(Network& network, const ChunkSource& next, Placement& placement,
                          const StoreOptions& options) {
   Crew crew;
   const std::function<void()> check = [&] {
@@ -118,19 +120,37 @@ pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& place
   };
   std::mutex mutex;
   pb::Dataset dataset;
-  const auto store = [&](const ChunkFile& file, bool header) {
-    const uint64_t id = Delivery(network, placement, options.job, file.file().size(), check).run(file.file());
-    options.stored(file.totals().bytes);
-    const std::lock_guard lock(mutex);
-    pb::Chunk& chunk = *dataset.add_chunks();
-    chunk.set_id(id);
-    *chunk.mutable_totals() = to_message(file.totals());
-    chunk.set_header(header);
-  };
   crew.run(options.threads, [&] {
-    while (const std::optional<ChunkFile> file = cutter.next(check)) store(*file, false);
+    while (std::optional<NewChunk> chunk = next(check)) {
+      const ChunkFile& file = chunk->file;
+      chunk->description.set_id(
+          Delivery(network, placement, options.job, file.file().size(), check, chunk->wanted)
+              .run(file.file()));
+      *chunk->description.mutable_totals() = to_message(file.totals());
+      options.stored(file.totals().bytes);
+      const std::lock_guard lock(mutex);
+      *dataset.add_chunks() = std::move(chunk->description);
+    }
   });
-  if (const std::optional<ChunkFile> headers = cutter.take_headers()) store(*headers, true);
+  return dataset;
+}
+
+pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
+                         const StoreOptions& options) {
+  const auto next = [&](const std::function<void()>& check) -> std::optional<NewChunk> {
+    std::optional<ChunkFile> file = cutter.next(check);
+    return file ? std::optional(NewChunk{std::move(*file)}) : std::nullopt;
+  };
+  pb::Dataset dataset = store_chunks(network, next, placement, options);
+  const auto next_headers = [&](const std::function<void()>& /*check*/) -> std::optional<NewChunk> {
+    std::optional<ChunkFile> file = cutter.take_headers();
+    if (!file) return std::nullopt;
+    NewChunk chunk{std::move(*file)};
+    chunk.description.set_header(true);
+    return chunk;
+  };
+  dataset.MergeFrom(
+      store_chunks(network, next_headers, placement, {options.job, 1, options.check, options.stored}));
   std::sort(dataset.mutable_chunks()->begin(), dataset.mutable_chunks()->end(),
             [](const pb::Chunk& a, const pb::Chunk& b) { return a.id() < b.id(); });
   return dataset;

@@ -16,9 +16,19 @@ struct StoreOptions {
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};
 };
 
-// Stores every chunk on two machines, going to other nodes when one fails or stalls.
-// Returns the chunks in the order of their ids.
+// These store every chunk on two machines, going to other nodes when one fails or stalls.
+// The first returns the chunks in the order of their ids.
 pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& placement,
+                         const StoreOptions& options);
+
+struct NewChunk {
+  ChunkFile file;
+  pb::Chunk description;       // but for its id and totals
+  std::vector<NodeId> wanted;  // as its holders
+};
+// Gives the next chunk, or nothing at the end. It is called from all threads, with the check to call often.
+using ChunkSource = std::function<std::optional<NewChunk>(const std::function<void()>& check)>;
+pb::Dataset store_chunks(Network& network, const ChunkSource& next, Placement& placement,
                          const StoreOptions& options);
 
 // Tries to give each of these chunks a second copy again. Only the leader can say if that is enough.

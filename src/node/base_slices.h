@@ -6,7 +6,8 @@
 namespace prefixsort {
 
 // When a merge sorts a range anew, the base's keys take part as a slice like any other, served by a holder of
-// its segment.
+// its segment. If the origins have left the listed keys to the owners, their slices are filtered in the same
+// way first, since a slice must pay for itself with prefixes that count towards D.
 
 // The holder's end: the segment's keys within the bounds, less the removals, as the runs of a source.
 // `removed` gets the fields that tell the owner what the removals did.
@@ -20,14 +21,14 @@ class BaseSlices : public SliceChannel {
 
   void start(size_t position, pb::SliceRequest request, Counter counter) override;
   Answer next() override;
-  const pb::Change& removed() const { return removed_; }  // what the removals did to that slice
+  pb::Change removed() const;  // what the removals did to the slices
   void begin_merging() override { channel_.begin_merging(); }
 
  private:
   const pb::RunRange& command_;
   SliceChannel& channel_;
-  size_t unopened_;  // its position, until it is opened
-  pb::Change removed_;
+  std::vector<bool> opened_;
+  std::map<size_t, pb::Change> removed_;
 };
 
 }  // namespace prefixsort

@@ -77,7 +77,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     pb::SegmentMetadata metadata;
     metadata.set_range(command.range());
     if (!command.uses_base()) *metadata.mutable_source_set() = command.source_set();
-    if (command.has_base_slice()) *metadata.mutable_change() = with_base.removed();
+    if (command.uses_base()) *metadata.mutable_change() = with_base.removed();
     *metadata.mutable_input() = command.input();
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());

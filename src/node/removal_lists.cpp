@@ -16,9 +16,9 @@ class ChunkFetcher {
   ChunkFetcher(NodeContext& node, uint64_t job, std::function<void()> check)
       : node_(node), job_(job), calls_(node.network, std::move(check)) {}
 
-  pb::RemovalChunks locate() {
+  pb::RemovalChunks locate(bool with_chunks) {
     pb::Request request;
-    request.set_locate_removals(true);
+    request.set_locate_removals(with_chunks);
     return parse<pb::RemovalChunks>(call(node_.commander, request));
   }
 
@@ -92,6 +92,23 @@ SourceRuns sort_chunks(NodeContext& node, ChunkFetcher& fetcher, const pb::Remov
   return opened;
 }
 
+std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
+                                              const pb::RemovalChunks& chunks, bool hashes_matches,
+                                              const std::function<void()>& check) {
+  ChunkFetcher fetcher(node, job, check);
+  std::unique_lock memory(node.sort_memory, std::defer_lock);
+  if (!chunks.chunks().empty()) memory.lock();
+  try {
+    return std::make_shared<const Removals>(
+        sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_KEYS, check),
+        sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check),
+        HiddenKeys(chunks.taken_down()), hashes_matches);
+  } catch (const Error& error) {
+    // Chunks are our own files, so this is damage, and the next try may fare better.
+    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
@@ -99,21 +116,22 @@ std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
   const auto held = node.removals.of(job);
   const std::lock_guard lock(held->mutex);
   if (held->value) return held->value;
-  ChunkFetcher fetcher(node, job, check);
-  const pb::RemovalChunks chunks = fetcher.locate();
+  const pb::RemovalChunks chunks = ChunkFetcher(node, job, check).locate(true);
   uint64_t listed_keys = 0;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks())
     listed_keys += placed.chunk().role() == pb::Chunk::REMOVED_KEYS ? placed.chunk().totals().keys() : 0;
-  const std::lock_guard memory(node.sort_memory);
-  try {
-    return held->value = std::make_shared<const Removals>(
-               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_KEYS, check),
-               sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check),
-               HiddenKeys(chunks.taken_down()), listed_keys);
-  } catch (const Error& error) {
-    // Chunks are our own files, so this is damage, and the next try may fare better.
-    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
-  }
+  return held->value = sort_removals(node, job, chunks, listed_keys <= kMostHashedKeys, check);
+}
+
+std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job,
+                                                const std::function<void()>& check) {
+  return sort_removals(node, job, ChunkFetcher(node, job, check).locate(false), false, check);
+}
+
+std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,
+                                                  const pb::RemovalChunks& chunks,
+                                                  const std::function<void()>& check) {
+  return chunks.chunks().empty() ? nullptr : sort_removals(node, job, chunks, false, check);
 }
 
 std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {

@@ -9,6 +9,13 @@ namespace prefixsort {
 std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
                                                const std::function<void()>& check);
 
+// Where the lists are applied by range: only the job's takedowns, or only some chunks of the lists.
+std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job,
+                                                const std::function<void()>& check);
+std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,
+                                                  const pb::RemovalChunks& chunks,
+                                                  const std::function<void()>& check);
+
 // The next page of a chunk; none past its end.
 std::string read_chunk(NodeContext& node, const pb::ReadFile& request);
 

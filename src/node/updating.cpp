@@ -17,7 +17,9 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   const auto loaded = node.plan(job, command.plan_epoch());
   const Plan& plan = loaded->plan;
   const auto check = [&] { task.check(); };
-  const auto removals = command.has_removals() ? fetch_removals(node, job, check) : nullptr;
+  const auto removals = command.has_listed()     ? fetch_listed_keys(node, job, command.listed(), check)
+                        : command.has_removals() ? fetch_removals(node, job, check)
+                                                 : nullptr;
   const Ids sources = to_ids(command.source_set());
   const auto connect = [&](pb::SliceRequest opening) {
     opening.set_range(command.range());

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "delta/removals.h"
+#include "exchange/plan.h"
+#include "job/job_files.h"
+#include "job/world.h"
+
+namespace prefixsort {
+
+// Most jobs have every origin fetch the whole of the --remove lists. In a merge, a long list is applied *by
+// range* instead: its chunks lie on the holders of the base's ranges, which drop the listed keys from the
+// base and from the additions alike. journal/removal-lists.md has the reasons.
+
+// A shorter list is cheap for every node to fetch, and only then are its matches told apart.
+constexpr bool is_applied_by_range(uint64_t listed_keys, uint64_t table_keys) {
+  return listed_keys > kMostHashedKeys && listed_keys < table_keys / 4;
+}
+
+// Sets the record's `listed_bytes` and `base_credit` if the job is to apply its lists by range. `chunks` are
+// its own.
+void choose_to_apply_by_range(pb::JobRecord& record, const pb::Dataset& chunks, const pb::JobRecord& base,
+                              uint64_t base_distinct_keys);
+
+// The chunks of keys or prefixes to remove that may have some within the bounds, and who has them now.
+pb::RemovalChunks place_removals(const pb::Dataset& chunks, const JobFiles& files, const World& world,
+                                 const Bounds& bounds);
+
+}  // namespace prefixsort
