@@ -463,6 +463,7 @@ components:
         base_version: {type: integer, description: "The version that was reused, or 0"}
         changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
         files_reused: {type: integer}
+        files_unused: {type: string, description: "Why it read the files of its base again, if it did"}
         base_unused: {type: string, description: "Why the job chose to start from scratch, if it did"}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}

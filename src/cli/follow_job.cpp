@@ -59,6 +59,8 @@ void print_summary(const Json& report) {
          format_count(report["changed"]["removed"]), format_count(kept),
          files > 0 ? fmt::format(", and {} not sorted", format_count(files, "file")) : "");
   }
+  if (const std::string why = report["files_unused"]; !why.empty())
+    tell("  the files of the version before were read again: {}", why);
   if (const std::string why = report["base_unused"]; !why.empty())
     tell("  the version before was not reused: {}", why);
   if (report["keys"] != report["input_keys"]) {

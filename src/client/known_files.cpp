@@ -1,37 +1,65 @@
 #include "client/known_files.h"
 
 #include <mutex>
+#include <set>
 
 #include "input/file_digest.h"
-#include "load/digests.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
+namespace {
+
+// A sum does not say which files it has, and a client remembers nothing. They are likely the oldest.
+std::optional<Ids> guess_oldest(const FileEntry& sum, const std::vector<Path>& paths, const Ids& sizes) {
+  std::vector<std::pair<std::filesystem::file_time_type, uint64_t>> by_age;
+  for (uint64_t position = 0; position < paths.size(); ++position) {
+    if (sizes[position] > 0) by_age.emplace_back(last_write_time(paths[position]), position);
+  }
+  if (by_age.size() < sum.count()) return std::nullopt;
+  std::ranges::sort(by_age);
+  Ids oldest;
+  uint64_t bytes = 0;
+  for (const auto& [time, position] : std::span(by_age).first(sum.count())) {
+    oldest.push_back(position);
+    bytes += sizes[position];
+  }
+  return bytes == sum.stored_bytes() ? std::optional(oldest) : std::nullopt;
+}
+
+// The positions of the base's files, if all of them are there.
+std::set<uint64_t> find_base_files(const pb::InputFiles& base, const std::vector<Path>& paths,
+                                   const Ids& sizes, size_t threads) {
+  const std::optional<Ids> candidates =
+      has_sum(base) ? guess_oldest(sum_of(base), paths, sizes) : find_candidates(base, sizes);
+  if (!candidates || candidates->empty()) return {};
+  std::mutex mutex;
+  DigestList digests(base.secret(), has_sum(base));
+  Crew().share(candidates->size(), threads, [&](size_t at) {
+    const uint64_t position = (*candidates)[at];
+    const InputFile file = File::open(paths[position]);
+    const PieceDigest digest{position, file.size(), FileDigester(file, base.secret()).finish()};
+    const std::lock_guard lock(mutex);
+    digests.add(digest);
+  });
+  JoinedDigests joined;
+  joined.add(digests.finish());
+  if (has_sum(base) && joined.equals(base)) return {candidates->begin(), candidates->end()};
+  std::set<uint64_t> known;
+  for (const auto& [position, text_bytes] : find_known(base, joined).value_or(std::map<uint64_t, uint64_t>()))
+    known.insert(position);
+  return known;
+}
+
+}  // namespace
 
 NewFiles find_new_files(const pb::BaseFiles& base, const std::vector<Path>& paths, size_t threads) {
   NewFiles files;
   Ids sizes;
   for (const Path& path : paths) sizes.push_back(File::open(path).size());
-
-  std::optional<std::map<uint64_t, uint64_t>> known;
-  const std::optional<Ids> candidates = find_candidates(base.files(), sizes);
-  if (candidates && !candidates->empty()) {
-    std::mutex mutex;
-    pb::FileDigests digests;
-    Crew().share(candidates->size(), threads, [&](size_t at) {
-      const uint64_t position = (*candidates)[at];
-      const InputFile file = File::open(paths[position]);
-      const PieceDigest digest{position, file.size(), FileDigester(file, base.files().secret()).finish()};
-      const std::lock_guard lock(mutex);
-      add_digest(digest, digests);
-    });
-    DigestSum sum;
-    sum.add(digests);
-    known = find_known(base.files(), sum);
-  }
-  if (known) files.base_job = base.job();
+  const std::set<uint64_t> known = find_base_files(base.files(), paths, sizes, threads);
+  if (!known.empty()) files.base_job = base.job();
   for (uint64_t position = 0; position < paths.size(); ++position) {
-    if (known && known->contains(position)) continue;
+    if (known.contains(position)) continue;
     files.paths.push_back(paths[position]);
     files.bytes += sizes[position];
   }

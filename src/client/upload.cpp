@@ -8,7 +8,6 @@
 #include "client/known_files.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
-#include "load/digests.h"
 #include "load/liveness.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
@@ -156,7 +155,6 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   });
 }
 
-// The base's secret serves for the new files too, so that later loads can compare all of them.
 void Upload::fetch_base() {
   pb::Request request;
   if (dataset_.empty()) {
@@ -170,9 +168,17 @@ void Upload::fetch_base() {
   if (!base_.files().files().empty()) base_pin_.emplace(client_, base_.job());
 }
 
+// The base's secret serves for files that are added to its own, so that later loads can compare all of them.
+const std::string& Upload::choose_lineage() {
+  const bool extends = spec_.merge() || submit_.base_job() != 0;
+  submit_.mutable_files()->set_secret(extends ? base_.files().secret() : KeyedHash::new_secret());
+  submit_.mutable_files()->set_generation(extends ? base_.files().generation() + 1 : 1);
+  return submit_.files().secret();
+}
+
 void Upload::list_files(const pb::FileDigests& digests) {
   for (const pb::FileDigests::Part& part : digests.parts()) {
-    if (part.file().text_bytes() > 0) *submit_.mutable_files()->add_files() = part.file();
+    if (!is_void(part.file())) *submit_.mutable_files()->add_files() = part.file();
   }
 }
 
@@ -185,16 +191,13 @@ void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) 
     fetch_base();
     files = find_new_files(base_, paths, options.threads);
   });
-  pb::FileDigests digests;
-  if (paths.size() <= most_files(client_.cluster())) {
-    options.reading.secret = base_.files().secret();
-    options.reading.take_digest = [&](const PieceDigest& file) { add_digest(file, digests); };
-  }
+  submit_.set_base_job(files.base_job);
+  options.reading.secret = choose_lineage();
+  DigestList digests(options.reading.secret, paths.size() > most_files(client_.cluster()));
+  options.reading.take_digest = [&](const PieceDigest& file) { digests.add(file); };
   options.expected_bytes = files.bytes;
   if (!files.paths.empty()) store(open_files(files.paths), options);
-  submit_.set_base_job(files.base_job);
-  submit_.mutable_files()->set_secret(options.reading.secret);
-  list_files(digests);
+  list_files(digests.finish());
 }
 
 void Upload::store_removals(const RemovalLists& lists, const UploadOptions& options) {
@@ -230,23 +233,22 @@ void Upload::call_nodes(const std::map<NodeId, pb::Request>& requests, const Tak
   }
 }
 
-void Upload::leave_out_known(pb::SortSplits files, Listings& listings) {
+void Upload::leave_out_known(FileMatcher& matcher, pb::SortSplits files, Listings& listings) {
+  files.set_secret(matcher.base().secret());
   std::map<NodeId, pb::Request> requests;
-  for (const pb::FileListing& listing :
-       listings_to_digest(base_.files(), listings, most_files(client_.cluster()))) {
+  for (const pb::FileListing& listing : matcher.guess(listings)) {
     *files.mutable_listing() = listing;
     *requests[listing.node()].mutable_digest_splits() = files;
   }
-  DigestSum digests;
   try {
     call_nodes(requests, [&](NodeId node, const std::string& body) {
-      digests.add(parse<pb::FileDigests>(body), offset_of(node));
+      matcher.add(parse<pb::FileDigests>(body), node);
     });
   } catch (const Error& error) {
     // A new leader calls off the nodes' tasks, and all files are then loaded.
     if (error.fault() != Fault::kCancelled) throw;
   }
-  if (!requests.empty() && mark_known(base_.files(), digests, listings)) submit_.set_base_job(base_.job());
+  if (matcher.mark_known(listings)) submit_.set_base_job(base_.job());
 }
 
 void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& origins) {
@@ -263,12 +265,14 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
          cluster.nodes[node].name);
   }
   fetch_base();
+  const uint64_t most = most_files(cluster);
+  FileMatcher matcher(base_.files(), most);
   std::map<NodeId, pb::Request> requests;
   for (const NodeId node : nodes) {
     pb::ListInput& list = *requests[node].mutable_list_input();
     list.mutable_patterns()->Assign(patterns.begin(), patterns.end());
     list.set_local(true);
-    list.set_most_sizes(kMostSizesOfANode);
+    matcher.prepare(list);
   }
   Listings listings;
   uint64_t count = 0;
@@ -282,19 +286,20 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
   pb::SortSplits files;
   files.mutable_patterns()->Assign(patterns.begin(), patterns.end());
   files.set_input_kind(pb::INPUT_LOCAL);
-  if (count <= most_files(cluster)) files.set_secret(base_.files().secret());
-  leave_out_known(files, listings);
+  leave_out_known(matcher, files, listings);
+  files.set_secret(choose_lineage());
   const CopySets copy_sets(cluster);
   for (const NodeId node : nodes) {
     pb::LoadLocal& load = *requests[node].mutable_load_local();
     load.set_job(job_);
     *load.mutable_files() = files;
-    *load.mutable_files()->mutable_listing() = listings[node].listing();
+    pb::FileListing& listing = *load.mutable_files()->mutable_listing() = listings[node].listing();
+    listing.set_generation(submit_.files().generation());
+    listing.set_sums(count > most);
     add_partners(cluster, copy_sets, targets_, node, load);
   }
   std::map<NodeId, pb::Loaded> loads;
   call_nodes(requests, [&](NodeId node, const std::string& body) { loads[node] = parse<pb::Loaded>(body); });
-  submit_.mutable_files()->set_secret(files.secret());
   for (const auto& [node, load] : loads) {
     submit_.mutable_upload()->mutable_chunks()->MergeFrom(load.chunks());
     list_files(load.digests());

@@ -51,10 +51,11 @@ class Upload {
   void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void run_or_fail(const std::function<void()>& step);
   void fetch_base();
+  const std::string& choose_lineage();
   void list_files(const pb::FileDigests& digests);
   using TakeReply = std::function<void(NodeId, const std::string& body)>;
   void call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take);
-  void leave_out_known(pb::SortSplits files, Listings& listings);
+  void leave_out_known(FileMatcher& matcher, pb::SortSplits files, Listings& listings);
   void gather_local(const std::vector<std::string>& patterns, const Ids& origins);
 
   ClusterClient& client_;

@@ -1,6 +1,6 @@
 // A file in a list, with numbers as varints:
 //
-//   size of path | path | bytes | modified_ns | size of etag | etag | changed_ns | inode
+//   size of path | path | bytes | modified_ns | size of etag | etag | changed_ns | inode | device | position
 //
 // Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
@@ -14,12 +14,25 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kMaxRecordBytes = PATH_MAX + 6 * kMaxVarintBytes;  // a URL leaves room for its tag
+constexpr size_t kMaxRecordBytes = PATH_MAX + 8 * kMaxVarintBytes;  // a URL leaves room for its tag
 constexpr size_t kReadBytes = size_t{8} << 10;
 constexpr size_t kMaxRecentBytes = size_t{128} << 10;
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
 
+uint64_t to_ns(const timespec& time) {
+  return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + static_cast<uint64_t>(time.tv_nsec);
+}
+
 }  // namespace
+
+ListedFile listed_file(std::string path, const struct stat& status) {
+  return {.path = std::move(path),
+          .bytes = static_cast<uint64_t>(status.st_size),
+          .modified_ns = to_ns(status.st_mtim),
+          .changed_ns = to_ns(status.st_ctim),
+          .inode = status.st_ino,
+          .device = status.st_dev};
+}
 
 void FileList::append(const ListedFile& file) {
   append_varint(recent_, file.path.size());
@@ -28,8 +41,8 @@ void FileList::append(const ListedFile& file) {
   append_varint(recent_, file.modified_ns);
   append_varint(recent_, file.etag.size());
   recent_ += file.etag;
-  append_varint(recent_, file.changed_ns);
-  append_varint(recent_, file.inode);
+  for (const uint64_t number : {file.changed_ns, file.inode, file.device, file.position})
+    append_varint(recent_, number);
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
   spilled_.write_at(spilled_bytes_, recent_);
@@ -54,8 +67,8 @@ bool FileList::Reader::next() {
   file_.bytes = fields.varint();
   file_.modified_ns = fields.varint();
   file_.etag = fields.sized();
-  file_.changed_ns = fields.varint();
-  file_.inode = fields.varint();
+  for (uint64_t* number : {&file_.changed_ns, &file_.inode, &file_.device, &file_.position})
+    *number = fields.varint();
   used_bytes_ = buffer_.size() - fields.rest().size();
   return true;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -17,9 +19,13 @@ struct ListedFile {
   // These differ between copies of a file, but nobody can put them back after an edit.
   uint64_t changed_ns = 0;
   uint64_t inode = 0;
+  uint64_t device = 0;
+  uint64_t position = 0;  // in its listing
 
   auto operator<=>(const ListedFile&) const = default;
 };
+
+ListedFile listed_file(std::string path, const struct stat& status);
 
 // A list that only grows, and moves to a nameless file once it is long. Reading is thread-safe.
 class FileList {

@@ -66,7 +66,7 @@ class PieceReader {
       : file_(std::move(piece.file), std::move(piece.note_read)),
         options_(options),
         position_(piece.position),
-        is_cut_(piece.end != UINT64_MAX) {
+        is_cut_(!piece.is_whole()) {
     decoder_ = open_piece(file_, piece, options.max_window_bytes);
     is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
@@ -96,7 +96,8 @@ class PieceReader {
       accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
     if (got == 0 && digester_)
-      options_.take_digest({position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_});
+      options_.take_digest(
+          {position_, file_.file().size(), digester_->finish_taken(), accepted_bytes_, !is_cut_});
     return got > 0;
   }
 

@@ -22,6 +22,8 @@ struct InputPiece {
   bool is_chunk = false;  // of a dataset: zstd frames that we wrote, whose keys may look like any format
   std::function<void(uint64_t offset)> note_read;  // if set, told how far the file has been read
   uint64_t position = 0;                           // of the file among the input's
+
+  bool is_whole() const { return begin == 0 && end == UINT64_MAX; }
 };
 
 // Opens the next piece, or returns nothing at the end.
@@ -36,6 +38,7 @@ struct PieceDigest {
   uint64_t file_bytes = 0;  // of the whole file
   Hash128 digest = 0;       // this piece's share of the file's: see file_digest.h
   uint64_t text_bytes = 0;  // of this piece's lines
+  bool is_whole = true;
 };
 
 struct LineReaderOptions {

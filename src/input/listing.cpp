@@ -20,16 +20,6 @@ constexpr uint64_t kWeightPerFile = 4096;
 constexpr uint64_t kFilesPerMark = 256;
 constexpr uint64_t kFilesDescribed = 3;
 
-uint64_t to_ns(const timespec& time) {
-  return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + static_cast<uint64_t>(time.tv_nsec);
-}
-
-ListedFile listed(const std::string& path, const struct stat& status) {
-  return {
-      path,         static_cast<uint64_t>(status.st_size), to_ns(status.st_mtim), "", to_ns(status.st_ctim),
-      status.st_ino};
-}
-
 // A place from which the list can be read.
 struct Mark {
   uint64_t weight;
@@ -73,14 +63,12 @@ struct Listing::State {
   NameSketch sketch;
   std::string unmatched;
   Path scratch;
-  std::vector<uint64_t> positions;  // of each file in the listing that this one is a part of, if it is
 
   uint64_t weight() const { return bytes + files * kWeightPerFile; }
 
   void append(const ListedFile& file) {
     if (files % kFilesPerMark == 0) marks.push_back({weight(), list.end()});
     list.append(file);
-    sketch.add(file);
     ++files;
     bytes += file.bytes;
     fingerprint =
@@ -94,7 +82,7 @@ struct Listing::State {
     await_writers(file);
     struct stat status{};
     if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);
-    const ListedFile found = listed(expected.path, status);
+    const ListedFile found = listed_file(expected.path, status);
     if (std::tie(found.bytes, found.modified_ns, found.changed_ns) !=
         std::tie(expected.bytes, expected.modified_ns, expected.changed_ns))
       refuse_changed(expected.path);
@@ -102,7 +90,7 @@ struct Listing::State {
   }
 };
 
-// Opens the pieces of some shares, one by one.
+// Gives the pieces of some shares, one by one.
 class Listing::Cursor {
  public:
   Cursor(std::shared_ptr<const State> state, std::vector<WeightSpan> stretches)
@@ -110,7 +98,7 @@ class Listing::Cursor {
     if (!stretches_.empty()) seek(stretches_[0].begin);
   }
 
-  std::optional<InputPiece> operator()() {
+  std::optional<ListedPiece> operator()() {
     while (current_ < stretches_.size()) {
       const WeightSpan stretch = stretches_[current_];
       if (weight_ >= stretch.end || !reader_.next()) {
@@ -118,15 +106,11 @@ class Listing::Cursor {
         continue;
       }
       const ListedFile& file = reader_.file();
-      const uint64_t number = number_++;
       const uint64_t start = std::exchange(weight_, weight_ + file.bytes + kWeightPerFile);
       const uint64_t begin = std::max(start, stretch.begin) - start;
       // An empty file is opened too, by the share where it starts, in case it has grown.
       if (begin == 0 || begin < file.bytes)
-        return InputPiece{.file = state_->open_unchanged(file),
-                          .begin = begin,
-                          .end = piece_end(file, stretch.end - start),
-                          .position = state_->positions.empty() ? number : state_->positions[number]};
+        return ListedPiece{file, begin, piece_end(file, stretch.end - start)};
     }
     return std::nullopt;
   }
@@ -140,7 +124,6 @@ class Listing::Cursor {
     const Mark& mark = *std::prev(std::ranges::upper_bound(state_->marks, weight, {}, &Mark::weight));
     reader_ = FileList::Reader(state_->list, mark.position, state_->list.end());
     weight_ = mark.weight;
-    number_ = static_cast<uint64_t>(&mark - state_->marks.data()) * kFilesPerMark;
   }
 
   std::shared_ptr<const State> state_;
@@ -148,7 +131,6 @@ class Listing::Cursor {
   size_t current_ = 0;
   FileList::Reader reader_;
   uint64_t weight_ = 0;  // where the reader's next file starts
-  uint64_t number_ = 0;  // of that file
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
@@ -160,10 +142,11 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     bool matched = false;
     const auto add_file = [&](const std::string& path, const struct stat& status) {
       matched = true;
-      if (to_ns(status.st_ctim) > cutoff.files_ns) return;
-      sorter.add(listed(path, status));
-      state->changes += checksum(path, to_ns(status.st_ctim));
-      state->newest_change_ns = std::max(state->newest_change_ns, to_ns(status.st_ctim));
+      ListedFile file = listed_file(path, status);
+      if (file.changed_ns > cutoff.files_ns) return;
+      state->changes += checksum(path, file.changed_ns);
+      state->newest_change_ns = std::max(state->newest_change_ns, file.changed_ns);
+      sorter.add(std::move(file));
     };
     const auto add_object = [&](const S3Object& object) {
       matched = true;
@@ -179,7 +162,13 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       for_each_match(pattern, state->roots, add_file);
     if (!matched) state->unmatched = pattern;
   }
-  sorter.finish([&](const ListedFile& file) { state->append(file); });
+  ListedFile numbered;
+  sorter.finish([&](const ListedFile& file) {
+    numbered = file;
+    numbered.position = state->files;
+    state->append(numbered);
+    state->sketch.add(file);
+  });
   state_ = std::move(state);
 }
 
@@ -201,27 +190,35 @@ std::string Listing::describe() const {
   return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
-std::vector<uint64_t> Listing::sizes() const {
-  std::vector<uint64_t> sizes;
-  for (FileList::Reader reader(state_->list, 0, state_->list.end()); reader.next();)
-    sizes.push_back(reader.file().bytes);
-  return sizes;
+void Listing::for_each(const std::function<void(const ListedFile&)>& take) const {
+  for (FileList::Reader reader(state_->list, 0, state_->list.end()); reader.next();) take(reader.file());
 }
 
-Listing Listing::without(const std::vector<uint64_t>& positions) const {
-  if (positions.empty()) return *this;
-  auto rest = std::make_shared<State>(State{state_->roots, FileList(state_->scratch)});
-  FileList::Reader reader(state_->list, 0, state_->list.end());
-  for (uint64_t position = 0; reader.next(); ++position) {
-    if (std::ranges::binary_search(positions, position)) continue;
-    rest->append(reader.file());
-    rest->positions.push_back(position);
-  }
-  return Listing(std::move(rest));
+Listing Listing::select(const std::function<bool(const ListedFile&)>& keeps) const {
+  auto kept = std::make_shared<State>(State{state_->roots, FileList(state_->scratch)});
+  kept->scratch = state_->scratch;
+  for_each([&](const ListedFile& file) {
+    if (keeps(file)) kept->append(file);
+  });
+  return Listing(std::move(kept));
+}
+
+ListedPieces Listing::pieces(const std::vector<uint32_t>& numbers, uint32_t count) const {
+  return Cursor(state_, stretches_of(numbers, count, state_->weight()));
+}
+
+InputPiece Listing::open(const ListedPiece& piece) const {
+  return {.file = state_->open_unchanged(piece.file),
+          .begin = piece.begin,
+          .end = piece.end,
+          .position = piece.file.position};
 }
 
 InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count) const {
-  return Cursor(state_, stretches_of(numbers, count, state_->weight()));
+  return [listing = *this, next = pieces(numbers, count)]() -> std::optional<InputPiece> {
+    const std::optional<ListedPiece> piece = next();
+    return piece ? std::optional(listing.open(*piece)) : std::nullopt;
+  };
 }
 
 void Listing::check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const {

@@ -17,6 +17,16 @@ struct ListingCutoff {
   uint64_t objects_ns = UINT64_MAX;  // by their server's
 };
 
+// As InputPiece.
+struct ListedPiece {
+  ListedFile file;
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+
+  bool is_whole() const { return begin == 0 && end == UINT64_MAX; }
+};
+using ListedPieces = std::function<std::optional<ListedPiece>()>;
+
 // The regular files and S3 objects that some patterns match under the input roots. Nodes that see the same
 // files get the same listing, so a job's shares can be named by number and no file names cross the network.
 class Listing {
@@ -37,14 +47,16 @@ class Listing {
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing
 
-  std::vector<uint64_t> sizes() const;
-  // The files at other positions than these, which ascend. Their pieces keep the positions that they have
-  // here.
-  Listing without(const std::vector<uint64_t>& positions) const;
+  void for_each(const std::function<void(const ListedFile&)>& take) const;
+  // The files that `keeps` takes, which it sees in order. They keep their positions.
+  Listing select(const std::function<bool(const ListedFile&)>& keeps) const;
 
   // The given shares (ascending) out of `count` of about equal size. All shares together hold each line
   // exactly once. A file that has changed since it was listed throws kBadInput. Thread-safe.
   InputPieces shares(const std::vector<uint32_t>& numbers, uint32_t count) const;
+  // The same pieces, not yet opened.
+  ListedPieces pieces(const std::vector<uint32_t>& numbers, uint32_t count) const;
+  InputPiece open(const ListedPiece& piece) const;
   // Throws kBadInput, naming the file, if one in these shares has changed since it was listed. Objects need
   // no such check: each read names their version.
   void check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const;

@@ -2,21 +2,31 @@
 
 namespace prefixsort {
 
-uint64_t FileListBuilder::cost_bytes(uint64_t sources) const {
+// A job that cannot afford the list may afford its sum.
+bool FileListBuilder::pay_for_list(uint64_t sources, const std::function<bool(uint64_t)>& pay) {
   constexpr uint64_t kFileBytes = 40;
-  constexpr uint64_t kCallBytes = 300;
-  if (input_.secret().empty()) return 0;
-  uint64_t files = input_.own_files().files_size();
-  for (const pb::FileListing& listing : input_.listings()) files += listing.files();
+  constexpr uint64_t kCallBytes = 300;  // with the digests of two cut files and a sum
+  uint64_t fetched = 0;
+  sums_ = false;
+  for (const pb::FileListing& listing : input_.listings()) {
+    sums_ = sums_ || listing.sums();
+    if (!listing.sums()) fetched += listing.files() - listing.known_files();
+  }
+  uint64_t stored = fetched + input_.own_files().files_size();
   if (extends_base(record_, input_))
-    files +=
+    stored +=
         tables_.reusable_files(record_.base_job(), record_.spec()).value_or(pb::InputFiles()).files_size();
-  const uint64_t copies = context_.host.cluster->keepers.size() + 3;
-  return (files * kFileBytes * copies) + (sources * kCallBytes);
+  if (!context_.memory.fits_now(MemoryBudget::file_list_bytes(stored))) return false;
+  const uint64_t fetch_bytes = (fetched * kFileBytes) + (sources * kCallBytes);
+  const uint64_t entry_bytes = kFileBytes * (context_.host.cluster->keepers.size() + 2);
+  sums_ = sums_ || stored > most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes) ||
+          !pay(fetch_bytes + (stored * entry_bytes));
+  return !sums_ || pay(fetch_bytes + entry_bytes);
 }
 
-void FileListBuilder::collect(const Ids& sources, const NodeRegistry::Done& done) {
-  if (input_.secret().empty()) return done();
+void FileListBuilder::collect(const Ids& sources, const std::function<bool(uint64_t)>& pay,
+                              const NodeRegistry::Done& done) {
+  if (input_.secret().empty() || !pay_for_list(sources.size(), pay)) return done();
   digests_.emplace();
   collected_ = {};
   const auto& held = context_.registry.file_index().of_job(record_.id()).sources;
@@ -58,15 +68,37 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
   list.set_secret(input_.secret());
   list.set_skip_cdx_header(record_.spec().skip_cdx_header());
   list.set_removals_digest(record_.spec().removals_digest());
-  const auto add = [&](const pb::InputFiles::File& file) {
-    if (file.text_bytes() > 0) *list.add_files() = file;
-  };
-  for (const pb::InputFiles::File& file : input_.own_files().files()) add(file);
-  for (const auto& [position, file] : digests_->files()) add(file);
-  if (static_cast<uint64_t>(list.files_size()) >
-      most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes))
-    return std::nullopt;
+  list.set_generation(list.generation() + 1);
+  for (const FileEntry& file : input_.own_files().files()) {
+    if (!is_void(file)) *list.add_files() = file;
+  }
+  digests_->append_to(list);
+  if (sums_ || has_sum(list)) {
+    const FileEntry sum = sum_of(list);
+    list.clear_files();
+    if (is_sum(sum)) *list.add_files() = sum;
+  }
   return list;
+}
+
+std::string FileListBuilder::why_unused() const {
+  const pb::JobSpec& spec = record_.spec();
+  if (extends_base(record_, input_)) return {};
+  if (!input_.files_unused().empty()) return input_.files_unused();
+  const auto files = context_.records.get<pb::InputFiles>("files", record_.base_job());
+  if (!files) {
+    const auto report = context_.records.get<pb::Report>("report", record_.base_job());
+    if (report && report->kept().keys() != report->input().totals().keys())
+      return "-u dropped some of their keys";
+    return "it has no list of them, as after input from a pipe, a node's restart in mid-job or release 0.3.0";
+  }
+  if (files->skip_cdx_header() != spec.skip_cdx_header()) return "--skip-cdx-header differs";
+  if (!tables_.reusable_files(record_.base_job(), spec))
+    return "it lacks removed keys that tonight keeps, by other --remove options or a lifted takedown";
+  if (spec.input_kind() == pb::INPUT_DATASET) return "the dataset was stored anew";
+  if (input_.secret().empty()) return "tonight's input came from a pipe";
+  if (has_sum(*files)) return "they are not the oldest of tonight's, as a client needs among so many";
+  return files->files().empty() ? "" : "one of its files is gone or has changed";
 }
 
 }  // namespace prefixsort

@@ -14,21 +14,24 @@ class FileListBuilder {
                   const pb::JobInput& input)
       : context_(context), tables_(tables), record_(record), input_(input) {}
 
-  // The most that `collect` and storing the list can cost in sorting bytes.
-  uint64_t cost_bytes(uint64_t sources) const;
-  // Fetches the digests of sources that hold the whole input, and then calls `done`.
-  void collect(const Ids& sources, const NodeRegistry::Done& done);
+  // Fetches the digests of sources that hold the whole input, if `pay` grants the sorting bytes for that and
+  // for storing the list, and then calls `done`.
+  void collect(const Ids& sources, const std::function<bool(uint64_t)>& pay, const NodeRegistry::Done& done);
   // `read` is what the committed ranges' sources held, and `report` has the job's figures.
   std::optional<pb::InputFiles> finish(const pb::InputSummary& read, const pb::Report& report) const;
+  // Why a job that has a base did not reuse its files, or nothing.
+  std::string why_unused() const;
 
  private:
+  bool pay_for_list(uint64_t sources, const std::function<bool(uint64_t)>& pay);
   bool reads_files() const { return !input_.listings().empty(); }
 
   LeaderContext& context_;
   TableManager& tables_;
   const pb::JobRecord& record_;
   const pb::JobInput& input_;
-  std::optional<DigestSum> digests_;
+  bool sums_ = false;  // only the list's sum is stored
+  std::optional<JoinedDigests> digests_;
   Totals collected_;  // of their sources
 };
 

@@ -11,10 +11,18 @@ InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb:
   const pb::InputKind kind = record.spec().input_kind();
   if (auto stored = context.records.get<pb::JobInput>("input", record.id())) {
     input_ = std::move(*stored);
+    if (!input_.listings().empty()) generation_ = input_.listings(0).generation();
   } else if (kind != pb::INPUT_UPLOAD) {
-    base_files_ = tables.reusable_files(record.base_job(), record.spec());
-    input_.set_secret(base_files_ ? base_files_->secret() : KeyedHash::new_secret());
-    if (record.spec().merge() || (inherited && kind != pb::INPUT_DATASET)) base_files_.reset();
+    start_lineage();
+    if (auto base = tables.reusable_files(record.base_job(), record.spec())) {
+      if (inherited && kind != pb::INPUT_DATASET && !record.spec().merge()) {
+        input_.set_files_unused("the leader changed before it had found them");
+      } else {
+        input_.set_secret(base->secret());
+        generation_ = base->generation() + 1;
+        if (!record.spec().merge()) matcher_.emplace(std::move(*base), most_files());
+      }
+    }
     if (kind == pb::INPUT_DATASET) fix_datasets();
   }
   for (const uint64_t node : to_ids(record.local_nodes())) unlisted_[static_cast<NodeId>(node)];
@@ -25,6 +33,12 @@ InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb:
 
 uint64_t InputSurvey::most_files() const {
   return most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes);
+}
+
+// Under a new secret, nodes forget the files of earlier versions.
+void InputSurvey::start_lineage() {
+  input_.set_secret(KeyedHash::new_secret());
+  generation_ = 1;
 }
 
 // A load never changes, so it counts as one file that its id stands for.
@@ -38,9 +52,10 @@ void InputSurvey::fix_datasets() {
     const auto stored = context_.records.get<pb::Dataset>("chunks", loads[position]);
     part.mutable_file()->set_text_bytes(stored && stored->chunks().empty() ? 0 : 1);
   }
-  DigestSum datasets;
+  JoinedDigests datasets;
   datasets.add(files);
-  const auto known = base_files_ ? find_known(*base_files_, datasets) : std::nullopt;
+  const auto known =
+      matcher_ && !has_sum(matcher_->base()) ? find_known(matcher_->base(), datasets) : std::nullopt;
   input_.set_reuses_files(known && !known->empty());
   for (const auto& [position, file] : datasets.files()) {
     if (known && known->contains(position))
@@ -68,10 +83,10 @@ bool InputSurvey::advance(int64_t now_ms, const Hooks& hooks) {
   if (!failure_.empty()) return false;
   if (!local() && !listed_.empty()) unlisted_.clear();
   // A file may have moved to any node, so none is known until all have listed theirs.
-  if (!listed_.empty() && (unlisted_.empty() || !base_files_)) {
-    if (base_files_ && !digests_ && start_digests(hooks)) return false;
-    if (base_files_ && digests_ && !digests_->files().empty())
-      input_.set_reuses_files(mark_known(*base_files_, *digests_, listed_));
+  if (!listed_.empty() && (unlisted_.empty() || !matcher_)) {
+    if (matcher_ && !std::exchange(guessed_, true) && start_digests(hooks)) return false;
+    if (matcher_) input_.set_reuses_files(matcher_->mark_known(listed_));
+    if (matcher_ && !input_.reuses_files()) input_.set_files_unused(matcher_->why_not());
     store();
     return true;
   }
@@ -85,14 +100,14 @@ void InputSurvey::ask(NodeId node, const Hooks& hooks) {
   pb::ListInput& list = *request.mutable_list_input();
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
-  if (base_files_) list.set_most_sizes(local() ? std::min(kMostSizesOfANode, most_files()) : most_files());
+  if (matcher_) matcher_->prepare(list);
   Lister& lister = unlisted_.at(node);
   if (lister.calls > 0 && !hooks.pay(request.ByteSizeLong() + kReplyBytes)) return;
   ++lister.calls;
   ++open_calls_;
   context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0,
                          [this, node, hooks](const Reply& reply) {
-                           if (base_files_) hooks.charge(reply.body.size());
+                           if (matcher_) hooks.charge(reply.body.size());
                            take(node, reply);
                          });
 }
@@ -131,14 +146,13 @@ void InputSurvey::check_matches() {
                  : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
 }
 
-// Returns false if the sizes alone show that some file of the base is gone.
+// Returns false if no digests are needed.
 bool InputSurvey::start_digests(const Hooks& hooks) {
-  digests_.emplace();
   pb::SortSplits command;
   for (const std::string& pattern : inputs_of(record_.spec())) command.add_patterns(pattern);
   command.set_input_kind(record_.spec().input_kind());
   command.set_secret(input_.secret());
-  for (const pb::FileListing& listing : listings_to_digest(*base_files_, listed_, most_files())) {
+  for (const pb::FileListing& listing : matcher_->guess(listed_)) {
     *command.mutable_listing() = listing;
     std::vector<NodeId> readers = {listing.node()};
     if (!local()) {
@@ -155,7 +169,7 @@ bool InputSurvey::start_digests(const Hooks& hooks) {
 }
 
 // Shared files that a node fails to read are read here. After that they stay unknown, and the job compares
-// keys.
+// keys. So it does if that node could not sort either, for not recalling which files are known.
 void InputSurvey::digest(NodeId node, const pb::SortSplits& command, const Hooks& hooks) {
   pb::Request request;
   *request.mutable_digest_splits() = command;
@@ -165,19 +179,24 @@ void InputSurvey::digest(NodeId node, const pb::SortSplits& command, const Hooks
     --open_calls_;
     hooks.charge(reply.body.size());
     if (!reply.error) {
-      digests_->add(parse<pb::FileDigests>(reply.body), offset_of(command.listing().node()));
-    } else if (!local() && node != context_.host.self && hooks.pay(command.ByteSizeLong())) {
+      matcher_->add(parse<pb::FileDigests>(reply.body), command.listing().node());
+    } else if (!local() && command.listing().has_known() && node != context_.host.self &&
+               hooks.pay(command.ByteSizeLong())) {
       digest(context_.host.self, command, hooks);
     }
   });
 }
 
 void InputSurvey::store() {
-  base_files_.reset();
+  if (matcher_ && !input_.reuses_files()) start_lineage();
+  matcher_.reset();
   uint64_t files = 0;
-  for (const auto& [node, listed] : std::exchange(listed_, {})) *input_.add_listings() = listed.listing();
+  for (const auto& [node, listed] : std::exchange(listed_, {})) {
+    *input_.add_listings() = listed.listing();
+    input_.mutable_listings()->rbegin()->set_generation(generation_);
+  }
   for (const pb::FileListing& listing : input_.listings()) files += listing.files();
-  if (files > most_files()) input_.clear_secret();
+  for (pb::FileListing& listing : *input_.mutable_listings()) listing.set_sums(files > most_files());
   std::sort(input_.mutable_listings()->begin(), input_.mutable_listings()->end(),
             [](const pb::FileListing& a, const pb::FileListing& b) { return a.node() < b.node(); });
   context_.records.write(Records::Change().put_packed("input", record_.id(), input_),

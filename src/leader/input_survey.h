@@ -40,15 +40,17 @@ class InputSurvey {
   void check_matches();
   bool start_digests(const Hooks& hooks);
   void digest(NodeId node, const pb::SortSplits& command, const Hooks& hooks);
+  void start_lineage();
   void store();
 
   LeaderContext& context_;
   const pb::JobRecord& record_;
   pb::JobInput input_;
-  std::optional<pb::InputFiles> base_files_;  // while they may yet be found
-  std::map<NodeId, Lister> unlisted_;         // for shared files, any one of these will do
-  Listings listed_;                           // and not yet stored
-  std::optional<DigestSum> digests_;
+  std::optional<FileMatcher> matcher_;  // while the base's files may yet be found
+  uint64_t generation_ = 1;
+  std::map<NodeId, Lister> unlisted_;  // for shared files, any one of these will do
+  Listings listed_;                    // and not yet stored
+  bool guessed_ = false;
   size_t open_calls_ = 0;
   bool machine_failed_ = false;  // to list shared files
   std::string failure_;

@@ -318,14 +318,7 @@ void JobRun::confirm() {
     self->phase_ = Phase::kConfirmed;
     self->advance(self->context_.host.steady_ms());
   };
-  uint64_t files = survey_.input().own_files().files_size();
-  for (const pb::FileListing& listing : survey_.input().listings()) files += listing.files();
-  if (context_.memory.fits_now(MemoryBudget::file_list_bytes(files)) &&
-      machine_.pay(file_list_.cost_bytes(machine_.sources().size()))) {
-    file_list_.collect(machine_.sources(), confirmed);
-  } else {
-    confirmed();
-  }
+  file_list_.collect(machine_.sources(), [this](uint64_t bytes) { return machine_.pay(bytes); }, confirmed);
   collect_counts(context_, record_, charge(), false,
                  [self = shared_from_this(), confirmed](const auto& round) {
                    merge_counts(self->report_, round);
@@ -357,7 +350,7 @@ void JobRun::note_inputs() {
   }
   for (const pb::FileListing& listing : survey_.input().listings()) {
     pb::Report::NodeInput& input = inputs[listing.node()];
-    input.set_files(input.files() + to_ids(listing.known()).size());
+    input.set_files(input.files() + listing.known_files());
     input.set_bytes(input.bytes() + listing.known_bytes());
   }
   for (auto& [node, input] : inputs) {
@@ -366,15 +359,24 @@ void JobRun::note_inputs() {
   }
 }
 
+// See TableManager::choose_base.
+std::string JobRun::why_no_base() const {
+  const pb::JobSpec& spec = record_.spec();
+  if (spec.from_scratch() || current_version(context_.records.table_or_empty(spec.table())).job() == 0)
+    return {};
+  return spec.mirror() == pb::MIRROR_NEVER ? "it was not mirrored, and --mirror never would have mirrored it"
+                                           : "some of it could not be read";
+}
+
 void JobRun::note_base(const pb::JobRecord& base) {
   report_.set_base_version(std::max<uint64_t>(1, base.version()));  // release 0.3.0 made only first versions
   const auto files =
       survey_.input().reuses_files() ? tables_.reusable_files(base.id(), record_.spec()) : std::nullopt;
   if (!files) return;
-  report_.set_files_reused(survey_.input().known_loads().empty() ? files->files_size() : 0);
+  report_.set_files_reused(survey_.input().known_loads().empty() ? count_files(*files) : 0);
   for (const uint64_t load : survey_.input().known_loads()) {
     const auto listed = context_.records.get<pb::InputFiles>("files", load);
-    report_.set_files_reused(report_.files_reused() + (listed ? listed->files_size() : 1));
+    report_.set_files_reused(report_.files_reused() + (listed ? count_files(*listed) : 1));
   }
   *report_.mutable_input() = with_dropped_lines(report_.input(), files->input());
 }
@@ -409,7 +411,9 @@ void JobRun::commit(const Scheduler& scheduler) {
   change.put("manifest", record_.id(), result.manifest);
   if (job.base && uses_base()) {
     note_base(job.base->version.record);
+    report_.set_files_unused(file_list_.why_unused());
   } else {
+    if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();
   }
   if (auto files = file_list_.finish(job.files.attempts.at(winners.front()).metadata.input(), report_)) {

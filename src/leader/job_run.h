@@ -67,6 +67,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void finish_planning();
   void check_guards(std::optional<uint64_t> keys);
   void note_inputs();
+  std::string why_no_base() const;
   void note_base(const pb::JobRecord& base);
   void confirm();
   void commit(const Scheduler& scheduler);

@@ -1,7 +1,7 @@
 #include "load/load_local.h"
 
-#include "load/digests.h"
 #include "load/store_chunks.h"
+#include "protocol/file_digests.h"
 
 namespace prefixsort {
 namespace {
@@ -18,14 +18,14 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
   if (request.partners().empty()) fail(Fault::kFailed, "no node on another machine can hold a second copy");
   pb::Loaded loaded;
   LineReaderOptions reading{.max_window_bytes = max_window_bytes, .secret = request.files().secret()};
-  if (!reading.secret.empty())
-    reading.take_digest = [&](const PieceDigest& file) { add_digest(file, *loaded.mutable_digests()); };
+  DigestList digests(reading.secret, request.files().listing().sums());
+  if (!reading.secret.empty()) reading.take_digest = [&](const PieceDigest& file) { digests.add(file); };
   ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, reading});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
   pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});
   loaded.mutable_chunks()->Swap(dataset.mutable_chunks());
-
+  *loaded.mutable_digests() = digests.finish();
   return loaded;
 }
 

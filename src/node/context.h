@@ -9,7 +9,8 @@
 #include "delta/removals.h"
 #include "exchange/puller.h"
 #include "exchange/segment_writer.h"
-#include "input/digest_cache.h"
+#include "input/file_history.h"
+#include "input/listing.h"
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
@@ -25,6 +26,13 @@
 #include "node/write_back.h"
 
 namespace prefixsort {
+
+// What a node keeps of a job's input files between its steps.
+struct HeldInput {
+  std::optional<Listing> all;
+  std::optional<Listing> rest;                  // those of `all` that are not known
+  std::map<uint64_t, pb::FileDigests> digests;  // by source
+};
 
 // What all of a node's services share.
 struct NodeContext {
@@ -61,10 +69,10 @@ struct NodeContext {
   WriteBack write_back;
   Plans plans{network};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
-  DigestCache digest_cache{cluster.get()->nodes[self.node].dir / "digests"};
+  FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
   PerJob<std::shared_ptr<const Removals>> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
-  PerJob<std::map<uint64_t, pb::FileDigests>> file_digests;   // by source
+  PerJob<HeldInput> input_files;
 
   std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
   std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner

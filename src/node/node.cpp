@@ -84,7 +84,7 @@ void Node::end_job(uint64_t job) {
   context_.plans.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
-  context_.file_digests.forget(job);
+  context_.input_files.forget(job);
   slices_.close_job(job);
   job_ended_ms_ = steady_ms();
 }
@@ -209,7 +209,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           context_.plans.forget_all_but(open_jobs);
           context_.removals.forget_all_but(open_jobs);
           context_.unclosed_sessions.forget_all_but(open_jobs);
-          context_.file_digests.forget_all_but(open_jobs);
+          context_.input_files.forget_all_but(open_jobs);
           inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
           *inventory.mutable_heartbeat() = membership_.report_to(call->from.node);
         }
@@ -217,7 +217,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       });
       return true;
     case pb::Request::kListInput:
-      answer_on(sampling_, call, [=, this] { return list_input(context_, request->list_input()); });
+      answer_on(sampling_, call, [=, this] { return list_input(context_, job, request->list_input()); });
       return true;
     case pb::Request::kSortSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
@@ -226,7 +226,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       return true;
     case pb::Request::kDigestSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job)] {
-        return digest_splits(context_, request->digest_splits(), *task);
+        return digest_splits(context_, job, request->digest_splits(), *task);
       });
       return true;
     case pb::Request::kGetDigests:
@@ -354,8 +354,9 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
           if (call->connection.expired()) fail(Fault::kCancelled, "the client has gone");
           watch.check();
         };
-        return load_local(context_.network, context_.self.node, list_fixed_input(context_, load.files()),
-                          load, context_.store.scratch(), check, context_.limits.window_bytes);
+        return load_local(context_.network, context_.self.node,
+                          list_new_files(context_, load.job(), load.files()), load, context_.store.scratch(),
+                          check, context_.limits.window_bytes);
       });
       return true;
     default:

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "input/read_ahead.h"
-#include "load/digests.h"
 #include "node/input_files.h"
 #include "node/removal_lists.h"
 #include "sorter/machine.h"
@@ -51,19 +50,6 @@ Runs remove_keys(const Runs& runs, const Removals& removals, const Path& path, p
   return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
 }
 
-// A node's own files are a single split.
-struct Shares {
-  explicit Shares(const pb::SortSplits& command) {
-    if (command.input_kind() == pb::INPUT_LOCAL) return;
-    const Ids splits = to_ids(command.splits());
-    numbers.assign(splits.begin(), splits.end());
-    count = std::max(1U, command.split_count());
-  }
-
-  std::vector<uint32_t> numbers = {0};
-  uint32_t count = 1;
-};
-
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
                  const std::function<void(const Totals&)>& vouch) {
@@ -76,12 +62,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       summary.set_header_bytes(summary.header_bytes() + line.size() + 1);
     };
   }
-  pb::FileDigests digests;
-  reading.secret = command.secret();
-  if (!command.secret().empty()) {
-    reading.take_digest = [&](const PieceDigest& piece) { add_digest(piece, digests); };
-    node.digest_cache.watch(pieces, reading);
-  }
+  SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
   std::unique_lock memory(node.sort_memory);
@@ -115,10 +96,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0)
     runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }), filtered.path(), metadata);
-  if (const auto held = node.file_digests.of(job); reading.take_digest) {
-    const std::lock_guard lock(held->mutex);
-    held->value[command.source()] = std::move(digests);
-  }
+  digester.keep(job);
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);
   metadata.set_prefix_credit(runs.prefix_credit);
@@ -129,13 +107,13 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
 }
 
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
-  const Listing files = list_fixed_input(node, command);
+  const Listing files = list_new_files(node, job, command);
   const Shares split(command);
   const std::vector<uint32_t>& shares = split.numbers;
   const uint32_t count = split.count;
   pb::SourceMetadata metadata;
-  const InputPieces pieces = files.shares(shares, count);
-  while (const std::optional<InputPiece> piece = pieces())
+  const ListedPieces pieces = files.pieces(shares, count);
+  while (const std::optional<ListedPiece> piece = pieces())
     metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
   sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
               metadata, [&](const Totals&) { files.check_unchanged(shares, count); });
@@ -177,27 +155,6 @@ void sort_splits(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   } else {
     sort_files(node, job, command, task);
   }
-}
-
-pb::FileDigests digest_splits(NodeContext& node, const pb::SortSplits& command, const Task& task) {
-  const Listing files = list_fixed_input(node, command);
-  const Shares split(command);
-  pb::FileDigests digests;
-  const InputPieces pieces = files.shares(split.numbers, split.count);
-  while (const std::optional<InputPiece> piece = pieces()) {
-    const Hash128 digest = node.digest_cache.digest(*piece, command.secret(), [&] { task.check(); });
-    add_digest({piece->position, piece->file.size(), digest}, digests);
-  }
-  files.check_unchanged(split.numbers, split.count);
-  return digests;
-}
-
-pb::FileDigests digests_of_source(NodeContext& node, uint64_t job, uint64_t source) {
-  const auto held = node.file_digests.of(job);
-  const std::lock_guard lock(held->mutex);
-  const auto found = held->value.find(source);
-  if (found == held->value.end()) fail(Fault::kMissing, "the digests of that source's files are gone");
-  return found->second;
 }
 
 }  // namespace prefixsort

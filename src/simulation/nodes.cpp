@@ -16,10 +16,11 @@ pb::ListedInput list_files(NodeId node, const SimulatedInput& input, const pb::L
 }
 
 // Each file counts as starting in the first split.
-pb::FileDigests digest_files(const SimulatedInput& input, const pb::IdSet& splits, const Ids& known) {
+pb::FileDigests digest_files(const SimulatedInput& input, const pb::IdSet& splits, const Ids& known,
+                             bool of_known) {
   pb::FileDigests digests;
   for (uint64_t at = 0; at < input.files.size() && to_ids(splits).front() == 0; ++at) {
-    if (std::ranges::binary_search(known, at)) continue;
+    if (std::ranges::binary_search(known, at) != of_known) continue;
     const Totals totals = totals_of(input.files[at]);
     pb::FileDigests::Part& part = *digests.add_parts();
     part.set_position(at);
@@ -113,12 +114,12 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
       return list_files(node, jobs_.at(job).input, request.list_input()).SerializeAsString();
     case pb::Request::kDigestSplits: {
       const pb::SortSplits& command = request.digest_splits();
-      return digest_files(jobs_.at(job).input, command.splits(), to_ids(command.listing().known()))
+      return digest_files(jobs_.at(job).input, command.splits(), to_ids(command.listing().known()), true)
           .SerializeAsString();
     }
     case pb::Request::kGetDigests: {
       const pb::FileInfo& source = open(node, file_name(job, pb::KIND_SOURCE, request.get_digests()));
-      return digest_files(jobs_.at(job).input, source.source().splits(), jobs_.at(job).known_files)
+      return digest_files(jobs_.at(job).input, source.source().splits(), jobs_.at(job).known_files, false)
           .SerializeAsString();
     }
     case pb::Request::kTakeSample:

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "input/line_reader.h"
+#include "protocol/messages.pb.h"
+
+// Lists of files by their digests. One entry may be a *sum*, which stands for any number of files: two sets
+// of files are equal if their sums are.
+namespace prefixsort {
+
+using FileEntry = pb::InputFiles::File;
+
+inline bool is_sum(const FileEntry& entry) { return entry.count() > 0; }
+// Lists leave out files of no bytes, so that those may come and go.
+inline bool is_void(const FileEntry& entry) { return entry.stored_bytes() == 0 && entry.text_bytes() == 0; }
+bool has_sum(const pb::InputFiles& list);
+uint64_t count_files(const pb::InputFiles& list);
+
+// Adds a whole file, or another sum.
+void add_to_sum(const FileEntry& entry, const KeyedHash& hash, FileEntry& sum);
+FileEntry sum_of(const pb::InputFiles& list);
+
+// What a reader has digested. With `sums`, its size does not grow with the number of whole files.
+class DigestList {
+ public:
+  DigestList(const std::string& secret, bool sums);
+
+  void add(const PieceDigest& piece);
+  pb::FileDigests finish();
+
+ private:
+  std::optional<KeyedHash> hash_;  // if it sums
+  FileEntry sum_;
+  pb::FileDigests digests_;
+};
+
+// Puts files together from the parts that several readers have digested.
+class JoinedDigests {
+ public:
+  // `offset` is added to the parts' positions.
+  void add(const pb::FileDigests& digests, uint64_t offset = 0);
+  // By position, and without the sums.
+  const std::map<uint64_t, FileEntry>& files() const { return files_; }
+  void append_to(pb::InputFiles& list) const;
+  // Whether these are exactly the list's files.
+  bool equals(const pb::InputFiles& list) const;
+
+ private:
+  std::map<uint64_t, FileEntry> files_;
+  FileEntry sum_;
+};
+
+}  // namespace prefixsort
