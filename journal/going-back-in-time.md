@@ -64,8 +64,7 @@ The named disk may still return. By the code, its records were then overwritten,
 after `recover` skips 1,000 epochs, and its first write records the gap. A keeper whose last write lies in a gap links its records and data files into another folder before it is overwritten.
 The leader may delete a dead job's files in the moment before that; it never deletes those of a job that it does not know. Holding back all deletions until a keeper is verified was not built, since a replaced keeper never is.
 
-The test of this failed twice on a loaded machine. Once, etcd served nothing for 60 s after the disk returned. We take it that the returning member, with its longer log, won the election and the others could not follow it;
-etcd logged nothing. `recover` now takes that member off etcd's list, so it can only join anew. And once, `cluster status` showed a restarted keeper as caught up while the record that leaves it out still stood, so stopping the
+The test of this failed twice on a loaded machine. Once, etcd served nothing after the disk returned ([below](#etcd)), so `recover` now takes that member off etcd's list. And once, `cluster status` showed a restarted keeper as caught up while the record that leaves it out still stood, so stopping the
 next machine stopped the cluster. It now shows the keeper as behind until that record has gone.
 
 ## etcd
@@ -77,6 +76,10 @@ The rollback harms etcd too: m0 and m2 overwrite entries that m1 has committed, 
 others' at one revision. It caught one of three test runs. In the others m1 never opened its client port, because a member first announces itself through the
 log that it cannot follow. So a member also rejoins if for 15 s it answers on its peer port, reaches a serving majority on both ports, and
 writes nothing. A paused etcd does not answer, so it is left alone.
+
+If m1 has seen more elections than the others, it wins the next one when it returns. They cannot follow it, nobody serves, and so no rule above applies: in three of six runs the cluster was still down after 60 s.
+Now a member that others name as their leader at two audits in a row, while nobody serves, stops for four seconds. They elect another, and it becomes the stuck follower above. In six of six runs on a loaded
+machine it stepped aside after 27 s, and rejoined 37 s later. If all three start at once in this state, none may open its client port, and then etcd must be emptied by hand; that was not tried.
 
 etcd 3.6 renamed `--experimental-peer-skip-client-san-verification`, and 3.7 drops the old name, so the flag follows `etcd --version`. Neither Debian 12 and 13 nor
 the conda-forge packages at hand had 3.6, so only the choice of flag is tested for those.

@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import os
+import re
 import signal
 import ssl
 from pathlib import Path
@@ -72,6 +73,27 @@ def test_recover_says_what_it_has_and_a_disk_with_more_is_kept(make_hosts, repla
     (kept,) = [kept] if replaced else kept.iterdir()
     assert (kept / "catalog" / "records").read_bytes() == records
     assert files and files == {name: (kept / "data" / lost / name).read_bytes() for name in files}
+
+
+def test_a_member_that_returns_with_a_log_that_the_others_cannot_follow(make_hosts):
+    """It has seen more elections than they, who have forgotten them or missed them, so it wins the next."""
+    hosts = make_hosts(6)
+    restored, returning, lagging = (int(member["machine"][1:]) for member in hosts.status()["etcd"])
+    restore = back_up(hosts, restored)
+    hosts.await_healthy()
+    hosts.kill(lagging)
+    for night in range(3):
+        hosts.kill(restored, returning)
+        hosts.start(restored, returning)
+        commit(hosts, f"t{night}")
+    hosts.kill(*hosts.processes)
+    restore()
+    hosts.start(*(machine for machine in range(6) if machine != returning))
+    commit(hosts, "u")
+    hosts.start(returning)
+    wait_until(lambda: re.search("etcd_(stepping_aside|rejoining)", hosts.log(returning)), "it to yield", 60)
+    commit(hosts, "v")
+    assert hosts.run("cat", "t2").stdout == hosts.run("cat", "u").stdout == KEYS
 
 
 def test_a_disk_that_was_given_up_and_has_nothing_more_is_not_reported(make_hosts):

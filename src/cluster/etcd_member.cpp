@@ -166,6 +166,7 @@ class EtcdMember::Supervisor {
   // Returns etcd's wait status, or nothing if it is to be ended.
   std::optional<int> watch(EtcdRun& etcd) {
     bool has_served = false;
+    int vain_audits = 0;
     int64_t hopeful_ms = steady_ms();
     int64_t next_audit_ms = steady_ms() + kFirstAuditMs;
     const std::string authorities = read_file(cluster_.authority_file());
@@ -183,6 +184,13 @@ class EtcdMember::Supervisor {
         disk_fault_ = audit();
         if (!disk_fault_.empty() || must_restart_to_distrust(authorities)) break;
         setup_->clear_space_alarm();
+        vain_audits = setup_->leads_in_vain() ? vain_audits + 1 : 0;
+        if (vain_audits > 1) {
+          log("etcd_stepping_aside", "the others have elected this member but cannot follow it");
+          etcd.process().send(SIGKILL);
+          pause(kAuditGapMs);
+          break;
+        }
         next_audit_ms = steady_ms() + kAuditGapMs;
       }
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();

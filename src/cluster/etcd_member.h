@@ -13,6 +13,7 @@ namespace prefixsort {
 //   its own       anything                      starts from the disk, and again whenever etcd exits
 //   its own       have a quorum, and the disk   is removed, sets its files aside and is added anew
 //                 is shown to be of no use
+//   its own       elect it, and nobody serves   stops for a moment, so that they elect another
 //   not its own   have a quorum                 the same
 //   a copy        most have copies too          starts from the disk: the whole cluster was moved
 //   not its own   none has its own              founds a new etcd, which the next leader fills

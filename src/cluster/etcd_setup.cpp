@@ -156,6 +156,21 @@ void EtcdSetup::remove_members(size_t peer, const std::function<bool(const Json&
     if (is_meant(entry)) call_membership(peer, "remove", {{"ID", entry.at("ID")}});
 }
 
+bool EtcdSetup::leads_in_vain() {
+  if (serves() || !exists(config().dir / kIdName)) return false;
+  for (size_t peer = 0; peer < cluster_.etcd.size(); ++peer) {
+    try {
+      if (peer != index_ &&
+          etcd_.call_member(peer, "maintenance/status", Json::object(), kEtcdProbeMs).value("leader", "") ==
+              read_file(config().dir / kIdName))
+        return !etcd_.member_serves(peer);
+    } catch (const Error&) {
+      // No answer is no evidence.
+    }
+  }
+  return false;
+}
+
 bool EtcdSetup::all_serve() {
   for (size_t member = 0; member < cluster_.etcd.size(); ++member)
     if (!etcd_.member_serves(member)) return false;

@@ -35,6 +35,8 @@ class EtcdSetup {
   std::optional<std::string> find_split() { return history_.find_split(); }
   // Takes this member off the list, if the others serve and it does not.
   void expel();
+  // Whether another member takes this one for its leader, although none serves.
+  bool leads_in_vain();
   bool all_serve();
   // If this member leads etcd, lets another take over.
   void hand_over();
