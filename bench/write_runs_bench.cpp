@@ -56,7 +56,7 @@ Runs sort_into_runs(const std::vector<Path>& files, const Path& scratch, unsigne
   RunOptions options{.memory_bytes = 1 << 30, .threads = threads, .file = kSourceRunOptions};
   for (const Path& file : files) options.expected_bytes += std::filesystem::file_size(file);
   options.new_path = [&] { return scratch / fmt::format("bench-{}-{}.run", ::getpid(), made++); };
-  options.bytes_are_cheap = [] { return true; };
+  options.bytes_are_cheap = [](bool) { return true; };
   LineReader reader(open_files(files), {.take_header = [](std::string_view) {}});
   return write_runs(reader, options);
 }

@@ -54,10 +54,13 @@ File File::temporary(const Path& folder) {
 }
 
 File::File(File&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+    : descriptor_(std::exchange(other.descriptor_, -1)),
+      should_bypass_cache_(other.should_bypass_cache_),
+      path_(std::move(other.path_)) {}
 
 File& File::operator=(File&& other) noexcept {
   std::swap(descriptor_, other.descriptor_);
+  std::swap(should_bypass_cache_, other.should_bypass_cache_);
   std::swap(path_, other.path_);
   return *this;
 }

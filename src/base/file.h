@@ -40,9 +40,16 @@ class File {
   void sync() const;
   // Frees the pages that the kernel has cached and written.
   void drop_cache() const;
+  // Asks whoever fills this new file to keep it out of the page cache: see direct_io.h.
+  File bypassing_cache(bool wanted) && {
+    should_bypass_cache_ = wanted;
+    return std::move(*this);
+  }
+  bool should_bypass_cache() const { return should_bypass_cache_; }
 
  private:
   int descriptor_ = -1;
+  bool should_bypass_cache_ = false;
   Path path_;
 };
 

@@ -11,10 +11,6 @@
 namespace prefixsort {
 namespace {
 
-// A sample keeps this much beyond what tells it from its neighbours, since other nodes' samples will
-// come between them.
-constexpr size_t kSampleSlackBytes = 24;
-
 double random_phase(uint64_t seed) {
   std::mt19937_64 random(seed);
   return std::uniform_real_distribution<double>()(random);
@@ -46,6 +42,8 @@ class BlockWeights {
   uint64_t first_key_weight() const {
     return size().first_key_bytes > kFullBlockBytes / 2 ? size().first_key_bytes : 0;
   }
+  // Keys of other runs may share much more with it than its signpost has.
+  bool has_long_first_key() const { return size().first_key_bytes > kFullBlockBytes / 8; }
 
  private:
   BlockSize size() const { return sizes_[block() - first_]; }
@@ -76,7 +74,8 @@ class BlockSampler {
       entry_.count = passed_ - (passed_ % stride_);
       passed_ -= entry_.count;
       if (entry_.count == 0) continue;
-      const std::string key = run_->first_key(blocks_.block());
+      const std::string key =
+          blocks_.has_long_first_key() ? run_->first_key(blocks_.block()) : run_->signpost(blocks_.block());
       entry_.lcp = static_cast<uint32_t>(common_prefix(key, key_.view()));
       key_.advance(0, key);
       entry_.key = key_.view();
@@ -107,7 +106,7 @@ std::optional<KeyList> thin(std::vector<Cursor> cursors, uint64_t stride, size_t
   size_t held_lcp = 0;
   uint64_t held_weight = 0;
   const auto add_held = [&](size_t next_lcp) {
-    const size_t length = std::min(std::max(held_lcp, next_lcp) + 1 + kSampleSlackBytes, key_bytes);
+    const size_t length = std::min(std::max(held_lcp, next_lcp) + 1 + Signposts::kSlackBytes, key_bytes);
     if (held_weight > 0) sample.add(std::string_view(held).substr(0, length), held_weight);
     return sample.bytes() <= limits.bytes;
   };

@@ -15,12 +15,25 @@ namespace prefixsort {
 // The open runs of one source.
 using SourceRuns = std::vector<std::unique_ptr<KeyFile>>;
 
+// For each run, the blocks that may hold keys within the bounds. Their first reads go to the disk together.
+inline std::vector<BlockReader> blocks_within(const SourceRuns& runs, const Bounds& bounds) {
+  std::vector<BlockReader> readers;
+  std::vector<DirectWindow*> windows;
+  readers.reserve(runs.size());
+  for (const auto& run : runs) {
+    if (DirectWindow* const window = readers.emplace_back(*run, bounds.from, bounds.to).window())
+      windows.push_back(window);
+  }
+  DirectWindow::fill(windows);
+  return readers;
+}
+
 // A cursor over a *slice*: one source's keys in one range. The runs are merged as they are read, so no
 // pass over all of them stands between sorting and sending.
 class SliceCursor {
  public:
   SliceCursor(const SourceRuns& runs, const Bounds& bounds)
-      : cursors_(open(runs, bounds.from)), merged_(pointers_to(cursors_)) {
+      : cursors_(open(runs, bounds)), merged_(pointers_to(cursors_)) {
     if (bounds.to) to_.emplace(*bounds.to);
   }
 
@@ -31,24 +44,22 @@ class SliceCursor {
   const Entry& entry() const { return merged_.entry(); }
 
  private:
-  // A bound may be as long as a key, so no run's cursor keeps a copy: each seeks at once, and none has an
-  // end.
-  class RunCursor {
-   public:
-    RunCursor(const KeyFile& run, std::string_view from) : keys_(run, from), found_(keys_.next()) {}
-    [[gnu::always_inline]] bool next() { return std::exchange(started_, true) ? keys_.next() : found_; }
-    const Entry& entry() const { return keys_.entry(); }
+  struct RunCursor {
+    [[gnu::always_inline]] bool next() { return std::exchange(started, true) ? keys.next() : found; }
+    const Entry& entry() const { return keys.entry(); }
 
-   private:
-    KeyFileCursor keys_;
-    bool found_;
-    bool started_ = false;
+    KeyFileCursor keys;
+    bool found = false;
+    bool started = false;
   };
 
-  static std::vector<RunCursor> open(const SourceRuns& runs, std::string_view from) {
+  static std::vector<RunCursor> open(const SourceRuns& runs, const Bounds& bounds) {
     std::vector<RunCursor> cursors;
     cursors.reserve(runs.size());
-    for (const auto& run : runs) cursors.emplace_back(*run, from);
+    for (BlockReader& blocks : blocks_within(runs, bounds)) {
+      RunCursor& cursor = cursors.emplace_back(KeyFileCursor(std::move(blocks)));
+      cursor.found = cursor.keys.seek(KeyBound(bounds.from));
+    }
     return cursors;
   }
 

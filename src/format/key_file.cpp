@@ -1,5 +1,6 @@
 #include "format/key_file.h"
 
+#include <mutex>
 #include <utility>
 #include <vector>
 
@@ -84,6 +85,24 @@ struct KeyFile::State {
   const Medium& file = *medium;
   Contents contents;
   Landmarks landmarks;
+  std::mutex signposts_mutex;
+  std::optional<Signposts> loaded_signposts;
+  File direct;  // the same file, if its signposts ask for it
+
+  // A file that has none gets an empty set.
+  const Signposts& signposts() {
+    const std::lock_guard lock(signposts_mutex);
+    if (loaded_signposts) return *loaded_signposts;
+    const auto& slots = contents.footer.slots;
+    if (slots[list_of(Section::kMetadata)] == 0 && slots[list_of(Section::kParts)] == 1) {
+      const Slot place = slot(list_of(Section::kParts), 0);
+      loaded_signposts = Signposts::of_record(content(place, place.offset, place.bytes));
+    }
+    if (!loaded_signposts) loaded_signposts.emplace(0);
+    if (loaded_signposts->bypasses_cache && file.file() != nullptr)
+      direct = DirectWindow::reopen(*file.file());
+    return *loaded_signposts;
+  }
 
   uint64_t slot_offset(size_t list, uint64_t number) const {
     if (number >= contents.footer.slots[list])
@@ -127,23 +146,30 @@ struct KeyFile::State {
     return cached_model(place.content_checksum, [&] { return content(place, place.offset, place.bytes); });
   }
 
-  // Puts it into `buffer` from `at` on.
-  std::string_view stored_block(uint64_t block, std::string& buffer, size_t at) const {
-    const Slot place = slot(kBlockList, block);
-    if (buffer.size() < at + place.bytes) buffer.resize(at + place.bytes);
-    file.read_at(place.offset, buffer.data() + at, place.bytes);
-    const std::string_view stored = std::string_view(buffer).substr(at, place.bytes);
+  // The first key ties the block to its slot, in case a write went to the wrong place.
+  std::string_view checked(std::string_view stored, const Slot& place, uint64_t block) const {
     try {
-      // The first key ties the block to its slot, in case a write went to the wrong place.
       if (check_block(stored) != place.bytes ||
           checksum(stored.substr(kBlockHeaderBytes, place.first_key_bytes)) != place.content_checksum) {
         fail(Fault::kCorrupt, "it is not the one in the index");
       }
     } catch (const Error& error) {
-      buffer.resize(at);
       fail_damaged(file, fmt::format("block {}: {}", block, error.what()));
     }
     return stored;
+  }
+
+  // Puts it into `buffer` from `at` on.
+  std::string_view stored_block(uint64_t block, std::string& buffer, size_t at) const {
+    const Slot place = slot(kBlockList, block);
+    if (buffer.size() < at + place.bytes) buffer.resize(at + place.bytes);
+    file.read_at(place.offset, buffer.data() + at, place.bytes);
+    try {
+      return checked(std::string_view(buffer).substr(at, place.bytes), place, block);
+    } catch (const Error&) {
+      buffer.resize(at);
+      throw;
+    }
   }
 
   std::string_view ordinary_block(uint64_t block, Codec codec, std::string& buffer, size_t at) const {
@@ -176,6 +202,11 @@ uint64_t KeyFile::blocks() const { return state_->contents.footer.slots[kBlockLi
 
 std::string KeyFile::first_key(uint64_t block) const {
   return state_->first_key(state_->slot(kBlockList, block));
+}
+
+std::string KeyFile::signpost(uint64_t block) const {
+  const std::string_view text = state_->signposts().of_block(block);
+  return text.empty() ? first_key(block) : std::string(text);
 }
 
 uint64_t KeyFile::first_ordinal(uint64_t block) const {
@@ -268,15 +299,42 @@ void KeyFile::check() const {
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
 }
 
+BlockReader::BlockReader(const KeyFile& run, std::string_view from, const std::optional<std::string>& to)
+    : BlockReader(run) {
+  KeyFile::State& state = *run.state_;
+  const Signposts& signposts = state.signposts();
+  span_.begin = run.block_of_key(from, signposts.around(from));
+  if (to) {
+    const BlockSpan among = signposts.around(*to);
+    // Only a window gains enough from an exact end to search for it.
+    span_.end = std::min(span_.end, state.direct.is_open() ? run.block_of_key(*to, among) + 1 : among.end);
+  }
+  if (!state.direct.is_open() || span_.begin >= span_.end) return;
+  window_ = std::make_unique<DirectWindow>(*state.file.file(), state.direct, run.extent(span_.begin).begin,
+                                           run.extent(span_.end - 1).end);
+}
+
+std::string_view BlockReader::view(uint64_t block, std::string& buffer) {
+  if (window_) {
+    const Slot place = file_->state_->slot(kBlockList, block);
+    if (const auto stored = window_->view(place.offset, place.bytes))
+      return file_->state_->checked(*stored, place, block);
+  }
+  return file_->view_block(block, buffer);
+}
+
 KeyFileCursor::KeyFileCursor(const KeyFile& file, std::string_view from, std::optional<std::string> to,
                              BlockSpan from_among)
-    : file_(&file), from_(std::string(from)), from_among_(from_among) {
+    : blocks_(file), from_(std::string(from)), from_among_(from_among) {
   if (to.has_value()) to_.emplace(std::move(*to));
 }
 
-bool KeyFileCursor::seek() {
-  KeyBound from = *std::exchange(from_, std::nullopt);
-  next_block_ = file_->block_of_key(from.key(), from_among_);
+bool KeyFileCursor::seek_from() {
+  next_block_ = blocks_.file().block_of_key(from_->key(), from_among_);
+  return seek(*std::exchange(from_, std::nullopt));
+}
+
+bool KeyFileCursor::seek(KeyBound from) {
   while (step()) {
     if (!from.is_reached_by(entry())) continue;
     decoder_.make_first();
@@ -286,9 +344,9 @@ bool KeyFileCursor::seek() {
 }
 
 bool KeyFileCursor::load_block() {
-  if (next_block_ >= file_->blocks()) return false;
+  if (next_block_ >= blocks_.span().end) return false;
   thread_local std::string stored;  // one for all the cursors of a merge
-  decoder_.load(file_->view_block(next_block_++, stored));
+  decoder_.load(blocks_.view(next_block_++, stored));
   // Or every thread would keep the room for a long key.
   if (stored.capacity() > kMaxKeyBytes / 2) std::string().swap(stored);
   return true;
@@ -296,7 +354,7 @@ bool KeyFileCursor::load_block() {
 
 bool KeyFileCursor::stop() {
   decoder_.skip_rest();
-  next_block_ = file_->blocks();
+  next_block_ = blocks_.span().end;
   return false;
 }
 

@@ -8,11 +8,13 @@
 #include <string_view>
 #include <vector>
 
+#include "base/direct_io.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "format/codec.h"
 #include "format/key_block.h"
 #include "format/medium.h"
+#include "format/signposts.h"
 #include "strings/entry.h"
 #include "strings/key_bound.h"
 
@@ -29,6 +31,7 @@ struct KeyFileOptions {
   Codec codec = Codec::kQuick;    // kFast leaves blocks plain where it would save under a third
   size_t block_bytes = 64 << 10;  // front-coded; a block also ends at 16 times this in whole distinct keys
   bool start_sync = false;        // write back while writing, because a sync will follow
+  size_t signpost_bytes = 0;      // for a run, which has no other records; 3 MiB at most
 };
 
 class KeyFileWriter {
@@ -44,6 +47,8 @@ class KeyFileWriter {
     constexpr size_t kHugeBytes = 64 << 10;
     if (entry.key.size() - entry.lcp > kHugeBytes && !block_.is_empty()) [[unlikely]]
       end_block();
+    if (block_.is_empty()) [[unlikely]]
+      start_block(entry);
     block_.add<Text>(entry);
     if (block_.is_full()) end_block();
   }
@@ -58,17 +63,12 @@ class KeyFileWriter {
   void finish_tight(uint64_t keys, const TextModel& model);
 
  private:
+  void start_block(const Entry& first);
   void end_block();
 
   BlockEncoder block_;
   struct State;
   std::unique_ptr<State> state_;
-};
-
-// Narrows a search to the blocks in [begin, end), for a caller that knows the answer to be there.
-struct BlockSpan {
-  uint64_t begin = 0;
-  uint64_t end = UINT64_MAX;
 };
 
 // Where a block lies in its file.
@@ -83,7 +83,7 @@ struct BlockSize {
 };
 
 // An open key file. Thread-safe. It holds 8 bytes for each 1,024 blocks, and 32 KiB more once it
-// is searched often. Damage throws kCorrupt.
+// is searched often, and a run its signposts. Damage throws kCorrupt.
 class KeyFile {
  public:
   explicit KeyFile(File file) : KeyFile(medium_of(std::move(file))) {}
@@ -94,6 +94,8 @@ class KeyFile {
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
+  // A start of the first key that is above all keys before the block. A run seldom reads anything for it.
+  std::string signpost(uint64_t block) const;
   uint64_t first_ordinal(uint64_t block) const;  // `keys()` for the block after the last
   Extent extent(uint64_t block) const;
   // The stored sizes of some blocks from `first` on: at least one.
@@ -117,8 +119,28 @@ class KeyFile {
   Extent model_extent() const;
 
  private:
+  friend class BlockReader;
   struct State;
   std::unique_ptr<State> state_;
+};
+
+// Reads blocks of a file, which must outlive it, in ascending order.
+class BlockReader {
+ public:
+  explicit BlockReader(const KeyFile& file) : file_(&file), span_{0, file.blocks()} {}
+  // For those that may hold keys in [from, to). A run that was written past the page cache is read so.
+  BlockReader(const KeyFile& run, std::string_view from, const std::optional<std::string>& to);
+
+  const KeyFile& file() const { return *file_; }
+  BlockSpan span() const { return span_; }
+  DirectWindow* window() const { return window_.get(); }  // may be null
+  // As `KeyFile::view_block`, but valid only until the next call.
+  std::string_view view(uint64_t block, std::string& buffer);
+
+ private:
+  const KeyFile* file_;
+  BlockSpan span_;
+  std::unique_ptr<DirectWindow> window_;
 };
 
 // A cursor over the keys in [from, to) of a file, which must outlive it.
@@ -126,10 +148,15 @@ class KeyFileCursor {
  public:
   explicit KeyFileCursor(const KeyFile& file, std::string_view from = {},
                          std::optional<std::string> to = std::nullopt, BlockSpan from_among = {});
+  // For one of many runs. It keeps no copy of the bounds, which may be as long as keys: the caller calls
+  // `seek` in place of the first `next`, and knows where to stop.
+  explicit KeyFileCursor(BlockReader blocks)
+      : blocks_(std::move(blocks)), next_block_(blocks_.span().begin) {}
+  bool seek(KeyBound from);
 
   [[gnu::always_inline]] bool next() {
     if (from_.has_value()) [[unlikely]]
-      return seek();
+      return seek_from();
     if (!step()) return false;
     return !to_.has_value() || !to_->is_reached_by(entry()) || stop();
   }
@@ -138,11 +165,11 @@ class KeyFileCursor {
 
  private:
   [[gnu::always_inline]] bool step() { return decoder_.next() || load_block(); }
-  bool seek();
+  bool seek_from();
   bool load_block();
   bool stop();
 
-  const KeyFile* file_;
+  BlockReader blocks_;
   std::optional<KeyBound> from_;  // until the first `next()`
   std::optional<KeyBound> to_;
   BlockSpan from_among_;

@@ -33,6 +33,7 @@ struct KeyFileWriter::State {
   uint64_t syncing_bytes = 0;
   uint64_t front_coded_bytes = 0;
   size_t plain_blocks_left = 0;
+  Signposts signposts{options.signpost_bytes};
 
   uint64_t offset() const { return written_bytes + pending.size(); }
 
@@ -100,6 +101,7 @@ struct KeyFileWriter::State {
     footer.checksum = checksum_of(footer, directory);
     pending.append(directory).append(bytes_of(footer));
     write_pending(pending.size());
+    medium->finish();
   }
 };
 
@@ -107,6 +109,10 @@ KeyFileWriter::KeyFileWriter(std::unique_ptr<Medium> medium, KeyFileOptions opti
     : block_(options.block_bytes), state_(new State{std::move(medium), options}) {}
 
 KeyFileWriter::~KeyFileWriter() = default;
+
+void KeyFileWriter::start_block(const Entry& first) {
+  if (state_->options.signpost_bytes > 0) state_->signposts.add(state_->lists[kBlockList].slots, first);
+}
 
 void KeyFileWriter::end_block() { state_->add_block(block_); }
 
@@ -121,6 +127,10 @@ void KeyFileWriter::add_record(Section section, std::string_view record) {
 
 void KeyFileWriter::finish() {
   if (!block_.is_empty()) end_block();
+  if (state_->options.signpost_bytes > 0) {
+    state_->signposts.bypasses_cache = state_->medium->bypasses_cache();
+    add_record(Section::kParts, state_->signposts.record());
+  }
   state_->finish(block_.keys(), kPlainVersion);
 }
 

@@ -42,6 +42,11 @@ struct NodeContext {
     return plans.get(job, plan_epoch, {self.node, commander, cluster.get()->nodes.size()});
   }
 
+  // For a key file that will be synced, and not read soon.
+  File create_cold(const Draft& draft) const {
+    return File::create(draft.path()).bypassing_cache(limits.may_bypass_cache && store.is_cache_crowded());
+  }
+
   pb::Receipt receipt(const pb::FileName& file) const;
 
   ClusterWatch cluster;

@@ -40,6 +40,7 @@ struct Limits {
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
     copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
     lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
+    may_bypass_cache = sort_bytes / threads >= 64 << 20;
     serving_threads = std::min<unsigned>(threads + 1, ranges_at_once);
   }
 
@@ -51,7 +52,8 @@ struct Limits {
   unsigned ranges_at_once;
   bool lets_ranges_wait;  // beside those
   unsigned serving_threads;
-  size_t copy_models;  // of other nodes
+  size_t copy_models;     // of other nodes
+  bool may_bypass_cache;  // which takes a few MiB of buffers a thread
   uint64_t sort_bytes;
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input

@@ -91,11 +91,11 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
                        charge.counter);
 
   const Draft segment(node.store.draft_path());
-  SegmentWriter writer(File::create(segment.path()), {.bounds = Bounds::of_message(command.bounds()),
-                                                      .layout = command.layout(),
-                                                      .original = &original,
-                                                      .turns = &node.long_key_turns,
-                                                      .check = [&] { task.check(); }});
+  SegmentWriter writer(node.create_cold(segment), {.bounds = Bounds::of_message(command.bounds()),
+                                                   .layout = command.layout(),
+                                                   .original = &original,
+                                                   .turns = &node.long_key_turns,
+                                                   .check = [&] { task.check(); }});
   rebuild_range(recovery_files, channel, node.buffers, writer);
   writer.finish(original);
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());

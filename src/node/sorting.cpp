@@ -33,16 +33,19 @@ void note_extent(const std::vector<Path>& runs, pb::SourceMetadata& metadata) {
 
 // About one chunk ahead. Runs are read again and input is not, so it is the input that leaves the cache.
 ReadAheadOptions read_ahead_for(const Limits& limits, uint64_t expected_bytes, uint64_t free_bytes) {
-  return {.distance_bytes = std::min({expected_bytes / 5, limits.sort_bytes, free_bytes / 8}),
-          .drop_behind = crowds_cache(expected_bytes, free_bytes)};
+  return {
+      .distance_bytes = std::min({preferred_chunk_bytes(expected_bytes), limits.sort_bytes, free_bytes / 8}),
+      .drop_behind = crowds_cache(expected_bytes, free_bytes)};
 }
 
 // Merges the runs into one that lacks the removed keys.
-Runs remove_keys(const Runs& runs, const Removals& removals, const Path& path, pb::SourceMetadata& metadata) {
+Runs remove_keys(const Runs& runs, const Removals& removals, File file, const KeyFileOptions& options,
+                 pb::SourceMetadata& metadata) {
   SourceRuns opened;
   for (const Path& run : runs.paths) opened.push_back(std::make_unique<KeyFile>(File::open(run)));
   SliceCursor keys(opened, {});
-  KeyFileWriter out(File::create(path), kSourceRunOptions);
+  const Path path = file.path();
+  KeyFileWriter out(std::move(file), options);
   const FilteredRun left = write_filtered_run(keys, &removals, "", out);
   metadata.mutable_input()->set_removed_lines(left.left_out.keys);
   metadata.mutable_input()->set_removed_bytes(left.left_out.bytes);
@@ -75,27 +78,35 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     const std::lock_guard lock(mutex);
     write_backs.push_back(node.write_back.start(run));
   };
-  const bool fits_in_cache = expected_bytes > 0 && 3 * expected_bytes <= free_bytes;
-  Runs runs =
-      write_runs(input, {.memory_bytes = node.limits.sort_bytes,
-                         .threads = node.limits.threads,
-                         .expected_bytes = expected_bytes,
-                         .cursors_bytes = node.limits.merge_bytes,
-                         .file = kSourceRunOptions,
-                         .new_path = [&] { return node.store.draft_path(); },
-                         .progress =
-                             [&](uint64_t bytes) {
-                               node.input_bytes += bytes;
-                               task.check();
-                             },
-                         .written = write_back,
-                         .bytes_are_cheap = [&] { return fits_in_cache && node.write_back.is_idle(); }});
+  const bool bypass_cache = node.limits.may_bypass_cache && ahead.drop_behind && !command.later_night();
+  // Unpacked runs are as large as the input, and the segments need room too.
+  const auto has_room = [&](uint64_t bytes) { return expected_bytes > 0 && 3 * expected_bytes <= bytes; };
+  const bool fits_on_disk = bypass_cache && has_room(std::filesystem::space(node.store.scratch()).available);
+  const auto bytes_are_cheap = [&](bool bypasses_cache) {
+    return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
+  };
+  Runs runs = write_runs(input, {.memory_bytes = node.limits.sort_bytes,
+                                 .threads = node.limits.threads,
+                                 .expected_bytes = expected_bytes,
+                                 .cursors_bytes = node.limits.merge_bytes,
+                                 .file = run_file_options(node.limits.sort_bytes),
+                                 .bypass_cache = bypass_cache,
+                                 .new_path = [&] { return node.store.draft_path(); },
+                                 .progress =
+                                     [&](uint64_t bytes) {
+                                       node.input_bytes += bytes;
+                                       task.check();
+                                     },
+                                 .written = write_back,
+                                 .bytes_are_cheap = bytes_are_cheap});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   memory.unlock();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0)
-    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }), filtered.path(), metadata);
+    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }),
+                       File::create(filtered.path()).bypassing_cache(bypass_cache),
+                       run_file_options(node.limits.sort_bytes, 1), metadata);
   digester.keep(job);
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);

@@ -48,6 +48,7 @@ class Store {
 
   const Path& scratch() const { return scratch_; }
   Path draft_path(uint64_t id = random_id()) const;
+  bool is_cache_crowded() const;
   Path path_of(const pb::FileName& name) const;
 
   // Makes a draft durable under its name. A delta throws kMissing unless its parent is here. So does a draft
@@ -118,7 +119,6 @@ class Store {
   Path run_path(const pb::FileName& source, uint32_t run) const;
   Path path_of(const Stored& stored) const;
   std::vector<Path> paths_of(const Stored& stored) const;
-  bool is_cache_crowded() const;
   std::optional<Error> find_damage(const FileKey& key, bool from_disk) const;
   std::optional<Error> scrub(const FileKey& key);  // returns its damage
   void give_up(const pb::FileName& source, std::string_view event, const Error& error);

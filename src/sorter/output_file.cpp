@@ -15,8 +15,8 @@
 #include <tuple>
 
 #include "base/clock.h"
+#include "base/direct_io.h"
 #include "base/error.h"
-#include "sorter/preallocation.h"
 
 namespace prefixsort {
 namespace {
@@ -111,7 +111,7 @@ void OutputFile::open_draft(const Path& path) {
   // On these, write() admits one thread at a time, and a mapping admits all.
   struct statfs system{};
   ::fstatfs(descriptor, &system);
-  allocates_ahead_ = gains_from_preallocation(descriptor);
+  allocates_ahead_ = is_on_block_device(descriptor);
   can_map_ = allocates_ahead_ || system.f_type == TMPFS_MAGIC;
 }
 

@@ -43,7 +43,8 @@ class RunStore {
   // The resident memory of one `write`, with its codec, and of one cursor over a run.
   uint64_t writer_memory_bytes(size_t longest_key_bytes) const {
     const uint64_t codec_bytes = options_.codec > Codec::kFast ? 1 << 20 : 0;
-    return (640 << 10) + codec_bytes + (4 * options_.block_bytes) + (6 * longest_key_bytes);
+    return (640 << 10) + codec_bytes + (3 * options_.signpost_bytes) + (4 * options_.block_bytes) +
+           (6 * longest_key_bytes);
   }
   uint64_t cursor_memory_bytes(size_t longest_key_bytes) const {
     return 4096 + (options_.block_bytes * 3 / 2) + (4 * longest_key_bytes);

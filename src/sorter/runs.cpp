@@ -6,23 +6,24 @@
 #include <utility>
 
 #include "sorter/merge_runs.h"
-#include "sorter/preallocation.h"
 #include "sorter/sort_chunks.h"
 
 namespace prefixsort {
 namespace {
 
-// Fresh pages cost more than a few more runs do, so even an input that fits in memory is cut this often.
-constexpr size_t kPreferredRuns = 6;
 constexpr uint64_t kLeastGoalBytes = 8 << 20;
 constexpr uint64_t kUnknownSizeGoalBytes = 64 << 20;
 constexpr uint64_t kSiblingMemoryBytes = 2 * kReaderMemoryBytes;  // with the window of a dataset's chunk
 
+// A large chunk costs fresh pages and cache misses, and each run costs every slice a read and a wider merge.
+size_t preferred_runs_for(uint64_t input_bytes) {
+  return std::clamp<uint64_t>(input_bytes / (128 << 20), 6, 14);
+}
+
 // Runs in named files. Those that are not kept are removed at the end.
 class NamedRuns : public RunStore {
  public:
-  explicit NamedRuns(const RunOptions& options)
-      : RunStore(options.file), new_path_(options.new_path), bytes_are_cheap_(options.bytes_are_cheap) {}
+  explicit NamedRuns(const RunOptions& options) : RunStore(options.file), options_(options) {}
   ~NamedRuns() override {
     std::error_code ignored;
     for (const Path& path : paths_) {
@@ -45,11 +46,12 @@ class NamedRuns : public RunStore {
   std::unique_ptr<Medium> create(size_t& number) override {
     const std::scoped_lock lock(mutex_);
     number = paths_.size();
-    return preallocating_medium(File::create(paths_.emplace_back(new_path_())), bytes_are_cheap_);
+    return medium_of(
+        File::create(paths_.emplace_back(options_.new_path())).bypassing_cache(options_.bypass_cache),
+        options_.bytes_are_cheap);
   }
 
-  std::function<Path()> new_path_;
-  std::function<bool()> bytes_are_cheap_;
+  const RunOptions& options_;
   std::mutex mutex_;
   std::vector<Path> paths_;
 };
@@ -70,7 +72,8 @@ ChunkPlan plan_for(const LineReader& input, const RunOptions& options, uint64_t 
   const size_t siblings = readers_for(options, std::max<uint64_t>(threads, 1)) - 1;
   ChunkPlan plan = plan_chunks(memory_bytes - (siblings * kSiblingMemoryBytes), threads, own_bytes);
   plan.adds_up = true;
-  const size_t preferred_runs = (kPreferredRuns + plan.threads - 1) / plan.threads * plan.threads;
+  const size_t preferred_runs =
+      (preferred_runs_for(stored_bytes) + plan.threads - 1) / plan.threads * plan.threads;
   const size_t runs = std::clamp<size_t>(options.max_runs - siblings, 1, preferred_runs);
   // A larger chunk needs huge pages at any price, and the disk should not wait for them.
   constexpr uint64_t kMostExpectedBytes = 128 << 20;
@@ -102,9 +105,12 @@ void merge_long_keys_down(std::vector<Run>& runs, RunStore& store, MergeOptions 
 
 }  // namespace
 
+uint64_t preferred_chunk_bytes(uint64_t input_bytes) { return input_bytes / preferred_runs_for(input_bytes); }
+
 Runs write_runs(LineReader& input, const RunOptions& options) {
-  MergeOptions merging{options.max_runs,
-                       std::max(options.memory_bytes, kReaderMemoryBytes) - kReaderMemoryBytes,
+  const uint64_t buffers_bytes =
+      kReaderMemoryBytes + (options.bypass_cache ? DirectWriter::kBufferBytes * 2 * options.threads : 0);
+  MergeOptions merging{options.max_runs, std::max(options.memory_bytes, buffers_bytes) - buffers_bytes,
                        options.threads};
   if (options.progress) merging.progress = options.progress;
   NamedRuns store(options);

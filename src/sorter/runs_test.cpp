@@ -71,7 +71,7 @@ TEST_F(RunsTest, KeysThatPackToAHalfStayPlainOnlyWhileBytesAreCheap) {
     text += key + '\n';
   }
   for (const bool cheap : {true, false}) {
-    options_.bytes_are_cheap = [cheap] { return cheap; };
+    options_.bytes_are_cheap = [cheap](bool) { return cheap; };
     const Runs runs = sort(text);
     ASSERT_EQ(runs.paths.size(), 1);
     const uint64_t percent = 100 * std::filesystem::file_size(runs.paths[0]) / runs.front_coded_bytes;
