@@ -138,10 +138,10 @@ def test_the_summary_says_why_less_was_reused(three_nodes):
 
     def night(*words):
         report = three_nodes.inputs.parent / "reasons.json"
-        said = three_nodes.run("submit", "reasons", *words, "--report", report, stdin=path.read_bytes()).stderr
+        done = three_nodes.run("submit", "reasons", *words, "--report", report, stdin=path.read_bytes())
         fields = json.loads(report.read_text())
         why = fields["files_unused"] + fields["base_unused"]
-        assert why in said.decode() and not (why and fields["files_reused"])
+        assert why in done.stderr.decode() and not (why and fields["files_reused"])
         return why
 
     assert night(path, "--mirror", "never") == ""

@@ -90,11 +90,10 @@ Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplit
             (fixed.node() != node.self.node && files.newest_change_ns() <= fixed.listed_ns()));
   };
   if (held.all && is_as_fixed(*held.all)) return *held.all;
-  const Listing now = list_files(node, command.patterns(), local);
+  Listing now = list_files(node, command.patterns(), local);
   if (is_as_fixed(now)) return now;
   // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
-  const Listing then =
-      list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
+  Listing then = list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
   if (is_as_fixed(then)) return then;
   // A file that was rewritten under its old time shows only among those that are left out for being new.
   std::vector<std::string> changed = now.sketch().differences(fixed.sketch());
@@ -163,7 +162,7 @@ Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& co
   // Listing again would take most of an appended night. Other nights do, to name at once all that is missing.
   const HeldInput kept = fixed.known_files() > 0 ? HeldInput{held->value.all, held->value.rest} : HeldInput();
   lock.unlock();
-  const Listing all = list_fixed(node, kept, command);
+  Listing all = list_fixed(node, kept, command);
   if (command.secret().empty()) return all;
   const std::shared_ptr<FileHistory> history = node.file_histories.open(command.secret());
   const bool recalled_here = fixed.has_rest_fingerprint() && fixed.node() == node.self.node;
