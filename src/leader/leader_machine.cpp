@@ -62,11 +62,23 @@ void LeaderMachine::check_term() {
     fail(Fault::kStale, "the lease has run out, or a write to the catalogue failed");
 }
 
+// Nobody else can read a node's own files, so a job on those waits for the node whether it is lost or not.
+bool LeaderMachine::jobs_need_their_origins() const {
+  bool any = false;
+  for (const uint64_t job : jobs_.jobs_in_use().open) {
+    const pb::JobRecord& record = context_.records.job(job);
+    if (record.state() > pb::JOB_RUNNING || record.spec().input_kind() != pb::INPUT_LOCAL) return false;
+    any = true;
+  }
+  return any && context_.registry.assembled();
+}
+
 void LeaderMachine::turn(int64_t now_ms) {
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kLeaderTickMs;
+    Liveness& liveness = context_.registry.liveness();
+    liveness.set_patient(jobs_need_their_origins());
     context_.registry.tick(now_ms);
-    const Liveness& liveness = context_.registry.liveness();
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
     if (liveness.hears_no_other_machine()) fail(Fault::kStale, "no other machine reaches it");
     // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.

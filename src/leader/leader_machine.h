@@ -33,6 +33,7 @@ class LeaderMachine {
 
  private:
   void check_term();
+  bool jobs_need_their_origins() const;
   void turn(int64_t now_ms);
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);

@@ -34,6 +34,11 @@ bool Liveness::overdue(NodeId node) const {
                              overdue_limit_ms(nodes_.size()) + (doubt_ms_ / kDoubtPerLateness);
 }
 
+int64_t Liveness::limit_ms(NodeId node) const {
+  if (patient_) return longest_silence_ms(nodes_.size());
+  return silence_limit_ms(nodes_.size()) + std::max(doubt_ms_, nodes_[node].lateness.doubt_ms(judged_ms_));
+}
+
 void Liveness::hear(NodeId node, int64_t at_ms) {
   nodes_[node].heard_ms = std::max(nodes_[node].heard_ms, at_ms);
   nodes_[node].silent = false;
@@ -95,8 +100,7 @@ void Liveness::judge(int64_t now_ms, const Awaited& awaited) {
     if (!is_late(number)) continue;
     Node& node = nodes_[number];
     if (world_.up(number)) node.late_ms = now_ms;
-    const int64_t doubt_ms = std::max(doubt_ms_, node.lateness.doubt_ms(now_ms));
-    node.silent |= now_ms - node.heard_ms > silence_limit_ms(nodes_.size()) + doubt_ms;
+    node.silent |= now_ms - node.heard_ms > limit_ms(number);
   }
 }
 

@@ -27,6 +27,8 @@ class Liveness {
   void note_delay(NodeId node, int64_t delay_ms, int64_t at_ms);
   // The wait for a new process's first heartbeat is no lateness.
   void note_restart(NodeId node) { nodes_[node].beat_ms.reset(); }
+  // While nothing is gained by giving a node up, each gets the longest wait.
+  void set_patient(bool patient) { patient_ = patient; }
   // Call at each of the leader's ticks. Nodes that are not `awaited` are known to be away.
   using Awaited = std::function<bool(NodeId)>;
   void judge(int64_t now_ms, const Awaited& awaited);
@@ -34,6 +36,8 @@ class Liveness {
   int64_t heard_ms(NodeId node) const { return nodes_[node].heard_ms; }
   // For how long this leader has been able to hear others.
   int64_t listened_ms() const { return listened_ms_; }
+  // For how long the node may be silent, as things stand.
+  int64_t limit_ms(NodeId node) const;
   bool overdue(NodeId node) const;
   bool silent(NodeId node) const { return nodes_[node].silent; }
   // Replies do not count here, since they come over the leader's own connections.
@@ -69,6 +73,7 @@ class Liveness {
   int64_t judged_ms_;
   std::vector<Node> nodes_;
   int64_t listened_ms_ = 0;
+  bool patient_ = false;
   Lateness own_lateness_;
   int64_t doubt_ms_ = 0;  // about any node
 };

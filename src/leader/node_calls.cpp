@@ -18,23 +18,25 @@ void NodeCalls::call(NodeId node, pb::Request request, Charge charge, int64_t ti
             });
 }
 
-void NodeCalls::call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done,
-                                unsigned tries) {
+void NodeCalls::try_call(NodeId node, pb::Request request, Charge charge, Network::Callback done,
+                         Failures failures) {
   constexpr unsigned kMostTries = 16;
   constexpr uint64_t kUsualReplyBytes = 1000;
   call(node, request, charge, 0,
        [=, this, session = sessions_[node], done = std::move(done)](Reply reply) mutable {
          const bool stands = world_.up(node) && sessions_[node].generation == session.generation;
-         if (stands && tries > 0 && reply.body.size() > kUsualReplyBytes && !pay(charge, reply.body.size()))
+         if (stands && failures.count > 0 && reply.body.size() > kUsualReplyBytes &&
+             !pay(charge, reply.body.size()))
            lose(node, "its connections keep failing");
          if (!stands || !reply.error || reply.outage == Outage::kNone) return done(std::move(reply));
-         // A node that is still heard is worth a second wait on a silent link.
-         const bool hopeful = reply.outage == Outage::kBreak || reply.rerouted || tries == 0;
-         if (hopeful && tries < kMostTries &&
+         if (failures.count++ == 0) failures.first_ms = env_.steady_ms();
+         const bool hopeful = reply.outage == Outage::kBreak || reply.rerouted ||
+                              env_.steady_ms() - failures.first_ms < hooks_.patience_ms(node);
+         if (hopeful && failures.count <= kMostTries &&
              pay(charge, kHandshakeBytes + call_cost_bytes(request.ByteSizeLong() + kUsualReplyBytes))) {
            if (request.serial() != 0) request.set_repeated_for(session.incarnation);
            charge.repeated = true;
-           return call_with_retry(node, std::move(request), charge, std::move(done), tries + 1);
+           return try_call(node, std::move(request), charge, std::move(done), failures);
          }
          // Nobody could tell what the task goes on to do, or to spend.
          if (request.serial() != 0) lose(node, reply.error->what());

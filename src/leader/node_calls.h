@@ -17,6 +17,7 @@ class NodeCalls {
   struct Hooks {
     std::function<void(Peer, int64_t at_ms)> heard;
     std::function<void(NodeId, std::string_view why)> lose;
+    std::function<int64_t(NodeId)> patience_ms;  // with a node that is heard, but that calls do not reach
   };
   struct Session {
     uint64_t incarnation = 0;  // the life that the node was last heard from in
@@ -35,8 +36,9 @@ class NodeCalls {
   void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done);
   // For a request that is safe to repeat. It is sent again if its connection breaks, as long as its job can
   // pay.
-  void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done,
-                       unsigned tries = 0);
+  void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done) {
+    try_call(node, std::move(request), charge, std::move(done), {});
+  }
   // Takes sorting bytes from a running job, if it has that many. Null once it has ended.
   void set_payer(uint64_t job, std::function<bool(uint64_t)> pay);
   // For a caller that cannot go on with the node. It leads to `hang_up`.
@@ -45,6 +47,12 @@ class NodeCalls {
   void hang_up(NodeId node);
 
  private:
+  struct Failures {
+    unsigned count = 0;
+    int64_t first_ms = 0;
+  };
+
+  void try_call(NodeId node, pb::Request request, Charge charge, Network::Callback done, Failures failures);
   bool pay(Charge charge, uint64_t bytes);
 
   LeaderEnv& env_;

@@ -13,7 +13,8 @@ NodeRegistry::NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uin
       mailbox_(std::move(mailbox)),
       calls_(env, mailbox_, epoch, world_,
              {[this](Peer peer, int64_t at_ms) { hear(peer, at_ms); },
-              std::bind_front(&NodeRegistry::lose, this)}) {}
+              std::bind_front(&NodeRegistry::lose, this), std::bind_front(&Liveness::limit_ms, &liveness_)}) {
+}
 
 void NodeRegistry::follow(const ClusterFile& cluster) {
   world_.nodes.resize(cluster.nodes.size());

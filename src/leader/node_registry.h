@@ -35,7 +35,7 @@ class NodeRegistry {
   bool assembled() const { return assembled_; }
   bool complete() const { return complete_; }  // every node is up
   const World& world() const { return world_; }
-  const Liveness& liveness() const { return liveness_; }
+  Liveness& liveness() { return liveness_; }
   uint64_t incarnation(NodeId node) const {
     return node < members_.size() ? calls_.session(node).incarnation : 0;
   }

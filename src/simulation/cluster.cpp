@@ -177,6 +177,15 @@ void SimulatedCluster::tick(size_t number) {
   time_.after(kLeaderTickMs, [=, this] { tick(number + 1); });
 }
 
+void SimulatedCluster::break_connections(NodeId node, int64_t duration_ms) {
+  broken_until_ms_[node] = time_.now_ms() + duration_ms;
+  env_->disconnect(node);
+}
+
+bool SimulatedCluster::is_broken(NodeId node) const {
+  return broken_until_ms_.contains(node) && time_.now_ms() < broken_until_ms_.at(node);
+}
+
 void SimulatedCluster::drain(NodeId node) {
   ClusterFile file = *file_;
   file.nodes[node].drained = true;
@@ -237,7 +246,7 @@ void SimulatedCluster::call_leader(Peer from, Charge charge, pb::Request request
 }
 
 void SimulatedCluster::send_heartbeat(NodeId node) {
-  if (!nodes_[node].answers() || loses_heartbeats_) return;
+  if (!nodes_[node].answers() || loses_heartbeats_ || is_broken(node)) return;
   pb::Request request;
   *request.mutable_heartbeat() = nodes_.take_heartbeat(node);
   call_leader({node, nodes_[node].life}, {}, std::move(request), {}, nullptr);
@@ -297,7 +306,8 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
     });
   };
   const int64_t delay_ms = std::max(machines_.connect(node, Way::kFromLeader), machines_.handle_frame());
-  if (!nodes_[node].alive) return respond({.error = Error(Fault::kUnreachable, "refused")});
+  if (!nodes_[node].alive || is_broken(node))
+    return respond({.error = Error(Fault::kUnreachable, "refused")});
   time_.after(delay_ms + jitter_ms(), [=, this, request = std::move(command.request)]() mutable {
     arrive(node, life, charge.job, std::move(request), respond);
   });

@@ -39,6 +39,8 @@ class SimulatedCluster {
   // The leader's next write fails, and ends its term. The catalogue may have taken it all the same.
   void fail_next_write(bool taken) { failing_write_ = taken; }
   void lose_heartbeats(bool lost) { loses_heartbeats_ = lost; }
+  // For that long, every connection between the leader and the node is reset.
+  void break_connections(NodeId node, int64_t duration_ms);
   // Each message takes up to this much longer, so that they overtake each other.
   void set_jitter(int64_t jitter_ms) { jitter_ms_ = jitter_ms; }
   void set_strain(const Strain& strain);
@@ -81,6 +83,7 @@ class SimulatedCluster {
   void arrive(NodeId node, uint64_t life, uint64_t job, pb::Request request, Network::Callback respond);
   void wait(int64_t delay_ms, const std::function<void()>& then);
   void reach_leader(NodeId from, const std::function<void()>& then);
+  bool is_broken(NodeId node) const;
   void read_sockets();
   void end_call(NodeId node, uint64_t number, const Reply& reply);
   void note_write(const Catalog::Records& changes);
@@ -97,6 +100,7 @@ class SimulatedCluster {
   std::optional<bool> failing_write_;
   int64_t jitter_ms_ = 0;
   bool loses_heartbeats_ = false;
+  std::map<NodeId, int64_t> broken_until_ms_;
 
   uint64_t epoch_ = 0;
   std::unique_ptr<Env> env_;

@@ -164,6 +164,51 @@ TEST_F(Recovery, AFailedTaskIsNoCrash) {
   EXPECT_TRUE(crashed_.empty());
 }
 
+// A node goes down as the job is cancelled.
+class DownAtTheVerdict : public Recovery {
+ protected:
+  Ids crashed_in_report(const std::function<void()>& strike) {
+    start(pb::INPUT_SHARED);
+    run_to_share(0.3);
+    strike();
+    run_for(1500);
+    EXPECT_FALSE(cluster_.is_up(3));
+    pb::Request request;
+    request.set_cancel_job(kSimulatedJob);
+    cluster_.ask(request, [](const Reply&) {});
+    while (cluster_.machine(kSimulatedJob) != nullptr) time_.step();
+    const pb::Report report =
+        cluster_.records().get<pb::Report>("report", kSimulatedJob).value_or(pb::Report());
+    return {report.crashed().begin(), report.crashed().end()};
+  }
+};
+
+TEST_F(DownAtTheVerdict, ANodeWhoseConnectionsWereResetHasNotCrashed) {
+  EXPECT_EQ(crashed_in_report([&] { cluster_.break_connections(3, 3000); }), Ids());
+}
+
+TEST_F(DownAtTheVerdict, OneThatStaysAwayHas) {
+  EXPECT_EQ(crashed_in_report([&] { nodes_.kill(3); }), Ids{3});
+}
+
+TEST_F(DownAtTheVerdict, SoHasOneThatComesBackAsANewProcess) {
+  const auto restart_soon = [&] {
+    nodes_.kill(3);
+    time_.after(2500, [&] { nodes_.restart(3); });
+  };
+  EXPECT_EQ(crashed_in_report(restart_soon), Ids{3});
+}
+
+TEST_F(Recovery, ANodeWithTheOnlyCopyOfSomeInputGetsTheLongestWait) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.3);
+  nodes_.alter(3).paused = true;
+  run_for(longest_silence_ms(kNodes) - 1000);
+  EXPECT_TRUE(cluster_.is_up(3));
+  run_for(2000);
+  EXPECT_FALSE(cluster_.is_up(3));
+}
+
 TEST_F(Recovery, AStragglerIsNoCrash) {
   start(pb::INPUT_SHARED);
   run_to_share(0.3);
