@@ -54,6 +54,7 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory, int64_t aske
     listed_(node, inventory, asked_ms);
   }
   state.version = inventory.version();
+  state.ahead.clear();
   for (const pb::FileName& name : inventory.removed()) {
     state.relisted.erase(to_key(name));
     index_.remove(node, name);
@@ -75,14 +76,16 @@ void Inventories::set_open_jobs(Ids jobs) {
   }
 }
 
-// Only the very next change is taken, so a receipt can never hide a removal or undo one.
+// A receipt that is older than the inventory is ignored, so it cannot undo a removal. And the version passes
+// no change that is yet to be heard of, so none is hidden.
 bool Inventories::take_receipt(const pb::Receipt& receipt) {
   if (!world_.up(receipt.node()) || receipt.incarnation() != calls_.session(receipt.node()).incarnation)
     return false;
   Node& state = nodes_[receipt.node()];
   if (receipt.version() <= state.version) return true;
-  if (state.asking || receipt.version() != state.version + 1) return false;
-  state.version = receipt.version();
+  if (state.asking) return false;
+  state.ahead.insert(receipt.version());
+  while (state.ahead.erase(state.version + 1) > 0) ++state.version;
   add_file(receipt.node(), receipt.info());
   return true;
 }
@@ -127,6 +130,7 @@ void Inventories::remove(const std::vector<PlacedFile>& files, Charge charge) {
 
 void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) {
   order.mutable_delete_files()->set_fence(nodes_[node].fence);
+  order.mutable_delete_files()->set_since(nodes_[node].version);
   expect_changes(node, 1);
   ++deletions_[charge.job].orders;
   std::vector<FileKey> files;
@@ -142,8 +146,13 @@ void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) 
   };
   calls_.call_with_retry(node, std::move(order), charge, [=, this](const Reply& reply) {
     expect_changes(node, -1);
-    if (reply.error && calls_.session(node).generation == generation) calls_.lose(node, reply.error->what());
-    refresh({node}, charge, listed);
+    const bool stands = calls_.session(node).generation == generation;
+    if (reply.error && stands) calls_.lose(node, reply.error->what());
+    // An inventory that is on its way could be older than this one.
+    if (reply.error || !stands || nodes_[node].asking) return refresh({node}, charge, listed);
+    if (const auto inventory = parse<pb::Inventory>(reply.body); inventory.version() > nodes_[node].version)
+      take(node, inventory, 0);
+    listed();
   });
 }
 

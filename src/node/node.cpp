@@ -222,6 +222,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kSortSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
         sort_splits(context_, job, request->sort_splits(), *task);
+        return context_.receipt(file_name(job, pb::KIND_SOURCE, request->sort_splits().source()));
       });
       return true;
     case pb::Request::kDigestSplits:
@@ -233,7 +234,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer(call, [&] { return digests_of_source(context_, job, request->get_digests()); });
       return true;
     case pb::Request::kSyncSource:
-      answer_on(syncing_, call, [=, this] { context_.store.sync_source(request->sync_source()); });
+      answer_on(syncing_, call, [=, this] {
+        context_.store.sync_source(request->sync_source());
+        return context_.receipt(request->sync_source());
+      });
       return true;
     case pb::Request::kProtect:
       answer_on(
@@ -260,7 +264,10 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           true);
       return true;
     case pb::Request::kDeleteFiles:
-      answer_on(syncing_, call, [=, this] { context_.store.remove(request->delete_files()); });
+      answer_on(syncing_, call, [=, this] {
+        context_.store.remove(request->delete_files());
+        return context_.store.inventory(request->delete_files().since());
+      });
       return true;
     case pb::Request::kTrainModels:
       answer_on(training_, call, [=, this] {

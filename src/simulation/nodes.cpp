@@ -135,7 +135,7 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
       if (request.delete_files().fence() != nodes_[node].disk.fence())
         fail(Fault::kStale, "the order to delete rests on an old inventory");
       for (const pb::FileName& name : request.delete_files().names()) alter(node).disk.remove(name);
-      return {};
+      return nodes_[node].disk.inventory(request.delete_files().since()).SerializeAsString();
     case pb::Request::kCancel:
       cancel(node, job, request.cancel());
       return {};

@@ -142,7 +142,7 @@ class SimulatedNodes {
   bool work_on(Task& task);
   void pull(const Shared& task);
   void finish(Task& task);
-  void sort(const Task& task);
+  pb::Receipt sort(const Task& task);
   void finish_range(Task& task);
   Buckets input_of(const Task& task) const;
   uint64_t size_of(const Buckets& keys) const;

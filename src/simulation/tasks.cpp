@@ -246,13 +246,13 @@ void SimulatedNodes::finish(Task& task) {
   const pb::Request& request = task.request;
   const pb::FileName segment = file_name(task.job, pb::KIND_SEGMENT, task.id);
   if (request.has_sort_splits()) {
-    sort(task);
+    *task.outcome.add_receipts() = sort(task);
   } else if (request.has_run_range()) {
     finish_range(task);
   } else if (request.has_sync_source()) {
     pb::FileInfo info = open(task.node, request.sync_source());
     info.mutable_source()->set_durable(true);
-    store(task.node, request.sync_source(), std::move(info));
+    *task.outcome.add_receipts() = store(task.node, request.sync_source(), std::move(info));
   } else if (request.has_rebuild()) {
     const auto recovery_files = recovery_files_of(task);
     if (recovery_files.empty()) fail(Fault::kMissing, "there is no recovery file");
@@ -265,7 +265,7 @@ void SimulatedNodes::finish(Task& task) {
   }
 }
 
-void SimulatedNodes::sort(const Task& task) {
+pb::Receipt SimulatedNodes::sort(const Task& task) {
   const pb::SortSplits& command = task.request.sort_splits();
   for (const uint64_t chunk : to_ids(command.chunks()))
     open(task.node, file_name(command.chunks_job(), pb::KIND_CHUNK, chunk));
@@ -291,7 +291,7 @@ void SimulatedNodes::sort(const Task& task) {
   metadata.set_files(1);
   metadata.set_prefix_credit(
       static_cast<uint64_t>(job.input.credit_share * static_cast<double>(totals.bytes)));
-  store(task.node, file_name(task.job, pb::KIND_SOURCE, command.source()), std::move(info));
+  return store(task.node, file_name(task.job, pb::KIND_SOURCE, command.source()), std::move(info));
 }
 
 void SimulatedNodes::finish_range(Task& task) {
