@@ -7,6 +7,7 @@ namespace prefixsort {
 std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
   node_.store.info(source);  // throws if it has been set aside since it was opened
   std::unique_lock lock(mutex_);
+  open_runs_.insert(idle_runs_.extract(to_key(source)));
   if (const auto found = open_runs_.find(to_key(source)); found != open_runs_.end()) return found->second;
   lock.unlock();
   auto runs = std::make_shared<const SourceRuns>(node_.store.open_runs(source));
@@ -186,7 +187,7 @@ void SliceServer::close_idle() {
   constexpr int64_t kIdleLimitMs = 3'600'000;
   const int64_t now_ms = steady_ms();
   const std::lock_guard lock(mutex_);
-  open_runs_.clear();
+  idle_runs_ = std::exchange(open_runs_, {});
   std::erase_if(sessions_, [&](const auto& entry) { return now_ms - entry.second->used_ms > kIdleLimitMs; });
 }
 

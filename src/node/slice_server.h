@@ -57,6 +57,7 @@ class SliceServer {
   std::map<uint64_t, std::vector<NodeId>> owners_;  // by job and range
   std::map<uint64_t, Ids> fenced_;                  // by job
   std::map<FileKey, std::shared_ptr<const SourceRuns>> open_runs_;
+  decltype(open_runs_) idle_runs_;  // not used since the last `close_idle`
 };
 
 }  // namespace prefixsort
