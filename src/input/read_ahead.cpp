@@ -1,7 +1,6 @@
 #include "input/read_ahead.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <unistd.h>
 
@@ -11,6 +10,8 @@
 #include <mutex>
 #include <utility>
 
+#include "base/clock.h"
+#include "base/usage.h"
 #include "base/workers.h"
 #include "input/compression.h"
 
@@ -46,12 +47,6 @@ struct ByteSpan {
     dropped = offset;
   }
 };
-
-int64_t blocks_read_from_disks() {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  return usage.ru_inblock;
-}
 
 // A compressed file is read whole with its first piece, and not at all with the others.
 uint64_t end_of(const InputPiece& piece) {
@@ -124,13 +119,27 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     // The cache may hold pages of up to 2 MiB, and drops only whole ones.
     if (options_.drop_behind) span->drop_up_to(span->read / kStepBytes * kStepBytes);
     const std::lock_guard lock(mutex_);
-    options_.even_if_cached = options_.even_if_cached || blocks_read_from_disks() > first_blocks_;
-    if (!options_.even_if_cached) return;
     // Each reader has its share of the distance. What its own piece leaves of that goes to the next ones.
-    uint64_t left_bytes = ask(span, options_.distance_bytes / readings_);
+    uint64_t left_bytes = ask(span, distance_bytes() / readings_);
     for (size_t at = 0; left_bytes > 0 && at < kMostOpenPieces && (at < opened_.size() || open_another());
          ++at)
       left_bytes = ask(opened_[at].span, left_bytes);
+  }
+
+  // What is fetched ahead lies in fresh pages, which may cost 4 ms a MiB. So it takes only as many as would
+  // have cost the time that has been lost. On a fast disk the kernel's own read-ahead is enough.
+  uint64_t distance_bytes() {
+    constexpr int64_t kPeriodMs = 100;
+    constexpr uint64_t kBytesPerTick = 5 << 19;
+    if (options_.at_once) return options_.distance_bytes;
+    if (const int64_t now_ms = steady_ms(); now_ms - looked_ms_ >= kPeriodMs) {
+      looked_ms_ = now_ms;
+      // The kernel's count can step back.
+      const uint64_t ticks = core_ticks().on_disk;
+      first_ticks_ = std::min(first_ticks_, ticks);
+      waited_ticks_ = std::max(waited_ticks_, ticks - first_ticks_);
+    }
+    return std::min(options_.distance_bytes, waited_ticks_ * kBytesPerTick);
   }
 
   // Has this many bytes fetched beyond what has been read, and returns how many of them are past the end.
@@ -148,7 +157,9 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   std::mutex mutex_;
   InputPieces source_;  // null after the last
   ReadAheadOptions options_;
-  const int64_t first_blocks_ = blocks_read_from_disks();
+  int64_t looked_ms_ = steady_ms();
+  uint64_t first_ticks_ = UINT64_MAX;
+  uint64_t waited_ticks_ = 0;
   std::deque<Opened> opened_;  // not yet given out
   std::atomic<size_t> readings_ = 0;
   Workers fetcher_{1};

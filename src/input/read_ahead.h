@@ -7,9 +7,9 @@
 namespace prefixsort {
 
 struct ReadAheadOptions {
-  uint64_t distance_bytes = 0;
+  uint64_t distance_bytes = 0;  // the most
   bool drop_behind = false;  // take what has been read out of the page cache, to leave room for other files
-  bool even_if_cached = false;  // otherwise it starts only once the process has had to read a disk
+  bool at_once = false;  // otherwise the distance grows only with the time that cores have waited for a disk
 };
 
 // Gives the same pieces, and brings them into the page cache ahead of their readers. The disk then works
