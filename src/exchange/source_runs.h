@@ -18,13 +18,9 @@ using SourceRuns = std::vector<std::unique_ptr<KeyFile>>;
 // For each run, the blocks that may hold keys within the bounds. Their first reads go to the disk together.
 inline std::vector<BlockReader> blocks_within(const SourceRuns& runs, const Bounds& bounds) {
   std::vector<BlockReader> readers;
-  std::vector<DirectWindow*> windows;
   readers.reserve(runs.size());
-  for (const auto& run : runs) {
-    if (DirectWindow* const window = readers.emplace_back(*run, bounds.from, bounds.to).window())
-      windows.push_back(window);
-  }
-  DirectWindow::fill(windows);
+  for (const auto& run : runs) readers.emplace_back(*run, bounds.from, bounds.to);
+  BlockReader::start_all(readers);
   return readers;
 }
 

@@ -77,7 +77,7 @@ TEST_F(SourceRunsTest, GivesAnySliceWithAllSomeOrNoSignposts) {
 
 TEST_F(SourceRunsTest, ReadsSlicesOfManyWindowsAndGoesOnWhenTheDiskProvesSlow) {
   add_large_runs(3);
-  EXPECT_EQ(blocks_within(runs_, {})[0].window() != nullptr, can_bypass_cache() && !disk_pace::is_slow());
+  EXPECT_EQ(blocks_within(runs_, {})[0].bypasses_cache(), can_bypass_cache() && !disk_pace::is_slow());
   expect_slice({});
   expect_slice({"2", "3a"});
   SliceCursor cursor(runs_, {});
@@ -87,7 +87,7 @@ TEST_F(SourceRunsTest, ReadsSlicesOfManyWindowsAndGoesOnWhenTheDiskProvesSlow) {
   while (cursor.next()) ++keys;
   EXPECT_EQ(keys, counts_.size());
   add_large_runs(4);
-  EXPECT_EQ(blocks_within(runs_, {})[3].window(), nullptr);
+  EXPECT_FALSE(blocks_within(runs_, {})[3].bypasses_cache());
   expect_slice({"2", "3a"});
 }
 

@@ -299,19 +299,33 @@ void KeyFile::check() const {
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
 }
 
+BlockSpan BlockReader::span_of(const KeyFile& run, std::string_view from,
+                               const std::optional<std::string>& to) {
+  const Signposts& signposts = run.state_->signposts();
+  const uint64_t begin = run.block_of_key(from, signposts.around(from));
+  if (!to) return {begin};
+  // Only a window gains enough from an exact end to search for it.
+  const BlockSpan among = signposts.around(*to);
+  return {begin, signposts.bypasses_cache ? run.block_of_key(*to, among) + 1 : among.end};
+}
+
 BlockReader::BlockReader(const KeyFile& run, std::string_view from, const std::optional<std::string>& to)
-    : BlockReader(run) {
+    : BlockReader(run, span_of(run, from, to)) {}
+
+BlockReader::BlockReader(const KeyFile& run, BlockSpan span)
+    : file_(&run), span_{span.begin, std::min(span.end, run.blocks())} {
   KeyFile::State& state = *run.state_;
-  const Signposts& signposts = state.signposts();
-  span_.begin = run.block_of_key(from, signposts.around(from));
-  if (to) {
-    const BlockSpan among = signposts.around(*to);
-    // Only a window gains enough from an exact end to search for it.
-    span_.end = std::min(span_.end, state.direct.is_open() ? run.block_of_key(*to, among) + 1 : among.end);
-  }
-  if (!state.direct.is_open() || span_.begin >= span_.end) return;
+  if (span_.begin >= span_.end || !state.signposts().bypasses_cache || !state.direct.is_open()) return;
   window_ = std::make_unique<DirectWindow>(*state.file.file(), state.direct, run.extent(span_.begin).begin,
                                            run.extent(span_.end - 1).end);
+}
+
+void BlockReader::start_all(std::span<BlockReader> readers) {
+  std::vector<DirectWindow*> windows;
+  for (const BlockReader& reader : readers) {
+    if (reader.window_) windows.push_back(reader.window_.get());
+  }
+  DirectWindow::fill(windows);
 }
 
 std::string_view BlockReader::view(uint64_t block, std::string& buffer) {

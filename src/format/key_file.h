@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -128,16 +129,22 @@ class KeyFile {
 class BlockReader {
  public:
   explicit BlockReader(const KeyFile& file) : file_(&file), span_{0, file.blocks()} {}
-  // For those that may hold keys in [from, to). A run that was written past the page cache is read so.
+  // A run that was written past the page cache is read so.
+  BlockReader(const KeyFile& run, BlockSpan span);
+  // The same, for the blocks that may hold keys in [from, to).
   BlockReader(const KeyFile& run, std::string_view from, const std::optional<std::string>& to);
 
   const KeyFile& file() const { return *file_; }
   BlockSpan span() const { return span_; }
-  DirectWindow* window() const { return window_.get(); }  // may be null
+  bool bypasses_cache() const { return window_ != nullptr; }
+  // Has the first reads of all go to the disk together.
+  static void start_all(std::span<BlockReader> readers);
   // As `KeyFile::view_block`, but valid only until the next call.
   std::string_view view(uint64_t block, std::string& buffer);
 
  private:
+  static BlockSpan span_of(const KeyFile& run, std::string_view from, const std::optional<std::string>& to);
+
   const KeyFile* file_;
   BlockSpan span_;
   std::unique_ptr<DirectWindow> window_;

@@ -65,7 +65,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
       recovery_writer.emplace(File::create(recovery.path()), source_set,
                               sources_on_this_machine(node, source_set), recovery_codec(packing));
     }
-    SegmentWriter writer(File::create(segment.path()),
+    SegmentWriter writer(node.create_cold(segment),
                          {.bounds = bounds,
                           .layout = command.layout(),
                           .codec = segment_codec(packing),
