@@ -13,9 +13,8 @@ uint64_t middle_block(const KeyFile& file, uint64_t place, uint64_t places) {
 
 }  // namespace
 
-void write_tight_copy(const KeyFile& original, const TextModel& model, File out,
-                      const std::function<void()>& check) {
-  KeyFileWriter copy(std::move(out), {});
+void add_tightened(const KeyFile& original, const TextModel& model, KeyFileWriter& copy,
+                   const std::function<void()>& check) {
   std::string buffer;
   std::string tight;
   for (uint64_t block = 0; block < original.blocks(); ++block, tight.clear()) {
@@ -27,6 +26,12 @@ void write_tight_copy(const KeyFile& original, const TextModel& model, File out,
     for (uint64_t number = 0; number < original.records(section); ++number)
       copy.add_record(section, original.record(section, number));
   }
+}
+
+void write_tight_copy(const KeyFile& original, const TextModel& model, File out,
+                      const std::function<void()>& check) {
+  KeyFileWriter copy(std::move(out), {});
+  add_tightened(original, model, copy, check);
   copy.finish_tight(original.keys(), model);
 }
 

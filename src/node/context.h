@@ -57,7 +57,6 @@ struct NodeContext {
   Store store;
   AbandonedUploads abandoned_uploads;
   SortMemory sort_memory{update_slots(limits.ranges_at_once, limits.threads, cluster.get()->nodes.size())};
-  std::mutex tightening;  // see copy_sender.cpp
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};

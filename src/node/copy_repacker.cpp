@@ -8,20 +8,16 @@
 
 namespace prefixsort {
 
-void PacedRepacker::note_sent(uint64_t bytes, int64_t waited_us) {
-  const int64_t now_us = steady_us();
-  order_.node.copy_pace.note_sent(bytes, now_us - std::exchange(noted_us_, now_us), waited_us, now_us);
-}
-
-pb::CopyTerms PacedRepacker::offer(uint64_t upload, const pb::OpenCopy& details, const TextModel* model) {
+pb::CopyTerms offer_copy(const CopyOrder& order, uint64_t upload, const pb::OpenCopy& details,
+                         const TextModel* model) {
   pb::Request request;
   pb::OpenCopy& open = *request.mutable_open_copy() = details;
   open.set_upload(upload);
-  *open.mutable_name() = order_.command.name();
+  *open.mutable_name() = order.command.name();
   if (model != nullptr) open.set_model_id(model->id());
   const auto ask = [&] {
-    Calls calls(order_.node.network, order_.check);
-    calls.start(0, order_.command.target(), request, {order_.charge});
+    Calls calls(order.node.network, order.check);
+    calls.start(0, order.command.target(), request, {order.charge});
     return parse<pb::CopyTerms>(calls.next_success().reply.body);
   };
   pb::CopyTerms terms = ask();
@@ -29,9 +25,8 @@ pb::CopyTerms PacedRepacker::offer(uint64_t upload, const pb::OpenCopy& details,
     open.set_model(model->stored());
     terms = ask();
   }
-  noted_us_ = steady_us();  // none of this tells how fast the link is
   if (terms.accepted())
-    log("copy_repacked", "for node {}{}", order_.command.target(), open.tight() ? ", tight" : "");
+    log("copy_repacked", "for node {}{}", order.command.target(), open.tight() ? ", tight" : "");
   return terms;
 }
 
@@ -51,13 +46,13 @@ std::optional<CopyPage> CopyRepacker::page_at(uint64_t upload, uint64_t offset) 
 }
 
 void CopyRepacker::open(uint64_t upload) {
-  const pb::FileName& name = order().command.name();
+  const pb::FileName& name = order_.command.name();
   trained_ = node_.copy_models.get(name);
   if (!trained_) return;
   pb::OpenCopy request;
   *request.mutable_source_set() = node_.store.info(name).segment().source_set();
   const TextModel* const model = trained_->model.get();
-  const pb::CopyTerms terms = offer(upload, request, model);
+  const pb::CopyTerms terms = offer_copy(order_, upload, request, model);
   if (!terms.accepted()) {
     tries_left_ = 0;
   } else if (name.kind() == pb::KIND_CHUNK) {

@@ -12,29 +12,15 @@ struct CopyOrder {
   std::function<void()> check;  // called often; may throw to stop
 };
 
-// Tells the node's pace how fast pages get away.
-class PacedRepacker : public Repacker {
- public:
-  explicit PacedRepacker(const CopyOrder& order) : order_(order) {}
-
-  void note_sent(uint64_t bytes, int64_t waited_us) override;
-  void note_refusal() override {}
-
- protected:
-  // Asks the target to take repacked pages, and sends it the model if there is one and it lacks it.
-  pb::CopyTerms offer(uint64_t upload, const pb::OpenCopy& details, const TextModel* model);
-  const CopyOrder& order() const { return order_; }
-
- private:
-  const CopyOrder& order_;
-  int64_t noted_us_ = steady_us();
-};
+// Asks the target to take repacked pages, and sends it the model if there is one and it lacks it.
+pb::CopyTerms offer_copy(const CopyOrder& order, uint64_t upload, const pb::OpenCopy& details,
+                         const TextModel* model);
 
 // Repacks one segment or chunk on its way to another node, as far as the node's pace allows. The target turns
 // it back into the same bytes.
-class CopyRepacker : public PacedRepacker {
+class CopyRepacker : public Repacker {
  public:
-  using PacedRepacker::PacedRepacker;
+  explicit CopyRepacker(const CopyOrder& order) : order_(order) {}
 
   std::optional<CopyPage> page_at(uint64_t upload, uint64_t offset) override;
   void note_refusal() override { tries_left_ = 0; }
@@ -42,7 +28,8 @@ class CopyRepacker : public PacedRepacker {
  private:
   void open(uint64_t upload);
 
-  NodeContext& node_ = order().node;
+  const CopyOrder& order_;
+  NodeContext& node_ = order_.node;
   std::shared_ptr<const CopyModels::Trained> trained_;
   std::unique_ptr<Pager> pager_;
   bool has_turn_ = false;

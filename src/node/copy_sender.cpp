@@ -1,28 +1,30 @@
 #include "node/copy_sender.h"
 
-#include "base/log.h"
 #include "mirror/tight_copy.h"
 
 namespace prefixsort {
 namespace {
 
-// Every tight file holds its model, but a target needs each model sent only once.
-class ModelSaver : public PacedRepacker {
+// Passes a key file to an upload as it is written, so that it touches neither this node's disk nor its page
+// cache. With a `tail`, the bytes go there.
+class UploadMedium : public Medium {
  public:
-  ModelSaver(const CopyOrder& order, const KeyFile& file) : PacedRepacker(order), file_(file) {}
+  UploadMedium(OutgoingFile& upload, std::optional<std::string>& tail) : upload_(upload), tail_(tail) {}
 
-  std::optional<CopyPage> page_at(uint64_t upload, uint64_t offset) override {
-    if (offset < model_.begin) return CopyPage{model_.begin};
-    if (offset > model_.begin) return std::nullopt;
-    pb::OpenCopy request;
-    request.set_tight(true);
-    if (!offer(upload, request, file_.model().get()).accepted()) return std::nullopt;
-    return CopyPage{model_.end, "model"};
+  const Path& path() const override { return path_; }
+  uint64_t size() const override { return 0; }
+  void read_at(uint64_t /*offset*/, char* /*out*/, size_t /*size*/) const override {
+    invariant(false, "an upload is only written");
+  }
+  void append(std::string_view bytes) override {
+    if (!tail_) return upload_.append(bytes);
+    *tail_ += bytes;
   }
 
  private:
-  const KeyFile& file_;
-  const Extent model_ = file_.model_extent();
+  OutgoingFile& upload_;
+  std::optional<std::string>& tail_;
+  Path path_ = "(upload)";
 };
 
 // Repacked pages leave out the keys that the target has: those of up to two nodes.
@@ -39,46 +41,56 @@ bool is_hardly_packed(const KeyFile& segment) {
   return codec == Codec::kNone || codec == Codec::kFast;
 }
 
-// Returns whether it has written a tight copy to the draft.
-bool tighten(const CopyOrder& order, const pb::FileInfo& info, const Draft& draft) {
+// Returns false, and has sent nothing, if a tight copy would not pay.
+bool send_tight(const CopyOrder& order, OutgoingFile& upload) {
   constexpr double kMostShare = 0.8;  // or it is not worth its slower reads
   NodeContext& node = order.node;
-  if (info.name().kind() != pb::KIND_SEGMENT || info.tight() || do_pages_save_more(node)) return false;
-  if (order.command.keep_form()) return false;
-  const KeyFile segment(node.store.open(info.name()));
-  if (is_hardly_packed(segment)) return false;
-  const auto trained = node.copy_models.get(info.name());
-  if (!trained || !trained->model) return false;
-  // Copies that share one core would all be ready at once, and leave the link idle until then.
-  std::unique_lock turn(node.tightening, std::defer_lock);
-  if (node.limits.threads == 1) turn.lock();
-  try {
-    File out = File::create(draft.path());
-    if (estimate_tight_share(segment, *trained->model) > kMostShare) return false;
-    write_tight_copy(segment, *trained->model, std::move(out), order.check);
-    return true;
-  } catch (const Error& error) {
-    // A node whose disk is full must still be able to give its files away.
-    if (error.fault() != Fault::kDisk) throw;
-    log("copy_not_tightened", "{}", error.what());
+  const pb::FileName& name = order.command.name();
+  if (name.kind() != pb::KIND_SEGMENT || order.command.keep_form() || do_pages_save_more(node)) return false;
+  const KeyFile segment(node.store.open(name));
+  if (segment.is_tight() || is_hardly_packed(segment)) return false;
+  const auto trained = node.copy_models.get(name);
+  if (!trained || !trained->model || estimate_tight_share(segment, *trained->model) > kMostShare)
     return false;
+  const TextModel& model = *trained->model;
+
+  std::optional<std::string> tail;
+  KeyFileWriter copy(std::make_unique<UploadMedium>(upload, tail), {});
+  add_tightened(segment, model, copy, order.check);
+  tail.emplace();
+  copy.finish_tight(segment.keys(), model);
+
+  // Every tight file holds its model, but a target needs each model sent only once.
+  pb::OpenCopy request;
+  request.set_tight(true);
+  std::string_view rest = *tail;
+  if (offer_copy(order, upload.id(), request, &model).accepted()) {
+    const size_t start = rest.rfind(model.stored());
+    upload.append(rest.substr(0, start));
+    upload.append_repacked("model", model.stored().size(), [trained] { return trained->model->stored(); });
+    rest.remove_prefix(start + model.stored().size());
   }
+  upload.append(rest);
+  return true;
 }
 
 }  // namespace
 
 pb::Receipt send_copy(const CopyOrder& order) {
-  Store& store = order.node.store;
+  NodeContext& node = order.node;
   const pb::FileName& name = order.command.name();
-  const pb::FileInfo info = store.info(name);
-  const Draft draft(store.draft_path());
-  const bool is_tightened = tighten(order, info, draft);
-  const auto open = [&] { return is_tightened ? File::open(draft.path()) : store.open(name); };
-  const auto send = [&](Repacker&& repacker) {
-    return send_file(order.node.network, open(), order.command.target(), name, order.charge, order.check,
-                     nullptr, &repacker);
+  OutgoingFile upload(node.network, order.command.target(), order.charge, order.check);
+  // The time to the first page goes on training, and says nothing of the link.
+  upload.on_sent = [&, last_us = int64_t{0}](uint64_t bytes, int64_t waited_us) mutable {
+    const int64_t now_us = steady_us();
+    if (last_us != 0) node.copy_pace.note_sent(bytes, now_us - last_us, waited_us, now_us);
+    last_us = now_us;
   };
-  return is_tightened || info.tight() ? send(ModelSaver(order, KeyFile(open()))) : send(CopyRepacker(order));
+  if (!send_tight(order, upload)) {
+    CopyRepacker repacker(order);
+    upload.append_file(node.store.open(name), node.store.info(name).tight() ? nullptr : &repacker);
+  }
+  return upload.seal(name);
 }
 
 }  // namespace prefixsort

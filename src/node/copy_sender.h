@@ -5,8 +5,8 @@
 namespace prefixsort {
 
 // Sends a stored segment or chunk to another node, and returns `send_file`'s receipt. A segment goes as a
-// tight copy, which the target stores as it comes, where that pays; all else through a CopyRepacker.
-// journal/pack-once.md has the reasons.
+// tight copy, which is sent as it is made and stored as it comes, where that pays; all else through a
+// CopyRepacker. journal/pack-once.md has the reasons.
 pb::Receipt send_copy(const CopyOrder& order);
 
 }  // namespace prefixsort
