@@ -5,7 +5,7 @@ import random
 import subprocess
 
 import pytest
-from placed_input import deal, place, report_of
+from placed_input import check_answer, deal, place, report_of
 from sorted_keys import as_lines, distinguishing_prefix_sum, job_of, read, submit, urls
 
 
@@ -114,3 +114,17 @@ def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, 
     assert report["bytes"]["sort"] <= report["sort_bound"]
     assert report["keys"] + sum(report["dropped"].values()) == report["input_keys"]
     assert case == "takedown" or report["listed"]["unmatched"] == 0
+
+
+def test_a_merge_sends_a_long_list_once_however_many_nodes_there_are(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=8, memory="64M")
+    keys, added = pages(400_000, 1), pages(8000, 2)
+    listed = [*keys[::50], *added[::100], b"absent"]
+    submit(cluster, "t", "--mirror=before-commit", keys=keys + keys[:500])
+    (tmp_path / "list").write_bytes(as_lines(listed))
+    words = ["--local", place(cluster, "t", deal(added + listed[:9], 8)), "--remove", tmp_path / "list"]
+    report = report_of(cluster, job_of(cluster.run("merge", "t", *words)))
+    gone = set(listed)
+    check_answer(cluster, "t", report, [key for key in keys + keys[:500] + added if key not in gone])
+    assert report["listed"] == {"keys": len(listed), "unmatched": 1, "exact": True}
+    assert report["bytes"]["load"] < len(as_lines(listed))

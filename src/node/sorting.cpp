@@ -103,10 +103,17 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   vouch(runs.totals);
   memory.unlock();
   const Draft filtered(node.store.draft_path());
-  if (command.has_removals() && runs.totals.keys > 0)
-    runs = remove_keys(runs, *fetch_removals(node, job, [&] { task.check(); }),
-                       File::create(filtered.path()).bypassing_cache(bypass_cache),
-                       run_file_options(node.limits.sort_bytes, 1), metadata);
+  if (command.has_removals() && runs.totals.keys > 0) {
+    // Beside this much input the whole lists are cheap, and the keys that stay then prove their share of D.
+    const bool applies_lists = runs.totals.bytes > 8 * command.listed_bytes();
+    const auto removals =
+        (applies_lists ? fetch_removals : fetch_takedowns)(node, job, [&] { task.check(); });
+    if (applies_lists || !removals->taken_down.empty()) {
+      runs = remove_keys(runs, *removals, File::create(filtered.path()).bypassing_cache(bypass_cache),
+                         run_file_options(node.limits.sort_bytes, 1), metadata);
+    }
+    if (!applies_lists) runs.prefix_credit = 0;
+  }
   digester.keep(job);
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);

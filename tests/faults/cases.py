@@ -6,6 +6,7 @@ from . import (
     crowded,
     degraded,
     later,
+    listed,
     missing,
     moving,
     one_machine,
@@ -20,7 +21,7 @@ from . import (
 
 SCENARIOS = scenarios.SCENARIOS | degraded.CASES | counted.CASES | waiting.CASES | retried.CASES
 SCENARIOS |= queued.CASES | audited.CASES | missing.CASES | replacing.CASES | later.CASES | moving.CASES
-SCENARIOS |= crowded.CASES | racks.CASES | one_machine.CASES | takedowns.CASES
+SCENARIOS |= crowded.CASES | racks.CASES | one_machine.CASES | takedowns.CASES | listed.CASES
 # Nodes and machines, for those that need more than four.
 CLUSTERS = {name: (26, 13) for name in SCENARIOS if name.endswith("_wide")}
 # These lose two machines at once, which the catalogue outlives by itself only among six.
