@@ -116,7 +116,7 @@ void FingerprintedSlice::add_packets(std::span<const Hash128> hashes, std::span<
     for (; at < order.size() && size < kPlacesPerPacket; ++size) {
       const Hash128 hash = hashes[order[at] % kMostHashes];
       RunKey key = keys[order[at] % kMostHashes];
-      while (++at < order.size() && hashes[order[at] % kMostHashes] == hash)
+      for (++at; at < order.size() && hashes[order[at] % kMostHashes] == hash; ++at)
         key.count += keys[order[at] % kMostHashes].count;
       digest += hash * key.count;
       fingerprints[size] = fingerprint_of(hash, modulus);

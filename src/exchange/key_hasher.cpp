@@ -3,9 +3,6 @@
 #include <openssl/evp.h>
 #include <cstring>
 #include <utility>
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
 
 #include "base/cpu.h"
 #include "base/error.h"
@@ -13,81 +10,40 @@
 namespace prefixsort {
 namespace {
 
-// Most keys take one step, so the end of the loop is seldom mispredicted. The last is filled with zeros.
-constexpr size_t kStepBytes = 128;
-constexpr size_t kLanes = 8;
-using Halves __attribute__((ext_vector_type(2 * kLanes))) = uint32_t;
-using Words __attribute__((ext_vector_type(kLanes))) = uint64_t;
-using Step = std::array<Halves, 2>;
+constexpr size_t kVectorBytes = 32;
+using Halves __attribute__((ext_vector_type(kVectorBytes / 4))) = uint32_t;
+using Words __attribute__((ext_vector_type(kVectorBytes / 8))) = uint64_t;
 
-// Four sums of NH. Each takes the pad one vector further on than the last (the Toeplitz construction).
-class Nh {
- public:
-  explicit Nh(const uint64_t* pad) : pad_(reinterpret_cast<const Halves*>(pad)) {}
-
-  [[gnu::always_inline]] void add(const Step& step) {
+// Four sums of NH, each with the pad one vector further on (the Toeplitz construction). Most keys take one
+// step, so the end of the loop is seldom mispredicted. The last step is filled with the key's last vector.
+[[gnu::always_inline]] inline void shrink(std::string_view key, const uint64_t* pad_words, Hash128& first,
+                                          Hash128& second) {
+  constexpr size_t kStepBytes = 4 * kVectorBytes;
+  std::array<char, kVectorBytes> padded{};
+  if (key.size() < kVectorBytes) {
+    key.copy(padded.data(), key.size());
+    key = {padded.data(), padded.size()};
+  }
+  const auto* pad = reinterpret_cast<const Halves*>(pad_words);
+  std::array<Words, 4> sums{};
+  for (size_t step = 0; step < key.size(); step += kStepBytes) {
 #pragma unroll
-    for (const Halves& text : step) {
+    for (size_t at = 0; at < kStepBytes; at += kVectorBytes, ++pad) {
+      Halves text;
+      std::memcpy(&text, key.data() + std::min(step + at, key.size() - kVectorBytes), sizeof text);
 #pragma unroll
-      for (size_t sum = 0; sum < sums_.size(); ++sum) {
-        const auto pairs = __builtin_bit_cast(Words, text + pad_[sum]);
-        sums_[sum] += (pairs & UINT32_MAX) * (pairs >> 32);
+      for (size_t sum = 0; sum < sums.size(); ++sum) {
+        const auto pairs = __builtin_bit_cast(Words, text + pad[sum]);
+        sums[sum] += (pairs & UINT32_MAX) * (pairs >> 32);
       }
-      ++pad_;
     }
   }
-
-  [[gnu::always_inline]] void finish(Hash128& first, Hash128& second) const {
-    const auto& [a, b, c, d] = sums_;
-    const Words ab = __builtin_shufflevector(a, b, 0, 8, 2, 10, 4, 12, 6, 14) +
-                     __builtin_shufflevector(a, b, 1, 9, 3, 11, 5, 13, 7, 15);
-    const Words cd = __builtin_shufflevector(c, d, 0, 8, 2, 10, 4, 12, 6, 14) +
-                     __builtin_shufflevector(c, d, 1, 9, 3, 11, 5, 13, 7, 15);
-    const Words all = __builtin_shufflevector(ab, cd, 0, 1, 8, 9, 4, 5, 12, 13) +
-                      __builtin_shufflevector(ab, cd, 2, 3, 10, 11, 6, 7, 14, 15);
-    const auto sums = all.lo + all.hi;
-    first = __builtin_bit_cast(Hash128, sums.lo);
-    second = __builtin_bit_cast(Hash128, sums.hi);
-  }
-
- private:
-  const Halves* pad_;
-  std::array<Words, 4> sums_{};
-};
-
-[[gnu::always_inline]] inline void shrink(std::string_view key, const uint64_t* pad, Hash128& first,
-                                          Hash128& second) {
-  Nh nh(pad);
-  for (Step step; key.size() >= kStepBytes; key.remove_prefix(kStepBytes)) {
-    std::memcpy(&step, key.data(), kStepBytes);
-    nh.add(step);
-  }
-  if (!key.empty()) {
-    Step last{};
-    std::memcpy(&last, key.data(), key.size());
-    nh.add(last);
-  }
-  nh.finish(first, second);
+  const auto& [a, b, c, d] = sums;
+  const Words ab = __builtin_shufflevector(a, b, 0, 4, 2, 6) + __builtin_shufflevector(a, b, 1, 5, 3, 7);
+  const Words cd = __builtin_shufflevector(c, d, 0, 4, 2, 6) + __builtin_shufflevector(c, d, 1, 5, 3, 7);
+  first = __builtin_bit_cast(Hash128, ab.lo + ab.hi);
+  second = __builtin_bit_cast(Hash128, cd.lo + cd.hi);
 }
-
-#ifdef __x86_64__
-// The same, without the copy.
-[[gnu::target("arch=x86-64-v4"), clang::min_vector_width(512)]] void shrink_with_masks(std::string_view key,
-                                                                                       const uint64_t* pad,
-                                                                                       Hash128& first,
-                                                                                       Hash128& second) {
-  Nh nh(pad);
-  for (size_t at = 0; at < key.size(); at += kStepBytes) {
-    const auto bytes = static_cast<unsigned>(std::min(key.size() - at, kStepBytes));
-    const unsigned low_bytes = std::min(bytes, 64U);
-    const char* const text = key.data() + at;
-    const __m512i low = _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, low_bytes), text);
-    const __m512i high = _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, bytes - low_bytes), text + low_bytes);
-    nh.add({__builtin_bit_cast(Halves, low), __builtin_bit_cast(Halves, high)});
-  }
-  nh.finish(first, second);
-}
-#endif
 
 }  // namespace
 
@@ -126,10 +82,6 @@ void KeyHasher::add(std::string_view key) {
   Hash128& second = blocks_[2][waiting_];
   if (key.size() > kMostPaddedBytes) {
     first = second = long_keys_(key);
-#ifdef __x86_64__
-  } else if (cpu_level == CpuLevel::kAvx512) {
-    shrink_with_masks(key, pad_.data(), first, second);
-#endif
   } else {
     run_fastest<shrink>(key, pad_.data(), first, second);
   }

@@ -36,7 +36,7 @@ class KeyHasher {
 
   KeyedHash long_keys_;
   std::unique_ptr<Cipher> cipher_;
-  alignas(64) std::array<uint64_t, (kMostPaddedBytes / 8) + 24> pad_{};
+  alignas(64) std::array<uint64_t, (kMostPaddedBytes / 8) + 12> pad_{};
   std::array<std::array<Hash128, kBatchKeys>, 3> blocks_{};
   size_t waiting_ = 0;
   std::vector<Hash128> hashes_;
