@@ -218,7 +218,8 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   }
   const uint64_t attempt = job_.new_attempt();
   std::optional<pb::Funds> funds;
-  if (update) {
+  const bool whole_keys = update && !ranges_[number].by_heads;
+  if (whole_keys) {
     funds = reserve_update(attempt, number, source_set);
   } else {
     funds = race ? job_.budget.reserve_prepaid(attempt, number, job_.budget.usual_bytes(number))
@@ -247,8 +248,8 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   *run.mutable_funds() = *funds;
   run.set_race(race);
   run.set_bytes_ahead(bytes_ahead);
-  if (job_.may_use_base) add_base(number, update, run);
-  start(std::move(command), number, attempt).updates = update;
+  if (job_.may_use_base) add_base(number, owner, run);
+  start(std::move(command), number, attempt).updates = whole_keys;
   return true;
 }
 
@@ -319,10 +320,12 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
   const bool paid = (!updates || may_spend_on_update(bytes)) && (needed || job_.budget.can_spare(bytes)) &&
                     job_.budget.extend(attempt, bytes);
   if (found != work_.end()) found->second.starved = !paid;
-  // If no other attempt can earn it the rest, the range's own keys can still pay to sort it anew.
+  // If no other attempt can earn it the rest, the range's own keys can still pay for their heads.
   const auto is_stuck = [](const auto& one) { return !one.second.is_attempt || one.second.starved; };
-  if (updates && !paid && !found->second.called_off && std::ranges::all_of(work_, is_stuck)) {
-    ranges_[found->second.range].updates = found->second.starved = false;
+  if (updates && !paid && !found->second.called_off &&
+      (ranges_[found->second.range].by_heads || std::ranges::all_of(work_, is_stuck))) {
+    update_by_heads(found->second.range);
+    found->second.starved = false;
     call_off(found->second);
   }
   job_.short_of_bytes |= needed && !paid;

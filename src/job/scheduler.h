@@ -60,7 +60,8 @@ class Scheduler {
     NodeId failed_on =
         kNoNode;  // its latest failed attempt; if that holds its base, the other holder goes first
     unsigned races = 0;
-    bool updates = false;  // a holder of its base makes a delta; otherwise any owner sorts it anew
+    bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
+    bool by_heads = false;  // see scheduler_updates.cpp
     std::optional<Base::Overlap> base;
     unsigned failed_recoveries = 0;
     int64_t recovery_due_ms = 0;
@@ -100,12 +101,13 @@ class Scheduler {
   void hand_out_updates(const SourceSet& source_set);
   void list_updates();
   void sort_anew(uint32_t number);
+  void update_by_heads(uint32_t number);
   bool holds_base(uint32_t number, NodeId node) const;
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
-  void add_base(uint32_t number, bool update, pb::RunRange& run) const;
+  void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
 
   void take_precautions(NodeId node);
 
@@ -128,6 +130,7 @@ class Scheduler {
   int64_t next_listing_ms_ = 0;
   bool changes_fit_;
   uint64_t changed_bytes_;
+  unsigned stalls_ = 0;        // of updates, for want of bytes
   bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started

@@ -1,5 +1,7 @@
-// Ranges that a holder of the base updates in place. Such an attempt is prepaid, and its result is a delta on
-// both holders.
+// Ranges that a holder of the base updates in place. The result is a delta on both holders.
+//
+// New keys go whole, so the attempt is prepaid. Keys with short prefixes and long tails cannot pay for that.
+// The holder then sorts the range *by heads*, as on a first night, and stores the difference.
 #include <algorithm>
 #include <span>
 
@@ -11,6 +13,14 @@ namespace prefixsort {
 void Scheduler::sort_anew(uint32_t number) {
   ranges_[number].updates = false;
   if (pending_updates_.erase(ranges_[number].turn) > 0) pending_.insert(ranges_[number].turn);
+}
+
+// One range that pays for itself may prove enough for the rest. If the job is stuck again, its changes cost
+// more than they prove.
+void Scheduler::update_by_heads(uint32_t number) {
+  ranges_[number].by_heads = true;
+  if (++stalls_ != 2) return;
+  for (Range& range : ranges_) range.by_heads = true;
 }
 
 bool Scheduler::holds_base(uint32_t number, NodeId node) const {
@@ -88,10 +98,10 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
     for (const NodeId node : nodes) {
       const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
       if (!turn || !holds_base(queue_[*turn], node)) continue;
-      if (!start_attempt(queue_[*turn], node, source_set)) {
-        // A range that is sorted anew pays for itself, and what it proves pays for updates.
-        if (work_.empty() && pending_.empty()) sort_anew(queue_[*turn]);
-        return;
+      const uint32_t number = queue_[*turn];
+      while (!start_attempt(number, node, source_set)) {
+        if (!work_.empty() || !pending_.empty() || ranges_[number].by_heads) return;
+        update_by_heads(number);
       }
       pending_updates_.erase(*turn);
     }
@@ -126,22 +136,26 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
   return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
 }
 
-void Scheduler::add_base(uint32_t number, bool update, pb::RunRange& run) const {
+void Scheduler::add_base(uint32_t number, NodeId owner, pb::RunRange& run) const {
+  const Range& range = ranges_[number];
   run.set_uses_base(true);
-  const std::optional<Base::Overlap>& overlap = ranges_[number].base;
+  const std::optional<Base::Overlap>& overlap = range.base;
   if (!overlap || !job_.base) return;
   const StoredVersion& base = job_.base->version;
   run.set_has_removals(job_.removes_from_base());
-  if (update) {
+  if (range.updates) {
     *run.mutable_update()->mutable_base() = base.segment(overlap->range);
-    run.mutable_update()->set_extends_base(job_.extends_base());
+    run.mutable_update()->set_by_heads(range.by_heads);
+    run.mutable_update()->set_extends_base(job_.extends_base() && !range.by_heads);
     run.mutable_update()->set_same_shape(overlap->same_bounds && base.record.spec().layout().part_bytes() ==
                                                                      run.layout().part_bytes());
-  } else if (job_.extends_base()) {
+  }
+  if (job_.extends_base() && !run.update().extends_base()) {
     *run.mutable_base_slice() = base.segment(overlap->range);
     Ids sources = to_ids(run.source_set());
-    sources.push_back(base_source_id(
-        job_.epoch, job_.base->first_holder(overlap->range, job_.world, ranges_[number].failed_on)));
+    const NodeId holder =
+        range.updates ? owner : job_.base->first_holder(overlap->range, job_.world, range.failed_on);
+    sources.push_back(base_source_id(job_.epoch, holder));
     *run.mutable_source_set() = to_id_set(sources);
   }
 }

@@ -130,8 +130,26 @@ class RangeCutter {
 
 }  // namespace
 
+// New keys go whole, as sorting bytes. If the bound cannot pay for that, every key crosses the network as on
+// a first night, and the new ones twice.
+bool new_keys_outweigh_bound(const Night& night, ClusterShape cluster) {
+  const StoredVersion& base = night.base.version;
+  uint64_t stored_bytes = 0;
+  for (const auto& [job, files] : base.files) stored_bytes += files->stored_bytes;
+  const uint64_t copy_bytes = stored_bytes / 2;
+  const uint64_t bound_bytes =
+      (2 * std::max(night.source_set.prefix_credit, night.base.prefix_sum)) + (cluster.nodes * (256 << 10));
+  // A few draws miss a small share, but the table's growth may show it.
+  const auto keys = static_cast<double>(std::max<uint64_t>(1, night.source_set.input.totals().keys()));
+  const double growth =
+      base.record.spec().layout().unique() ? 0 : 1 - (static_cast<double>(base.totals().keys) / keys);
+  return std::max(night.new_share, growth) * static_cast<double>(copy_bytes) >
+         static_cast<double>(bound_bytes);
+}
+
 std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
-  if (!night.extends_base && night.new_share > kMostNewShare) return std::nullopt;
+  if (!night.extends_base && (night.new_share > kMostNewShare || new_keys_outweigh_bound(night, cluster)))
+    return std::nullopt;
   const std::vector<Drift> drifts = measure_drift(night);
   double total_bytes = 1;
   for (const Drift& drift : drifts) total_bytes += drift.size;

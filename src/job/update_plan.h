@@ -18,6 +18,9 @@ struct Night {
   uint64_t most_ranges = UINT64_MAX;  // that the leader has memory for
 };
 
+// Of a night that compares keys. A first night then commits sooner.
+bool new_keys_outweigh_bound(const Night& night, ClusterShape cluster);
+
 // Keeps the base's ranges, so that their holders can update them in place. A range that has grown is split in
 // place. One that is mostly new is cut up and sorted anew, which spreads it over the cluster. Empty ones are
 // joined to a neighbour. Returns nothing if the job had better start from scratch.

@@ -19,6 +19,7 @@ class UpdatePlanTest : public testing::Test {
 
   std::optional<pb::Plan> plan(double new_share = 0.02) {
     Base base;
+    base.version.files[1] = &files;
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
       if (range > 0) base.version.splitters.add(key(range), 0);
@@ -37,6 +38,7 @@ class UpdatePlanTest : public testing::Test {
     return plan_update({base, sources, sample, false, new_share}, cluster, size_job(sources, cluster));
   }
 
+  JobFiles files;
   std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
   std::vector<uint64_t> samples = held;
 };
@@ -49,6 +51,15 @@ TEST_F(UpdatePlanTest, ASmallChangeKeepsEveryRange) {
 }
 
 TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6)); }
+
+TEST_F(UpdatePlanTest, NewKeysThatOutweighTheBoundStartFromScratch) {
+  EXPECT_TRUE(plan(0.3));
+  files.stored_bytes = 200 * kRanges * kRangeBytes;
+  EXPECT_FALSE(plan(0.05));
+  EXPECT_TRUE(plan(0));
+  std::ranges::fill(samples, kSamples + 2);
+  EXPECT_FALSE(plan(0));
+}
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {
   held[5] = samples[5] = 5 * kSamples;

@@ -7,26 +7,31 @@ namespace prefixsort {
 namespace {
 
 constexpr uint64_t kDraws = 24;
-constexpr uint32_t kMostKeyBytes = 600;
 
 // Calls `done` as its last call ends.
 struct Probe {
   Probe(const Probe&) = delete;
   Probe& operator=(const Probe&) = delete;
-  explicit Probe(Probed then) : done(std::move(then)) {}
+  Probe(Probed then, uint64_t bytes) : done(std::move(then)), most_bytes(bytes) {}
+
+  // A key crosses four times, beside the framing.
+  uint32_t most_key_bytes() const {
+    return static_cast<uint32_t>(std::min(most_bytes / kDraws / 7, kMaxKeyBytes));
+  }
 
   void end_call() {
     if (--open_calls == 0) done(drawn == 0 ? 1 : found / drawn, cost_bytes);
   }
 
   Probed done;
+  uint64_t most_bytes;
   uint64_t cost_bytes = 0;
   size_t open_calls = 1;
   double drawn = 0;
   double found = 0;
 };
 
-// Gives `take` the file's first key from `from` on, if there is a short one.
+// Gives `take` the start of the file's first key from `from` on, if there is one.
 void read_key(LeaderContext& context, uint64_t job, const std::shared_ptr<Probe>& probe, NodeId node,
               const pb::FileName& name, const std::string& from,
               const std::function<void(std::optional<std::string>)>& take) {
@@ -35,13 +40,13 @@ void read_key(LeaderContext& context, uint64_t job, const std::shared_ptr<Probe>
   *read.mutable_name() = name;
   read.mutable_bounds()->set_from(from);
   read.set_max_bytes(1);
-  read.set_max_key_bytes(kMostKeyBytes);
-  read.set_last_page(true);
+  read.set_max_key_bytes(probe->most_key_bytes());
+  read.set_first_only(true);
   ++probe->open_calls;
   const int64_t timeout_ms = overdue_limit_ms(context.registry.world().nodes.size());
   context.registry.call(node, request, {job, Counter::kSort}, timeout_ms, [=](const Reply& reply) {
     probe->cost_bytes +=
-        reply.error ? kProbeBytes / (2 * kDraws) : reply.request_wire_bytes + reply.reply_wire_bytes;
+        reply.error ? probe->most_bytes / (2 * kDraws) : reply.request_wire_bytes + reply.reply_wire_bytes;
     if (!reply.error) {
       const auto page = parse<pb::KeyPage>(reply.body);
       BlockCursor keys(page.block());
@@ -54,8 +59,8 @@ void read_key(LeaderContext& context, uint64_t job, const std::shared_ptr<Probe>
 }  // namespace
 
 void probe_base(LeaderContext& context, uint64_t job, const Base& base, const SourceSet& source_set,
-                const KeyList& sample, const Probed& done) {
-  const auto probe = std::make_shared<Probe>(done);
+                const KeyList& sample, uint64_t most_bytes, const Probed& done) {
+  const auto probe = std::make_shared<Probe>(done, most_bytes);
   const auto look_up = [&context, &base, job, probe](const std::optional<std::string>& key) {
     if (!key) return;
     const size_t range =
@@ -74,7 +79,7 @@ void probe_base(LeaderContext& context, uint64_t job, const Base& base, const So
   uint64_t passed = stride / 2;
   uint64_t draws = 0;
   for (KeyList::Cursor cursor(sample); cursor.next();) {
-    const std::string from(cursor.entry().key.substr(0, kMostKeyBytes));
+    const std::string from(cursor.entry().key.substr(0, probe->most_key_bytes()));
     for (passed += cursor.entry().count; passed >= stride && draws < kDraws; passed -= stride, ++draws) {
       for (size_t step = 0; step < source_set.sources.size(); ++step) {
         const size_t at =

@@ -230,13 +230,14 @@ void JobRun::take_sample(const Reply& reply) {
   const JobSetting& job = machine_.setting();
   if (phase_ >= Phase::kReporting) return;
   // A job that cannot pay to find out is too small to gain.
-  if (!job.base || job.extends_base() ||
-      bytes_for_ranges(planning_->source_set, shape(), planning_->sizing) < 2 * kProbeBytes) {
+  const uint64_t free_bytes = bytes_for_ranges(planning_->source_set, shape(), planning_->sizing);
+  if (!job.base || job.extends_base() || free_bytes < 2 * kProbeBytes) {
     planning_->sampling = false;
     return finish_planning();
   }
 
   probe_base(context_, record_.id(), *job.base, planning_->source_set, planning_->sample,
+             std::max(kProbeBytes, free_bytes / 8),
              [self = shared_from_this()](double found, uint64_t cost_bytes) {
                self->machine_.charge(cost_bytes);
                self->context_.host.log("base_probed", "the base has about {:.0f}% of the keys", 100 * found);
@@ -261,9 +262,10 @@ void JobRun::choose_plan() {
       most_ranges()};
   planning.update = plan_update(night, shape(), planning.sizing);
   if (planning.update) return;
-  report_.set_base_unused(planning.new_share && *planning.new_share > kMostNewShare
-                              ? "most keys are new"
-                              : "the job is too small to update it within the byte bound");
+  report_.set_base_unused("the job is too small to update it within the byte bound");
+  if (planning.new_share && new_keys_outweigh_bound(night, shape()))
+    report_.set_base_unused("the new keys outweigh the byte bound");
+  if (planning.new_share > kMostNewShare) report_.set_base_unused("most keys are new");
   context_.host.log("base_unused", "job {}: {}", job_name(record_.id()), report_.base_unused());
   planning.with_base = false;
   size_and_train();

@@ -61,14 +61,14 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();
     std::optional<RecoveryWriter> recovery_writer;
-    if (command.has_recovery_target()) {
+    if (command.has_recovery_target() && !command.has_update()) {
       recovery_writer.emplace(File::create(recovery.path()), source_set,
                               sources_on_this_machine(node, source_set), recovery_codec(packing));
     }
     SegmentWriter writer(node.create_cold(segment),
                          {.bounds = bounds,
                           .layout = command.layout(),
-                          .codec = segment_codec(packing),
+                          .codec = command.has_update() ? Codec::kNone : segment_codec(packing),
                           .all_new = command.uses_base() && !command.has_base_slice(),
                           .recovery = recovery_writer ? &*recovery_writer : nullptr,
                           .turns = &node.long_key_turns,
@@ -94,6 +94,7 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
           command.range(), origin);
     }
   }
+  if (command.has_update()) return store_as_delta(node, job, command, task, segment.path(), bounds, outcome);
 
   try {
     if (command.has_recovery_target()) {
@@ -128,7 +129,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& 
     lacks_plan = true;
     node.plan(job, command.plan_epoch());
     lacks_plan = false;
-    if (command.has_update()) {
+    if (command.has_update() && !command.update().by_heads()) {
       update_range(node, job, command, task, budget, outcome);
     } else {
       own_range(node, job, command.plan_epoch(), command, task, budget, outcome);

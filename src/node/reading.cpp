@@ -10,12 +10,14 @@ template <typename Cursor>
 pb::KeyPage fill_page(Cursor keys, const pb::ReadKeys& request, size_t max_bytes) {
   BlockEncoder block(max_bytes);
   bool more = keys.next();
+  if (request.first_only() && std::exchange(more, false))
+    block.add({keys.entry().key.substr(0, request.max_key_bytes())});
   const auto fits = [&] {
     return keys.entry().key.size() <= request.max_key_bytes() && (block.is_empty() || !block.is_full());
   };
   for (; more && fits(); more = keys.next()) block.add(keys.entry());
   pb::KeyPage page;
-  if (more && !request.last_page()) {
+  if (more) {
     const Entry& next = keys.entry();
     page.set_next(block.is_empty() ? request.bounds().from() : std::string(next.key.substr(0, next.lcp + 1)));
     page.set_next_key_bytes(static_cast<uint32_t>(next.key.size()));

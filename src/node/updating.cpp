@@ -57,14 +57,12 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   return metadata;
 }
 
-}  // namespace
-
-void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
-                  AttemptBudget& budget, pb::RangeOutcome& outcome) {
+// Stores what `write` makes, here and on the base's other holder.
+void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                 pb::RangeOutcome& outcome, const std::function<pb::SegmentMetadata(File)>& write) {
   const Draft delta(node.store.draft_path());
-  const pb::SegmentMetadata metadata = node.store.check_on_failure(command.update().base(), [&] {
-    return write_delta(node, job, command, task, budget, outcome, File::create(delta.path()));
-  });
+  const pb::SegmentMetadata metadata =
+      node.store.check_on_failure(command.update().base(), [&] { return write(File::create(delta.path())); });
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
   try {
     if (command.has_recovery_target() && !metadata.change().none()) {
@@ -83,6 +81,25 @@ void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, 
   node.store.publish(delta.path(), name);
   *outcome.add_receipts() = node.receipt(name);
   limit_layers(node, name);
+}
+
+}  // namespace
+
+void update_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                  AttemptBudget& budget, pb::RangeOutcome& outcome) {
+  store_delta(node, job, command, task, outcome, [&](File out) {
+    return write_delta(node, job, command, task, budget, outcome, std::move(out));
+  });
+}
+
+void store_as_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
+                    const Path& segment, const Bounds& bounds, pb::RangeOutcome& outcome) {
+  store_delta(node, job, command, task, outcome, [&](File out) {
+    const Segment whole({}, [&](const pb::FileName&) { return File::open(segment); });
+    return write_as_delta(whole, bounds, node.store.open_segment(command.update().base()), command.update(),
+                          std::move(out), [&] { task.check(); });
+  });
+  log("range_updated", "job {}: by heads: range {}", job_name(job), command.range());
 }
 
 }  // namespace prefixsort

@@ -125,7 +125,7 @@ bool SimulatedNodes::fetch_heads(const Shared& task) {
   task->suspended |= is_fenced(*task);
   if (task->suspended || task->asking) return false;
   const pb::RunRange& run = task->request.run_range();
-  const bool compares = run.has_update() && !run.update().extends_base();
+  const bool compares = run.has_update() && !run.update().extends_base() && !run.update().by_heads();
   const uint64_t bytes = size_of(input_of(*task)) / (compares ? 32 : 4);
   if (funds_of(*task).prepaid() && task->granted_bytes < bytes) {
     pb::Request request;
@@ -308,7 +308,8 @@ void SimulatedNodes::finish_range(Task& task) {
     if (run.update().extends_base()) add_buckets(keys, buckets_within(base, bounds));
     *metadata.mutable_parent() = run.update().base();
     metadata.mutable_change()->set_none(run.update().same_shape() && keys == base);
-    metadata.mutable_change()->set_added_keys(run.update().extends_base() ? added.keys : 0);
+    metadata.mutable_change()->set_added_keys(run.update().extends_base() || run.has_base_slice() ? added.keys
+                                                                                                  : 0);
   }
   metadata.set_range(run.range());
   if (!run.uses_base()) *metadata.mutable_source_set() = run.source_set();

@@ -21,6 +21,11 @@ def tail(dice: Random, stems: list[bytes]) -> bytes:
     return noise(dice, dice.randrange(100, 600))
 
 
+def bulky(dice: Random, stems: list[bytes]) -> bytes:
+    """The bound pays for hardly any of these to go whole, and the leader can look up only their starts."""
+    return noise(dice, dice.randrange(4000, 6000))
+
+
 def twin(dice: Random, stems: list[bytes]) -> bytes:
     """Keys that part late or are prefixes of each other, with empty ones among them."""
     stem = dice.choice(stems)
@@ -95,7 +100,7 @@ def ordered(dice: Random, stems: list[bytes]) -> bytes:
 Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
     f.__name__: f
-    for f in (url, tail, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
+    for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
 }
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 

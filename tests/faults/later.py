@@ -204,6 +204,40 @@ def hostile(shape: str, size: int = SIZE) -> Scenario:
     return play
 
 
+def by_heads(fault: Fault | None) -> Scenario:
+    """The new keys outweigh the bound, so the holders sort their ranges by heads, and store differences."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        chain = Chain(client, "local", "--keep", 3, shape="bulky")
+        keys = Random(0).sample(make_keys(chain.recipe), 20)
+        chain.changes += ("appended",) * 15
+        nights = (("appended", (), keys), ("tailed", (), keys), ("tailed", ("-u",), []))
+        for change, options, removed in nights:
+            holder = follower(bed)
+            with contextlib.ExitStack() as active:
+                with held([holder] if fault else [], "/scratch/"):
+                    chain.start(change, "--detach", *options, removed=removed)
+                    if fault:
+                        await_true(holder.disk.sprung, "the night to be under way", 0.01)
+                        active.enter_context(strike(bed, fault, holder, Random(0)))
+                time.sleep(2 if fault else 0)
+            client.await_everyone()
+            chain.expect_it_used_the_base()
+            expect_table(client, "t", chain.job)
+            if not fault:
+                share = chain.bytes_in_all() / chain.first_bytes
+                chain.expect_saving(share < (0.5 if change == "appended" else 1.2), f"{change} sent {share}")
+                done = sum(bed.log(node).count(f"job {chain.job}: by heads") for node in bed.nodes)
+                expect(done, f"{change}: no range went by heads")
+        client.rollback("t")
+        chain.start("unchanged")
+        lose_power_and_machine(bed, client, 1, Random(0))
+        for version in client.versions("t"):
+            client.cat("t", version=version)
+
+    return play
+
+
 def most_is_removed(bed: Testbed, client: Client) -> None:
     """D is taken after removals, so these jobs have little more than the nodes' allowances to spend."""
     chain = Chain(client, "local", "--keep", 5, shape="tail")
@@ -455,6 +489,10 @@ CASES |= {"night_hostile_tiny": hostile("tiny", 2 << 20), "night_hostile_wide": 
 CASES |= {
     f"night_holder_back_{f.__name__ if f else 'late'}": holder_missed_some_nights(f)
     for f in (None, *RESTORING)
+}
+CASES |= {
+    f"night_by_heads_{f.__name__ if f else 'calm'}": by_heads(f)
+    for f in (None, power_loss, empty_disk, reset_connections)
 }
 for turn, way in enumerate(WAYS):
     CASES[f"night_holder_down_{way}"] = holder_is_down(way)

@@ -92,12 +92,21 @@ def lumped(files: Files, fresh: Fresh, dice: Random) -> Files:
     return files | {(0, next_number(files)): [b"com,host2)/lump/" + key for key in fresh(0.3)]}
 
 
+def tailed(files: Files, fresh: Fresh, dice: Random) -> Files:
+    """A third of the keys end otherwise, which no look at their starts or their number shows."""
+    return {
+        name: [key + b"0" if dice.random() < 0.3 else key for key in lines] for name, lines in files.items()
+    }
+
+
 CHANGES: dict[str, Change] = {
     f.__name__: f
     for f in (unchanged, appended, rewritten, moved, renewed, passed_on, doubled, dropped, edited, lumped)
 }
 # These switch the form of every file, and leave its keys alone.
 CHANGES |= {"headed": unchanged, "packed": unchanged}
+# Seeds do not draw these.
+DIRECTED_CHANGES: dict[str, Change] = {"tailed": tailed}
 
 
 @functools.cache
@@ -110,7 +119,8 @@ def keys_by_file(recipe: Recipe, holders: int, changes: tuple[str, ...]) -> File
     def fresh(share: float) -> list[bytes]:
         return make_keys((shape, dice.getrandbits(48), int(size * share)))
 
-    return CHANGES[changes[-1]](keys_by_file(recipe, holders, changes[:-1]), fresh, dice)
+    change = (CHANGES | DIRECTED_CHANGES)[changes[-1]]
+    return change(keys_by_file(recipe, holders, changes[:-1]), fresh, dice)
 
 
 def lines_by_file(recipe: Recipe, holders: int, changes: tuple[str, ...]) -> Files:
