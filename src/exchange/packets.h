@@ -123,11 +123,14 @@ constexpr size_t longest_piece_bytes(size_t packet_bytes) {
   return std::max<size_t>(packet_bytes, 16 << 10) * 5 / 4;
 }
 
+// An owner on a thin link may take a packet in pieces of this size, at no further charge.
+constexpr size_t kLeastPieceBytes = 32 << 10;
+
 // No less than what a request and its reply cost on the socket, if they carry this many bytes.
 constexpr uint64_t call_cost_bytes(uint64_t payload_bytes) {
   constexpr uint64_t kFramingBytes = 100;  // two frames, two TLS records and the messages' own fields
   constexpr uint64_t kBytesPerTlsByte = 512;
-  return payload_bytes + kFramingBytes + (payload_bytes / kBytesPerTlsByte);
+  return payload_bytes + (kFramingBytes * (1 + (payload_bytes / kLeastPieceBytes))) + (payload_bytes / kBytesPerTlsByte);
 }
 
 }  // namespace prefixsort

@@ -40,8 +40,7 @@ void Puller::leave(Pull& pull) {
 }
 
 bool Puller::has_room() const {
-  constexpr size_t kLeastCalls = 4;
-  return prompt_calls_ < kLeastCalls || (prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes());
+  return prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes();
 }
 
 void Puller::free_room(Call& call) {
@@ -53,9 +52,9 @@ void Puller::free_room(Call& call) {
 
 void Puller::mark_late(int64_t now_ms) {
   for (Call& call : calls_) {
-    if (now_ms - call.started_ms <= WindowSize::kLapseMs) return;
+    if (now_ms - call.started_ms <= WindowSize::kLateMs) return;
+    if (now_ms - call.started_ms > window_.lapse_ms()) free_room(call);
     if (call.origin == self_ || call.overtaken) continue;
-    free_room(call);
     if (call.relay == kNoNode && !std::exchange(call.late, true)) ++origins_[call.origin].late_calls;
     call.overtaken = call.late && network_.relay_for(call.origin) != kNoNode;
     if (call.late) origins_[call.origin].detoured = call.overtaken;
@@ -67,7 +66,7 @@ void Puller::mark_late(int64_t now_ms) {
 
 void Puller::pump() {
   const int64_t now_ms = steady_ms();
-  if (now_ms - marked_ms_ > WindowSize::kLapseMs / 16) mark_late(marked_ms_ = now_ms);
+  if (now_ms - marked_ms_ > WindowSize::kLateMs / 16) mark_late(marked_ms_ = now_ms);
   while (has_room() && start_next(now_ms)) {
   }
 }
@@ -108,7 +107,7 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
                   its.job != charge.job || its.tag() != charge.tag()))
       return;
     const Way way{relayed, now_ms - state.relayed_since_ms < kBriefCutMs, rides,
-                  static_cast<size_t>(expected_bytes)};
+                  static_cast<size_t>(expected_bytes), window_.piece_bytes()};
     const std::optional<Leg> leg = pull.pay(at, way, *request.mutable_slices());
     if (!leg) return;
     call.parts.push_back({&pull, *leg, kind});
@@ -144,7 +143,9 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
   const std::lock_guard lock(mutex_);
   Origin& origin = origins_[call->origin];
   const bool timed = call->origin != self_ && !error;
-  if (timed) window_.note_call(reply.body.size(), replies.held_ms(), call->started_ms, now_ms);
+  // One slow origin must not pass for a slow link.
+  if (timed && (std::exchange(last_origin_, call->origin) != call->origin || !call->late))
+    window_.note_call({reply.body.size(), now_ms - call->started_ms, replies.held_ms(), reply.round_trip_ms}, now_ms);
   free_room(*call);
   if (call->late) --origin.late_calls;
   bool failed = error.has_value();
@@ -165,7 +166,7 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
     if (result.reply != nullptr && result.reply->fault() != 0) {
       result.error.emplace(static_cast<Fault>(result.reply->fault()), result.reply->error());
       failed = true;
-    } else if (result.reply != nullptr && timed) {
+    } else if (result.reply != nullptr && timed && part.leg.from_byte == 0) {
       window_.note_reply(part.kind, reply_bytes + result.reply->bytes_left());
     }
     if (part.pull != nullptr) part.pull->settle(part.leg, result);

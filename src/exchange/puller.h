@@ -27,6 +27,7 @@ class Puller {
     bool may_heal = false;  // the link that it goes round has not been dead for long
     bool rides = false;     // behind another request, so the origin may leave it unanswered
     size_t expected_bytes = 0;
+    size_t most_bytes = 0;
   };
   // One request's part in one call.
   struct Leg {
@@ -128,6 +129,7 @@ class Puller {
   size_t prompt_calls_ = 0;
   double expected_bytes_ = 0;  // of those
   int64_t marked_ms_ = 0;
+  NodeId last_origin_ = kNoNode;  // to answer
   WindowSize window_;
 };
 

@@ -7,27 +7,37 @@ namespace {
 
 constexpr size_t kReplyBytes = 24'000;
 
-// After a while of replies that come every `gap_ms`. The first one meets an idle path.
+// After a while of replies that come every `gap_ms`.
 WindowSize after_replies(int64_t gap_ms, int64_t round_trip_ms, int64_t held_ms,
                          size_t reply_bytes = kReplyBytes) {
   constexpr int64_t kQueuedMs = 20;
   WindowSize size;
-  size.note_call(reply_bytes, 0, 0, round_trip_ms);
   for (int64_t now_ms = 1000; now_ms < 20'000; now_ms += gap_ms) {
-    size.note_call(reply_bytes, held_ms, now_ms - round_trip_ms - kQueuedMs - held_ms, now_ms);
+    size.note_call({reply_bytes, round_trip_ms + kQueuedMs + held_ms, held_ms, round_trip_ms}, now_ms);
     size.note_reply(0, reply_bytes);
   }
   return size;
 }
 
 TEST(WindowSize, AThinLinkGetsAShortWindow) {
-  EXPECT_NEAR(after_replies(2, 0, 0).bytes(), 300 << 10, 1000);
-  EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 80 << 10, 1000);
+  EXPECT_NEAR(after_replies(1, 0, 0, 12'000).bytes(), 300 << 10, 1000);
+  EXPECT_NEAR(after_replies(20, 0, 0).bytes(), 4 * kReplyBytes, 1000);
 }
 
-TEST(WindowSize, ADozenLargeRepliesFitIfTheLinkClearsThemSoon) {
-  EXPECT_NEAR(after_replies(2, 0, 0, 60'000).bytes(), 12 * 60'000, 1000);
-  EXPECT_NEAR(after_replies(10, 0, 0, 60'000).bytes(), 5 * 60'000, 1000);
+TEST(WindowSize, RepliesThatWouldQueueForSecondsComeInPiecesAndDoNotLapse) {
+  WindowSize size;
+  for (int64_t now_ms = 1000; now_ms < 6000; now_ms += 400) {
+    size.note_call({100'000, 1600, 0, 0}, now_ms);
+    size.note_reply(0, 100'000);
+  }
+  EXPECT_EQ(size.piece_bytes(), 32U << 10);
+  EXPECT_NEAR(size.bytes(), 100'000, 5000);
+  EXPECT_GT(size.lapse_ms(), 1600);
+}
+
+TEST(WindowSize, ManyLargeRepliesFitIfTheLinkClearsThemSoon) {
+  EXPECT_NEAR(after_replies(2, 0, 0, 60'000).bytes(), 16 * 60'000, 1000);
+  EXPECT_NEAR(after_replies(10, 0, 0, 60'000).bytes(), 8 * 60'000, 1000);
 }
 
 TEST(WindowSize, ALongPathAddsWhatItHolds) {

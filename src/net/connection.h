@@ -70,6 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket& socket() { return socket_; }
   Outbox& outbox() { return outbox_; }
   Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
+  int64_t round_trip_ms() const { return round_trip_ms_; }
   bool connected() const { return begun_; }
   bool established() const { return !handshake_ && !closed_; }
 

@@ -25,6 +25,7 @@ void DialedConnection::call(std::string request, CallOptions options, Network::C
   const uint64_t number = calls_.add(options.charge, [this, done = std::move(done)](Reply reply) {
     --awaited_;
     last_ended_ms_ = steady_ms();
+    reply.round_trip_ms = round_trip_ms();
     done(std::move(reply));
   });
   if (options.timeout_ms > 0) {

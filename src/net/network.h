@@ -44,6 +44,7 @@ struct Reply {
   Peer from;
   uint64_t request_wire_bytes = 0;  // what the request and the reply cost on the socket
   uint64_t reply_wire_bytes = 0;
+  int64_t round_trip_ms = 0;  // of its connection, when that was made
   Outage outage = Outage::kNone;
   bool rerouted = false;  // it failed, but the next call takes another way
   bool relayed = false;   // so it cost as much again on a second hop
@@ -93,6 +94,8 @@ class Network {
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
   // Waits for the reply, and throws its error.
   Reply call(NodeId peer, std::string request, CallOptions options);
+  // Opens the main connection to the peer ahead of any call, unless there is one. Thread-safe.
+  void dial(NodeId peer, Charge charge);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
   // A node through which to call the peer while the link to it is dead, or kNoNode. Thread-safe.

@@ -15,7 +15,7 @@ constexpr int64_t kLongestRoundTripMs = 300;
 }  // namespace
 
 void SendWindow::metadata(const Delivery& delivery, int64_t now_ms) {
-  const bool was_idle = now_ms - std::exchange(noted_ms_, now_ms) > 2 * kQueueMs &&
+  const bool was_idle = now_ms - std::exchange(noted_ms_, now_ms) > kQueueMs &&
                         delivery.waited_byte_ms <= delivery.bytes * kQueueMs;
   if (period_.bytes == 0 || was_idle) {
     period_start_ms_ = now_ms;

@@ -5,11 +5,12 @@
 namespace prefixsort {
 
 // Learns how many bytes a process may have on their way, over all its connections: what its link delivers
-// in a quarter of a second. More would only wait in the link's queue, and leases and heartbeats behind them.
+// in half a second. More would only wait in the link's queue, and leases and heartbeats behind them. Less would
+// leave it idle while acknowledgements wait behind what the node receives: see exchange/window_size.h.
 // Processes that share a link each take their own share's worth, so the wait does not grow with their number.
 class SendWindow {
  public:
-  static constexpr int64_t kQueueMs = 250;
+  static constexpr int64_t kQueueMs = 500;
 
   struct Delivery {
     uint64_t bytes = 0;

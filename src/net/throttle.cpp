@@ -91,7 +91,7 @@ void Throttle::look() {
 void Throttle::follow(int socket, Flight& flight, int64_t now_ms) {
   const uint64_t left_bytes = bytes_under_way(socket);
   const bool overtaken =
-      passed_ms_ - flight.timed_ms > SendWindow::kQueueMs + (2 * flight.delivery.round_trip_ms);
+      passed_ms_ - flight.timed_ms > (SendWindow::kQueueMs / 2) + (2 * flight.delivery.round_trip_ms);
   // A late look may mean that this process stood still.
   flight.delivery.waited_byte_ms +=
       left_bytes * static_cast<uint64_t>(std::min(now_ms - looked_ms_, 2 * kLookEveryMs));
@@ -107,7 +107,7 @@ void Throttle::follow(int socket, Flight& flight, int64_t now_ms) {
     passed_ms_ = std::max(passed_ms_, std::exchange(flight.timed_ms, flight.written_ms));
     flight.timed_bytes = left_bytes;
   }
-  flight.stuck = overtaken || now_ms - flight.moved_ms > 4 * SendWindow::kQueueMs;
+  flight.stuck = overtaken || now_ms - flight.moved_ms > 2 * SendWindow::kQueueMs;
 }
 
 }  // namespace prefixsort

@@ -97,7 +97,7 @@ std::optional<Puller::Leg> RemoteSlices::pay(size_t position, const Puller::Way&
     const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
     turn.need.request_bytes =
         turn.request.asks().size() + turn.request.bounds().ByteSizeLong() + (kMaxVarintBytes * closes);
-    turn.need.most_reply_bytes = slices_[position].fragile ? kPieceBytes : 0;
+    turn.need.most_reply_bytes = slices_[position].fragile ? kPieceBytes : way.most_bytes < longest_reply_bytes_ ? way.most_bytes : 0;
     turn.need.likely_reply_bytes = turn.left_bytes > 0 ? turn.left_bytes : 4 * way.expected_bytes;
     turn.need.relayed = way.relayed;
     const std::optional<AttemptBudget::Ticket> ticket = budget_.draw(turn.need);
@@ -291,7 +291,7 @@ void RemoteSlices::watch(int64_t now_ms) {
   }
   // Other jobs and repairs must not wait for all of the patience, even on a node that has no memory to spare.
   if (now_ms - answered_ms_ > link_patience_ms(node_.cluster.get()->nodes.size())) let_others_pass();
-  if (now_ms - busy_ms_ <= WindowSize::kLapseMs) return;
+  if (now_ms - busy_ms_ <= WindowSize::kLateMs) return;
   if (node_.limits.lets_ranges_wait && node_.puller.has_room()) let_others_pass();
   if (turns_.size() == 1 && !slices_[turns_.begin()->first].fragile)
     node_.waiting_on = peer(turns_.begin()->first);
