@@ -97,10 +97,19 @@ def ordered(dice: Random, stems: list[bytes]) -> bytes:
     return dice.choice((url, url, url, repeat))(dice, stems)
 
 
+def paired(dice: Random, stems: list[bytes]) -> bytes:
+    """Most come twice in a row, and so on two nodes, of which neither can prove more than three bytes."""
+    if len(stems) > 300:
+        return stems.pop()
+    key = tail(dice, stems)
+    stems += [key] * (dice.random() < 0.8)
+    return key
+
+
 Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
     f.__name__: f
-    for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
+    for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered, paired)
 }
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 

@@ -49,6 +49,12 @@ def rewritten(files: Files, fresh: Fresh, dice: Random) -> Files:
     }
 
 
+def grown(files: Files, fresh: Fresh, dice: Random) -> Files:
+    """Every file is written anew, with a third more keys."""
+    keys = fresh(0.3)
+    return {name: lines + keys[turn :: len(files)] for turn, (name, lines) in enumerate(files.items())}
+
+
 def moved(files: Files, fresh: Fresh, dice: Random) -> Files:
     keys = [key for lines in rewritten(files, fresh, dice).values() for key in lines]
     dice.shuffle(keys)
@@ -106,7 +112,7 @@ CHANGES: dict[str, Change] = {
 # These switch the form of every file, and leave its keys alone.
 CHANGES |= {"headed": unchanged, "packed": unchanged}
 # Seeds do not draw these.
-DIRECTED_CHANGES: dict[str, Change] = {"tailed": tailed}
+DIRECTED_CHANGES: dict[str, Change] = {"tailed": tailed, "grown": grown}
 
 
 @functools.cache
