@@ -7,9 +7,10 @@
 
 namespace prefixsort {
 
-void Auditor::advance(bool exchanging) {
-  const bool new_world = std::exchange(seen_version_, job_.world.version) != job_.world.version;
-  due_ |= std::exchange(job_.lost_track, false) || (new_world && (exchanging || audits_ > 0));
+void Auditor::advance() {
+  // The origins refuse a node that was down at the last audit, and the budget knows nothing of its attempts.
+  due_ |= std::exchange(job_.lost_track, false) ||
+          std::ranges::any_of(down_, [&](uint64_t node) { return job_.world.up(static_cast<NodeId>(node)); });
   if (job_.now_ms - concluded_ms_ > heartbeat_ms(job_.world.nodes.size())) job_.budget.forget_begun();
   const bool shortage = std::exchange(job_.short_of_bytes, false) && job_.now_ms >= next_shortage_ms_;
   if (!tasks_.empty() || !(due_ || shortage || !job_.budget.audited())) return;

@@ -14,10 +14,9 @@ namespace prefixsort {
 // reads the counters, which by then hold all that the first has listed.
 class Auditor {
  public:
-  explicit Auditor(JobSetting& job) : job_(job), seen_version_(job.world.version) {}
+  explicit Auditor(JobSetting& job) : job_(job) {}
 
-  // `exchanging` is whether any attempt can have begun.
-  void advance(bool exchanging);
+  void advance();
   // Returns false if the task is not one of its own.
   bool settle(const Outcome& outcome);
 
@@ -38,7 +37,6 @@ class Auditor {
   void conclude();
 
   JobSetting& job_;
-  uint64_t seen_version_;
   bool due_ = false;
   bool urgent_ = false;  // the one under way is for more than a shortage
   unsigned audits_ = 0;

@@ -31,7 +31,10 @@ void JobBudget::set_plan(const pb::Plan& plan) {
 
 void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
                             const std::vector<uint32_t>& slices) {
-  if (ranges_.empty()) return;
+  if (ranges_.empty()) {
+    base_bytes_ = (nodes_ * PlanBudget::kNodeStartBytes) + as_signed(4 * early_handshakes_bytes(source_set.prefix_credit));
+    return;
+  }
   invariant(slices.empty() || slices.size() == ranges_.size(), "each range has its count of slices");
   const PlanBudget prices(source_set, cluster);
   prefix_credit_ = std::max(prefix_credit_, as_signed(source_set.prefix_credit));
@@ -167,6 +170,13 @@ void JobBudget::settle(uint64_t attempt, const std::optional<pb::Spending>& spen
   const int64_t granted_bytes = found->second.granted_bytes;
   spent_bytes_ += as_signed(spending->sort_bytes()) + command_bytes_ - granted_bytes;
   close(attempt, as_signed(spending->certain_bytes()) - granted_bytes);
+}
+
+bool JobBudget::regain(uint64_t attempt) {
+  const auto found = attempts_.find(attempt);
+  const auto audited = attempts_at_audit_.find(attempt);
+  if (found == attempts_.end() || (audited != attempts_at_audit_.end() && audited->second.unheard)) return false;
+  return std::exchange(found->second.unheard, false);
 }
 
 void JobBudget::begin_audit() {

@@ -41,6 +41,9 @@ class JobBudget {
   // Without `spending`, nothing was heard of the attempt, and it stays open until the next audit.
   void settle(uint64_t attempt, const std::optional<pb::Spending>& spending);
 
+  // Its owner is back. Returns false if an audit has dealt with it, or will.
+  bool regain(uint64_t attempt);
+
   // An audit replaces prices by the nodes' own counts. What is reserved or settled meanwhile stays so.
   void begin_audit();
   // Returns those of the `running` attempts that it had lost track of, and has opened again.

@@ -45,8 +45,9 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
   if (scheduler_ && source_set()) scheduler_->set_sources(*source_set());
+  job_.input_is_away = !source_set() && !sourcing_.can_replace();
   if (look && scheduler_) weigh_absences();
-  auditor_.advance(scheduler_.has_value());
+  auditor_.advance();
   const bool may_start = job_.plan_epoch != 0 && auditor_.current();
   if (scheduler_ && job_.failure.empty())
     scheduler_->advance(may_start && source_set() ? &*source_set() : nullptr);

@@ -51,6 +51,7 @@ struct JobSetting {
 
   JobBudget budget{record.nodes(), inherited};
   std::set<NodeId> awaited;     // down, but the budget cannot pay to have their input sorted elsewhere
+  bool input_is_away = false;   // some of it is only on nodes that are down
   bool lost_track = false;      // of an attempt, so an audit is due
   bool short_of_bytes = false;  // work that must be done waits for the budget
   bool disturbed = inherited;   // a fault has had work done again, which no plan allows for

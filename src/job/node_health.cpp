@@ -98,9 +98,9 @@ double NodeHealth::ms_per_weight(NodeId node) const {
 }
 
 // A node that has stopped making progress is likely to need as long again.
-double NodeHealth::busy_for_ms(NodeId node) const {
+double NodeHealth::busy_for_ms(NodeId node, uint64_t weight) const {
   const Owner& owner = owners_[node];
-  return std::max(real(owner.open_weight) / 2 * ms_per_weight(node), real(stalled_ms(owner)));
+  return std::max(real(weight) / 2 * ms_per_weight(node), real(stalled_ms(owner)));
 }
 
 // A small range makes as many calls as a large one.

@@ -26,8 +26,8 @@ class NodeHealth {
 
   // No pace is known before the first range is finished.
   bool measured() const { return usual_ms_per_weight_ > 0; }
-  // Until it has done its ranges.
-  double busy_for_ms(NodeId node) const;
+  // Until it has done the oldest of its ranges, which have this weight.
+  double busy_for_ms(NodeId node, uint64_t weight) const;
   // What it would need for one range, if it had no other.
   double range_ms(NodeId node, uint64_t weight) const;
 

@@ -80,7 +80,7 @@ TEST_F(Health, WithFewerRangesThanNodesTheFirstToFinishMakesNobodyALaggard) {
   finish(0, 300);
   pass_ms(1000);
   EXPECT_TRUE(health_.laggards().empty());
-  EXPECT_LT(health_.busy_for_ms(1), health_.range_ms(9, 300));
+  EXPECT_LT(health_.busy_for_ms(1, 300), health_.range_ms(9, 300));
 }
 
 TEST_F(Health, ASlowOwnerHoldsFewerRanges) {
@@ -88,7 +88,7 @@ TEST_F(Health, ASlowOwnerHoldsFewerRanges) {
   pass_ms(200);
   EXPECT_EQ(slots(0), 2);
   EXPECT_EQ(slots(1), 5);
-  EXPECT_GT(health_.busy_for_ms(0), 2 * health_.range_ms(1, 10));
+  EXPECT_GT(health_.busy_for_ms(0, 20), 2 * health_.range_ms(1, 10));
 }
 
 TEST_F(Health, ANodeThatStallsIsNamedButNotIfAllDo) {
@@ -109,9 +109,9 @@ TEST_F(Health, ANodeThatStallsIsNamedButNotIfAllDo) {
 TEST_F(Health, TheLongerANodeStallsTheLongerItIsLikelyToNeed) {
   run_with_a_slow_node();
   pass_ms(200);
-  EXPECT_NEAR(health_.busy_for_ms(1), 1000, 200);
+  EXPECT_NEAR(health_.busy_for_ms(1, 20), 1000, 200);
   pass_ms(10'000);
-  EXPECT_NEAR(health_.busy_for_ms(1), 10'200, 1);
+  EXPECT_NEAR(health_.busy_for_ms(1, 20), 10'200, 1);
 }
 
 }  // namespace

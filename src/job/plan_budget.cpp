@@ -23,6 +23,7 @@ uint64_t range_cost_bytes(const SourceSet& source_set) {
 PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
     : nodes_(cluster.nodes),
       sources_(source_set.sources.size()),
+      early_bytes_(4 * early_handshakes_bytes(source_set.prefix_credit)),
       catalog_copies_(cluster.keepers + kEtcdCopies),
       range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_)) {
   constexpr uint64_t kAllowanceBytes = 256 << 10;
@@ -42,7 +43,8 @@ PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
 
 // Connections stay open, so an owner dials an origin once.
 uint64_t PlanBudget::handshakes_bytes(uint64_t slices) const {
-  return std::min(slices, nodes_ * std::min(nodes_, sources_)) * kHandshakeBytes;
+  const uint64_t needed_bytes = std::min(slices, nodes_ * std::min(nodes_, sources_)) * kHandshakeBytes;
+  return std::min(needed_bytes + early_bytes_, nodes_ * nodes_ * kHandshakeBytes);
 }
 
 uint64_t PlanBudget::ranges_cost_bytes(uint64_t ranges, uint64_t slices) const {

@@ -47,6 +47,7 @@ class PlanBudget {
  private:
   uint64_t nodes_;
   uint64_t sources_;
+  uint64_t early_bytes_;
   uint64_t catalog_copies_;
   uint64_t range_cost_bytes_;
   int64_t fixed_bytes_;

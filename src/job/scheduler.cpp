@@ -62,12 +62,14 @@ uint32_t Scheduler::kept_ranges() const {
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.world.nodes.size());
   health_.update();
+  awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   const std::tuple versions(job_.world.version, job_.files.sources_removed,
-                            job_.may_use_base ? job_.base->version.files_version() : 0);
+                            job_.may_use_base ? job_.base->version.files_version() : 0, awaits_input_);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
     health_.forgive_delays();
+    regain_attempts();
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {
     for (const uint32_t number : numbers) review(number, false);
@@ -86,6 +88,14 @@ void Scheduler::resume(const Auditor::Found& found) {
   command.request.set_await_range(found.attempt);
   start(std::move(command), found.range, found.attempt);
   to_review_.insert(found.range);
+}
+
+// What was set aside for them still is, unless an audit has been held, so a brief absence costs no audit.
+void Scheduler::regain_attempts() {
+  std::erase_if(unheard_, [&](const Auditor::Found& found) {
+    if (job_.world.up(found.node) && job_.budget.regain(found.attempt)) resume(found);
+    return job_.world.up(found.node);
+  });
 }
 
 void Scheduler::note_begun(uint64_t range) { ranges_.at(range).moved = everything(); }
@@ -123,6 +133,8 @@ void Scheduler::review(uint32_t number, bool new_world) {
     (range.updates ? pending_updates_ : pending_).insert(range.turn);
   } else if (state.safety == Safety::kRebuildable) {
     rebuildable_[number] = {best, std::move(state)};
+  } else if (awaits_input_ && state.safety == Safety::kExposed) {
+    // The node's runs will be a copy again by then.
   } else if (!job_.picker.rested(state.node) || !secure(number, best, state)) {
     to_review_.insert(number);
   }
@@ -206,8 +218,7 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   return work_[task] = work;
 }
 
-bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set,
-                              uint64_t bytes_ahead) {
+bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set) {
   const uint64_t weight = ranges_[number].weight;
   const bool race = !ranges_[number].tasks.empty();
   const std::optional<Base::Overlap>& base = ranges_[number].base;
@@ -247,7 +258,6 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   if (command.target != kNoNode) run.set_recovery_target(command.target);
   *run.mutable_funds() = *funds;
   run.set_race(race);
-  run.set_bytes_ahead(bytes_ahead);
   if (job_.may_use_base) add_base(number, owner, run);
   start(std::move(command), number, attempt).updates = whole_keys;
   return true;
@@ -298,14 +308,13 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   const uint64_t range_bytes = 1 + (source_set.front_coded_bytes / ranges_.size());
   const uint64_t slots =
       std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
-  const bool first = job_.last_attempt == 0;
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       if (next == pending_.end()) return;
       const uint64_t weight = ranges_[queue_[*next]].weight;
       const unsigned taken = slots_taken(node);
       if (taken > level || !intake_->may_own(node, weight) || !health_.may_own(node, taken)) continue;
-      const bool paid = start_attempt(queue_[*next], node, source_set, first ? load_[node] * range_bytes : 0);
+      const bool paid = start_attempt(queue_[*next], node, source_set);
       next = paid ? pending_.erase(next) : std::next(next);
     }
   }
@@ -363,7 +372,9 @@ void Scheduler::settle(const Outcome& outcome) {
   to_review_.insert(work.range);
   if (work.is_attempt) {
     job_.budget.settle(work.attempt, outcome.spending);
-    job_.lost_track |= !outcome.spending;
+    if (!outcome.spending && !job_.world.up(work.node))
+      unheard_.push_back({work.node, work.attempt, work.range});
+    job_.lost_track |= !outcome.spending && job_.world.up(work.node);
     const pb::Spending moved = outcome.spending.value_or(everything());
     range.moved.set_certain_bytes(std::max(range.moved.certain_bytes(), moved.certain_bytes()));
     range.moved.set_copy_bytes(std::max(range.moved.copy_bytes(), moved.copy_bytes()));
@@ -374,7 +385,7 @@ void Scheduler::settle(const Outcome& outcome) {
     if (work.is_attempt) health_.note_finish(work.node, range.weight);
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
-    if (work.protects && !work.precaution && job_.world.up(outcome.culprit))
+    if (work.protects && job_.world.up(outcome.culprit))
       range.recovery_due_ms = job_.now_ms + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
     if (work.is_attempt) {
       range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;

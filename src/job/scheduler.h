@@ -25,7 +25,7 @@ class Scheduler {
   // By an owner that cannot tell how far it got.
   void note_begun(uint64_t range);
   // Names the origin that holds up most owners, or kNoNode.
-  void note_holdup(NodeId origin);
+  void note_holdup(NodeId origin) { holdup_ = origin; }
   // Stops the attempts that still need the origin.
   void stop_waiting_for(NodeId origin);
   // An owner has run out of allowance. Returns whether it gets this much more.
@@ -74,7 +74,6 @@ class Scheduler {
     int64_t started_ms = 0;
     bool holds_slot = false;
     bool called_off = false;
-    bool precaution = false;
     bool protects = false;
     bool updates = false;
     bool is_attempt = holds_slot;
@@ -88,12 +87,13 @@ class Scheduler {
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
   // Returns false if the budget cannot pay.
-  bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set, uint64_t bytes_ahead = 0);
+  bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners() const;
   bool mostly_idle() const;
   std::vector<std::pair<double, uint64_t>> last_tasks() const;
   void race(const SourceSet& source_set);
+  void regain_attempts();
   bool may_own(NodeId node) const;
   unsigned slots_taken(NodeId node) const;
 
@@ -108,8 +108,6 @@ class Scheduler {
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
   void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
-
-  void take_precautions(NodeId node);
 
   JobSetting& job_;
   SafetyJudge judge_;
@@ -135,15 +133,16 @@ class Scheduler {
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::map<uint64_t, Work> work_;                                    // by task
+  std::vector<Auditor::Found> unheard_;                              // attempts whose owners went down
   std::vector<unsigned> load_;                                       // by node
-  std::tuple<uint64_t, uint64_t, uint64_t> reviewed_versions_;
+  std::tuple<uint64_t, uint64_t, uint64_t, bool> reviewed_versions_;
+  bool awaits_input_ = false;  // so the job cannot end before a node returns
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;
   uint64_t total_weight_ = 0;
 
   uint32_t races_ = 0;
   NodeId holdup_ = kNoNode;
-  NodeId doubted_ = kNoNode;
   int64_t next_race_ms_ = 0;
 };
 

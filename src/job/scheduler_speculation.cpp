@@ -1,5 +1,5 @@
-// Work that may prove needless: races, doing without a straggler, and recovery files for a node that is not
-// down yet.
+// Work that may prove needless: races, and doing without a straggler.
+
 #include <algorithm>
 #include <cmath>
 
@@ -27,14 +27,16 @@ std::vector<std::pair<double, uint64_t>> Scheduler::last_tasks() const {
   constexpr unsigned kMostRaces = 2;
   const bool quiet = mostly_idle();
   std::vector<std::pair<double, uint64_t>> found;
+  std::vector<uint64_t> weight_ahead(load_.size());  // an owner works on its oldest range first
   for (const auto& [task, work] : work_) {
     const Range& range = ranges_[work.range];
+    if (work.holds_slot) weight_ahead[work.node] += range.weight;
     // A racer would wait on the same origin, and add to its load. But a few owners may just have bad links.
     const bool held_up = !quiet && holdup_ != kNoNode && holdup_ != work.node;
     if (range.winner != 0 || task != range.tasks.back() || range.races == kMostRaces || held_up) continue;
     // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
     double left_ms = quiet ? static_cast<double>(job_.now_ms - work.started_ms) / job_.range_slots : 0;
-    if (work.holds_slot) left_ms = health_.busy_for_ms(work.node);
+    if (work.holds_slot) left_ms = health_.busy_for_ms(work.node, weight_ahead[work.node]);
     found.emplace_back(job_.picker.slow(work.node) ? INFINITY : left_ms, task);
   }
   std::ranges::sort(found, std::greater());
@@ -99,40 +101,6 @@ void Scheduler::stop_attempts() {
   for (auto& [task, work] : work_) {
     job_.picker.note_cut(work.node, job_.world.nodes[work.node].cut_from);
     call_off(work);
-  }
-}
-
-void Scheduler::note_holdup(NodeId origin) {
-  holdup_ = origin;
-  const auto silent = [&](NodeId node) { return job_.world.up(node) && job_.world.nodes[node].overdue; };
-  if (silent(doubted_)) return;
-  if (job_.world.up(doubted_)) {
-    for (auto& [task, work] : work_) {
-      if (work.precaution) call_off(work);
-    }
-  }
-  // At the very end no owner is left to name it.
-  if (origin == kNoNode && mostly_idle()) {
-    for (origin = 0; origin < load_.size() && !silent(origin);) ++origin;
-  }
-  doubted_ = silent(origin) ? origin : kNoNode;
-  if (doubted_ != kNoNode) take_precautions(doubted_);
-}
-
-// Every range waits for a silent origin, so the links are idle until it is declared lost. They can carry
-// the recovery files that would then be needed.
-void Scheduler::take_precautions(NodeId node) {
-  const World without = world_without(job_.world, node);
-  SafetyJudge judge(without, job_.files);
-  for (uint32_t number = 0; number < ranges_.size(); ++number) {
-    const Range& range = ranges_[number];
-    if (range.winner == 0 || !range.tasks.empty()) continue;
-    const Assessment state = judge.assess(range.winner);
-    if (mirror_first_ || state.safety != Safety::kExposed || state.recovery_holder == kNoNode) continue;
-    std::optional<NodeCommand> command =
-        protect_command(range.winner, state, job_.picker, Counter::kReplication);
-    if (!command || command->target != state.recovery_holder) continue;
-    start(std::move(*command), number, range.winner).precaution = true;
   }
 }
 

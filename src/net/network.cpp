@@ -42,6 +42,7 @@ struct Network::State {
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
   std::shared_ptr<DialedConnection> connection_to(NodeId peer, Lane lane);
   bool make_room(Lane lane);
+  void dial(NodeId peer, Charge charge);
   void send(Call call);
   void send_waiting(Lane lane);
   void call_self(std::string request, CallOptions options, Callback done);
@@ -127,6 +128,10 @@ std::shared_ptr<DialedConnection> Network::State::open(NodeId peer, Lane lane, C
   return connection;
 }
 
+void Network::State::dial(NodeId peer, Charge charge) {
+  if (!stopping && !connection_to(peer, Lane::kMain)) open(peer, Lane::kMain, charge)->dial();
+}
+
 void Network::State::send(Call call) {
   const Lane lane = call.options.lane;
   auto connection = connection_to(call.peer, lane);
@@ -188,9 +193,8 @@ bool Network::State::works_again(NodeId peer, int64_t since_ms) {
   if (!silent(peer).empty()) return false;
   const auto control = connection_to(peer, Lane::kControl);
   if (control && control->heard_since(since_ms)) return true;
-  const auto main = connection_to(peer, Lane::kMain);
-  if (!main) open(peer, Lane::kMain, {})->dial();
-  return main && main->connected();
+  dial(peer, {});
+  return is_connected(peer, Lane::kMain);
 }
 
 void Network::State::disconnect(NodeId peer) {
@@ -283,6 +287,10 @@ Reply Network::call(NodeId peer, std::string request, CallOptions options) {
   Reply reply = promise->get_future().get();
   if (reply.error) throw Error(*reply.error);
   return reply;
+}
+
+void Network::dial(NodeId peer, Charge charge) {
+  state_->post([state = state_.get(), peer, charge] { state->dial(peer, charge); });
 }
 
 void Network::disconnect(NodeId peer) {

@@ -222,7 +222,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
     case pb::Request::kSortSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
         sort_splits(context_, job, request->sort_splits(), *task);
-        return context_.receipt(file_name(job, pb::KIND_SOURCE, request->sort_splits().source()));
+        const pb::FileName source = file_name(job, pb::KIND_SOURCE, task->id());
+        copies_.post([=, this] { dial_origins(context_, source, *task); });
+        return context_.receipt(source);
       });
       return true;
     case pb::Request::kDigestSplits:

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "exchange/range_pull.h"
+#include "exchange/slice_budget.h"
 #include "node/base_slices.h"
 #include "node/remote_slices.h"
 #include "node/repairing.h"
@@ -28,21 +29,11 @@ Codec recovery_codec(const Packing& packing) {
   return packing.model ? Codec::kLight : Codec::kSmall;
 }
 
-// Ranges that start together stay in step: all the cores make heads, which leave the links half empty, and
-// then all wait for tails. So each gives those before it the time to make their heads.
-void let_earlier_ranges_start(uint64_t bytes_ahead, unsigned threads) {
-  constexpr uint64_t kBytesPerMs = 250'000;
-  constexpr uint64_t kLongestMs = 350;
-  std::this_thread::sleep_for(
-      std::chrono::milliseconds(std::min(bytes_ahead / kBytesPerMs / threads, kLongestMs)));
-}
-
 // Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
                AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
   const Packing& packing = loaded->plan.packing;
-  if (!packing.whole_keys) let_earlier_ranges_start(command.bytes_ahead(), node.limits.threads);
   const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
   const Ids source_set = to_ids(command.source_set());
   pb::SliceRequest opening;
@@ -119,6 +110,18 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
 }
 
 }  // namespace
+
+void dial_origins(NodeContext& node, const pb::FileName& source, const Task& task) try {
+  const uint64_t nodes = node.cluster.get()->nodes.size();
+  const uint64_t paid =
+      early_handshakes_bytes(node.store.info(source).source().prefix_credit()) / kHandshakeBytes;
+  for (uint64_t step = 1; step < nodes && step <= paid; ++step) {
+    task.check();
+    node.network.dial(static_cast<NodeId>((node.self.node + step) % nodes), {source.job(), Counter::kSort});
+    std::this_thread::sleep_for(std::chrono::milliseconds(3));
+  }
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): the job has ended
+}
 
 pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                            AttemptBudget& budget) {

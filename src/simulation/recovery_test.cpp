@@ -142,19 +142,6 @@ TEST_F(Recovery, ATableIsOpenedAsItWasWhileItsCommitIsWritten) {
   EXPECT_EQ(open(), "opened");
 }
 
-TEST_F(Recovery, OnlyAnOwnersFirstRangesAreStaggered) {
-  start(pb::INPUT_LOCAL);
-  run_to_commit();
-  std::vector<uint64_t> ahead;
-  for (const NodeCommand& one : commands_) {
-    if (one.node == 3 && one.request.has_run_range()) ahead.push_back(one.request.run_range().bytes_ahead());
-  }
-  ASSERT_GT(ahead.size(), 3U);
-  EXPECT_GT(ahead[1], 0U);
-  EXPECT_EQ(ahead[2], 2 * ahead[1]);
-  EXPECT_EQ(std::ranges::count(ahead, 0), std::ssize(ahead) - 2);
-}
-
 TEST_F(Recovery, AFailedTaskIsNoCrash) {
   start(pb::INPUT_LOCAL);
   run_to_share(0.5);
@@ -461,29 +448,17 @@ TEST_F(Recovery, NoRangeStartsWhileInputIsAwayAndNoneIsRepeatedAfter) {
   EXPECT_EQ(crashed_, std::set<NodeId>{3});
 }
 
-TEST_F(Recovery, RecoveryFilesForASilentOriginGoBeforeItIsLost) {
-  start(pb::INPUT_SHARED);
-  run_to_share(0.7);
+TEST_F(Recovery, ALateNodeSetsOffNoRecoveryFilesAndABriefLossNoAudit) {
+  start(pb::INPUT_LOCAL);
+  run_to_share(0.5);
   nodes_.alter(3).paused = true;
-  run_until([&] { return commands(pb::Request::kProtect) > 0; });
-  EXPECT_TRUE(cluster_.is_up(3));
-  for (const NodeCommand& command : commands_) {
-    if (!command.request.has_protect()) continue;
-    EXPECT_EQ(command.counter, Counter::kReplication);
-    EXPECT_TRUE(command.repeated);
-    EXPECT_TRUE(command.request.protect().parcel().without_order());
-  }
+  run_until([&] { return !cluster_.is_up(3); });
+  EXPECT_EQ(commands(pb::Request::kProtect), 0U);
   nodes_.alter(3).paused = false;
   run_to_commit();
+  EXPECT_EQ(commands(pb::Request::kAudit), 0U);
+  EXPECT_GT(commands(pb::Request::kAwaitRange), 0U);
   EXPECT_TRUE(crashed_.empty());
-}
-
-TEST_F(Recovery, RecoveryFilesGoEarlyTooWhenOnlyTheCommitWaitsForTheSilentNode) {
-  start(pb::INPUT_SHARED);
-  run_to_share(1);
-  nodes_.alter(3).paused = true;
-  run_until([&] { return commands(pb::Request::kProtect) > 0; });
-  EXPECT_TRUE(cluster_.is_up(3));
 }
 
 TEST_F(Recovery, RunsThatWereNeverSyncedAreNoCopyAfterTheCommit) {
