@@ -130,7 +130,8 @@ constexpr size_t kLeastPieceBytes = 32 << 10;
 constexpr uint64_t call_cost_bytes(uint64_t payload_bytes) {
   constexpr uint64_t kFramingBytes = 100;  // two frames, two TLS records and the messages' own fields
   constexpr uint64_t kBytesPerTlsByte = 512;
-  return payload_bytes + (kFramingBytes * (1 + (payload_bytes / kLeastPieceBytes))) + (payload_bytes / kBytesPerTlsByte);
+  return payload_bytes + (kFramingBytes * (1 + (payload_bytes / kLeastPieceBytes))) +
+         (payload_bytes / kBytesPerTlsByte);
 }
 
 }  // namespace prefixsort

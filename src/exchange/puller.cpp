@@ -39,9 +39,7 @@ void Puller::leave(Pull& pull) {
   pulls_.remove(&pull);
 }
 
-bool Puller::has_room() const {
-  return prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes();
-}
+bool Puller::has_room() const { return prompt_calls_ < most_calls_ && expected_bytes_ < window_.bytes(); }
 
 void Puller::free_room(Call& call) {
   if (!std::exchange(call.prompt, false)) return;
@@ -145,7 +143,8 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
   const bool timed = call->origin != self_ && !error;
   // One slow origin must not pass for a slow link.
   if (timed && (std::exchange(last_origin_, call->origin) != call->origin || !call->late))
-    window_.note_call({reply.body.size(), now_ms - call->started_ms, replies.held_ms(), reply.round_trip_ms}, now_ms);
+    window_.note_call({reply.body.size(), now_ms - call->started_ms, replies.held_ms(), reply.round_trip_ms},
+                      now_ms);
   free_room(*call);
   if (call->late) --origin.late_calls;
   bool failed = error.has_value();

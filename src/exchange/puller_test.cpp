@@ -60,7 +60,8 @@ class PullerTest : public testing::Test {
       const auto request = parse<pb::Request>(call.body);
       pb::SliceReplies replies;
       for (const pb::SliceRequest& slice : request.slices().slices()) {
-        if (replies.slices_size() < most_replies) replies.add_slices()->set_packet(std::to_string(slice.range()));
+        if (replies.slices_size() < most_replies)
+          replies.add_slices()->set_packet(std::to_string(slice.range()));
       }
       call.answer(replies.SerializeAsString());
     }
@@ -80,7 +81,9 @@ class PullerTest : public testing::Test {
 
   PullerTest() {
     NetworkOptions options = test_options(0, false);
-    options.address_of = [this](NodeId node) { return fmt::format("127.0.0.1:{}", origins_[node - 1].network.port()); };
+    options.address_of = [this](NodeId node) {
+      return fmt::format("127.0.0.1:{}", origins_[node - 1].network.port());
+    };
     puller_.emplace(network_.emplace(options), 0, 64, 1 << 20);
   }
   void TearDown() override {

@@ -14,8 +14,8 @@ namespace prefixsort {
 constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }
 
 constexpr uint64_t kHandshakeBytes = 500;
-// What the handshakes may cost that a node makes ahead of the plan, if its sort has proven these prefixes. A split
-// may be sorted three times, so the planner sets aside four times as much.
+// What the handshakes may cost that a node makes ahead of the plan, if its sort has proven these prefixes. A
+// split may be sorted three times, so the planner sets aside four times as much.
 constexpr uint64_t early_handshakes_bytes(uint64_t prefix_credit) { return prefix_credit / 256; }
 constexpr uint64_t kSliceBudgetStartBytes = 300;  // so that a slice of a few keys can send ahead too
 

@@ -6,8 +6,8 @@
 
 namespace prefixsort {
 
-// Learns from replies how much a node may ask for at once: enough to fill its link, and too little to fill the
-// queue in front of it. The acknowledgements of all that the node sends wait in that queue too.
+// Learns from replies how much a node may ask for at once: enough to fill its link, and too little to fill
+// the queue in front of it. The acknowledgements of all that the node sends wait in that queue too.
 class WindowSize {
  public:
   // An origin that takes longer is late.
@@ -36,7 +36,9 @@ class WindowSize {
  private:
   // Of the last few dozen samples.
   struct Mean {
-    void add(auto sample) { value += (static_cast<double>(sample) - value) / (samples += samples < 32 ? 1 : 0); }
+    void add(auto sample) {
+      value += (static_cast<double>(sample) - value) / (samples += samples < 32 ? 1 : 0);
+    }
     double value = 0;
     int samples = 0;
   };

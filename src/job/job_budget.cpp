@@ -32,7 +32,8 @@ void JobBudget::set_plan(const pb::Plan& plan) {
 void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
                             const std::vector<uint32_t>& slices) {
   if (ranges_.empty()) {
-    base_bytes_ = (nodes_ * PlanBudget::kNodeStartBytes) + as_signed(4 * early_handshakes_bytes(source_set.prefix_credit));
+    base_bytes_ = (nodes_ * PlanBudget::kNodeStartBytes) +
+                  as_signed(4 * early_handshakes_bytes(source_set.prefix_credit));
     return;
   }
   invariant(slices.empty() || slices.size() == ranges_.size(), "each range has its count of slices");
@@ -175,7 +176,8 @@ void JobBudget::settle(uint64_t attempt, const std::optional<pb::Spending>& spen
 bool JobBudget::regain(uint64_t attempt) {
   const auto found = attempts_.find(attempt);
   const auto audited = attempts_at_audit_.find(attempt);
-  if (found == attempts_.end() || (audited != attempts_at_audit_.end() && audited->second.unheard)) return false;
+  if (found == attempts_.end() || (audited != attempts_at_audit_.end() && audited->second.unheard))
+    return false;
   return std::exchange(found->second.unheard, false);
 }
 

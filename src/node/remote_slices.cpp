@@ -97,7 +97,9 @@ std::optional<Puller::Leg> RemoteSlices::pay(size_t position, const Puller::Way&
     const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
     turn.need.request_bytes =
         turn.request.asks().size() + turn.request.bounds().ByteSizeLong() + (kMaxVarintBytes * closes);
-    turn.need.most_reply_bytes = slices_[position].fragile ? kPieceBytes : way.most_bytes < longest_reply_bytes_ ? way.most_bytes : 0;
+    turn.need.most_reply_bytes = slices_[position].fragile               ? kPieceBytes
+                                 : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
+                                                                         : 0;
     turn.need.likely_reply_bytes = turn.left_bytes > 0 ? turn.left_bytes : 4 * way.expected_bytes;
     turn.need.relayed = way.relayed;
     const std::optional<AttemptBudget::Ticket> ticket = budget_.draw(turn.need);
