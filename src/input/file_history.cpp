@@ -1,5 +1,7 @@
 #include "input/file_history.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <bit>
 #include <set>
@@ -29,6 +31,7 @@ FileHistory::FileHistory(Path path, std::string secret, std::chrono::millisecond
   guarded([&] {
     file_ = File::open_for_writing(path_);
     pages_ = std::bit_floor(bytes / sizeof(Page));
+    ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_WILLNEED);  // its pages are read in no order
   });
 }
 
@@ -49,10 +52,11 @@ uint64_t FileHistory::name_of(const ListedFile& file) const {
 
 Hash128 FileHistory::status_of(const ListedFile& file) {
   const auto [mount, is_new] = mounts_.try_emplace(file.device);
-  if (is_new) mount->second = mount_of(file.device);
-  if (mount->second.empty()) return 0;
-  const std::array fields = {file.inode, file.bytes, file.modified_ns, file.changed_ns};
-  return hash_(mount->second + std::string(bytes_of(fields)));
+  if (const std::string name = is_new ? mount_of(file.device) : ""; !name.empty())
+    mount->second = checksum(name);
+  if (mount->second == 0) return 0;
+  return hash_(
+      bytes_of(std::array{mount->second, file.inode, file.bytes, file.modified_ns, file.changed_ns}));
 }
 
 void FileHistory::read_page(uint64_t number) {

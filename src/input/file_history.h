@@ -73,7 +73,7 @@ class FileHistory {
   uint64_t pages_ = 0;
   bool failed_ = false;
   Page page_;
-  std::map<uint64_t, std::string> mounts_;  // by device
+  std::map<uint64_t, uint64_t> mounts_;  // hashes of their names, or 0, by device
 };
 
 // A node's histories, one file each. Those that were used longest ago are deleted to make room. Thread-safe.

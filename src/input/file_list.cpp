@@ -80,9 +80,12 @@ void FileSorter::add(ListedFile file) {
 }
 
 void FileSorter::write_run() {
-  std::ranges::sort(batch_);
+  std::vector<const ListedFile*> order;
+  order.reserve(batch_.size());
+  for (const ListedFile& file : batch_) order.push_back(&file);
+  std::ranges::sort(order, {}, &ListedFile::path);
   const uint64_t begin = runs_.end();
-  for (const ListedFile& file : batch_) runs_.append(file);
+  for (const ListedFile* file : order) runs_.append(*file);
   readers_.emplace_back(runs_, begin, runs_.end());
   batch_.clear();
   batch_bytes_ = 0;
@@ -93,7 +96,9 @@ void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
   std::vector<FileList::Reader*> heap;
   for (FileList::Reader& reader : readers_)
     if (reader.next()) heap.push_back(&reader);
-  const auto later = [](const auto* left, const auto* right) { return left->file() > right->file(); };
+  const auto later = [](const auto* left, const auto* right) {
+    return left->file().path > right->file().path;
+  };
   std::ranges::make_heap(heap, later);
   std::string last_path;
   while (!heap.empty()) {

@@ -2,6 +2,8 @@
 // A share is an equal stretch of that scale.
 #include "input/listing.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -71,8 +73,10 @@ struct Listing::State {
     list.append(file);
     ++files;
     bytes += file.bytes;
-    fingerprint =
-        checksum(fmt::format("{} {} {}{}", file.bytes, file.modified_ns, file.path, file.etag), fingerprint);
+    fmt::memory_buffer text;
+    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{} {} {}{}"), file.bytes, file.modified_ns,
+                   file.path, file.etag);
+    fingerprint = checksum({text.data(), text.size()}, fingerprint);
   }
 
   InputFile open_unchanged(const ListedFile& expected) const {

@@ -1,5 +1,7 @@
 #include "input/name_sketch.h"
 
+#include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/checksum.h"
@@ -22,15 +24,17 @@ std::string check_of(std::string_view rest) {
 NameSketch::NameSketch() : cells_(kCells * kRecordBytes, '\0') {}
 
 void NameSketch::add(const ListedFile& file) {
-  const uint64_t hash = checksum(file.path + file.etag, checksum(bytes_of(file.bytes), file.modified_ns));
-  std::string rest(bytes_of(static_cast<uint32_t>(hash >> 32)));
-  rest += file.path.size() <= kPathBytes ? file.path
-                                         : "..." + file.path.substr(file.path.size() + 3 - kPathBytes);
-  rest.resize(kRecordBytes - 4);
+  const uint64_t seed = checksum(bytes_of(file.bytes), file.modified_ns);
+  const uint64_t hash = file.etag.empty() ? checksum(file.path, seed) : checksum(file.path + file.etag, seed);
+  std::array<char, kRecordBytes> record{};
+  bytes_of(static_cast<uint32_t>(hash >> 32)).copy(&record[4], 4);
+  file.path.copy(&record[8], kPathBytes, file.path.size() - std::min(file.path.size(), kPathBytes));
+  if (file.path.size() > kPathBytes) std::fill_n(&record[8], 3, '.');
+  check_of({&record[4], kRecordBytes - 4}).copy(record.data(), 4);
   // Two cells, so that the old and new records of a changed file seldom meet in both.
   for (const size_t cell : {hash % (kCells / 2), (kCells / 2) + ((hash >> 8) % (kCells / 2))}) {
     char* out = &cells_[cell * kRecordBytes];
-    for (const char byte : check_of(rest) + rest) *out++ ^= byte;
+    for (const char byte : record) *out++ ^= byte;
   }
 }
 

@@ -49,10 +49,9 @@ Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& req
   // The catalogue holds every node's set of local files, but only one of shared files.
   const uint64_t most_set_bytes = request.local() ? kMostKnownSetBytes / 8 : kMostKnownSetBytes;
   const std::shared_ptr<FileHistory> history = node.file_histories.open(request.secret());
-  const KeyedHash hash(request.secret());
+  FileSum sum(request.secret());
   pb::IdSet known;
   uint64_t known_end = 0;
-  FileEntry entry;
   const Listing rest = files.select([&](const ListedFile& file) {
     const FileHistory::Recalled past = history->recall(file);
     if (!is_recalled(file, past, request.generation())) {
@@ -62,14 +61,12 @@ Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& req
     }
     const bool has_text = past.text_bytes != FileHistory::kUnknown;
     if (!past.digest || !has_text) recalled.set_lacks_digests(true);
-    entry.set_stored_bytes(file.bytes);
-    entry.set_text_bytes(has_text ? past.text_bytes : file.bytes);
-    entry.set_digest(to_bytes(past.digest.value_or(0)));
-    add_to_sum(entry, hash, *recalled.mutable_sum());
+    sum.add(PieceDigest{0, file.bytes, past.digest.value_or(0), has_text ? past.text_bytes : file.bytes});
     if (static_cast<uint64_t>(known.stretches_size()) <= most_set_bytes)
       append_id(file.position, known_end, known);
     return false;
   });
+  *recalled.mutable_sum() = sum.entry();
   recalled.mutable_marks()->set_rest_fingerprint(rest.fingerprint());
   if (known.ByteSizeLong() <= most_set_bytes) {
     *recalled.mutable_marks()->mutable_known() = std::move(known);

@@ -17,8 +17,24 @@ inline bool is_void(const FileEntry& entry) { return entry.stored_bytes() == 0 &
 bool has_sum(const pb::InputFiles& list);
 uint64_t count_files(const pb::InputFiles& list);
 
-// Adds a whole file, or another sum.
-void add_to_sum(const FileEntry& entry, const KeyedHash& hash, FileEntry& sum);
+class FileSum {
+ public:
+  explicit FileSum(const std::string& secret) : hash_(secret) {}
+
+  // Of a whole file.
+  void add(const PieceDigest& file);
+  // A whole file, or another sum.
+  void add(const FileEntry& entry);
+  FileEntry entry() const;
+
+ private:
+  KeyedHash hash_;
+  uint64_t count_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t text_bytes_ = 0;
+  Hash128 digest_ = 0;
+};
+
 FileEntry sum_of(const pb::InputFiles& list);
 
 // What a reader has digested. With `sums`, its size does not grow with the number of whole files.
@@ -30,8 +46,7 @@ class DigestList {
   pb::FileDigests finish();
 
  private:
-  std::optional<KeyedHash> hash_;  // if it sums
-  FileEntry sum_;
+  std::optional<FileSum> sum_;
   pb::FileDigests digests_;
 };
 
@@ -48,7 +63,7 @@ class JoinedDigests {
 
  private:
   std::map<uint64_t, FileEntry> files_;
-  FileEntry sum_;
+  std::vector<FileEntry> sums_;
 };
 
 }  // namespace prefixsort
