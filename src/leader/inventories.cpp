@@ -54,7 +54,6 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory, int64_t aske
     listed_(node, inventory, asked_ms);
   }
   state.version = inventory.version();
-  state.ahead.clear();
   for (const pb::FileName& name : inventory.removed()) {
     state.relisted.erase(to_key(name));
     index_.remove(node, name);
@@ -76,16 +75,14 @@ void Inventories::set_open_jobs(Ids jobs) {
   }
 }
 
-// A receipt that is older than the inventory is ignored, so it cannot undo a removal. And the version passes
-// no change that is yet to be heard of, so none is hidden.
+// Only the very next change is taken, so a receipt can never hide a removal or undo one.
 bool Inventories::take_receipt(const pb::Receipt& receipt) {
   if (!world_.up(receipt.node()) || receipt.incarnation() != calls_.session(receipt.node()).incarnation)
     return false;
   Node& state = nodes_[receipt.node()];
   if (receipt.version() <= state.version) return true;
-  if (state.asking) return false;
-  state.ahead.insert(receipt.version());
-  while (state.ahead.erase(state.version + 1) > 0) ++state.version;
+  if (state.asking || receipt.version() != state.version + 1) return false;
+  state.version = receipt.version();
   add_file(receipt.node(), receipt.info());
   return true;
 }

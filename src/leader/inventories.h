@@ -49,7 +49,6 @@ class Inventories {
  private:
   struct Node {
     uint64_t version = 0;
-    std::set<uint64_t> ahead;  // later versions, whose receipts have overtaken others
     uint64_t fence = 0;
     bool asking = false;
     int changes_due = 0;

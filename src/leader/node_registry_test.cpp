@@ -147,21 +147,9 @@ TEST_F(NodeRegistryTest, ReceiptsStandInForInventories) {
   EXPECT_EQ(registry_->file_index().files_on(2), 1U);
 }
 
-TEST_F(NodeRegistryTest, AReceiptAfterAGapHidesNoChange) {
+TEST_F(NodeRegistryTest, AReceiptAfterAGapOrFromAnotherLifeIsNotBelieved) {
   pass(100, {0, 1, 2, 3});
-  std::vector<pb::Counts> round(1);
-  round[0].mutable_own()->set_node(2);
-  round[0].mutable_own()->set_incarnation(test_options(2, false).self.incarnation);
-  round[0].set_inventory_version(3);
-  EXPECT_EQ(finish_range(receipt(2, pb::KIND_RECOVERY, 3)), 0U);
-  EXPECT_EQ(registry_->nodes_in_doubt(round), (std::vector<NodeId>{0, 1, 2, 3}));
-  EXPECT_EQ(finish_range(receipt(2, pb::KIND_SEGMENT, 2)), 0U);
-  EXPECT_EQ(registry_->nodes_in_doubt(round), (std::vector<NodeId>{0, 1, 3}));
-  EXPECT_EQ(registry_->file_index().files_on(2), 2U);
-}
-
-TEST_F(NodeRegistryTest, AReceiptFromAnotherLifeIsNotBelieved) {
-  pass(100, {0, 1, 2, 3});
+  EXPECT_EQ(finish_range(receipt(2, pb::KIND_RECOVERY, 3)), 1U);
   pb::Receipt stale = receipt(2, pb::KIND_RECOVERY, 2);
   stale.set_incarnation(stale.incarnation() + 1);
   EXPECT_EQ(finish_range(stale), 1U);
