@@ -74,6 +74,9 @@ bool LeaderMachine::jobs_need_their_origins() const {
 }
 
 void LeaderMachine::turn(int64_t now_ms) {
+  // Each turn goes through all nodes, so among many it serves a whole tick's news.
+  constexpr size_t kManyNodes = 200;
+  if (now_ms < next_expiry_ms_ && cluster_->nodes.size() > kManyNodes) return;
   if (now_ms >= next_expiry_ms_) {
     next_expiry_ms_ = now_ms + kLeaderTickMs;
     Liveness& liveness = context_.registry.liveness();

@@ -67,7 +67,7 @@ constexpr int64_t link_patience_ms(size_t nodes) { return silence_limit_ms(nodes
 constexpr int64_t funds_patience_ms(size_t nodes) { return 4 * silence_limit_ms(nodes); }
 
 // How often the coordinator goes through all of a job's sources or ranges when nothing has changed.
-constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes) / 5); }
+constexpr int64_t survey_ms(size_t nodes) { return std::max<int64_t>(100, static_cast<int64_t>(nodes)); }
 
 // How many ranges a node has memory for, those that wait for a late origin included.
 constexpr unsigned most_open_ranges(uint64_t memory_bytes) {
