@@ -1,10 +1,12 @@
 """The faults. Each is a context: it strikes a machine on entry, and heals on exit."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
 import subprocess
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
@@ -151,6 +153,43 @@ def slow_down(bed: Testbed, node: Node, dice: Random) -> Healing:
     bed.network.cap(node.machine, LINK_MBIT)
 
 
+def clog_link(bed: Testbed, node: Node, dice: Random) -> Healing:
+    with bed.network.clogged(node.machine, 2, queue_s=4):
+        yield
+
+
+def stall_in_turn(bed: Testbed, turns: Iterator[tuple[Node, float, float]]) -> Healing:
+    """Each turn stops a node, but not its etcd, for some seconds, and then lets it run for some."""
+    healed = threading.Event()
+
+    def take_turns() -> None:
+        for node, stopped_s, running_s in turns:
+            for number, seconds in ((signal.SIGSTOP, stopped_s), (signal.SIGCONT, running_s)):
+                if process := node.process:
+                    process.send_signal(number)
+                healed.wait(seconds)
+            if healed.is_set():
+                return
+
+    thread = threading.Thread(target=take_turns, daemon=True)
+    thread.start()
+    yield
+    healed.set()
+    thread.join()
+
+
+def starve(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """As on a crowded host, it runs for about a seventh of the time, with stalls of up to 2.5 s."""
+    stalls = (min(0.1 * dice.paretovariate(1.5), 2.5) for _ in itertools.count())
+    return stall_in_turn(bed, ((node, stall_s, 0.04) for stall_s in stalls))
+
+
+def roll_pauses(bed: Testbed, node: Node, dice: Random) -> Healing:
+    """From this one on, one node after another is paused for 2 s."""
+    nodes = itertools.islice(itertools.cycle(bed.nodes), bed.nodes.index(node), None)
+    return stall_in_turn(bed, ((one, 2, 0) for one in nodes))
+
+
 def fill_disk(bed: Testbed, node: Node, dice: Random) -> Healing:
     yield from disk_order(bed, node, "full")
 
@@ -295,6 +334,8 @@ HOLD_UPS: list[Fault] = [
     slow_down,
     reset_connections,
 ]
+# These leave every node sound, so none may be declared lost.
+LATENESS: list[Fault] = [clog_link, starve, roll_pauses]
 
 
 @contextlib.contextmanager

@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import socket
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -54,6 +56,27 @@ class Network:
         """A thin link stretches a small job, so that faults find it in every phase."""
         bucket = f"root tbf rate {mbit}mbit burst 128k limit 4m".split()
         tool(*self.enter(machine), "tc", "qdisc", "replace", "dev", "eth0", *bucket)
+
+    @contextlib.contextmanager
+    def clogged(self, machine: int, mbit: int, queue_s: int) -> Iterator[None]:
+        """A slow link with a deep queue each way, which another program's transfers keep full."""
+        # With a smaller burst than before, a packet that is queued already could block the link for ever.
+        bucket = f"root tbf rate {mbit}mbit burst 128k limit {mbit * 125_000 * queue_s}".split()
+        tool(*self.enter(machine), "tc", "qdisc", "replace", "dev", "eth0", *bucket)
+        tool("tc", "qdisc", "add", "dev", f"link{machine}", *bucket)
+        with socket.create_server((f"{subnet(machine)}.1", 0)) as server:
+            server.settimeout(60)
+            far = [*self.enter(machine), sys.executable, "-m", "tests.faults.transfer"]
+            ends = [subprocess.Popen([*far, *map(str, server.getsockname())])]
+            with server.accept()[0] as near:
+                near.setblocking(True)
+                ends.append(subprocess.Popen([sys.executable, "-m", "tests.faults.transfer"], stdin=near))
+        yield
+        for end in ends:
+            end.kill()
+            end.wait()
+        tool("tc", "qdisc", "del", "dev", f"link{machine}", "root")
+        self.cap(machine, LINK_MBIT)
 
     @staticmethod
     def sent_bytes() -> int:
