@@ -129,7 +129,7 @@ class Trainer {
 
 }  // namespace
 
-Model::Model(ByteReader& stored, bool is_version4) : phrases(stored), lexicon(stored, !is_version4) {
+Model::Model(ByteReader& stored, bool is_version4) : phrases(Phrases::load(stored, !is_version4)), lexicon(stored, !is_version4) {
   if (is_version4) {
     version4.emplace(stored, lexicon);
   } else {
@@ -141,29 +141,19 @@ Model::Model(ByteReader& stored, bool is_version4) : phrases(stored), lexicon(st
 
 size_t Model::memory_bytes() const {
   size_t bytes =
-      sizeof(Model) + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
+      sizeof(Model) + phrases.memory_bytes() + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
   if (version4) bytes += version4->memory_bytes();
   for (const ContextTree& tree : trees) bytes += tree.memory_bytes();
   return bytes;
 }
 
 std::string train_model(std::string_view sample, size_t most_bytes) {
-  const Phrases phrases = train_phrases(sample);
+  const Phrases phrases = train_phrases(sample, most_bytes / 2);
   std::string stored;
   phrases.store(stored);
   const size_t whole_bytes = sample.size();
   std::string shortened;
-  if (!phrases.empty()) {
-    // Piece by piece, so that a stray control byte costs only its own.
-    constexpr size_t kPieceBytes = 32 << 10;
-    std::string room(kPieceBytes + Phrases::kSlackBytes, '\0');
-    for (size_t at = 0; at < sample.size(); at += kPieceBytes) {
-      const std::string_view piece = sample.substr(at, kPieceBytes);
-      const std::string_view shorter = phrases.shorten(piece, room.data());
-      shortened += shorter.empty() ? piece : shorter;
-    }
-    sample = shortened;
-  }
+  if (!phrases.empty()) sample = shortened = phrases.shorten_in_pieces(sample);
   return stored + std::make_unique<Trainer>(sample, whole_bytes,
                                             std::max(most_bytes, 2 * stored.size()) - stored.size())
                       ->train();

@@ -5,6 +5,7 @@
 //             sized digit bits, sized lanes (the last segment's have no length)
 //   lanes     the field symbols and the spelling (automaton.cpp), then any copies' numbers (lanes.h)
 
+#include "base/borrowed.h"
 #include "base/cpu.h"
 #include "text/model.h"
 
@@ -69,7 +70,8 @@ class Output {
 
 size_t pack_text(const Model& model, std::string_view raw, std::span<char> room) {
   if (model.version4) return 0;
-  thread_local Workspace space;
+  Borrowed<Workspace> borrowed;
+  Workspace& space = *borrowed;
   const Symbols& symbols = space.symbols;
   Output out(room);
   if (!model.phrases.empty()) {

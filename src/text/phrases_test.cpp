@@ -25,19 +25,20 @@ std::string expanded(const Phrases& phrases, std::string_view text, size_t size)
 
 TEST(Phrases, AreFoundInJsonOnly) {
   const std::string lines = generated_lines("captures", 1 << 20);
-  EXPECT_LT(shortened(train_phrases(lines), lines).size(), lines.size() * 7 / 10);
+  EXPECT_LT(shortened(train_phrases(lines, 0), lines).size(), lines.size() * 7 / 10);
+  EXPECT_LT(shortened(train_phrases(lines, 1 << 20), lines).size(), shortened(train_phrases(lines, 0), lines).size() * 9 / 10);
   for (const char* kind : {"urls", "binary", "tiny"})
-    EXPECT_TRUE(train_phrases(generated_lines(kind, 1 << 20)).empty());
-  EXPECT_TRUE(train_phrases(std::string(100'000, '\n')).empty());
+    EXPECT_TRUE(train_phrases(generated_lines(kind, 1 << 20), 1 << 20).empty());
+  EXPECT_TRUE(train_phrases(std::string(100'000, '\n'), 1 << 20).empty());
 }
 
 TEST(Phrases, AnyStretchComesBackOnEveryProcessor) {
-  const std::string lines = generated_lines("captures", 100 << 10);
+  const std::string lines = generated_lines("captures", 1 << 20);
   std::string stored;
-  const Phrases trained = train_phrases(lines);
+  const Phrases trained = train_phrases(lines, 1 << 20);
   trained.store(stored);
   ByteReader reader(stored);
-  const Phrases loaded(reader);
+  const Phrases loaded = Phrases::load(reader, true);
   std::mt19937_64 random(1);
   for (int round = 0; round < 6000; ++round) {
     cpu_level = std::min(static_cast<CpuLevel>(round % 3), best_cpu_level());
@@ -48,6 +49,15 @@ TEST(Phrases, AnyStretchComesBackOnEveryProcessor) {
     text[random() % text.size()] = round % 2 == 0 ? '\1' : '\x1f';
     ASSERT_EQ(shortened(trained, text), "") << round;
   }
+}
+
+TEST(Phrases, AValueThatIsNotThereIsRefused) {
+  const std::string value(Phrases::kMostValueBytes, '/');
+  const Phrases phrases({"\"file\": \""}, std::array{'\1' + value});
+  const std::string line = "\"file\": \"" + value + "\n";
+  EXPECT_EQ(shortened(phrases, line), "\1\x80\x80\x1f\n");
+  EXPECT_EQ(expanded(phrases, "\1\x80\x80\x1f\n", line.size()), line);
+  for (const char* damaged : {"\1\x80\x81\x1f\n", "\x80\x1f\n"}) EXPECT_EQ(expanded(phrases, damaged, line.size()), "");
 }
 
 TEST(Phrases, TextThatWouldOutgrowItsRoomIsRefused) {

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
+#include "strings/lcp.h"
 #include "text/phrases.h"
 
 namespace prefixsort::text {
@@ -54,13 +56,60 @@ std::string best_phrase(std::string_view text, const Phrases& phrases) {
   return expanded(best.second, phrases);
 }
 
+// What often follows a phrase, up to the last punctuation that all its uses share.
+std::vector<std::string> best_values(std::string_view sample, const Phrases& phrases, size_t most_bytes) {
+  const std::string shortened = phrases.shorten_in_pieces(sample);
+  const std::string_view text = shortened;
+  constexpr size_t kKeyBytes = 1 + Phrases::kValueKeyBytes;
+  constexpr size_t kLeastValueUses = 3;
+  struct Candidate {
+    std::string_view text;
+    size_t uses = 0;
+    size_t last_place = 0;
+  };
+  std::unordered_map<std::string_view, Candidate> by_key;
+  std::array<size_t, 32> seen_by_code{};
+  const auto is_control = [](uint8_t byte) { return byte < ' '; };
+  for (const char* start = text.begin(); start < text.end();) {
+    const char* const end = std::find_if(start + 1, text.end(), is_control);
+    const std::string_view seen = std::string_view(start, end).substr(0, 1 + Phrases::kMostValueBytes);
+    const size_t place = std::exchange(start, end) - text.begin();
+    if (seen.size() < kKeyBytes || phrases.of(seen[0]).empty()) continue;
+    ++seen_by_code.at(seen[0]);
+    Candidate& candidate = by_key.try_emplace(seen.substr(0, kKeyBytes), seen).first->second;
+    candidate.text = seen.substr(0, common_prefix(seen, candidate.text));
+    // The captures of one URL repeat its digest, which no other stretch of keys will have.
+    if (candidate.uses == 0 || place - candidate.last_place > 4 * kPlaceBytes) ++candidate.uses;
+    candidate.last_place = place;
+  }
+  std::vector<std::pair<size_t, std::string_view>> ranked;
+  for (auto& [key, candidate] : by_key) {
+    std::string_view& value = candidate.text;
+    while (value.size() >= kKeyBytes && !may_end_phrase(value.back())) value.remove_suffix(1);
+    if (value.size() >= kKeyBytes && candidate.uses >= kLeastValueUses) ranked.emplace_back(candidate.uses, value);
+  }
+  // Where a phrase has far more values than the sample shows, those that chance has repeated are of no use.
+  std::array<size_t, 32> foreseen_by_code{};
+  for (const auto& [uses, value] : ranked) foreseen_by_code[value[0]] += uses - (kLeastValueUses - 1);
+  std::erase_if(ranked, [&](const auto& one) { return 4 * foreseen_by_code[one.second[0]] < seen_by_code[one.second[0]]; });
+  std::ranges::sort(ranked, std::greater());
+  std::vector<std::string> values;
+  for (size_t bytes = 0; const auto& [uses, value] : ranked) {
+    bytes += value.size() * 3 / 4;
+    if (bytes > most_bytes || values.size() == Phrases::kMostValues) break;
+    values.emplace_back(value);
+  }
+  std::ranges::sort(values);
+  return values;
+}
+
 }  // namespace
 
-Phrases train_phrases(std::string_view sample) {
+Phrases train_phrases(std::string_view sample, size_t most_bytes) {
   const std::string some = some_of(sample);
   std::string room(some.size() + Phrases::kSlackBytes, '\0');
   std::vector<std::string> chosen;
-  for (size_t round = 0; round < kRounds && chosen.size() < Phrases::kMostPhrases; ++round) {
+  for (size_t round = 0; round < kRounds && chosen.size() + 1 < Phrases::kMostPhrases; ++round) {
     const Phrases phrases(chosen);
     const std::string_view text = phrases.shorten(some, room.data());
     std::string best = best_phrase(text, phrases);
@@ -73,7 +122,8 @@ Phrases train_phrases(std::string_view sample) {
     }
   }
   const Phrases phrases(chosen);
-  return phrases.shorten(some, room.data()).size() * 8 < some.size() * 7 ? phrases : Phrases();
+  if (phrases.shorten(some, room.data()).size() * 8 >= some.size() * 7) return Phrases();
+  return Phrases(chosen, best_values(sample, phrases, most_bytes));
 }
 
 }  // namespace prefixsort::text

@@ -1,6 +1,7 @@
 // The reverse of pack.cpp and symbols.cpp. Each segment's bytes are first copied to a room that is so much
 // longer that the hot loops need hardly check where they read.
 
+#include "base/borrowed.h"
 #include "text/model.h"
 #include "text/prefetch.h"
 #include "text/text_builder.h"
@@ -63,7 +64,8 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
 // `room` is for the text and twice the phrases' slack.
 bool read_text(const Model& model, ByteReader packed, std::span<char> room) {
   static_assert(kTextSlackBytes <= Phrases::kSlackBytes);
-  thread_local Workspace space;
+  Borrowed<Workspace> borrowed;
+  Workspace& space = *borrowed;
   const size_t size = room.size() - 2 * Phrases::kSlackBytes;
   const uint64_t short_bytes = model.phrases.empty() ? 0 : packed.varint();
   if (short_bytes > size) return false;
