@@ -72,7 +72,8 @@ Codes codes_of(const Widths& widths) {
   return codes;
 }
 
-// The codes of two letters in one: value << 8 | bits. Rows are staggered, or they would share a few sets of the cache.
+// The codes of two letters in one: value << 8 | bits. Rows are staggered, or they would share a few sets of
+// the cache.
 constexpr size_t kPairRow = kLetters + 16;
 using PairCodes = std::array<uint32_t, kLetters * kPairRow>;
 
@@ -80,16 +81,19 @@ using PairCodes = std::array<uint32_t, kLetters * kPairRow>;
   for (size_t second = 0; second < kLetters; ++second) {
     const uint32_t code = codes[second];
     for (size_t first = 0; first < kLetters; ++first)
-      pairs[(second * kPairRow) + first] = ((codes[first] >> 4) << ((code & 15) + 8)) + (codes[first] & 15) + ((code >> 4 << 8) | (code & 15));
+      pairs[(second * kPairRow) + first] =
+          ((codes[first] >> 4) << ((code & 15) + 8)) + (codes[first] & 15) + ((code >> 4 << 8) | (code & 15));
   }
 }
 
 // A stream holds its last letter first. Vectors join the codes in eights, which nearly always fit one step.
-[[gnu::always_inline]] inline const char* write_stream(const Codes& codes, const PairCodes& pairs, std::string_view text, char* out) {
+[[gnu::always_inline]] inline const char* write_stream(const Codes& codes, const PairCodes& pairs,
+                                                       std::string_view text, char* out) {
   using Halves __attribute__((ext_vector_type(4))) = uint64_t;
   BitWriter writer(out);
   const auto put_singly = [&](std::string_view letters) __attribute__((always_inline)) {
-    for (const uint8_t letter : std::views::reverse(letters)) writer.put(codes[letter] >> 4, codes[letter] & 15);
+    for (const uint8_t letter : std::views::reverse(letters))
+      writer.put(codes[letter] >> 4, codes[letter] & 15);
   };
   for (; text.size() >= kStretchBytes; text.remove_suffix(kStretchBytes)) {
     const char* const stretch = text.end() - kStretchBytes;
@@ -165,7 +169,8 @@ size_t write_ascii_frame(std::string_view text, std::span<char> out) {
   std::array<uint16_t, 4> sizes;
   const size_t each = (text.size() + 3) / 4;
   for (size_t stream = 0; stream < sizes.size(); ++stream) {
-    sizes[stream] = run_fastest<write_stream>(codes, space->pairs, text.substr(stream * each, each), end) - end;
+    sizes[stream] =
+        run_fastest<write_stream>(codes, space->pairs, text.substr(stream * each, each), end) - end;
     end += sizes[stream];
   }
   const size_t literal_bytes = end - (frame + kLiteralsAt);

@@ -11,24 +11,24 @@
 
 namespace prefixsort {
 
-// How hard a node packs, as it follows the cores' idle time period by period. At 1 all packets get the text
-// model, at 0 all get a cheaper code, and at -1 none is packed. Between these, each gets its share.
+// How hard a node packs, period by period: with the text model, with a cheaper code, or not at all.
+//
+// Over a real network the kernel takes more CPU for the bytes that the cheaper code adds than that code
+// saves. So the model is given up only while replies are known to cross quickly and the cores are full. See
+// journal/exchange-cpu.md.
 class EffortLevel {
  public:
   // Where a job starts.
   explicit EffortLevel(const Packing& packing = {});
 
-  void follow(double idle_share, const Packing& packing);
-  double get(const Packing& packing) const;
+  void follow(bool cores_are_the_limit, const Packing& packing);
+  Codec codec(const Packing& packing) const;
 
  private:
-  double level_;             // what is above 1 lets a node that mostly idles ride out a burst
-  double busy_periods_ = 0;  // in a row
+  int level_;
 };
 
-// Chooses the codec of each reply and recovery file. While replies queue for links, or cores idle, all get
-// the text model, which saves a quarter of the bytes and costs the most CPU. When the cores alone are the
-// limit, just enough get less to leave them a little idle time. Thread-safe.
+// Chooses the codec of each reply and recovery file. Thread-safe.
 class CompressionEffort {
  public:
   CompressionEffort(int64_t period_ms, std::function<bool()> links_are_busy)
@@ -40,7 +40,6 @@ class CompressionEffort {
 
  private:
   void adjust(int64_t now_ms, const Packing& packing);
-  bool has_queue() const;
 
   int64_t period_ms_;
   std::function<bool()> links_are_busy_;
@@ -50,7 +49,7 @@ class CompressionEffort {
 
   CoreTicks ticks_;
   EffortLevel level_;
-  double owed_ = 0;
+  bool links_were_busy_ = false;
 };
 
 }  // namespace prefixsort

@@ -30,58 +30,44 @@ TEST(CompressionEffort, NothingStopsAModelThatIsAboutAsFastAsZstd) {
   EXPECT_EQ(effort.next_codec(2, trained_on("captures", Fallback::kNone)), Codec::kSmall);
 }
 
-void follow(EffortLevel& level, double idle_share, int periods, const Packing& packing = {}) {
-  for (int period = 0; period < periods; ++period) level.follow(idle_share, packing);
+TEST(CompressionEffort, BusyLinksGetTheModelHoweverLongTheQueue) {
+  CompressionEffort effort(1000, [] { return true; });
+  effort.note_wait(3000);
+  const Packing packing = trained_on("urls", Fallback::kChain);
+  for (int64_t now_ms = 0; now_ms < 9000; now_ms += 500)
+    EXPECT_EQ(effort.next_codec(now_ms, packing), Codec::kSmall);
 }
 
-TEST(EffortLevel, FallsWithinFiveBusyPeriodsAndComesBack) {
+// Returns the codec after so many periods.
+Codec follow(EffortLevel& level, bool cores_are_the_limit, int periods, const Packing& packing = {}) {
+  for (int period = 0; period < periods; ++period) level.follow(cores_are_the_limit, packing);
+  return level.codec(packing);
+}
+
+TEST(EffortLevel, RidesOutShortBurstsButNotLongOnes) {
   EffortLevel level;
-  follow(level, 0, 2);
-  EXPECT_EQ(level.get({}), 1);
-  follow(level, 0, 3);
-  EXPECT_LT(level.get({}), 0.1);
-  EXPECT_GT(level.get({}), 0);
-  follow(level, 0.3, 6);
-  EXPECT_EQ(level.get({}), 1);
+  for (int burst = 0; burst < 10; ++burst) {
+    EXPECT_EQ(follow(level, true, 2), Codec::kSmall);
+    EXPECT_EQ(follow(level, false, 2), Codec::kSmall);
+  }
+  EXPECT_EQ(follow(level, true, 3), Codec::kBalanced);
+  EXPECT_EQ(follow(level, true, 30), Codec::kBalanced);
+  EXPECT_EQ(follow(level, false, 1), Codec::kSmall);
 }
 
-TEST(EffortLevel, BesideAChainCodeTheModelWaitsForIdleCores) {
+TEST(EffortLevel, GivesWayToAChainCodeAtOnce) {
   const Packing packing = trained_on("urls", Fallback::kChain);
   EffortLevel level(packing);
-  follow(level, 0.05, 3, packing);
-  EXPECT_EQ(level.get(packing), 0);
-  follow(level, 0.7, 1, packing);
-  EXPECT_EQ(level.get(packing), 1);
-  follow(level, 0, 9, packing);
-  EXPECT_EQ(level.get(packing), 0);
+  EXPECT_EQ(level.codec(packing), Codec::kSmall);
+  EXPECT_EQ(follow(level, true, 1, packing), Codec::kBalanced);
 }
 
 TEST(EffortLevel, AJobForAFastNetworkPacksOnceItsLinkLeavesTheCoresIdle) {
   const Packing packing{.fast_network = true};
   EffortLevel level(packing);
-  follow(level, 0, 3, packing);
-  EXPECT_EQ(level.get(packing), -1);
-  EXPECT_GT(level.get({}), 0) << "another job packs all the same";
-  follow(level, 0.7, 2, packing);
-  EXPECT_EQ(level.get(packing), 1);
-}
-
-TEST(EffortLevel, CountsAllIdleTimeHoweverUnevenlyItComes) {
-  EffortLevel level;
-  for (int burst = 0; burst < 10; ++burst) {
-    follow(level, 0.4, 1);
-    follow(level, 0, 2);
-    EXPECT_EQ(level.get({}), 1);
-  }
-}
-
-TEST(EffortLevel, RidesOutShortBursts) {
-  EffortLevel level;
-  for (int burst = 0; burst < 10; ++burst) {
-    follow(level, 0.3, 5);
-    follow(level, 0, 2);
-    EXPECT_EQ(level.get({}), 1);
-  }
+  EXPECT_EQ(follow(level, true, 3, packing), Codec::kNone);
+  EXPECT_EQ(level.codec({}), Codec::kBalanced) << "another job packs all the same";
+  EXPECT_EQ(follow(level, false, 2, packing), Codec::kSmall);
 }
 
 }  // namespace

@@ -7,11 +7,12 @@
 //
 // A state's last level is that of its escape. Symbols are packed as
 //
-//   sized escapes   0 to 7 bits of 0, and a 1   each lane's first value   the bits that each symbol adds to
+//   sized escapes   each lane's first value   the bits that each symbol adds to
 //   it
 //
-// Many symbols are cut into four lanes, which take turns so that their look-ups overlap. The last lane also
-// has what is left. An escape is the letter's code, and after letter 0 the plain symbol.
+// Both parts start with 0 to 7 bits of 0, and a 1. Many symbols are cut into four lanes, which take turns so
+// that their look-ups overlap. The last lane also has what is left. An escape is the letter's code, and after
+// letter 0 the plain symbol.
 
 #include "text/automaton.h"
 
@@ -30,6 +31,9 @@ namespace {
 constexpr unsigned kLetterShift = 22;
 constexpr size_t kLeastSymbolsInLanes = 512;
 constexpr size_t kWideLanes = 4;
+
+template <typename Symbol>
+constexpr unsigned kPlainBits = sizeof(Symbol) == 1 ? 8 : kSymbolBits;
 
 void require(bool holds) {
   if (!holds) fail(Fault::kCorrupt, "a text model's automaton, or what it packed, is damaged");
@@ -58,6 +62,12 @@ std::array<uint16_t, Automaton::kSlots> spread(std::span<const uint32_t> widths)
   return owners;
 }
 
+// How many bits come before the content of a stream.
+size_t start_of(std::string_view stream) {
+  require(!stream.empty() && stream[0] != 0);
+  return 1 + std::countr_zero(static_cast<uint8_t>(stream[0]));
+}
+
 // Puts bits before those that it has, downwards from `at`. It writes up to 8 bytes below them.
 struct BackwardWriter {
   [[gnu::always_inline]] void put(uint64_t value, unsigned bits) {
@@ -69,6 +79,13 @@ struct BackwardWriter {
     std::memcpy(at - sizeof top, &top, sizeof top);
     at -= held_bits / 8;
     held_bits %= 8;
+  }
+  // Returns the start.
+  [[gnu::always_inline]] const char* finish() {
+    put(1, 1);
+    put(0, -held_bits % 8);
+    flush();
+    return at;
   }
 
   char* at;
@@ -88,6 +105,7 @@ Automaton::Automaton(ByteReader& stored) : symbols_(1), escaped_(1U << kMostEsca
   for (size_t letter = 0; letter < symbols_.size(); ++letter) {
     const Letter added = letters_.emplace_back(codes[letter], lengths[letter], homes[letter]);
     require(added.home < states);
+    next_rows_[letter] = added.home * (symbols_.size() + 1);
     for (size_t at = added.escape_code; at < escaped_.size(); at += 1U << added.escape_bits)
       escaped_[at] = letter;
   }
@@ -123,6 +141,7 @@ void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
 
   const size_t row_size = letters_.size() + 1;
   const size_t first = shares_.size();
+  std::iota(&expected_[state * row_size], &expected_[(state * row_size) + letters_.size()], 0);
   for (uint32_t at = 0, slot = state * kSlots; at <= count; slot += widths[at++]) {
     const uint64_t named = at < count ? number_below(states + 1, stored) : 0;
     const uint32_t most_bits = kSlotBits + 1 - std::bit_width(widths[at]);
@@ -152,23 +171,9 @@ template <typename Symbol, size_t kLanes>
   const uint32_t* const next_rows = self.next_rows_.data();
   uint16_t* const path = space.path.make(symbols.size());
   uint16_t* step = path;
-  char* const escape_room = space.escapes.make((4 * symbols.size()) + 8);
-  BitWriter escapes(escape_room);
-  const auto escape = [&self, &escapes](uint32_t symbol, uint32_t letter)
-                          __attribute__((noinline, cold, preserve_most)) {
-                            escapes.put(self.letters_[letter].escape_code, self.letters_[letter].escape_bits);
-                            if (letter == 0) escapes.put(symbol, sizeof(Symbol) == 1 ? 8 : kSymbolBits);
-                          };
   std::array<uint32_t, kLanes> row{};
   const auto follow = [&](size_t lane, uint32_t symbol) __attribute__((always_inline)) {
-    const uint32_t letter = letters[rows[symbol >> 8] + (symbol & 255)];
-    if (const size_t number = expected[row[lane] + letter]; number != 0) [[likely]] {
-      row[lane] = next_rows[*step++ = number];
-      return;
-    }
-    escape(symbol, letter);
-    *step++ = expected[row[lane] + self.letters_.size()];
-    row[lane] = self.letters_[letter].home * (self.letters_.size() + 1);
+    row[lane] = next_rows[*step++ = expected[row[lane] + letters[rows[symbol >> 8] + (symbol & 255)]]];
   };
   for (const Symbol& symbol : symbols.first(each)) {
 #pragma unroll
@@ -176,6 +181,20 @@ template <typename Symbol, size_t kLanes>
   }
   for (const Symbol symbol : symbols.subspan(each * kLanes)) follow(kLanes - 1, symbol);
 
+  const size_t most_escape_bytes = (4 * symbols.size()) + 16;
+  char* const escapes_end = space.escapes.make(most_escape_bytes) + most_escape_bytes;
+  BackwardWriter escapes{escapes_end};
+  // Returns the transition of the state's escape.
+  const auto escape = [=, &self, &escapes](size_t at)
+                          __attribute__((noinline, cold, preserve_most)) -> size_t {
+    const bool in_turns = at < each * kLanes;
+    if (path[at] == 0)
+      escapes.put(symbols[in_turns ? (at % kLanes * each) + (at / kLanes) : at], kPlainBits<Symbol>);
+    escapes.put(self.letters_[path[at]].escape_code, self.letters_[path[at]].escape_bits);
+    escapes.flush();
+    const size_t state_row = at < kLanes ? 0 : next_rows[path[at - (in_turns ? kLanes : 1)]];
+    return expected[state_row + self.letters_.size()];
+  };
   const size_t most_bytes = (2 * symbols.size()) + 32;
   char* const end = space.bits.make(most_bytes) + most_bytes;
   BackwardWriter writer{end};
@@ -184,7 +203,10 @@ template <typename Symbol, size_t kLanes>
   std::array<uint32_t, kLanes> value{};
   value.fill(kSlots);
   const auto put = [&](size_t lane) __attribute__((always_inline)) {
-    const Share& share = shares[*--step];
+    size_t transition = *--step;
+    if (transition < kMostLetters) [[unlikely]]
+      transition = escape(step - path);
+    const Share& share = shares[transition];
     const uint32_t bits = (value[lane] + share.bits_bias) >> 16;
     writer.put(low_bits(value[lane], bits), bits);
     value[lane] = values[share.first_slot + (value[lane] >> bits)];
@@ -197,11 +219,9 @@ template <typename Symbol, size_t kLanes>
   }
 #pragma unroll
   for (size_t lane = kLanes; lane-- > 0;) writer.put(value[lane] - kSlots, kSlotBits);
-  writer.put(1, 1);
-  writer.put(0, -writer.held_bits % 8);
-  writer.flush();
-  append_varint(out, escapes.end() - escape_room);
-  out.append(std::string_view(escape_room, escapes.end())).append(std::string_view(writer.at, end));
+  const std::string_view escape_bits(escapes.finish(), escapes_end);
+  append_varint(out, escape_bits.size());
+  out.append(escape_bits).append(std::string_view(writer.finish(), end));
 }
 
 template <typename Symbol, size_t kLanes>
@@ -209,18 +229,18 @@ template <typename Symbol, size_t kLanes>
                                                          std::span<Symbol> symbols) {
   const std::string_view escape_bits = packed.sized();
   BitReader escapes(escape_bits.data());
+  escapes.skip(start_of(escape_bits));
   // Returns the letter's home << 32 | the symbol.
   const auto take_escaped = [&]() __attribute__((noinline, cold, preserve_most)) -> uint64_t {
     require(escapes.taken_bytes() <= escape_bits.size());
     const uint32_t letter = self.escaped_[low_bits(escapes.peek(), kMostEscapeBits)];
     escapes.skip(self.letters_[letter].escape_bits);
     return uint64_t{self.letters_[letter].home} << 32 |
-           (letter == 0 ? escapes.take(sizeof(Symbol) == 1 ? 8 : kSymbolBits) : self.symbols_[letter]);
+           (letter == 0 ? escapes.take(kPlainBits<Symbol>) : self.symbols_[letter]);
   };
   const char* const stream = packed.rest().data();
   const size_t most_bits = 8 * packed.rest().size();
-  require(most_bits > 0 && stream[0] != 0);
-  size_t taken_bits = 1 + std::countr_zero(static_cast<uint8_t>(stream[0]));
+  size_t taken_bits = start_of(packed.rest());
   std::array<size_t, kLanes> place{};
 #pragma unroll
   for (size_t lane = 0; lane < kLanes; ++lane, taken_bits += kSlotBits)

@@ -18,7 +18,7 @@ namespace prefixsort::text {
 
 class Automaton {
  public:
-  static constexpr size_t kMostStates = 255;
+  static constexpr size_t kMostStates = 191;
   // The commonest symbols have a *letter* each. Letter 0 is for all others, and so always escapes.
   static constexpr size_t kMostLetters = 1024;
   static constexpr unsigned kSlotBits = 9;
@@ -73,10 +73,12 @@ class Automaton {
   // For writing.
   std::array<uint32_t, 1U << (kSymbolBits - 8)> rows_{};
   std::vector<uint16_t> letter_by_symbol_ = std::vector<uint16_t>(256);
-  std::vector<uint16_t> expected_;      // by state and letter: a transition, or 0. The escape's ends the row
-  std::vector<uint32_t> next_rows_{0};  // by transition
-  std::vector<Share> shares_{1};        // likewise
-  std::vector<uint16_t> values_;        // by state and slot, in order of letter
+  // By state and letter: a transition, or just the letter if it escapes. The escape's transition ends the
+  // row.
+  std::vector<uint16_t> expected_;
+  std::vector<uint32_t> next_rows_ = std::vector<uint32_t>(kMostLetters);  // by those
+  std::vector<Share> shares_ = std::vector<Share>(kMostLetters);
+  std::vector<uint16_t> values_;  // by state and slot, in order of letter
   // For reading.
   std::vector<uint32_t>
       steps_;  // by state and value: letter:10 | the next state and value:18 | bits to add:4

@@ -11,7 +11,7 @@ namespace prefixsort::text {
 namespace {
 
 constexpr unsigned kGroups = 2 * 12;
-constexpr size_t kMostSingleWords = 800;
+constexpr size_t kMostSingleWords = 200;
 constexpr uint32_t kVeryCommonCount = 500;
 constexpr uint32_t kBurstFields = 100;
 

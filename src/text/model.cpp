@@ -129,7 +129,8 @@ class Trainer {
 
 }  // namespace
 
-Model::Model(ByteReader& stored, bool is_version4) : phrases(Phrases::load(stored, !is_version4)), lexicon(stored, !is_version4) {
+Model::Model(ByteReader& stored, bool is_version4)
+    : phrases(Phrases::load(stored, !is_version4)), lexicon(stored, !is_version4) {
   if (is_version4) {
     version4.emplace(stored, lexicon);
   } else {
@@ -140,8 +141,8 @@ Model::Model(ByteReader& stored, bool is_version4) : phrases(Phrases::load(store
 }
 
 size_t Model::memory_bytes() const {
-  size_t bytes =
-      sizeof(Model) + phrases.memory_bytes() + lexicon.memory_bytes() + field_coder.memory_bytes() + spelling_coder.memory_bytes();
+  size_t bytes = sizeof(Model) + phrases.memory_bytes() + lexicon.memory_bytes() +
+                 field_coder.memory_bytes() + spelling_coder.memory_bytes();
   if (version4) bytes += version4->memory_bytes();
   for (const ContextTree& tree : trees) bytes += tree.memory_bytes();
   return bytes;

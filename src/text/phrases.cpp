@@ -1,5 +1,5 @@
-// Stored phrases: varint count, count x sized text. Except in version 4, the values follow: varint count, and for
-// each the bytes that it shares with the last, and the sized rest.
+// Stored phrases: varint count, count x sized text. Except in version 4, the values follow: varint count, and
+// for each the bytes that it shares with the last, and the sized rest.
 
 #include "text/phrases.h"
 
@@ -27,7 +27,9 @@ using Bytes = Window<uint64_t>;
 
 [[gnu::always_inline]] inline size_t hash_of_value(const char* text, unsigned shift) {
   static_assert(Phrases::kValueKeyBytes == 24);
-  return (bits_at(text, 0) * 0x9e3779b97f4a7c15 + bits_at(text + 8, 0) * 0xff51afd7ed558ccd + bits_at(text + 16, 0) * 0xd1342543de82ef95) >> shift;
+  return (bits_at(text, 0) * 0x9e3779b97f4a7c15 + bits_at(text + 8, 0) * 0xff51afd7ed558ccd +
+          bits_at(text + 16, 0) * 0xd1342543de82ef95) >>
+         shift;
 }
 
 [[gnu::always_inline]] inline uint64_t codes_in(const Bytes& bytes) {
@@ -46,10 +48,12 @@ struct Progress {
   const size_t number = found - 1;
   const char* const value = tables.values[number].data();
   size_t same_bytes = std::countr_one(Bytes(at.in).equal(Bytes(value)));
-  if (same_bytes == sizeof(Bytes)) same_bytes += std::countr_one(Bytes(at.in + same_bytes).equal(Bytes(value + same_bytes)));
+  if (same_bytes == sizeof(Bytes))
+    same_bytes += std::countr_one(Bytes(at.in + same_bytes).equal(Bytes(value + same_bytes)));
   if (same_bytes < tables.value_sizes[number]) return;
   at.in += tables.value_sizes[number];
-  for (const size_t byte : {0x80 + (number / 64), 0x80 + (number % 64), size_t{kValueCode}}) *at.out++ = static_cast<char>(byte);
+  for (const size_t byte : {0x80 + (number / 64), 0x80 + (number % 64), size_t{kValueCode}})
+    *at.out++ = static_cast<char>(byte);
 }
 
 // Goes on until it has passed `stop`.
@@ -110,12 +114,14 @@ void require(bool holds) {
 }
 
 bool is_fit(std::string_view text, size_t least_bytes, size_t most_bytes) {
-  return text.size() >= least_bytes && text.size() <= most_bytes && std::ranges::none_of(text, [](uint8_t byte) { return byte < ' '; });
+  return text.size() >= least_bytes && text.size() <= most_bytes &&
+         std::ranges::none_of(text, [](uint8_t byte) { return byte < ' '; });
 }
 
 }  // namespace
 
-Phrases::Phrases(std::vector<std::string> phrases, std::span<const std::string> values) : count_(phrases.size()) {
+Phrases::Phrases(std::vector<std::string> phrases, std::span<const std::string> values)
+    : count_(phrases.size()) {
   std::ranges::sort(phrases, std::greater(),
                     [](std::string_view text) { return std::pair(text.size(), text); });
   for (uint32_t free = kCodes; const std::string& phrase : phrases) {
@@ -147,10 +153,11 @@ Phrases Phrases::load(ByteReader& stored, bool has_values) {
   const uint64_t value_count = has_values ? stored.varint() : 0;
   require(value_count <= kMostValues);
   std::vector<std::string> values(value_count);
-  for (std::string_view last; std::string& value : values) {
+  for (std::string_view last; std::string & value : values) {
     value = last.substr(0, stored.varint());
     last = value += stored.sized();
-    require(!value.empty() && value[0] > 0 && value[0] < kValueCode && is_fit(last.substr(1), kValueKeyBytes, kMostValueBytes));
+    require(!value.empty() && value[0] > 0 && value[0] < kValueCode &&
+            is_fit(last.substr(1), kValueKeyBytes, kMostValueBytes));
   }
   return Phrases(std::move(phrases), values);
 }

@@ -3,8 +3,8 @@
 //
 //   ..., "offset": "81920", "filename": "crawl-data/...   becomes   ...<1>81920<2>...
 //
-// What follows a phrase is often one of some thousand long *values*, such as the folders of a crawl's files. Each is
-// replaced by two bytes that the model takes for a word, and the last control byte.
+// What follows a phrase is often one of some thousand long *values*, such as the folders of a crawl's files.
+// Each is replaced by two bytes that the model takes for a word, and the last control byte.
 
 #pragma once
 
@@ -29,8 +29,8 @@ class Phrases {
   // Both directions write this far beyond what they keep.
   static constexpr size_t kSlackBytes = 2 * kMostBytes;
 
-  // A phrase starts with a double quote, and a value with its phrase's code. They have no other control bytes.
-  // With values, there is one phrase fewer at most.
+  // A phrase starts with a double quote, and a value with its phrase's code. They have no other control
+  // bytes. With values, there is one phrase fewer at most.
   explicit Phrases(std::vector<std::string> phrases = {}, std::span<const std::string> values = {});
   // Reads what `store` wrote. Throws kCorrupt.
   static Phrases load(ByteReader& stored, bool has_values);
@@ -68,7 +68,8 @@ class Phrases {
   std::vector<std::string> values_;
 };
 
-// Finds none unless they take an eighth off the sample. The values take about `most_bytes` at most, when stored.
+// Finds none unless they take an eighth off the sample. The values take about `most_bytes` at most, when
+// stored.
 Phrases train_phrases(std::string_view sample, size_t most_bytes);
 
 }  // namespace prefixsort::text

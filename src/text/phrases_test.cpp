@@ -26,7 +26,8 @@ std::string expanded(const Phrases& phrases, std::string_view text, size_t size)
 TEST(Phrases, AreFoundInJsonOnly) {
   const std::string lines = generated_lines("captures", 1 << 20);
   EXPECT_LT(shortened(train_phrases(lines, 0), lines).size(), lines.size() * 7 / 10);
-  EXPECT_LT(shortened(train_phrases(lines, 1 << 20), lines).size(), shortened(train_phrases(lines, 0), lines).size() * 9 / 10);
+  EXPECT_LT(shortened(train_phrases(lines, 1 << 20), lines).size(),
+            shortened(train_phrases(lines, 0), lines).size() * 9 / 10);
   for (const char* kind : {"urls", "binary", "tiny"})
     EXPECT_TRUE(train_phrases(generated_lines(kind, 1 << 20), 1 << 20).empty());
   EXPECT_TRUE(train_phrases(std::string(100'000, '\n'), 1 << 20).empty());
@@ -57,7 +58,8 @@ TEST(Phrases, AValueThatIsNotThereIsRefused) {
   const std::string line = "\"file\": \"" + value + "\n";
   EXPECT_EQ(shortened(phrases, line), "\1\x80\x80\x1f\n");
   EXPECT_EQ(expanded(phrases, "\1\x80\x80\x1f\n", line.size()), line);
-  for (const char* damaged : {"\1\x80\x81\x1f\n", "\x80\x1f\n"}) EXPECT_EQ(expanded(phrases, damaged, line.size()), "");
+  for (const char* damaged : {"\1\x80\x81\x1f\n", "\x80\x1f\n"})
+    EXPECT_EQ(expanded(phrases, damaged, line.size()), "");
 }
 
 TEST(Phrases, TextThatWouldOutgrowItsRoomIsRefused) {

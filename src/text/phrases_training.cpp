@@ -86,12 +86,15 @@ std::vector<std::string> best_values(std::string_view sample, const Phrases& phr
   for (auto& [key, candidate] : by_key) {
     std::string_view& value = candidate.text;
     while (value.size() >= kKeyBytes && !may_end_phrase(value.back())) value.remove_suffix(1);
-    if (value.size() >= kKeyBytes && candidate.uses >= kLeastValueUses) ranked.emplace_back(candidate.uses, value);
+    if (value.size() >= kKeyBytes && candidate.uses >= kLeastValueUses)
+      ranked.emplace_back(candidate.uses, value);
   }
   // Where a phrase has far more values than the sample shows, those that chance has repeated are of no use.
   std::array<size_t, 32> foreseen_by_code{};
   for (const auto& [uses, value] : ranked) foreseen_by_code[value[0]] += uses - (kLeastValueUses - 1);
-  std::erase_if(ranked, [&](const auto& one) { return 4 * foreseen_by_code[one.second[0]] < seen_by_code[one.second[0]]; });
+  std::erase_if(ranked, [&](const auto& one) {
+    return 4 * foreseen_by_code[one.second[0]] < seen_by_code[one.second[0]];
+  });
   std::ranges::sort(ranked, std::greater());
   std::vector<std::string> values;
   for (size_t bytes = 0; const auto& [uses, value] : ranked) {
