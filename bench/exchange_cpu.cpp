@@ -162,6 +162,6 @@ int main(int count, char** words) {
   }
   // As in a node.
   ::mallopt(M_MMAP_THRESHOLD, 16 << 20);   // NOLINT(concurrency-mt-unsafe)
-  ::mallopt(M_TRIM_THRESHOLD, 128 << 20);  // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_TRIM_THRESHOLD, 500 << 20);  // NOLINT(concurrency-mt-unsafe)
   for (int repeat = 0; repeat < 3; ++repeat) measure(sources, *plan, folder, input);
 }

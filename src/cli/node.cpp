@@ -27,7 +27,8 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTBEGIN(concurrency-mt-unsafe): there is only one thread so far
   ::mallopt(M_ARENA_MAX, heap_arenas(cluster));
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 128, 16 << 20)));
-  ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(cluster.memory_bytes / 16, 256 << 20)));
+  const uint64_t kept_bytes = Limits(cluster).spill_bytes / heap_arenas(cluster);
+  ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(kept_bytes, 1 << 30)));
   // NOLINTEND(concurrency-mt-unsafe)
   most_workspaces = codec_workspaces(cluster);
 }
