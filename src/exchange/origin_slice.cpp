@@ -78,7 +78,10 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
     const Entry entry = cursor.entry();
     // Folding needs the whole key.
     Unsent key{.count = entry.count, .sent = known, .start = packing_.fold_cdx || long_heads ? 0 : known};
-    key.text = unsent_.texts.add_bytes(entry.key.substr(key.start));
+    const Padded text = Padded(entry.key).from(key.start);
+    char* const kept = unsent_.texts.extend(text.size());
+    copy_text(text, kept);
+    key.text = {kept, text.size()};
     more = cursor.next();
     const size_t next_lcp = more ? cursor.entry().lcp : 0;
     key.proven = distinguishing_prefix(entry.key.size(), key.count, std::max<size_t>(entry.lcp, next_lcp));

@@ -138,9 +138,9 @@ void OwnerSlice::take_tails(PacketReader tails, bool fold_cdx) {
     }
     char* out = KeyRecord::write_blank(head.lcp, read_count(tails),
                                        head.suffix.size() + growth.size() + tail.size(), keys_);
-    for (const std::string_view piece : {head.suffix, std::string_view(growth), tail}) {
-      out = std::copy(piece.begin(), piece.end(), out);
-    }
+    copy_text(Padded(head.suffix), out);
+    copy_text(growth, out += head.suffix.size());
+    if (!tag.whole) copy_text(Padded(tail), out + growth.size());
   }
   keys_.seal();
   heads_.clear();

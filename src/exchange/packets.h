@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/byte_buffer.h"
+#include "base/cpu.h"
 #include "base/spill_buffer.h"
 #include "format/cdx_fold.h"
 #include "format/codec.h"
@@ -59,7 +60,8 @@ class PacketWriter {
   uint64_t cost_bytes() const { return flushed_cost_bytes_ + open_bytes(); }
 
  private:
-  size_t open_bytes() const { return texts_.size() + numbers_.size() + flags_.size(); }
+  // Added up in a vector, the sizes would wait for their stores.
+  size_t open_bytes() const { return computed(texts_.size()) + computed(numbers_.size()) + flags_.size(); }
   std::string packed(Codec codec) const;
   std::string packed_to_pay() const;
   std::string_view folded(std::string_view key, size_t known);

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <string_view>
 
 #include "exchange/packets.h"
+#include "text/window.h"
 
 namespace prefixsort {
 
@@ -47,13 +50,21 @@ constexpr uint64_t upload_cost_bytes(uint64_t file_bytes) {
 // because whole words pack better than their halves.
 inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {
   constexpr size_t kReachBytes = 10;
-  const size_t limit = std::min(most, wanted + kReachBytes);
-  for (size_t end = wanted; end <= limit; ++end) {
-    if (end == text.size()) return end;
-    const auto last = static_cast<uint8_t>(text[end - 1]);
-    if (static_cast<uint8_t>((last | 0x20) - 'a') >= 26 && static_cast<uint8_t>(last - '0') >= 10) return end;
+  using Ahead = text::Window<uint16_t>;
+  if (wanted == 0 || wanted >= text.size()) return wanted;
+  // From the last byte that is wanted. What is beyond the text counts as letters.
+  std::array<char, sizeof(Ahead)> padded;
+  const char* start = text.data() + wanted - 1;
+  if (text.size() - wanted < padded.size()) [[unlikely]] {
+    padded.fill('a');
+    start = padded.data();
+    text.substr(wanted - 1, padded.size()).copy(padded.data(), padded.size());
   }
-  return wanted;
+  const Ahead ahead(start);
+  const auto inside =
+      static_cast<uint16_t>(ahead.within('0', '9') | ahead.within('a', 'z') | ahead.within('A', 'Z'));
+  const size_t end = std::min(wanted + std::countr_one(inside), text.size());
+  return __builtin_unpredictable(end <= std::min(most, wanted + kReachBytes)) ? end : wanted;
 }
 
 // How far beyond its proven prefix a head should go. Where neighbours share much more or less from key to

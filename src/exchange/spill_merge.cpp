@@ -19,7 +19,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kGroupInputs = 32;
-const size_t kMostUngroupedInputs = getenv("FLAT") ? 10000 : 100;
+constexpr size_t kMostUngroupedInputs = 100;
 constexpr size_t kBatchBytes = 64 << 10;
 
 constexpr size_t kColumnBytes = 4;

@@ -12,14 +12,16 @@
 #include <bit>
 #include <functional>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
-#include "base/borrowed.h"
 #include "base/cpu.h"
 #include "text/bits.h"
 #include "text/room.h"
 #include "text/window.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 namespace prefixsort {
 namespace {
@@ -29,7 +31,7 @@ using text::BitWriter;
 constexpr size_t kLetters = 128;
 constexpr unsigned kMostBits = 11;
 constexpr unsigned kMostTextBits = 17;
-constexpr size_t kStretchBytes = 256;
+constexpr size_t kStretchBytes = 512;
 
 using Widths = std::array<uint32_t, kLetters>;  // powers of two, which add up to 2^kMostBits
 using Codes = std::array<uint16_t, kLetters>;   // value << 4 | bits
@@ -72,67 +74,91 @@ Codes codes_of(const Widths& widths) {
   return codes;
 }
 
-// The codes of two letters in one: value << 8 | bits. Rows are staggered, or they would share a few sets of
-// the cache.
-constexpr size_t kPairRow = kLetters + 16;
-using PairCodes = std::array<uint32_t, kLetters * kPairRow>;
+void look_up(const Codes& codes, const char* text, uint16_t* found) {
+#pragma unroll 8
+  for (size_t at = 0; at < kStretchBytes; ++at) found[at] = codes[static_cast<uint8_t>(text[at])];
+}
 
-[[gnu::always_inline]] inline void pair_up(const Codes& codes, PairCodes& pairs) {
-  for (size_t second = 0; second < kLetters; ++second) {
-    const uint32_t code = codes[second];
-    for (size_t first = 0; first < kLetters; ++first)
-      pairs[(second * kPairRow) + first] =
-          ((codes[first] >> 4) << ((code & 15) + 8)) + (codes[first] & 15) + ((code >> 4 << 8) | (code & 15));
+#ifdef __x86_64__
+// A shuffle looks up one of 16 bytes, or gives 0 for a negative index. So each row holds its difference from
+// the row before, and a letter sums the rows up to its own. The low and high bytes of the codes have a table
+// each.
+[[gnu::target("arch=x86-64-v3")]] void look_up_with_avx2(const Codes& codes, const char* text,
+                                                         uint16_t* found) {
+  constexpr size_t kRows = kLetters / 16;
+  __m256i rows[kRows][2];  // NOLINT(*-avoid-c-arrays): std::array would drop the alignment
+  const __m256i apart =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15));
+  __m256i last = _mm256_setzero_si256();
+  for (size_t row = 0; row < kRows; ++row) {
+    const __m256i both =
+        _mm256_shuffle_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(&codes[16 * row])), apart);
+    const __m256i difference = both ^ last;
+    last = both;
+    rows[row][0] = _mm256_permute4x64_epi64(difference, 0b10'00'10'00);
+    rows[row][1] = _mm256_permute4x64_epi64(difference, 0b11'01'11'01);
+  }
+  for (size_t at = 0; at < kStretchBytes; at += 32) {
+    __m256i letters = _mm256_permute4x64_epi64(
+        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(text + at)), 0b11'01'10'00);
+    __m256i low = _mm256_setzero_si256();
+    __m256i high = low;
+#pragma unroll
+    for (const auto& row : rows) {
+      low ^= _mm256_shuffle_epi8(row[0], letters);
+      high ^= _mm256_shuffle_epi8(row[1], letters);
+      letters = _mm256_sub_epi8(letters, _mm256_set1_epi8(16));
+    }
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(found + at), _mm256_unpacklo_epi8(low, high));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(found + at + 16), _mm256_unpackhi_epi8(low, high));
   }
 }
 
-// A stream holds its last letter first. Vectors join the codes in eights, which nearly always fit one step.
-[[gnu::always_inline]] inline const char* write_stream(const Codes& codes, const PairCodes& pairs,
-                                                       std::string_view text, char* out) {
-  using Halves __attribute__((ext_vector_type(4))) = uint64_t;
+// The whole table fits four registers.
+[[gnu::target("arch=x86-64-v4")]] void look_up_with_avx512(const Codes& codes, const char* text,
+                                                           uint16_t* found) {
+  for (size_t at = 0; at < kStretchBytes; at += 32) {
+    const __m512i letters = _mm512_cvtepu8_epi16(_mm256_loadu_epi8(text + at));
+    const __m512i low =
+        _mm512_permutex2var_epi16(_mm512_loadu_epi16(&codes[0]), letters, _mm512_loadu_epi16(&codes[32]));
+    const __m512i high =
+        _mm512_permutex2var_epi16(_mm512_loadu_epi16(&codes[64]), letters, _mm512_loadu_epi16(&codes[96]));
+    const __mmask32 is_high = _mm512_test_epi16_mask(letters, _mm512_set1_epi16(64));
+    _mm512_storeu_epi16(found + at, _mm512_mask_blend_epi16(is_high, low, high));
+  }
+}
+#endif
+
+// A stream holds its last letter first. Vectors join the codes in fours, which leaves a quarter of the steps.
+[[gnu::always_inline]] inline const char* write_stream(const Codes& codes, std::string_view text, char* out) {
+  auto* look_up_stretch = look_up;
+#ifdef __x86_64__
+  if (cpu_level == CpuLevel::kAvx2) look_up_stretch = look_up_with_avx2;
+  if (cpu_level == CpuLevel::kAvx512) look_up_stretch = look_up_with_avx512;
+#endif
   BitWriter writer(out);
-  const auto put_singly = [&](std::string_view letters) __attribute__((always_inline)) {
-    for (const uint8_t letter : std::views::reverse(letters))
-      writer.put(codes[letter] >> 4, codes[letter] & 15);
-  };
   for (; text.size() >= kStretchBytes; text.remove_suffix(kStretchBytes)) {
-    const char* const stretch = text.end() - kStretchBytes;
-    alignas(32) std::array<uint16_t, kStretchBytes / 2> places;
-    std::memcpy(places.data(), stretch, kStretchBytes);
-    for (uint16_t& place : places) place -= (place >> 8) * (256 - kPairRow);
-    // By which pair of its eight letters, so that no vector needs shuffling.
-    constexpr size_t kEights = kStretchBytes / 8;
-    alignas(32) std::array<std::array<uint64_t, kEights>, 4> found;
-#pragma clang loop vectorize(disable) unroll_count(4)
-    for (size_t at = 0; at < kEights; ++at) {
+    alignas(64) std::array<uint16_t, kStretchBytes> found;
+    look_up_stretch(codes, text.end() - kStretchBytes, found.data());
+    alignas(64) std::array<uint64_t, kStretchBytes / 4> values;
+    alignas(64) std::array<uint64_t, kStretchBytes / 4> bits;
+#pragma clang loop vectorize_width(8)
+    for (size_t at = 0; at < values.size(); ++at) {
+      const uint64_t four = text::bits_at(&found[4 * at], 0);
+      values[at] = bits[at] = 0;
 #pragma unroll
-      for (size_t pair = 0; pair < 4; ++pair) found[pair][at] = computed(pairs[places[(4 * at) + pair]]);
-    }
-    alignas(32) std::array<uint64_t, kEights> values;
-    alignas(32) std::array<uint64_t, kEights> bits;
-    for (size_t at = 0; at < kEights; at += 4) {
-      Halves value = 0;
-      Halves sum = 0;
-#pragma unroll
-      for (size_t pair = 0; pair < 4; ++pair) {
-        Halves code;
-        std::memcpy(&code, &found[pair][at], sizeof code);
-        value = value << (code & 63) | code >> 8;
-        sum += code & 63;
+      for (unsigned shift = 0; shift < 64; shift += 16) {
+        values[at] = values[at] << (four >> shift & 15) | (four >> shift & 0xffff) >> 4;
+        bits[at] += four >> shift & 15;
       }
-      std::memcpy(&values[at], &value, sizeof value);
-      std::memcpy(&bits[at], &sum, sizeof sum);
     }
 #pragma unroll 4
-    for (size_t at = kEights; at-- > 0;) {
-      if (bits[at] <= 56) [[likely]] {
-        writer.put(values[at], bits[at]);
-      } else {
-        put_singly({stretch + (8 * at), 8});
-      }
-    }
+    for (size_t at = values.size(); at-- > 0;) writer.put(values[at], bits[at]);
   }
-  put_singly(text);
+  for (; !text.empty(); text.remove_suffix(1)) {
+    const uint16_t code = codes[static_cast<uint8_t>(text.back())];
+    writer.put(code >> 4, code & 15);
+  }
   writer.put(1, 1);
   return writer.end();
 }
@@ -155,22 +181,16 @@ size_t ascii_frame_reach(std::string_view text) {
 size_t write_ascii_frame(std::string_view text, std::span<char> out) {
   constexpr size_t kLiteralsAt = 10;
   constexpr size_t kSizesAt = kLiteralsAt + 1 + (kLetters / 2);
-  struct Workspace {
-    PairCodes pairs;
-    text::Room<char> frame;
-  };
-  Borrowed<Workspace> space;
-  char* const frame = space->frame.make((text.size() * kMostBits / 8) + (2 * kSizesAt));
+  thread_local text::Room<char> room;
+  char* const frame = room.make((text.size() * kMostBits / 8) + (2 * kSizesAt));
   const Widths widths = choose_widths(text);
   const Codes codes = codes_of(widths);
-  run_fastest<pair_up>(codes, space->pairs);
 
   char* end = frame + kSizesAt + 6;
   std::array<uint16_t, 4> sizes;
   const size_t each = (text.size() + 3) / 4;
   for (size_t stream = 0; stream < sizes.size(); ++stream) {
-    sizes[stream] =
-        run_fastest<write_stream>(codes, space->pairs, text.substr(stream * each, each), end) - end;
+    sizes[stream] = run_fastest<write_stream>(codes, text.substr(stream * each, each), end) - end;
     end += sizes[stream];
   }
   const size_t literal_bytes = end - (frame + kLiteralsAt);

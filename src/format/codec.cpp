@@ -153,7 +153,10 @@ class Packer {
     constexpr uint64_t kBadThousandths = 400;
     const size_t thousandths = packed_bytes() * 1000 / raw_.size();
     const uint64_t usual = model_->tables().usual_thousandths;
-    return thousandths * 5 >= usual * 3 && thousandths <= std::max(usual * 5 / 4, kBadThousandths);
+    if (thousandths * 5 < usual * 3) return false;
+    // zstd leaves a little over half of what LZ4 leaves of a short piece.
+    return thousandths <= std::max(usual * 5 / 4, kBadThousandths) ||
+           2 * thousandths <= unrepeated_thousandths(raw_);
   }
 
   // Returns the length of the body, or 0 if it does not fit.

@@ -22,6 +22,7 @@
 
 #include "base/cpu.h"
 #include "text/bits.h"
+#include "text/prefetch.h"
 #include "text/prefix_code.h"
 #include "text/rans.h"
 
@@ -280,6 +281,8 @@ template <typename Symbol>
 void Automaton::put(std::span<const Symbol> symbols, Workspace& space, std::string& out) const {
   if (symbols.empty()) return;
   if (symbols.size() < kLeastSymbolsInLanes) return put_lanes<Symbol, 1>(*this, symbols, space, out);
+  prefetch_table(expected_, symbols.size());
+  prefetch_table(values_, symbols.size());
   run_fastest<put_lanes<Symbol, kWideLanes>>(*this, symbols, space, out);
 }
 
@@ -287,6 +290,7 @@ template <typename Symbol>
 void Automaton::take(ByteReader& packed, std::span<Symbol> symbols) const {
   if (symbols.empty()) return;
   if (symbols.size() < kLeastSymbolsInLanes) return take_lanes<Symbol, 1>(*this, packed, symbols);
+  prefetch_table(steps_, symbols.size());
   run_fastest<take_lanes<Symbol, kWideLanes>>(*this, packed, symbols);
 }
 
