@@ -1,6 +1,7 @@
 #include "input/read_ahead.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <unistd.h>
 
@@ -47,6 +48,12 @@ struct ByteSpan {
     dropped = offset;
   }
 };
+
+int64_t blocks_read_from_disks() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_inblock;
+}
 
 // A compressed file is read whole with its first piece, and not at all with the others.
 uint64_t end_of(const InputPiece& piece) {
@@ -132,6 +139,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
     constexpr int64_t kPeriodMs = 100;
     constexpr uint64_t kBytesPerTick = 5 << 19;
     if (options_.at_once) return options_.distance_bytes;
+    if (blocks_read_from_disks() == first_blocks_) return 0;  // then any waiting is for other programs
     if (const int64_t now_ms = steady_ms(); now_ms - looked_ms_ >= kPeriodMs) {
       looked_ms_ = now_ms;
       // The kernel's count can step back.
@@ -157,6 +165,7 @@ class ReadAhead : public std::enable_shared_from_this<ReadAhead> {
   std::mutex mutex_;
   InputPieces source_;  // null after the last
   ReadAheadOptions options_;
+  const int64_t first_blocks_ = blocks_read_from_disks();
   int64_t looked_ms_ = steady_ms();
   uint64_t first_ticks_ = UINT64_MAX;
   uint64_t waited_ticks_ = 0;
