@@ -15,7 +15,8 @@ SLOW = ("scrub_finds_rot", "all_disks_full", "job_too_large", "lasting_")
 CASES_BY_SUBJECT = {
     "input": "input_",
     "versions": "versions_",
-    "takedowns": "takedown_blackout takedown_old_disk takedown_leader_kill_node",
+    "takedowns": "takedown_blackout takedown_old_disk takedown_leader_kill_node tended_calm",
+    "cuts": "six_second_cut_grown_after_1_s six_second_cut_off_grown",
     "catalogue": "catalogue_restored_in_place_all catalogue_rolled_back_all",
     "nights": "night_chain_local night_options_cdx night_merges_queue night_holder_back_rolled_back",
     "nights_that_reuse": "night_chain_dataset night_holder_down_rewritten night_dataset night_by_heads_calm",

@@ -8,9 +8,10 @@ from random import Random
 
 import pytest
 from cluster_fixture import REPOSITORY
-from faults.checker import FIXED_FIELDS, Checker
+from faults.checker import FIXED_FIELDS, UNDONE, Checker
 from faults.disk import Disk
 from faults.inputs import as_text, make_keys
+from faults.planted import BUGS
 
 RECIPES = {"old": ("twin", 1, 20_000), "new": ("hot", 2, 20_000), "failed": ("url", 3, 20_000)}
 RECIPES |= {"random": ("tail", 4, 50_000), "more": ("url", 5, 2000), "empty": ("url", 6, 0)}
@@ -93,6 +94,30 @@ def merged(**changes):
     return [submit(32, "more", verb="merge"), report("more", MERGED, **due | changes)]
 
 
+def asking(start, *words, **fields):
+    return submit(start, "more", "--request-id", "same", *words, **fields)
+
+
+def takedown(start, action="add", *words, **fields):
+    given = {"words": ["takedown", action, "t", *words], "id": 1, "removed": [key.hex() for key in HIDDEN]}
+    return command("takedown", start) | given | fields
+
+
+def lift(start):
+    return takedown(start, "lift", "1")
+
+
+def shown(job):
+    return [key for key in KEYS[job] if key not in HIDDEN]
+
+
+def failure(error, **changes):
+    return report("failed", state="failed", error=error, **changes)
+
+
+HIDDEN = (KEYS["old"][-1], KEYS["new"][-1])
+DROPPED = [takedown(22), submit(32, "old", takedowns=[takedown(22)]) | {"job": "again"}, lift(36)]
+ROTTED = [*struck("rot_data", 2, 3), at(2, "rotted", path="n1/data/1f/segment-1")]
 MERGED = sorted(KEYS["new"] + KEYS["more"])
 OVER = {"sort": BOUND + 1}
 HISTORY = [
@@ -122,6 +147,13 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [*struck("pause_node", 0.2, 5), blaming()],
         [*struck("rot_data", 2, 3), damage("fails its checksum")],
         [*struck("fail_fsync", 2, 9), damage("cannot sync")],
+        [*ROTTED, damage("n1/data/1f/layer-1 fails its checksum")],
+        [asking(32), asking(34), asking(36, "-u", code=1, errors="nothing was done: it had other options")],
+        [asking(32), command("rm", 34), asking(36, code=1, errors=f"nothing was done: it {UNDONE}")],
+        [takedown(22), cat(22, KEYS["new"]), cat(24, shown("new")), cat(24, shown("old"), version=1)],
+        [takedown(22), lift(24), cat(26, KEYS["new"])],
+        [*DROPPED, cat(38, shown("old"))],
+        [at(0, "only_hold_ups"), *struck("reset_connections", 0, 1), failure("the bound cannot pay")],
         replicated(1),
         replicated(1.2, again=0.2),
     ],
@@ -164,7 +196,21 @@ def test_an_honest_record_passes(events):
         ("verdict", [command("status", 40, job="old", json={"state": "running"})]),
         ("verdict", [command("status", 40, code=1, errors="there is no job", job="old")]),
         ("verdict", [submit(32, "more", unmatched=True)]),
-        ("verdict", [submit(32, job, "--request-id", "same") for job in ("more", "random")]),
+        ("request", [submit(32, job, "--request-id", "same") for job in ("more", "random")]),
+        ("request", [asking(32), asking(34, "-u")]),
+        ("request", [asking(32), asking(34, code=1, errors="nothing was done: it had other options")]),
+        ("request", [asking(32), asking(34, code=1, errors=f"nothing was done: it {UNDONE}")]),
+        ("history", [takedown(22), cat(24, KEYS["new"])]),
+        ("history", [takedown(22), cat(24, KEYS["old"], version=1)]),
+        ("history", [takedown(22), command("rollback", 24), cat(26, KEYS["old"])]),
+        ("history", [takedown(22), lift(24), cat(26, shown("new"))]),
+        ("history", [takedown(22, id=2)]),
+        ("history", [takedown(22), takedown(24, "list", json={"takedowns": []})]),
+        ("history", [*DROPPED, cat(38, KEYS["old"])]),
+        ("hold-up", [at(0, "only_hold_ups"), failure("n1 did not answer")]),
+        ("hold-up", [at(0, "only_hold_ups"), *struck("cut_off", 0, 1), failure("the bound cannot pay")]),
+        ("report", [failure("", bytes={"sort": 2 * BOUND})]),
+        ("damage", [*ROTTED, damage("n1/data/1f/segment-12 fails its checksum")]),
         ("report", [report(distinguishing_prefix_sum=PREFIX_SUM + 1)]),
         ("report", merged(distinguishing_prefix_sum=naive_prefix_sum(KEYS["more"]))),
         ("report", merged(changed={"added": 1, "removed": 0})),
@@ -196,6 +242,12 @@ def test_an_honest_record_passes(events):
 )
 def test_a_forged_record_is_caught(promise, events):
     assert promise in {finding.partition(":")[0] for finding in Checker(HISTORY + events).check()}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_each_planted_bug_still_fits_the_source(bug):
+    name, changes = BUGS[bug]
+    assert all(old in (REPOSITORY / "src" / name).read_text() for old in changes)
 
 
 WRITES = """

@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 from cluster_fixture import wait_until
-from placed_input import deal, place, report_of
-from sorted_keys import as_lines, job_of, read, submit, urls
+from placed_input import report_of
+from sorted_keys import as_lines, read, submit, urls
 
 
 @pytest.fixture

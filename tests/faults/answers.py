@@ -31,6 +31,12 @@ def is_merge(event: Event) -> bool:
     return event["words"][0] == "merge"
 
 
+def request_of(submit: Event) -> tuple[object, ...]:
+    """All that makes two requests the same. Reports and lists of keys get a new file each time."""
+    files = {"--report", "--detach", *options(submit, "--report"), *options(submit, "--remove")}
+    return [word for word in submit["words"] if word not in files], submit["removed"]
+
+
 def show(event: Event) -> str:
     words = " ".join(word for word in event["words"] if "/" not in word)
     words = words.encode(errors="backslashreplace").decode()  # a bound may be any bytes

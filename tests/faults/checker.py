@@ -1,11 +1,21 @@
 """Holds a record to the promises in docs/promises.md. It knows only the commands and their output."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain
 
-from .answers import VERDICTS, found_no_table, found_no_version, is_merge, option, show, verdict_of
+from .answers import (
+    VERDICTS,
+    found_no_table,
+    found_no_version,
+    is_merge,
+    option,
+    request_of,
+    show,
+    verdict_of,
+)
 from .crashes import Crashes
 from .history import explain
 from .inputs import as_text
@@ -22,6 +32,10 @@ FIXED_FIELDS = "seconds options parts ranges races crash_free crashed version ba
 # A backup of a running node may catch a source without its runs.
 DAMAGING = {"rot_data", "old_disk", "restored_in_place", "rolled_back"}
 CLOCK_SLACK_S = 0.01
+UNDONE = "was then rolled back or removed"
+# Why a job may fail although its input is there and no process has ended. Other checks judge the guards.
+OWN_FAULTS = ("--allow-empty", "--max-shrink", "was expected", "the client went away")
+UNPAID = "cannot pay"
 DISK_ERRORS = ("No space left", "Input/output error")
 
 
@@ -66,9 +80,11 @@ class Checker:
     def check(self) -> list[str]:
         checks = {
             "verdict": self.check_verdicts,
+            "request": self.check_requests,
             "history": self.check_histories,
             "report": self.check_reports,
             "crash": self.check_crashes,
+            "hold-up": self.check_hold_ups,
             "parts": self.check_parts,
             "damage": self.check_damage,
             "progress": self.check_progress,
@@ -92,10 +108,23 @@ class Checker:
         for job, submit in self.committed.items():
             if submit.get("unmatched"):
                 yield f"job {job} committed, though its pattern matched nothing on some node"
+
+    def check_requests(self) -> Findings:
         requests = Counter(option(submit, "--request-id") for submit in self.committed.values())
         for request, commits in requests.items():
             if request and commits > 1:
                 yield f"request {request} was committed {commits} times"
+        firsts: dict[tuple[str, str | None], Event] = {}
+        for submit in (one for one in self.of_kind("submit") if one["job"] and option(one, "--request-id")):
+            first = firsts.setdefault((submit["table"], option(submit, "--request-id")), submit)
+            refused, undone = ("nothing was done" in submit["errors"], UNDONE in submit["errors"])
+            if submit["job"] != first["job"]:
+                yield f"the id of job {first['job']} made another: {show(submit)}"
+            elif request_of(submit) != request_of(first):
+                if not refused and (submit["code"] == 0 or verdict_of(submit)):
+                    yield f"another request was taken for that of its id: {show(submit)}"
+            elif refused and not (undone and self.was_undone(submit, first["start"])):
+                yield f"the same request was refused: {show(submit)}"
 
     def check_histories(self) -> Findings:
         for name in {event["table"] for event in self.commands if "table" in event}:
@@ -114,7 +143,7 @@ class Checker:
     def check_reports(self) -> Findings:
         for job, version in self.versions.items():
             for report in self.reports(job):
-                findings = chain(
+                findings: Findings = chain(
                     self.check_totals(report, version),
                     self.check_change(report, version, self.bases.get(job, {})),
                     self.check_copies(report, version),
@@ -123,6 +152,11 @@ class Checker:
             for name in FIXED_FIELDS:
                 if len({str(report[name]) for report in self.reports(job)}) > 1:
                     yield f"job {job}: its reports disagree on {name}"
+        # The bound of a job that did not commit is that of the input that it was given.
+        for job, submit in self.submits.items():
+            if job not in self.committed and not is_merge(submit) and self.reports(job):
+                findings = self.check_bound(self.reports(job)[-1], Version(submit, [], None))
+                yield from (f"job {job}: {what}" for what in findings)
 
     def check_totals(self, report: Event, version: Version) -> Findings:
         due = {"keys": len(version.keys), "input_keys": version.input_keys}
@@ -132,15 +166,18 @@ class Checker:
                 yield f"{name} is {report[name]}, not {value}"
         if report["keys"] + sum(report["dropped"].values()) != report["input_keys"]:
             yield f"{report['keys']} kept lines and {report['dropped']} do not add up to the input"
-        bound = 2 * version.prefix_sum + OVERHEAD_BYTES_PER_NODE * report["nodes"]
-        lifted = self.crashes.lifting_the_bound(version.submit, verdict_time(report))
-        if report["bytes"]["sort"] > bound and not lifted & set(report["crashed"]):
-            yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
+        yield from self.check_bound(report, version)
         if report["repeated_bytes"] > sum(report["bytes"].values()):
             yield "more bytes were repeated than were sent"
         for node in report["per_node"]:
             if node["peak_memory_bytes"] > NODE_MEMORY_BYTES and not self.of_kind("sanitized"):
                 yield f"{node['name']} took {node['peak_memory_bytes']} bytes of memory"
+
+    def check_bound(self, report: Event, version: Version) -> Findings:
+        bound = 2 * version.prefix_sum + OVERHEAD_BYTES_PER_NODE * report["nodes"]
+        lifted = self.crashes.lifting_the_bound(version.submit, verdict_time(report))
+        if report["bytes"]["sort"] > bound and not lifted & set(report["crashed"]):
+            yield f"sorting took {report['bytes']['sort']} bytes, and the bound is {bound}"
 
     @staticmethod
     def check_change(report: Event, version: Version, bases: dict[int, Version]) -> Findings:
@@ -180,6 +217,22 @@ class Checker:
                 for node in set(report["crashed"]) - excused:
                     yield f"job {job}: {node} neither restarted, nor was away at the verdict at {at:.3f}"
 
+    def check_hold_ups(self) -> Findings:
+        """Pauses, cuts and slow links fail no job. Resets may, if they cost more than the bound can pay."""
+        if not self.of_kind("only_hold_ups"):
+            return
+        resets = any(one["name"] in ("reset_connections", "garble_wire") for one in self.of_kind("fault"))
+        for job, submit in self.submits.items():
+            for report in (one for one in self.reports(job)[-1:] if one["state"] == "failed"):
+                ended = submit | {"end": verdict_time(report)}
+                if not (
+                    any(words in report["error"] for words in OWN_FAULTS)
+                    or (resets and UNPAID in report["error"])
+                    or (is_merge(submit) and self.was_undone(ended, submit["start"]))
+                    or submit.get("unmatched")
+                ):
+                    yield f"job {job} failed, though no process had ended: {report['error']}"
+
     def check_parts(self) -> Findings:
         for event in self.listings():
             version = self.versions.get(event["json"]["job"])
@@ -199,11 +252,15 @@ class Checker:
                 yield f"a part is over the part size: {show(event)}"
 
     def check_damage(self) -> Findings:
+        # A file keeps its id if it is renamed.
+        rotted = [re.sub(r"/[a-z]+-([^/]*)$", r"/[a-z-]+\1", one["path"]) for one in self.of_kind("rotted")]
         for damage in self.of_kind("damage"):
             earlier = (one for one in self.of_kind("fault") if one["end"] <= damage["end"] + CLOCK_SLACK_S)
             names = {one["name"] for one in earlier if damage["machine"] in one.get("machines", ())}
+            if rotted and not any(re.search(rf"{path}\b", damage["what"]) for path in rotted):
+                names.discard("rot_data")
             if not names & DAMAGING and not ("fail_fsync" in names and "cannot sync" in damage["what"]):
-                yield f"{damage['seen_by']} set a file aside, though none was damaged: {damage['what']}"
+                yield f"{damage['seen_by']} set a sound file aside: {damage['what']}"
 
     def check_progress(self) -> Findings:
         for event in self.commands:
@@ -222,16 +279,15 @@ class Checker:
         asks = event["kind"] in ("wait", "cancel", "status", "report")
         if asks and (verdict_of(event) or "there is no job" in event["errors"]):
             return True
-        if event["kind"] == "submit" and "was then rolled back or removed" in event["errors"]:
-            return self.lost_its_base(event)
+        if event["kind"] == "submit" and UNDONE in event["errors"]:
+            return self.was_undone(event, event["start"])
         if event["kind"] == "submit":
-            return is_merge(event) and (found_no_table(event) or self.lost_its_base(event))
+            return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
 
-    def lost_its_base(self, merge: Event) -> bool:
+    def was_undone(self, submit: Event, since: float) -> bool:
+        """Whether its table may have been removed or rolled back between then and its end."""
         return any(
-            other["table"] == merge["table"]
-            and other["start"] < merge["end"]
-            and merge["start"] < other["end"]
+            other["table"] == submit["table"] and other["start"] < submit["end"] and since < other["end"]
             for other in self.of_kind("rm", "rollback")
         )

@@ -67,6 +67,8 @@ class Client:
             fields |= describe_keys(output)
         elif process.returncode == 0 and output.startswith(b"{"):
             fields["json"] = json.loads(output)
+        elif kind == "takedown" and output.strip().isdigit():
+            fields["id"] = int(output)
         if kind == "submit":
             fields |= self._learn_job(arguments, output.decode() + fields["errors"])
         return self.bed.record.add(kind, words=arguments, **fields)
@@ -170,6 +172,16 @@ class Client:
 
     def rm(self, table: str) -> Event:
         return self.run("rm", "rm", table, table=table)
+
+    def take_down(self, table: str, prefixes: Sequence[str], keys: Sequence[bytes] = ()) -> Event:
+        words: list[object] = [word for prefix in prefixes for word in ("--prefix", prefix)]
+        if keys:
+            words += ["--keys", path := self.bed.root / f"taken-down-{self.bed.record.now()}"]
+            path.write_bytes(as_text(list(keys)))
+        return self.takedown("add", table, *words, removed=[key.hex() for key in keys])
+
+    def takedown(self, action: str, table: str, *words: object, **fields: Any) -> Event:
+        return self.run("takedown", "takedown", action, table, *words, table=table, **fields)
 
     def poll(self, *words: object) -> Event:
         """A command's JSON, which is empty if it failed."""

@@ -293,6 +293,7 @@ def rolled_back(bed: Testbed, node: Node, dice: Random) -> Healing:
 def rot_data(bed: Testbed, node: Node, dice: Random) -> Healing:
     stored = [path for path in node.disk.files() if path.parent.parent.name == "data"]
     for path in dice.sample(stored, min(len(stored), dice.choice((1, 4, 20)))):
+        bed.record.add("rotted", path=str(path.relative_to(node.disk.folder.parent)))
         with contextlib.suppress(FileNotFoundError):
             node.disk.flip_bit(path, dice)
     yield

@@ -109,8 +109,8 @@ def paired(dice: Random, stems: list[bytes]) -> bytes:
 Shape = Callable[[Random, list[bytes]], bytes]
 SHAPES: dict[str, Shape] = {
     f.__name__: f
-    for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered, paired)
-}
+    for f in (url, tail, bulky, twin, hot, page, cdx, repeat, lopsided, stub, tiny, padded, huge, ordered)
+} | {"paired": paired}
 USUAL_SHAPES = ("hot", "tail", "twin", "url")
 
 

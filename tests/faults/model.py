@@ -5,12 +5,13 @@ import functools
 import hashlib
 import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from .answers import option, options
 from .inputs import as_text
 from .nights import lines_by_file
 from .record import Event
+from .table import Takedown
 
 
 def without_headers(lines: list[bytes]) -> Iterator[bytes]:
@@ -35,6 +36,18 @@ def printed(read: Event, expected: bytes) -> bool:
     return len(due) == read["bytes"] and hashlib.sha1(due).hexdigest() == read["sha1"]
 
 
+def named_by(event: Event, prefix_option: str) -> Takedown:
+    """The keys that a takedown hides, or a job removes."""
+    prefixes = tuple(map(os.fsencode, options(event, prefix_option)))
+    return Takedown(prefixes, frozenset(map(bytes.fromhex, event["removed"])))
+
+
+def without(keys: Iterable[bytes], takedowns: Iterable[Takedown]) -> list[bytes]:
+    for prefixes, gone, _ in takedowns:
+        keys = [key for key in keys if key not in gone and not key.startswith(prefixes)]
+    return list(keys)
+
+
 def select(read: Event, keys: list[bytes]) -> list[bytes]:
     if (low := option(read, "--from")) is not None:
         keys = keys[bisect.bisect_left(keys, os.fsencode(low)) :]
@@ -56,9 +69,9 @@ class Version:
         self.input_bytes = self.input_keys + sum(sum(map(len, lines)) for lines in (base, *files))
         skips = "--skip-cdx-header" in submit["words"]
         lines = itertools.chain(base, *(map(without_headers, files) if skips else files))
-        gone = set(map(bytes.fromhex, submit["removed"]))
-        prefixes = tuple(map(os.fsencode, options(submit, "--remove-prefix")))
-        self.input = sorted(key for key in lines if key not in gone and not key.startswith(prefixes))
+        # Whoever submits to a table with takedowns is the one who makes them, and so knows those in force.
+        takedowns = [named_by(one, "--prefix") for one in submit.get("takedowns", ())]
+        self.input = sorted(without(lines, [named_by(submit, "--remove-prefix"), *takedowns]))
         self.keys = list(dict.fromkeys(self.input)) if "-u" in submit["words"] else self.input
 
     @functools.cached_property
@@ -74,20 +87,22 @@ class Version:
         assert self.part_keys is not None
         return self.keys[sum(self.part_keys[:number]) : sum(self.part_keys[: number + 1])]
 
-    def explains(self, read: Event) -> bool:
+    def explains(self, read: Event, takedowns: tuple[Takedown, ...]) -> bool:
         """Whether this `cat` may have read this version."""
         if (part := option(read, "--part")) is not None:
-            return self._explains_part(read, int(part))
-        return printed(read, as_text(select(read, self.keys)))
+            return self._explains_part(read, int(part), takedowns)
+        return printed(read, as_text(without(select(read, self.keys), takedowns)))
 
-    def _explains_part(self, read: Event, number: int) -> bool:
+    def _explains_part(self, read: Event, number: int, takedowns: tuple[Takedown, ...]) -> bool:
         if self.part_keys is not None:
-            return number < len(self.part_keys) and printed(read, as_text(select(read, self.part(number))))
+            due = without(select(read, self.part(number)), takedowns)
+            return number < len(self.part_keys) and printed(read, as_text(due))
         # Nobody saw where this version was cut, so any stretch of whole lines will do.
-        text, head = b"\n" + self.text, b"\n" + bytes.fromhex(read["head"])
+        shown = as_text(without(self.keys, takedowns))
+        text, head = b"\n" + shown, b"\n" + bytes.fromhex(read["head"])
         at = text.find(head)
         while at >= 0:
-            stretch = self.text[at : at + read["bytes"]]
+            stretch = shown[at : at + read["bytes"]]
             if printed(read, stretch) and (read["code"] != 0 or stretch.endswith(b"\n")):
                 return True
             at = text.find(head, at + 1)

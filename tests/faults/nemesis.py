@@ -39,6 +39,8 @@ class Nemesis:
         self.dice = Random(f"faults {seed}")
         self.lone = lone
         self.faults = [*HOLD_UPS] if gentle else [*PASSING, *DESTRUCTIVE, lose_input, lose_input, drain_node]
+        if gentle:
+            bed.record.add("only_hold_ups")
         if not lone:
             self.faults += [cut_pair] if gentle else WIDE
         self.victim = self.dice.choice((bed.leader().machine, self.dice.choice(bed.machines)))

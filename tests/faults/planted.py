@@ -1,4 +1,4 @@
-"""Plants one bug at a time in a scratch build, and fails unless the harness finds each."""
+"""Plants each named bug, or all, in a scratch build of its own, and fails unless the harness finds it."""
 
 import json
 import os
@@ -16,7 +16,7 @@ SEEDS = "1-6"
 
 # The source file, and the texts to replace in it.
 BUGS = {
-    "skipped-fsync": ("node/store.cpp", {"File::open(draft).sync();": ""}),
+    "skipped-fsync": ("node/store.cpp", {"  file.sync();": ""}),
     "skipped-folder-fsync": ("node/store.cpp", {"sync_folder(folder_of(name.job()));": ""}),
     "range-counted-twice": (
         "job/tally.cpp",
@@ -30,13 +30,16 @@ BUGS = {
     ),
     "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
-    "removal-is-forgotten": ("leader/leader.cpp", {".put_table(name, {})": ""}),
+    "removal-is-forgotten": ("leader/leader_machine.cpp", {".put_table(name, {})": ""}),
     "input-is-not-fixed": ("node/input_files.cpp", {"(is_as_fixed(now))": "(true)"}),
     "jobs-overtake": ("leader/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
-    "rollback-acts-twice": ("leader/leader.cpp", {"  seen.add_requests(request);": ""}),
+    "rollback-acts-twice": ("leader/leader_machine.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"out.append(1, kEscapeMark) +=": "out +="}),
+    "job-keeps-taken-down-keys": ("leader/job_queue.cpp", {"!takedowns.empty())": "false)"}),
+    "lifted-keys-stay-out": ("leader/takedowns.cpp", {"return !std::": "return false && !std::"}),
+    "any-request-is-the-same": ("leader/job_history.cpp", {"!why.empty())": "false)"}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.
 CASES = {
@@ -44,6 +47,9 @@ CASES = {
     "degraded-read-counts-twice": "degraded_flapping_repeats",
     "fold-mark-not-escaped": "degraded_cdx",
     "input-is-not-fixed": "input_one_gone",
+    "job-keeps-taken-down-keys": "tended_calm",
+    "lifted-keys-stay-out": "tended_calm",
+    "any-request-is-the-same": "tended_calm",
     "jobs-overtake": "versions_in_order",
     "rollback-acts-twice": "versions_rollback",
     "mirrored-version-goes": "versions_two_machines_lost_keep_1",
@@ -84,7 +90,7 @@ def is_caught(bug: str, folder: Path) -> bool:
 
 def main() -> int:
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(3) as pool:
-        return 0 if all(list(pool.map(lambda bug: is_caught(bug, Path(folder)), BUGS))) else 1
+        return 0 if all(list(pool.map(lambda bug: is_caught(bug, Path(folder)), sys.argv[1:] or BUGS))) else 1
 
 
 if __name__ == "__main__":

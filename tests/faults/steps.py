@@ -1,13 +1,14 @@
 """Turns the commands on one table into the steps of its history."""
 
+import functools
 import math
 from collections.abc import Callable, Iterator
 
 from .answers import found_no_table, found_no_version, is_merge, number_option, show, verdict_of
 from .history import Step
-from .model import Version
+from .model import Version, named_by
 from .record import Event
-from .table import Lineage, Table
+from .table import Lineage, Table, Takedown
 
 
 def observing(event: Event, fits: Callable[[Table], object]) -> Step:
@@ -27,6 +28,25 @@ def lists_versions(listed: list[Event], table: Table) -> bool:
         and all(table.lineage(one["version"])[-1:] == (one["job"],) for one in listed)
         and [one["version"] for one in listed if one["current"]] == [table.current]
     )
+
+
+def lists_takedowns(listed: list[Event], table: Table) -> bool:
+    due = [(str(at), one.lifted, len(one.keys)) for at, one in enumerate(table.takedowns, 1)]
+    return due == [(one["id"], one["state"] == "lifted", one["keys"]) for one in listed]
+
+
+def step_of_takedown(event: Event) -> Step | None:
+    def added(table: Table) -> list[Table]:
+        has_next_id = event["code"] != 0 or event["id"] == len(table.takedowns) + 1
+        return [table.taken_down(named_by(event, "--prefix"))] if has_next_id else []
+
+    if event["words"][1] == "add":
+        return changing(event, added)
+    if event["words"][1] == "lift":
+        return changing(event, lambda table: [table.lifted(int(event["words"][3]))])
+    if event["code"] == 0:
+        return observing(event, lambda table: lists_takedowns(event["json"]["takedowns"], table))
+    return None
 
 
 class Steps:
@@ -59,6 +79,8 @@ class Steps:
             return observing(event, lambda table: number not in table.kept)
         if kind == "rm":
             return changing(event, lambda table: [table.removed()] if table.current else [])
+        if kind == "takedown":
+            return step_of_takedown(event)
         if kind == "rollback":
             return self.rollback(event)
         if kind == "cat" and (event["code"] == 0 or event["bytes"] > 0):
@@ -70,14 +92,11 @@ class Steps:
         return None
 
     def read(self, event: Event) -> Step:
-        explained: dict[Lineage, bool] = {(): False}
+        @functools.cache
+        def fits(lineage: Lineage, takedowns: tuple[Takedown, ...]) -> bool:
+            return bool(lineage) and self.version(lineage).explains(event, takedowns)
 
-        def fits(table: Table) -> bool:
-            if (lineage := table.lineage(event.get("version"))) not in explained:
-                explained[lineage] = self.version(lineage).explains(event)
-            return explained[lineage]
-
-        return observing(event, fits)
+        return observing(event, lambda table: fits(table.lineage(event.get("version")), table.in_force()))
 
     @staticmethod
     def rollback(event: Event) -> Step:

@@ -1,4 +1,4 @@
-"""The model of a table's versions."""
+"""The model of a table's versions and takedowns."""
 
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -13,6 +13,12 @@ class Commit(NamedTuple):
     replaced: int
 
 
+class Takedown(NamedTuple):
+    prefixes: tuple[bytes, ...]
+    keys: frozenset[bytes]
+    lifted: bool = False
+
+
 @dataclass(frozen=True)
 class Table:
     """Its default value is no table. Versions beyond `kept` may be there or not."""
@@ -21,6 +27,7 @@ class Table:
     kept: tuple[int, ...] = ()  # in the order in which they were last current
     keep: int = 2
     highest: int = 0  # of all numbers so far, those of a removed table too
+    takedowns: tuple[Takedown, ...] = ()  # by id, from 1
 
     @property
     def current(self) -> int:
@@ -35,7 +42,7 @@ class Table:
 
     def committed(self, number: int, lineage: Lineage, keep: int | None) -> "Table":
         commits = (*self.commits, Commit(number, lineage, self.current))
-        return Table(commits, self.kept, keep or self.keep, number).made_current(number)
+        return replace(self, commits=commits, keep=keep or self.keep, highest=number).made_current(number)
 
     def made_current(self, number: int) -> "Table":
         return replace(self, kept=(*(one for one in self.kept if one != number), number)[-self.keep :])
@@ -46,7 +53,17 @@ class Table:
         return [one for one in replaced if one in self.kept] or [*range(1, self.current)]
 
     def removed(self) -> "Table":
-        return Table(highest=self.highest)
+        return Table(highest=self.highest, takedowns=self.takedowns)
+
+    def taken_down(self, takedown: Takedown) -> "Table":
+        return replace(self, takedowns=(*self.takedowns, takedown))
+
+    def lifted(self, number: int) -> "Table":
+        each = (one._replace(lifted=one.lifted or at == number) for at, one in enumerate(self.takedowns, 1))
+        return replace(self, takedowns=tuple(each))
+
+    def in_force(self) -> tuple[Takedown, ...]:
+        return tuple(one for one in self.takedowns if not one.lifted)
 
     def __str__(self) -> str:
         return f"version {self.current} of {' + '.join(self.lineage())}" if self.current else "absent"

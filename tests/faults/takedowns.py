@@ -14,19 +14,18 @@ HIDDEN, LIFTED = "com,host1", "com,host2"
 
 
 def take_down(client: Client, prefix: str) -> None:
-    expect(client.run("takedown", "takedown", "add", "t", "--prefix", prefix)["code"] == 0, "no takedown")
+    expect(client.take_down("t", [prefix])["code"] == 0, "no takedown")
 
 
 def hide_and_lift(client: Client) -> None:
     expect(client.cat("t", "--prefix", HIDDEN)["bytes"] > 0, "there is nothing to hide")
     take_down(client, LIFTED)
     take_down(client, HIDDEN)
-    client.run("takedown", "takedown", "lift", "t", 1)
+    client.takedown("lift", "t", 1)
 
 
 def expect_hidden(client: Client, **fields: Any) -> None:
-    """The checker's model has no takedowns, so only the read of the lifted keys names its table."""
-    read = client.run("cat", "cat", "t", "--prefix", HIDDEN, **fields)
+    read = client.cat("t", "--prefix", HIDDEN, **fields)
     expect(read["bytes"] == 0, "keys that were taken down were read")
     client.cat("t", "--prefix", LIFTED, **fields)
 
