@@ -39,7 +39,8 @@ TEST(KeyHasher, EveryByteTheLengthAndTheSecretCount) {
     std::string secret(KeyedHash::kSecretBytes, 's');
     secret[changed] = 't';
     KeyHasher hasher(secret);
-    for (const size_t length : {1, 2, 31, 32, 33, 65, 127, 128, 129, 256, 257, 4095, 4096, 4097}) {
+    for (const size_t length :
+         {1, 2, 15, 16, 17, 31, 32, 33, 65, 100, 127, 128, 129, 256, 257, 4095, 4096, 4097}) {
       // The first third of the secret is for long keys alone.
       if (changed != 32 && (changed == 0) != (length > 4096)) continue;
       for (size_t at = 0; at <= length; ++at, ++keys) {

@@ -1,14 +1,15 @@
 #include "input/file_history.h"
 
 #include <gtest/gtest.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <thread>
 
 #include "base/test_folder.h"
 #include "input/file_digest.h"
-#include "input/file_status.h"
 #include "strings/entry.h"
 
 namespace prefixsort {
@@ -27,7 +28,11 @@ class FileHistoryTest : public testing::Test {
     return status;
   }
 
-  bool is_cached_here() const { return !mount_of(status().st_dev).empty(); }
+  bool is_cached_here() const {
+    struct statfs system{};
+    ::fstatfs(writer_.descriptor(), &system);
+    return system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC;
+  }
 
   // Whether a history that was just opened had to read the file.
   bool reads(std::chrono::milliseconds least_age = 2s) {

@@ -12,6 +12,14 @@ TEST(TimingTest, TheLeaderTakesEightyHeartbeatsASecondAtAnySize) {
     ASSERT_LE(1000 * static_cast<int64_t>(nodes) / heartbeat_gap_ms(nodes), 80) << nodes;
 }
 
+// As docs/durability.md gives them.
+TEST(TimingTest, ASilentNodeIsGivenUpWithinTheDocumentedTimes) {
+  EXPECT_EQ(silence_limit_ms(32), 4000);
+  EXPECT_LE(silence_limit_ms(150), 6000);
+  EXPECT_LE(silence_limit_ms(800), 18'000);
+  EXPECT_LE(longest_silence_ms(800) - silence_limit_ms(800), 16'000);
+}
+
 TEST(TimingTest, ASoundNodeHasTimeToAnswerBeforeAnythingGivesItUp) {
   for (size_t nodes = 3; nodes <= kMostNodes; ++nodes) {
     ASSERT_LT(heartbeat_gap_ms(nodes) + tick_ms(nodes), overdue_limit_ms(nodes)) << nodes;
