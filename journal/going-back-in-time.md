@@ -62,7 +62,8 @@ the loss, so the command lists each table's last commit.
 
 The named disk may still return. By the code, its records were then overwritten, or won the next election if it had seen more elections than the others, which undid all commits since. Now the first leader
 after `recover` skips 1,000 epochs, and its first write records the gap. A keeper whose last write lies in a gap links its records and data files into another folder before it is overwritten.
-The leader may delete a dead job's files in the moment before that; it never deletes those of a job that it does not know. Holding back all deletions until a keeper is verified was not built, since a replaced keeper never is.
+At first the leader could delete a dead job's files before that, and on a replaced keeper it always did. So each order to delete now names the gaps, and the node makes its links before it obeys.
+Holding back all deletions until a keeper is verified would not do, since a replaced keeper never is.
 
 The test of this failed twice on a loaded machine. Once, etcd served nothing after the disk returned ([below](#etcd)), so `recover` now takes that member off etcd's list. And once, `cluster status` showed a restarted keeper as caught up while the record that leaves it out still stood, so stopping the
 next machine stopped the cluster. It now shows the keeper as behind until that record has gone.

@@ -57,8 +57,9 @@ def test_recover_says_what_it_has_and_a_disk_with_more_is_kept(make_hosts, repla
     lost = lose_a_commit(hosts)
     folder = hosts.folders(1)[0]
     records = (folder / "catalog" / "records").read_bytes()
-    files = {path.name: path.read_bytes() for path in (folder / "data" / lost).glob("segment-*")}
-    hosts.run("submit", "t", "-", stdin=b"new\n")
+    files = {path.relative_to(folder): path.read_bytes() for path in folder.glob("data/*/segment-*")}
+    assert lost in (jobs := {path.parent.name for path in files}) and len(jobs) == 2
+    hosts.run("submit", "t", "-", "--keep", 1, "--from-scratch", stdin=b"new\n")  # drops version 1
     if replaced:
         hosts.run("cluster", "add", hosts.host(3))
         hosts.start(3)
@@ -66,13 +67,14 @@ def test_recover_says_what_it_has_and_a_disk_with_more_is_kept(make_hosts, repla
         hosts.run("cluster", "replace", "n1")
     hosts.start(1)
     hosts.await_healthy()
+    wait_until(lambda: not all((folder / path).exists() for path in files), "the leader to delete files")
     kept = Path(wait_until(lambda: hosts.status()["nodes"][1]["later_records"], "the report"))
     assert hosts.run("cat", "t").stdout == b"new\n"
     assert [node["later_records"] for node in hosts.status()["nodes"]][::2] == [None, None]
     assert b"n1 came back with records" in hosts.run("cluster", "status").stderr
-    (kept,) = [kept] if replaced else kept.iterdir()
+    (kept,) = kept.iterdir()
     assert (kept / "catalog" / "records").read_bytes() == records
-    assert files and files == {name: (kept / "data" / lost / name).read_bytes() for name in files}
+    assert files == {path: (kept / path).read_bytes() for path in files}
 
 
 def test_a_member_that_returns_with_a_log_that_the_others_cannot_follow(make_hosts):

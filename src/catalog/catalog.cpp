@@ -52,6 +52,7 @@ class LeaderTerm final : public Catalog::Term {
     Recovered recovered = recover(keepers_, store_, shared_->options.cluster()->keepers);
     records_ = std::move(recovered.records);
     config_ = recovered.config;
+    *gaps_.mutable_gaps() = config_.gaps();
     head_ = recovered.head;
     epoch_ = head_.epoch;
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
@@ -64,6 +65,7 @@ class LeaderTerm final : public Catalog::Term {
 
   uint64_t epoch() const override { return epoch_; }
   Catalog::Records take_records() override { return std::move(records_); }
+  std::string gaps() const override { return gaps_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
   bool falters() const override { return lease_->falters(); }
 
@@ -134,6 +136,7 @@ class LeaderTerm final : public Catalog::Term {
   EtcdStore store_;
   Stamp head_;
   keeper::Config config_;
+  keeper::Config gaps_;  // has nothing else
   std::unique_ptr<KeeperFeed> feed_;
   std::jthread config_thread_;
 };
@@ -203,6 +206,10 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
 }
 
 uint64_t Catalog::scrub() { return state_->keeper.scrub(); }
+
+void Catalog::keep_if_given_up(const std::string& gaps) {
+  if (!gaps.empty()) state_->keeper.keep_if_in_gap(gaps);
+}
 
 std::optional<Error> Catalog::obstacle() const {
   const std::scoped_lock lock(state_->obstacle_mutex);

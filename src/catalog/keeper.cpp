@@ -1,6 +1,8 @@
 // The folder holds `records` (see record_log.cpp), `reserve` (see reserve.h) and `promise`, one line of text:
 //
 //   promise = "1 " | the highest epoch that fenced this keeper | " " | checksum of that number | LF
+//
+// An empty file `kept-EPOCH.SEQUENCE` says that the disk's state at that write has been kept.
 #include "catalog/keeper.h"
 
 #include <charconv>
@@ -72,6 +74,13 @@ uint64_t Keeper::scrub() {
     log("keeper_doubtful", "{}, so it counts only once it has caught up", error.what());
   }
   return log_->size_bytes();
+}
+
+void Keeper::keep_if_in_gap(const std::string& config) {
+  const std::scoped_lock lock(mutex_);
+  if (!exists(folder_ / kLogName)) return;
+  if (!loaded_) load();
+  keep_later_records(config);
 }
 
 void Keeper::load() {
@@ -147,7 +156,7 @@ bool Keeper::install(const keeper::Request::Install& request) {
   reserve_.draw_for([&] { draft_->append(request.entry()); });
   ++draft_pages_;
   if (!request.last()) return true;
-  keep_later_records(*draft_);
+  keep_later_records(draft_->config());
   write_promise(promised_epoch());
   adopt_draft();
   standing_ = keeper::SOUND;
@@ -155,11 +164,13 @@ bool Keeper::install(const keeper::Request::Install& request) {
 }
 
 // This disk may have the only trace of a confirmed commit. Links keep its files from the leader's clearing.
-void Keeper::keep_later_records(const RecordLog& successor) {
+void Keeper::keep_later_records(const std::string& config_bytes) {
   using enum std::filesystem::copy_options;
   keeper::Config config;
-  if (!config.ParseFromString(successor.config()) || !is_in_gap(config, stamp())) return;
+  if (!config.ParseFromString(config_bytes) || !is_in_gap(config, stamp())) return;
   const Path kept = kept_folder_ / fmt::format("{}.{}", stamp().epoch, stamp().sequence);
+  const Path mark = folder_ / fmt::format("kept-{}", kept.filename().string());
+  if (exists(mark)) return;
   remove_all(kept);  // of an attempt that broke off
   make_folder(kept / folder_.filename());
   for (const Path& part : {Path("data"), folder_.filename() / kLogName})
@@ -168,6 +179,7 @@ void Keeper::keep_later_records(const RecordLog& successor) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(kept))
     if (entry.is_directory()) sync_folder(entry);
   sync_folder(kept);
+  write_file(mark, "");
   log("later_records_kept",
       "this disk has writes that `cluster recover` gave up; they and its files are in {}", kept.string());
 }

@@ -19,6 +19,8 @@ class Keeper {
   keeper::Answer serve(const keeper::Request& request);
   // Reads its files back, and returns their size. If they are damaged it becomes doubtful. Thread-safe.
   uint64_t scrub();
+  // If its last write lies in a gap of the config, links this disk's files into another folder. Thread-safe.
+  void keep_if_in_gap(const std::string& config);
 
  private:
   void load();
@@ -27,7 +29,7 @@ class Keeper {
   bool verify(uint64_t incarnation);
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
-  void keep_later_records(const RecordLog& successor);
+  void keep_later_records(const std::string& config_bytes);
   void write_promise(uint64_t epoch);
   void compact();
   void adopt_draft();

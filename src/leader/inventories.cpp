@@ -128,6 +128,7 @@ void Inventories::remove(const std::vector<PlacedFile>& files, Charge charge) {
 void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) {
   order.mutable_delete_files()->set_fence(nodes_[node].fence);
   order.mutable_delete_files()->set_since(nodes_[node].version);
+  order.mutable_delete_files()->set_catalog_gaps(env_.catalog_gaps);
   expect_changes(node, 1);
   ++deletions_[charge.job].orders;
   std::vector<FileKey> files;

@@ -267,6 +267,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       return true;
     case pb::Request::kDeleteFiles:
       answer_on(syncing_, call, [=, this] {
+        catalog_.keep_if_given_up(request->delete_files().catalog_gaps());
         context_.store.remove(request->delete_files());
         return context_.store.inventory(request->delete_files().since());
       });
