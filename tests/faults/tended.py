@@ -1,5 +1,6 @@
 """A seed's users and faults, with an operator who takes keys down and repeats requests between nights."""
 
+import functools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -48,8 +49,8 @@ class Operator:
             lifted = self.in_force.pop(self.dice.randrange(len(self.in_force)))
             self.in_doubt = self.client.takedown("lift", TABLE, lifted["id"])["code"] != 0
 
-    def night(self) -> None:
-        self.changes += (self.dice.choice((*USUAL_CHANGES, *("appended", "unchanged") * 10)),)
+    def night(self, change: str = "") -> None:
+        self.changes += (change or self.dice.choice((*USUAL_CHANGES, *("appended", "unchanged") * 10)),)
         options: list[object] = ["--mirror", "before-commit"] * self.dice.randrange(2)
         fields: Event = {"changes": self.changes, "takedowns": [*self.in_force]}
         job = self.load.run_job(TABLE, self.recipe, self.kind, options, self.dice, False, **fields)
@@ -79,7 +80,8 @@ class Operator:
             self.client.rollback(TABLE)
 
     def run(self) -> None:
-        actions = [self.take_down, self.lift, self.night] * 2 + [self.merge, self.ask_again, self.undo]
+        actions: list[Callable[[], None]] = [self.take_down, self.lift, self.night]
+        actions += [*actions, self.merge, self.ask_again, self.undo]
         while not self.load.over.is_set() and not self.in_doubt:
             self.dice.choice(actions)()
             self.client.cat(TABLE)
@@ -137,8 +139,10 @@ def calm(bed: Testbed, client: Client) -> None:
     """Each step where a mistake would show, with no fault."""
     for seed, kind in enumerate(INPUT_KINDS):
         one = Operator(Load(client, seed, [], SIZE), kind)
-        nights = [one.night, one.take_down, one.night, one.merge, one.lift, one.ask_again, one.night]
-        for action in (*nights, one.take_down, one.undo, one.lift):
+        # Such a night reuses files, whose keys a takedown may have dropped.
+        night = functools.partial(one.night, "appended")
+        actions: list[Callable[[], None]] = [night, one.take_down, night, one.lift, night, one.take_down]
+        for action in (*actions, one.merge, one.lift, one.ask_again, one.take_down, one.undo, one.night):
             action()
             client.cat(TABLE)
 
