@@ -232,7 +232,8 @@ def _deep_queue(leader: bool, case: Case) -> None:
 
     def connections() -> int:
         lines = run(case.testbed.nodes[victim].wrap(["cat", "/proc/net/snmp"])).splitlines()
-        tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+        names, counts = (line.split() for line in lines if line.startswith("Tcp:"))
+        tcp = dict(zip(names, counts))
         return int(tcp["ActiveOpens"]) + int(tcp["PassiveOpens"])
 
     before = connections()

@@ -117,6 +117,8 @@ def failure(error, **changes):
 
 HIDDEN = (KEYS["old"][-1], KEYS["new"][-1])
 DROPPED = [takedown(22), submit(32, "old", takedowns=[takedown(22)]) | {"job": "again"}, lift(36)]
+MISSED_ITS_TABLE = [submit(32, "more", "--detach", verb="merge")]
+MISSED_ITS_TABLE += [report("more", state="failed", error="there is no table named t", seconds=33)]
 ROTTED = [*struck("rot_data", 2, 3), at(2, "rotted", path="n1/data/1f/segment-1")]
 MERGED = sorted(KEYS["new"] + KEYS["more"])
 OVER = {"sort": BOUND + 1}
@@ -152,6 +154,7 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [asking(32), command("rm", 34), asking(36, code=1, errors=f"nothing was done: it {UNDONE}")],
         [takedown(22), cat(22, KEYS["new"]), cat(24, shown("new")), cat(24, shown("old"), version=1)],
         [takedown(22), lift(24), cat(26, KEYS["new"])],
+        [at(0, "only_hold_ups"), command("rm", 22), *MISSED_ITS_TABLE],
         [*DROPPED, cat(38, shown("old"))],
         [at(0, "only_hold_ups"), *struck("reset_connections", 0, 1), failure("the bound cannot pay")],
         replicated(1),
@@ -209,6 +212,7 @@ def test_an_honest_record_passes(events):
         ("history", [*DROPPED, cat(38, KEYS["old"])]),
         ("hold-up", [at(0, "only_hold_ups"), failure("n1 did not answer")]),
         ("hold-up", [at(0, "only_hold_ups"), *struck("cut_off", 0, 1), failure("the bound cannot pay")]),
+        ("hold-up", [at(0, "only_hold_ups"), *MISSED_ITS_TABLE]),
         ("report", [failure("", bytes={"sort": 2 * BOUND})]),
         ("damage", [*ROTTED, damage("n1/data/1f/segment-12 fails its checksum")]),
         ("report", [report(distinguishing_prefix_sum=PREFIX_SUM + 1)]),

@@ -35,6 +35,7 @@ CLOCK_SLACK_S = 0.01
 UNDONE = "was then rolled back or removed"
 # Why a job may fail although its input is there and no process has ended. Other checks judge the guards.
 OWN_FAULTS = ("--allow-empty", "--max-shrink", "was expected", "the client went away")
+NO_TABLE = "there is no table named"
 UNPAID = "cannot pay"
 DISK_ERRORS = ("No space left", "Input/output error")
 
@@ -229,6 +230,7 @@ class Checker:
                     any(words in report["error"] for words in OWN_FAULTS)
                     or (resets and UNPAID in report["error"])
                     or (is_merge(submit) and self.was_undone(ended, submit["start"]))
+                    or (NO_TABLE in report["error"] and is_merge(submit) and self.may_lack_table(ended))
                     or submit.get("unmatched")
                 ):
                     yield f"job {job} failed, though no process had ended: {report['error']}"
@@ -284,6 +286,14 @@ class Checker:
         if event["kind"] == "submit":
             return is_merge(event) and (found_no_table(event) or self.was_undone(event, event["start"]))
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
+
+    def may_lack_table(self, merge: Event) -> bool:
+        """A merge may be queued behind the job that would have made its table."""
+        return all(
+            self.was_undone(merge, one["start"])
+            for one in self.committed.values()
+            if one["table"] == merge["table"] and verdict_of(one) and one["end"] < merge["start"]
+        )
 
     def was_undone(self, submit: Event, since: float) -> bool:
         """Whether its table may have been removed or rolled back between then and its end."""

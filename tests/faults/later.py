@@ -211,7 +211,7 @@ def by_heads(fault: Fault | None) -> Scenario:
         chain = Chain(client, "local", "--keep", 3, shape="bulky")
         keys = Random(0).sample(make_keys(chain.recipe), 20)
         chain.changes += ("appended",) * 15
-        nights = (("appended", (), keys), ("tailed", (), keys), ("tailed", ("-u",), []))
+        nights = (("appended", (), keys), ("tailed", (), keys), ("tailed", ("-u",), keys[:0]))
         for change, options, removed in nights:
             holder = follower(bed)
             with contextlib.ExitStack() as active:

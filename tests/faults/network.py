@@ -70,7 +70,8 @@ class Network:
             ends = [subprocess.Popen([*far, *map(str, server.getsockname())])]
             with server.accept()[0] as near:
                 near.setblocking(True)
-                ends.append(subprocess.Popen([sys.executable, "-m", "tests.faults.transfer"], stdin=near))
+                here = [sys.executable, "-m", "tests.faults.transfer"]
+                ends.append(subprocess.Popen(here, stdin=near.fileno()))
         yield
         for end in ends:
             end.kill()

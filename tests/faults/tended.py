@@ -142,7 +142,8 @@ def calm(bed: Testbed, client: Client) -> None:
         # Such a night reuses files, whose keys a takedown may have dropped.
         night = functools.partial(one.night, "appended")
         actions: list[Callable[[], None]] = [night, one.take_down, night, one.lift, night, one.take_down]
-        for action in (*actions, one.merge, one.lift, one.ask_again, one.take_down, one.undo, one.night):
+        actions += [one.merge, one.lift, one.ask_again, one.take_down, one.undo, night, one.lift]
+        for action in actions:
             action()
             client.cat(TABLE)
 

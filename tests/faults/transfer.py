@@ -6,7 +6,8 @@ import sys
 import threading
 
 link = socket.create_connection((sys.argv[1], int(sys.argv[2]))) if sys.argv[1:] else socket.socket(fileno=0)
-link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")  # it fills any queue
+# Reno fills any queue.
+link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")  # type: ignore[attr-defined]
 
 
 def send() -> None:
