@@ -18,18 +18,6 @@ pb::TableView open(ClusterClient& client, const std::string& name, const std::op
     message.set_from(bounds->from);
     if (bounds->to) message.set_to(std::max(bounds->from, *bounds->to));
   }
-  // Not safe: it gives stale answers. It shows the most that any cache of views could gain.
-  if (std::getenv("PREFIXSORT_TRIAL_VIEWS") != nullptr) {
-    static std::mutex mutex;
-    static std::map<std::string, pb::TableView> views;
-    std::unique_lock lock(mutex);
-    const std::string key = request.SerializeAsString();
-    if (views.contains(key)) return views[key];
-    lock.unlock();
-    const auto view = client.ask<pb::TableView>(request);
-    lock.lock();
-    return views[key] = view;
-  }
   return client.ask<pb::TableView>(request);
 }
 

@@ -77,9 +77,7 @@ void Throttle::look() {
   looked_ms_ = now_ms;
   next_look_ms_ = INT64_MAX;
   // Crumbs of room would each cost a packet's headers.
-  static const char* const trial = std::getenv("PREFIXSORT_TRIAL_WINDOW");
-  const uint64_t window_bytes = trial != nullptr ? std::stoull(trial) : window_.bytes();
-  room_ = moving_bytes + kSmallBytes < window_bytes ? window_bytes - moving_bytes : 0;
+  room_ = moving_bytes + kSmallBytes < window_.bytes() ? window_.bytes() - moving_bytes : 0;
   for (size_t left = waiting_.size(); left > 0 && room_ > 0; --left) {
     const std::function<void()> resume = std::move(waiting_.front());
     waiting_.pop_front();
