@@ -51,9 +51,14 @@ def test_another_file_system_in_the_same_place_is_read(make_cluster, tmp_path):
         if subprocess.run(["mount", "-o", "loop,ro", image, folder], check=False).returncode != 0:
             pytest.skip("needs the right to mount")
         try:
+            assert (folder / "keys").read_bytes().startswith(first_key)
             # Young files are not cached.
             time.sleep(max(0, (folder / "keys").stat().st_ctime + 3 - time.time()))
             submit(cluster, "t", "--local", folder / "*", "--nodes", "n0")
         finally:
             subprocess.run(["umount", "--lazy", folder], check=True)
+        # A mount namespace that another test made meanwhile keeps the file system mounted, with its cached
+        # pages, and `mount` would use it again. Removing the folder unmounts it there too.
+        shutil.rmtree(folder)
+        folder.mkdir()
         assert read(cluster, "t") == sorted([first_key, *keys])
