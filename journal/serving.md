@@ -109,7 +109,27 @@ Eight nodes at 100 Mbit/s, with all the remedies, in one run each (`lookup_bench
 | Alone | 15.9, 27 | 2.4, 8.4 |
 | During a job | 65, 247 | 8.9, 70 |
 
-A job keeps the links' queues full, and a look-up makes three round trips through them. I take that for the rest, but did not trace it.
+Release 0.4.0 then measured 123 ms, and most of that is spent in the links' queues. A look-up makes three round trips: client to node, node to leader, and
+node to holder. So it passes five hosts' outgoing queues and five switch ports. Sampled with `tc -s qdisc` during a job, one host's queue
+held up to 457 KB (37 ms) and its port up to 250 KB (20 ms, its limit). The rig's queues are first in, first out, so a small message cannot overtake.
+
+Two remedies were tried, on eight nodes with 1 GB of URLs, in two rounds. The machine's load was 110 to 150. The nodes had priority over it,
+but look-ups alone still took 7 to 22 ms at the 99th percentile.
+
+| During a job | Median, ms | 99th percentile, ms | The job until mirrored, s |
+|---|---|---|---|
+| **As kept** | 11.0, 9.5 | 115, 119 | 5.3, 5.3 |
+| No call to the leader. This gives stale answers, and shows the most that a cache could gain | 8.8, 11.6 | 75, 73 | 5.3, 5.1 |
+| A node has at most 64 KiB under way, so the queue stays in the process | 11.1, 12.0 | 52, 44 | 5.7, 5.5 |
+| At most 24 KiB, which is 2 ms of the link | 6.1, 4.3 | 35, 30 | 6.2, 6.6 |
+| 24 KiB, and no call to the leader | 3.9, 3.5 | 26, 23 | 6.1, 6.0 |
+| As kept, with no cap on the links (one run) | 4.0 | 25 | 3.5 |
+
+Neither was kept, and the target of 10 ms is missed. Both together reach only what the busy cores allow, about 25 ms here. The small window costs a fifth more time
+on the rig, whose links have no delay. It carries at most 24 KiB a round trip, so at 4 ms it would halve the rate. A safe cache would need leases that every commit and takedown waits for.
+
+Hosts that queue each flow apart, as with `fq_codel`, should remove the outgoing queues' share at no cost. The test machine's kernel has no such queue, so that was not measured.
+The commit is "Try two remedies for look-ups behind a job's queues".
 
 ## The CDX server
 
