@@ -70,6 +70,7 @@ class Product:
             job = ["merge", TABLE, "--local", self.change.added, *removals]
         trial.cpu_seconds = -cpu_seconds(self.pids)
         run(self.command(*job, "--report", report, *choices))
+        trial.commit_cpu_seconds = trial.cpu_seconds + cpu_seconds(self.pids)
         trial.report = json.loads(report.read_text())
 
     def settle(self, trial: Trial) -> bool:
