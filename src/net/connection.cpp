@@ -1,5 +1,6 @@
 #include "net/connection.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/asio/post.hpp>
 
@@ -46,8 +47,8 @@ void Connection::begin() {
 
 void Connection::watch(int64_t now_ms) {
   const auto overdue = [&] { return !closed_ && (handshake_ || inside_frame_) && now_ms > deadline_ms_; };
-  // If it was this process that stood still, the bytes are waiting.
-  if (overdue() && begun_) guarded(&Connection::read);
+  // Bytes may be waiting: too few to wake this thread, or because it was this process that stood still.
+  if ((wake_bytes_ > 1 || overdue()) && begun_) guarded(&Connection::read);
   if (!overdue()) return;
   if (!begun_) return close("it did not accept the connection in time", Outage::kSilence);
   close(handshake_ ? "it did not finish the handshake in time" : "it stopped in the middle of a message",
@@ -101,6 +102,15 @@ void Connection::read() {
   if (handshake_) return;
   take_frames(input);
   deadline_ms_ = (context_.heard_ms[peer_.node] = steady_ms()) + kSilenceLimitMs;
+  expect_rest_of_frame();
+}
+
+// Waking for each packet costs more than its bytes do: on one core it is two thread switches.
+void Connection::expect_rest_of_frame() {
+  const size_t text_bytes = parser_.missing_bytes();
+  const size_t missing_bytes = session_ ? session_->missing_bytes(text_bytes) : text_bytes;
+  const size_t bytes = std::clamp<size_t>(missing_bytes, 1, kReadBytes / 2);
+  if (!closed_ && std::exchange(wake_bytes_, bytes) != bytes) wake_for_bytes(socket_, bytes);
 }
 
 void Connection::shake_hands(std::string_view& input) {

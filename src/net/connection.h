@@ -79,6 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void shut(const std::string& reason, Outage outage, bool damaged);
   void await_input();
   void read();
+  void expect_rest_of_frame();
   void shake_hands(std::string_view& input);
   void take_frames(std::string_view input);
   void count_received(uint64_t call, Charge charge, uint64_t bytes);
@@ -98,6 +99,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool inside_frame_ = false;
   int64_t deadline_ms_ = 0;    // for the connect, the handshake, or more of the frame being read
   int64_t round_trip_ms_ = 0;  // of the connect
+  size_t wake_bytes_ = 1;
   Peer peer_;
   Charge last_charge_;            // pays for bytes whose frame's header never came
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame

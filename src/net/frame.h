@@ -41,6 +41,8 @@ class FrameParser {
 
   bool has_header() const { return stage_ != Stage::kHeader; }
   bool complete() const { return stage_ == Stage::kComplete; }
+  // At least so many bytes of the frame are still to come.
+  size_t missing_bytes() const { return stage_ == Stage::kBody ? body_bytes_ - frame_.body.size() : 0; }
   // Valid but for its body once the header is in.
   const Frame& frame() const { return frame_; }
   // Hands over the complete frame and starts on the next.

@@ -102,6 +102,10 @@ void tune_connection(Socket& socket) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void wake_for_bytes(Socket& socket, size_t bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
+}
+
 void probe_path(Socket& socket, int64_t gap_ms) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(std::max<int64_t>(1, gap_ms / 1000)));
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(std::clamp<int64_t>(gap_ms / 4000, 1, 4)));

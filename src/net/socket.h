@@ -36,6 +36,8 @@ std::optional<Socket> accept_from(Socket& listener);
 void close_socket(Socket& socket);
 
 void tune_connection(Socket& socket);
+// The socket counts as readable only once it holds so many bytes, or has ended. A read still takes fewer.
+void wake_for_bytes(Socket& socket, size_t bytes);
 // Probes the path often while a reply is awaited, and seldom otherwise: one machine may hold a million
 // idle connections.
 void probe_path(Socket& socket, int64_t gap_ms);

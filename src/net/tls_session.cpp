@@ -152,6 +152,12 @@ std::string_view TlsSession::open(std::string_view& input) {
   return unpack(record);
 }
 
+size_t TlsSession::missing_bytes(size_t text_bytes) const {
+  const size_t records = (text_bytes + kRecordBytes - 1) / kRecordBytes;
+  const size_t begun_bytes = partial_.size() >= kHeaderBytes ? record_size(partial_) : partial_.size();
+  return std::max(begun_bytes, text_bytes + (records * kRecordOverheadBytes)) - partial_.size();
+}
+
 std::string_view TlsSession::unpack(std::string_view record) {
   thread_local std::string buffer(kRecordBytes + 1, '\0');
   const size_t text_bytes = record.size() - kRecordOverheadBytes;

@@ -28,6 +28,8 @@ class TlsSession {
   // Takes bytes off `input`, up to the end of one record. Returns its text, or nothing if it is not whole
   // yet or holds none. The text lasts until this thread's next call. Throws kCorrupt.
   std::string_view open(std::string_view& input);
+  // How many more bytes must arrive, at least, to end the record that has begun and to yield so much text.
+  size_t missing_bytes(size_t text_bytes) const;
 
   // The keys of one direction.
   struct Keys {

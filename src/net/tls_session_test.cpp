@@ -64,6 +64,28 @@ TEST(TlsSession, AnotherKeyFailsTheHandshake) {
   EXPECT_THROW(shake_hands(dialer, listener), Error);
 }
 
+// A reader that waited for more than will come would stall until its next tick.
+TEST(TlsSession, KnowsHowManyBytesAreMissingAtLeast) {
+  const TrafficSecret forth{1};
+  const TrafficSecret back{2};
+  for (const uint64_t records_per_key : {uint64_t{1}, TlsSession::kRecordsPerKey}) {
+    TlsSession sender(forth, back, records_per_key);
+    TlsSession receiver(back, forth);
+    std::string wire;
+    size_t text_bytes = 0;
+    for (const size_t bytes : {kRecordBytes, kRecordBytes, size_t{100}}) {
+      sender.seal(std::string(bytes, 'x'), wire);
+      text_bytes += bytes;
+    }
+    for (size_t at = 0; at < wire.size(); ++at) {
+      ASSERT_LE(receiver.missing_bytes(text_bytes), wire.size() - at);
+      if (records_per_key > 1) ASSERT_EQ(receiver.missing_bytes(text_bytes), wire.size() - at);
+      text_bytes -= open_all(receiver, std::string_view(wire).substr(at, 1), 1).size();
+    }
+    EXPECT_EQ(receiver.missing_bytes(0), 0);
+  }
+}
+
 TEST(TlsSession, DamagedAndRepeatedRecordsAreRefused) {
   const TrafficSecret forth{1};
   const TrafficSecret back{2};
