@@ -75,8 +75,9 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, most_bytes});
   sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
 
-  // Heads keep the sorting bytes low, but each of their rounds waits for the slowest of all origins.
-  sizing.whole_keys = sources > kFewSources || optimize_cpu;
+  // Whole keys take less CPU and fewer bytes in all, and have no rounds that wait for the slowest origin.
+  // Heads leave more of the bound to pay for faults, which a small job needs more.
+  sizing.whole_keys = sources > kFewSources || optimize_cpu || node_bytes > 32 << 20;
 
   constexpr uint64_t kSamplesPerRange = 48;
   *sizing.sampling.mutable_sources() = source_set.set;
