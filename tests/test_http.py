@@ -107,7 +107,8 @@ def test_the_read_only_token_allows_every_get_and_nothing_else(api, shared_clust
     reader = {"Authorization": f"Bearer {token}"}
     job = api.get("/v1/tables/http")["job"]
     for path, operations in SPECIFICATION["paths"].items():
-        target = path.format(table="http", job=job, part=0) + "?url=example.org" * path.endswith("/cdx")
+        target = path.format(table="http", job=job, part=0, takedown=1)
+        target += "?url=example.org" * path.endswith("/cdx")
         for method in set(operations) - {"parameters"}:
             api.call(method.upper(), target, None, reader, 200 if method == "get" else 403)
     assert api.get("/v1/tables/http/keys", headers=reader) == as_lines(KEYS)
