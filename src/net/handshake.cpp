@@ -1,4 +1,4 @@
-// The handshake, version 3. It takes one round trip, with or without TLS.
+// The handshake takes one round trip, with or without TLS.
 //
 //   hello:    "ps" | version (1) | size of the rest (1) | tls | node + 1 | incarnation (8) | target node |
 //             counter | job | nonce (8) | proof (8)                      then TLS's ClientHello
@@ -27,7 +27,7 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kMagic = "ps";
-constexpr char kVersion = 4;
+constexpr char kVersion = 5;  // of the messages too
 constexpr size_t kPreambleBytes = 4;
 constexpr size_t kWordBytes = 8;  // an incarnation, a nonce or a proof
 constexpr size_t kWelcomeBytes = 1 + (3 * kWordBytes);
