@@ -70,7 +70,7 @@ void Connection::shut(const std::string& reason, Outage outage, bool damaged) {
   if (closed_) return;
   closed_ = true;
   const auto self = shared_from_this();
-  count_received(kOpeningCall, handshake_ ? handshake_->charge() : last_charge_, uncounted_bytes_);
+  count_received(kOpeningCall, handshake_ ? handshake_->charge() : frame_charge_, uncounted_bytes_);
   context_.throttle.forget(socket_.native_handle());
   close_socket(socket_);
   outbox_ = {};
@@ -127,11 +127,11 @@ void Connection::shake_hands(std::string_view& input) {
   schedule_write();
   if (!finished) return;
   peer_ = handshake_->peer();
-  last_charge_ = handshake_->charge();
+  const Charge charge = handshake_->charge();
   session_ = handshake_->make_session();
   handshake_.reset();
   outbox_.open(format_from(role_, context_.options), session_.get());
-  count_received(kOpeningCall, last_charge_, uncounted_bytes_ - input.size());
+  count_received(kOpeningCall, charge, uncounted_bytes_ - input.size());
 }
 
 void Connection::take_frames(std::string_view input) {
@@ -144,11 +144,13 @@ void Connection::take_frames(std::string_view input) {
     } else {
       parser_.feed(input);
     }
-    if (!parser_.has_header() || (!parser_.complete() && !input.empty())) continue;
-    last_charge_ = charge_of(parser_.frame());
-    count_received(parser_.frame().call, last_charge_, uncounted_bytes_ - input.size());
+    if (!parser_.has_header()) continue;
+    frame_charge_ = charge_of(parser_.frame());
+    if (!parser_.complete() && !input.empty()) continue;
+    count_received(parser_.frame().call, frame_charge_, uncounted_bytes_ - input.size());
     if (!parser_.complete()) continue;
     inside_frame_ = false;
+    frame_charge_ = {};
     on_frame(parser_.take());
   }
 }

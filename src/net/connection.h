@@ -101,7 +101,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t round_trip_ms_ = 0;  // of the connect
   size_t wake_bytes_ = 1;
   Peer peer_;
-  Charge last_charge_;            // pays for bytes whose frame's header never came
+  Charge frame_charge_;           // upkeep, until a header has said whose bytes are arriving
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame
   std::unique_ptr<Handshake> handshake_;
   std::unique_ptr<TlsSession> session_;

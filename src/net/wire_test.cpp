@@ -98,6 +98,19 @@ TEST_P(WireTest, ACutFrameCountsAsFarAsItWent) {
   EXPECT_EQ(sum(link.caller->meter().of_job(9).sent), link.proxy->requests.bytes - before);
 }
 
+TEST_P(WireTest, ABrokenFrameIsNotChargedToTheJobBeforeIt) {
+  for (const auto fault : {&TestProxy::Direction::cut_at, &TestProxy::Direction::flip_at}) {
+    for (const uint64_t offset : {2, 700, 70'000}) {
+      Link link(GetParam());
+      link.caller->call(1, "hello", {{8, Counter::kSort}});
+      link.proxy->requests.*fault = link.proxy->requests.bytes + offset;
+      EXPECT_TRUE(start_call(*link.caller, 1, std::string(200'000, 'x'), {{9, Counter::kSort}}).get().error);
+      link.hang_up();
+      EXPECT_EQ(link.server.meter().of_job(8).received, link.caller->meter().of_job(8).sent) << offset;
+    }
+  }
+}
+
 TEST_P(WireTest, AFlippedBitKillsTheConnection) {
   for (const auto direction : {&TestProxy::requests, &TestProxy::replies}) {
     for (const uint64_t offset : {0, 9, 20, 30, 700, 20'000}) {
