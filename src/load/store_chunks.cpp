@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/clock.h"
 #include "load/liveness.h"
@@ -54,18 +55,27 @@ class Delivery {
  private:
   using Check = std::function<void()>;
 
+  // Nobody knows how far a failed try got, so all of the next one counts as repeated.
+  Charge next_charge(bool& tried) const {
+    Charge charge = charge_;
+    charge.repeated = std::exchange(tried, true);
+    return charge;
+  }
+
   bool send(const File& file, const pb::FileName& name, NodeId holder) {
+    const Charge charge = next_charge(sent_);
     return succeeds({holder},
-                    [&](const Check& check) { send_file(network_, file, holder, name, charge_, check); });
+                    [&](const Check& check) { send_file(network_, file, holder, name, charge, check); });
   }
 
   bool copy(const pb::FileName& name, NodeId holder, NodeId partner) {
     pb::Request request;
     *request.mutable_copy_file()->mutable_name() = name;
     request.mutable_copy_file()->set_target(partner);
+    const Charge charge = next_charge(copied_);
     return succeeds({holder, partner}, [&](const Check& check) {
       Calls calls(network_, check);
-      calls.start(0, holder, request, {charge_});
+      calls.start(0, holder, request, {charge});
       calls.next_success();
     });
   }
@@ -105,6 +115,8 @@ class Delivery {
   uint64_t bytes_;
   const Check& check_;
   std::span<const NodeId> wanted_;
+  bool sent_ = false;
+  bool copied_ = false;
   int failures_ = 0;
   int64_t first_failure_ms_ = 0;
 };
