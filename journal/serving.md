@@ -124,6 +124,7 @@ but look-ups alone still took 7 to 22 ms at the 99th percentile.
 | At most 24 KiB, which is 2 ms of the link | 6.1, 4.3 | 35, 30 | 6.2, 6.6 |
 | 24 KiB, and no call to the leader | 3.9, 3.5 | 26, 23 | 6.1, 6.0 |
 | As kept, with no cap on the links (one run) | 4.0 | 25 | 3.5 |
+| Release 0.4.0, with the cap and without (one run each, a little later) | 9.5; 2.7 | 81; 19 | 5.7; 3.1 |
 
 Neither was kept, and the target of 10 ms is missed. Both together reach only what the busy cores allow, about 25 ms here. The small window costs a fifth more time
 on the rig, whose links have no delay. It carries at most 24 KiB a round trip, so at 4 ms it would halve the rate. A safe cache would need leases that every commit and takedown waits for.
