@@ -25,7 +25,7 @@ void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
     scheduler_->resume(found);
     // It has missed the word.
     for (auto& [node, absence] : absences_) absence.given_up = false;
-    for (const NodeId node : stragglers_) scheduler_->stop_waiting_for(node);
+    for (const NodeId node : job_.picker.slow_nodes()) scheduler_->stop_waiting_for(node);
   }
 }
 
@@ -38,9 +38,7 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   if (look) watch_nodes();
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
-    holdups_.update(owners(), now_ms);
-    find_straggler();
-    if (scheduler_) scheduler_->note_holdup(holdups_.suspect());
+    replace_slow_origin();
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
@@ -117,36 +115,23 @@ std::vector<NodeId> JobMachine::owners() const {
   return nodes;
 }
 
-// One slow origin holds up every range, so racing ranges cannot help. Its input must go elsewhere.
-void JobMachine::find_straggler() {
+// A slow origin's slices would finish last, and every range needs them, so racing ranges cannot help. Its
+// sort is repeated elsewhere. That also repeats the open ranges, so a brief pause is waited out. The wait is
+// longer if the origin is only somewhat slow, or the other nodes have had no chance to show their speed.
+void JobMachine::replace_slow_origin() {
+  if (!scheduler_ || !source_set() || source_set()->sources.size() < 4) return;
   const size_t nodes = job_.world.nodes.size();
-  const auto& current = source_set();
-  const NodeId named = holdups_.suspect();
-  if (!scheduler_ || !current || current->sources.size() < 4 || stragglers_.size() > nodes / 16) return;
-  // In a job of many waves of ranges, the first is too short to show the nodes' speed, and cheap to stop.
-  const bool many_waves = scheduler_->splitters().size() > 4 * nodes * job_.range_slots;
-  const int64_t limit_ms = silence_limit_ms(nodes) * 3 / 4;
-  if (!holdups_.suspect_is_slow(limit_ms) && !(many_waves && holdups_.suspect_from_start(2 * limit_ms)))
-    return;
-
-  // An origin with far more than its share is busy, not slow.
-  uint64_t its_bytes = 0;
-  size_t its_splits = 0;
-  for (const uint64_t source : current->sources) {
-    const auto metadata = job_.files.sources.find(source);
-    if (origin_of(source) != named || metadata == job_.files.sources.end()) continue;
-    its_bytes += metadata->second.front_coded_bytes();
-    its_splits += to_ids(metadata->second.splits()).size();
-  }
-  if (its_bytes > 3 * current->front_coded_bytes / nodes || job_.picker.slow(named) ||
-      !sourcing_.can_do_without(named) || !can_restart(its_splits, true, named)) {
-    return;
-  }
-  scheduler_->stop_waiting_for(named);
-  job_.picker.note_slow(named);
+  const NodeHealth& health = scheduler_->health();
+  const int64_t wait_ms = silence_limit_ms(nodes) * 3 / 4;
+  if (!health.holdup_is_slow(wait_ms) && health.held_up_ms() < 3 * wait_ms) return;
+  const NodeId origin = health.holdup();
+  if (job_.picker.slow(origin) || job_.picker.slow_nodes().size() > nodes / 16) return;
+  const std::optional<size_t> splits = sourcing_.splits_to_replace(origin);
+  if (!splits || !can_restart(*splits, true, origin)) return;
+  scheduler_->stop_waiting_for(origin);
+  job_.picker.note_slow(origin);
   job_.disturbed = true;
   sourcing_.look_again();
-  stragglers_.push_back(named);
 }
 
 void JobMachine::watch_patience() {
@@ -201,7 +186,7 @@ JobMachine::Wait JobMachine::find_wait() const {
                         names(job_.awaited))};
   if (const std::set<NodeId> sorters = sourcing_.sorters(); few(sorters))
     return {"the sort on " + names(sorters), {sorters.begin(), sorters.end()}};
-  if (const NodeId origin = holdups_.suspect(); origin != kNoNode)
+  if (const NodeId origin = scheduler_ ? scheduler_->health().holdup() : kNoNode; origin != kNoNode)
     return {"keys from " + job_.world.nodes[origin].name, {origin}};
   if (few(owners()) && !scheduler_->needs_source_set())
     return {"the last ranges, on " + names(owners()), owners()};
@@ -224,9 +209,11 @@ pb::Bottleneck JobMachine::bottleneck(std::vector<NodeId> nodes) const {
 void JobMachine::describe_progress(pb::JobView& view) const {
   const auto& current = source_set();
   std::set<NodeId> slow = sourcing_.sorters(true);
-  slow.insert(stragglers_.begin(), stragglers_.end());
-  for (const NodeId node : holdups_.slow_nodes()) slow.insert(node);
-  if (scheduler_) std::ranges::copy(scheduler_->health().laggards(), std::inserter(slow, slow.end()));
+  for (NodeId node = 0; node < job_.world.nodes.size(); ++node) {
+    if (job_.picker.slow(node) || job_.world.nodes[node].erratic ||
+        (scheduler_ && scheduler_->health().is_straggler(node)))
+      slow.insert(node);
+  }
   view.mutable_stragglers()->Assign(slow.begin(), slow.end());
   const Wait wait = find_wait();
   view.set_waiting_for(wait.text);

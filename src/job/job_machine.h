@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "job/holdups.h"
 #include "job/scheduler.h"
 #include "job/sourcing.h"
 
@@ -64,7 +63,7 @@ class JobMachine {
   void watch_nodes();
   void weigh_absences();
   bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
-  void find_straggler();
+  void replace_slow_origin();
   void watch_patience();
 
   JobSetting job_;
@@ -80,8 +79,6 @@ class JobMachine {
   std::string waiting_for_;
   int64_t waiting_since_ms_ = 0;
   int64_t moved_ms_ = 0;  // when no link or lack of bytes last held up all ranges
-  std::vector<NodeId> stragglers_;
-  Holdups holdups_{job_.world};
   int64_t next_poll_ms_ = 0;
 };
 

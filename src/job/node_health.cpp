@@ -1,12 +1,16 @@
 #include "job/node_health.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
+
+// A node is slow if it does under a third of what the others do. Noise and uneven keys explain less.
+constexpr double kSlowFactor = 3;
 
 int64_t median(std::vector<int64_t> values) {
   if (values.empty()) return 0;
@@ -40,6 +44,42 @@ void NodeHealth::find_strained(bool first) {
   }
 }
 
+void NodeHealth::find_holdup() {
+  std::map<NodeId, size_t> votes;
+  size_t busy = 0;
+  for (NodeId node = 0; node < owners_.size(); ++node) {
+    if (owners_[node].open_weight == 0) continue;
+    ++busy;
+    if (const NodeId origin = job_.world.nodes[node].waiting_on; job_.world.up(origin)) ++votes[origin];
+  }
+  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
+  const NodeId named =
+      most != votes.end() && most->second >= std::max<size_t>(2, busy / 2) ? most->first : kNoNode;
+  if (std::exchange(holdup_, named) != named && named != kNoNode)
+    holdup_began_ = {job_.now_ms, job_.world.nodes[named].sent_bytes};
+  if (holdup_is_slow(overdue_limit_ms(owners_.size()))) owners_[holdup_].slow_ms = job_.now_ms;
+}
+
+double NodeHealth::Reading::bytes_per_ms_since(const Reading& earlier) const {
+  return (real(sent_bytes) - real(earlier.sent_bytes)) / real(at_ms - earlier.at_ms);
+}
+
+// A node that reports in adds all that it has ever sent, so only readings of the same world are compared.
+void NodeHealth::measure_links() {
+  if (job_.now_ms - all_nodes_.at_ms < 2 * heartbeat_gap_ms(owners_.size())) return;
+  Reading now{job_.now_ms};
+  for (const NodeView& node : job_.world.nodes) now.sent_bytes += node.sent_bytes;
+  const double mean = now.bytes_per_ms_since(std::exchange(all_nodes_, now)) / real(owners_.size());
+  if (std::exchange(world_version_, job_.world.version) == job_.world.version)
+    peak_bytes_per_ms_ = std::max(peak_bytes_per_ms_, mean);
+}
+
+bool NodeHealth::holdup_is_slow(int64_t for_ms) const {
+  if (held_up_ms() < for_ms) return false;
+  const Reading now{job_.now_ms, job_.world.nodes[holdup_].sent_bytes};
+  return kSlowFactor * now.bytes_per_ms_since(holdup_began_) <= peak_bytes_per_ms_;
+}
+
 void NodeHealth::update() {
   const bool first = owners_.empty();
   owners_.resize(job_.world.nodes.size());
@@ -47,6 +87,8 @@ void NodeHealth::update() {
   if (job_.now_ms < next_survey_ms_) return;
   next_survey_ms_ = job_.now_ms + survey_ms(owners_.size());
   find_strained(false);
+  measure_links();
+  find_holdup();
   if (finished_weight_ == 0) return;
 
   double worked_ms = 1;
@@ -119,17 +161,15 @@ bool NodeHealth::may_own(NodeId node, unsigned load) const {
   return !measured() || load * ms_per_weight(node) <= job_.range_slots * usual_ms_per_weight_;
 }
 
-std::vector<NodeId> NodeHealth::laggards() const {
-  std::vector<NodeId> nodes;
-  for (NodeId node = 0; measured() && node < owners_.size(); ++node) {
-    const Owner& owner = owners_[node];
-    // While no range ends anywhere, the fault is not this node's.
-    const int64_t worked_ms = owner.worked_ms + std::max<int64_t>(0, finished_ms_ - owner.progress_ms);
-    const double usual_ms = real(owner.finished_weight + owner.open_weight) * usual_ms_per_weight_;
-    if (owner.open_weight > 0 && real(worked_ms - overdue_limit_ms(owners_.size())) > 3 * usual_ms)
-      nodes.push_back(node);
-  }
-  return nodes;
+bool NodeHealth::is_straggler(NodeId node) const {
+  if (node >= owners_.size()) return false;
+  const Owner& owner = owners_[node];
+  if (owner.slow_ms > job_.now_ms - (3 * silence_limit_ms(owners_.size()))) return true;
+  // While no range ends anywhere, the fault is not this node's.
+  const int64_t worked_ms = owner.worked_ms + std::max<int64_t>(0, finished_ms_ - owner.progress_ms);
+  const double usual_ms = real(owner.finished_weight + owner.open_weight) * usual_ms_per_weight_;
+  return measured() && owner.open_weight > 0 &&
+         real(worked_ms - overdue_limit_ms(owners_.size())) > kSlowFactor * usual_ms;
 }
 
 }  // namespace prefixsort

@@ -40,6 +40,28 @@ class Health : public testing::Test {
     return load;
   }
 
+  std::vector<NodeId> stragglers() const {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < kNodes; ++node) {
+      if (health_.is_straggler(node)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+  // All send 1,000 bytes a tick for `free_ms`. Then they wait on the first for 4 s, while it sends `bytes`.
+  void hold_up(int64_t free_ms, uint64_t bytes) {
+    pass_ms(10'000);
+    for (NodeId node = 0; node < kNodes; ++node) health_.note_start(node, 10);
+    for (int64_t time_ms = 0; time_ms <= free_ms + 4000; time_ms += 200) {
+      const bool held_up = time_ms >= free_ms;
+      for (NodeView& node : world_.nodes) {
+        node.sent_bytes += !held_up ? 1000 : &node == world_.nodes.data() ? bytes : 0;
+        node.waiting_on = held_up ? 0 : kNoNode;
+      }
+      pass_ms(200);
+    }
+    EXPECT_EQ(health_.holdup(), 0U);
+  }
+
   World world_;
   JobFiles files_;
   JobSetting job_{.range_slots = 5, .world = world_, .files = files_};
@@ -79,7 +101,7 @@ TEST_F(Health, WithFewerRangesThanNodesTheFirstToFinishMakesNobodyALaggard) {
   pass_ms(5000);
   finish(0, 300);
   pass_ms(1000);
-  EXPECT_TRUE(health_.laggards().empty());
+  EXPECT_TRUE(stragglers().empty());
   EXPECT_LT(health_.busy_for_ms(1, 300), health_.range_ms(9, 300));
 }
 
@@ -94,7 +116,7 @@ TEST_F(Health, ASlowOwnerHoldsFewerRanges) {
 TEST_F(Health, ANodeThatStallsIsNamedButNotIfAllDo) {
   run_with_a_slow_node();
   pass_ms(60'000);
-  EXPECT_TRUE(health_.laggards().empty());
+  EXPECT_TRUE(stragglers().empty());
   health_.forgive_delays();
   for (int second = 0; second < 10; ++second) {
     pass_ms(1000);
@@ -103,7 +125,27 @@ TEST_F(Health, ANodeThatStallsIsNamedButNotIfAllDo) {
       health_.note_start(node, 10);
     }
   }
-  EXPECT_EQ(health_.laggards(), std::vector<NodeId>{0});
+  EXPECT_EQ(stragglers(), std::vector<NodeId>{0});
+}
+
+TEST_F(Health, AnOriginThatIsBehindButSendsAtFullSpeedIsNotSlow) {
+  hold_up(6000, 900);
+  EXPECT_FALSE(health_.holdup_is_slow(3000));
+  EXPECT_TRUE(stragglers().empty());
+}
+
+TEST_F(Health, OneThatSendsSlowlyIsEvenIfTheRestHadOnlyASecondToShowTheirSpeed) {
+  hold_up(1000, 100);
+  EXPECT_TRUE(health_.holdup_is_slow(3000));
+  EXPECT_EQ(stragglers(), std::vector<NodeId>{0});
+}
+
+TEST_F(Health, TheOldBytesOfANodeThatReportsInAreNoSpeed) {
+  pass_ms(1000);
+  world_.nodes[5].sent_bytes = 1 << 30;
+  ++world_.version;
+  hold_up(6000, 900);
+  EXPECT_FALSE(health_.holdup_is_slow(3000));
 }
 
 TEST_F(Health, TheLongerANodeStallsTheLongerItIsLikelyToNeed) {

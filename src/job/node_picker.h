@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "job/world.h"
@@ -21,7 +22,8 @@ class NodePicker {
   bool rested(NodeId node) const {
     return node >= standing_.size() || standing_[node].rest_until_ms <= now_ms_;
   }
-  bool slow(NodeId node) const { return node < standing_.size() && standing_[node].slow; }
+  bool slow(NodeId node) const { return slow_.contains(node); }
+  const std::set<NodeId>& slow_nodes() const { return slow_; }
   // Whether `from` is worth trying with work that calls `to`, and with work that calls every node.
   bool reaches(NodeId from, NodeId to) const;
   bool reaches_all(NodeId from) const;
@@ -30,7 +32,7 @@ class NodePicker {
   // A call failed on the way, though both nodes are up. The link is avoided, for longer each time.
   void note_cut(NodeId from, NodeId to);
   void note_success(NodeId node) { standing_[node].failures = 0; }
-  void note_slow(NodeId node) { standing_[node].slow = true; }
+  void note_slow(NodeId node) { slow_.insert(node); }
 
   // Both return a node on another machine than `from`, or kNoNode.
   // It is apart from it too (catalog/copy_sets.h), unless no such node is usable.
@@ -43,7 +45,6 @@ class NodePicker {
   struct Standing {
     unsigned failures = 0;
     int64_t rest_until_ms = 0;
-    bool slow = false;
     bool was_away = false;
     size_t turn = 0;
     std::map<NodeId, int64_t> cut_until_ms{};  // by peer
@@ -56,6 +57,7 @@ class NodePicker {
   int64_t now_ms_ = 0;
   uint64_t seen_version_ = 0;
   std::vector<Standing> standing_;
+  std::set<NodeId> slow_;
 };
 
 }  // namespace prefixsort

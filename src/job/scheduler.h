@@ -24,8 +24,6 @@ class Scheduler {
   void resume(const Auditor::Found& found);
   // By an owner that cannot tell how far it got.
   void note_begun(uint64_t range);
-  // Names the origin that holds up most owners, or kNoNode.
-  void note_holdup(NodeId origin) { holdup_ = origin; }
   // Stops the attempts that still need the origin.
   void stop_waiting_for(NodeId origin);
   // An owner has run out of allowance. Returns whether it gets this much more.
@@ -142,7 +140,6 @@ class Scheduler {
   uint64_t total_weight_ = 0;
 
   uint32_t races_ = 0;
-  NodeId holdup_ = kNoNode;
   int64_t next_race_ms_ = 0;
 };
 

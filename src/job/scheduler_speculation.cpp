@@ -32,7 +32,7 @@ std::vector<std::pair<double, uint64_t>> Scheduler::last_tasks() const {
     const Range& range = ranges_[work.range];
     if (work.holds_slot) weight_ahead[work.node] += range.weight;
     // A racer would wait on the same origin, and add to its load. But a few owners may just have bad links.
-    const bool held_up = !quiet && holdup_ != kNoNode && holdup_ != work.node;
+    const bool held_up = !quiet && health_.holdup() != kNoNode && health_.holdup() != work.node;
     if (range.winner != 0 || task != range.tasks.back() || range.races == kMostRaces || held_up) continue;
     // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
     double left_ms = quiet ? static_cast<double>(job_.now_ms - work.started_ms) / job_.range_slots : 0;

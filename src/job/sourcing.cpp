@@ -19,7 +19,7 @@ bool Sourcing::readable(uint64_t source) const {
   if (found == job_.files.sources.end()) return false;
   if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
   const NodeId origin = origin_of(source);
-  return job_.world.up(origin) && (!job_.picker.slow(origin) || !can_do_without(origin));
+  return job_.world.up(origin) && (!job_.picker.slow(origin) || !splits_to_replace(origin));
 }
 
 std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const {
@@ -29,13 +29,15 @@ std::optional<NodeId> Sourcing::other_holder(uint64_t split, NodeId node) const 
   return std::nullopt;
 }
 
-bool Sourcing::can_do_without(NodeId node) const {
-  if (splits_.shared()) return true;
-  return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
-    return origin_of(source.first) != node ||
-           std::ranges::all_of(to_ids(source.second.splits()),
-                               [&](uint64_t split) { return other_holder(split, node).has_value(); });
-  });
+std::optional<size_t> Sourcing::splits_to_replace(NodeId node) const {
+  size_t count = 0;
+  for (const auto& [source, metadata] : job_.files.sources) {
+    for (const uint64_t split : origin_of(source) == node ? to_ids(metadata.splits()) : Ids()) {
+      if (!splits_.shared() && !other_holder(split, node)) return std::nullopt;
+      ++count;
+    }
+  }
+  return count;
 }
 
 Sourcing::Cover Sourcing::cover(bool newest_first) const {

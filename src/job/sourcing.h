@@ -23,8 +23,8 @@ class Sourcing {
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
   const Ids& members() const { return members_; }
-  // Whether the node's part of the source set could be sorted elsewhere.
-  bool can_do_without(NodeId node) const;
+  // How many splits the node has sorted, if all of them could be sorted elsewhere.
+  std::optional<size_t> splits_to_replace(NodeId node) const;
   // Whether the splits that are missing now could be.
   bool can_replace() const { return can_replace_; }
   // The nodes that are sorting, or only those that are taking far longer than others did.

@@ -27,6 +27,7 @@ struct NodeView {
   uint64_t sent_bytes = 0;      // since it started
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
   bool overdue = false;         // it has missed some heartbeats
+  bool erratic = false;         // it has done so lately, and was heard again
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
 
   // Whether a file here counts as a copy, and new work may go here.

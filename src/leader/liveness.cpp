@@ -34,6 +34,11 @@ bool Liveness::overdue(NodeId node) const {
                              overdue_limit_ms(nodes_.size()) + (doubt_ms_ / kDoubtPerLateness);
 }
 
+bool Liveness::erratic(NodeId node) const {
+  const int64_t excused_ms = doubt_ms_ + (kDoubtPerLateness * 2 * heartbeat_ms(nodes_.size()));
+  return nodes_[node].lateness.doubt_ms(judged_ms_) > excused_ms;
+}
+
 int64_t Liveness::limit_ms(NodeId node) const {
   if (patient_) return longest_silence_ms(nodes_.size());
   return silence_limit_ms(nodes_.size()) + std::max(doubt_ms_, nodes_[node].lateness.doubt_ms(judged_ms_));

@@ -39,6 +39,8 @@ class Liveness {
   // For how long the node may be silent, as things stand.
   int64_t limit_ms(NodeId node) const;
   bool overdue(NodeId node) const;
+  // Whether its own heartbeats have lately been overdue, so that it is given longer.
+  bool erratic(NodeId node) const;
   bool silent(NodeId node) const { return nodes_[node].silent; }
   // Replies do not count here, since they come over the leader's own connections.
   bool hears_no_other_machine() const;

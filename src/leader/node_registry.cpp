@@ -97,6 +97,7 @@ void NodeRegistry::tick(int64_t now_ms) {
     NodeView& view = world_.nodes[node];
     if (liveness_.silent(node)) lose(node, "it is silent");
     view.overdue = liveness_.overdue(node);
+    view.erratic = liveness_.erratic(node);
     if (!view.up && !view.drained) absent_machines.insert(view.machine);
     unanswered += !view.up && inventories_.asking(node) ? 1 : 0;
   }
