@@ -59,6 +59,8 @@ double cpu_ms() {
   return (1e3 * static_cast<double>(now.tv_sec)) + (static_cast<double>(now.tv_nsec) / 1e6);
 }
 
+std::string tenths(double number) { return fmt::format("{:.1f}", number); }
+
 class ScaleRun {
  public:
   ScaleRun(uint32_t nodes, uint64_t node_bytes, uint64_t memory_bytes)
@@ -74,8 +76,9 @@ class ScaleRun {
                   .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
   void run(const Strain& strain, bool faults) {
-    fmt::print(kColumns, "phase", "simulated s", "own CPU s", "longest step ms", "calls", "calls/s",
-               "connections", "% of slow core", "losses", "peak MiB", "counted MiB");
+    fmt::print(kColumns, "phase", "simulated s", "own CPU s", "calls", "calls/s", "connections",
+               "% of slow core", "losses");
+    fmt::print(kPeakColumns, "longest step ms", "peak MiB", "counted MiB");
     cluster_.set_strain(strain);
     cluster_.elect(0);
     scrape();
@@ -117,8 +120,8 @@ class ScaleRun {
   }
 
  private:
-  static constexpr std::string_view kColumns =
-      "{:<28}{:>12}{:>10}{:>16}{:>9}{:>8}{:>12}{:>15}{:>7}{:>9}{:>12}\n";
+  static constexpr std::string_view kColumns = "{:<28}{:>12}{:>10}{:>9}{:>8}{:>12}{:>15}{:>7}";
+  static constexpr std::string_view kPeakColumns = "{:>16}{:>9}{:>12}\n";
 
   // The leader's CPU time also passes on the simulated clock, so a leader that cannot keep up delays the job.
   double measure(bool leaders, const std::function<void()>& work) {
@@ -154,6 +157,7 @@ class ScaleRun {
     nodes_.set_input(job, {files_, kSplitsPerNode * nodes_.size(), 1.0 / 3});
     job_ = job;
     committed_ = false;
+    submitted_ = read();
     cluster_.submit(job, spec_of(pb::INPUT_SHARED), [=, this](const Reply& reply) {
       if (reply.error) throw Error(*reply.error);
       watch(job);
@@ -203,31 +207,44 @@ class ScaleRun {
     phase(name, [&, end_ms = time_.now_ms() + 60'000] { return time_.now_ms() >= end_ms; });
   }
 
+  struct Reading {
+    int64_t at_ms = 0;
+    double busy_ms = 0;
+    StrainedMachines::Counts counts;
+    unsigned losses = 0;
+  };
+  Reading read() const { return {time_.now_ms(), busy_ms_, cluster_.counts(), cluster_.losses()}; }
+
   void phase(std::string_view name, const std::function<bool()>& over) {
-    const int64_t start_ms = time_.now_ms();
-    const double start_busy_ms = busy_ms_;
-    const StrainedMachines::Counts before = cluster_.counts();
-    const unsigned losses_before = cluster_.losses();
+    const Reading start = read();
     while (!over()) {
       time_.step();
       if (!failure_.empty()) fail(Fault::kFailed, "the job failed: {}", failure_);
       if (cluster_.leader() == nullptr)
         fail(Fault::kFailed, "the leader gave up:\n{}", cluster_.last_log_lines());
     }
-    const auto elapsed_ms = static_cast<double>(time_.now_ms() - start_ms);
-    const double busy_ms = busy_ms_ - start_busy_ms;
-    const StrainedMachines::Counts& after = cluster_.counts();
-    const uint64_t calls = after.calls - before.calls;
-    const auto tenths = [](double number) { return fmt::format("{:.1f}", number); };
-    fmt::print(kColumns, name, tenths(elapsed_ms / 1000), fmt::format("{:.2f}", busy_ms / 1000),
-               std::lround(std::exchange(longest_step_ms_, 0)), calls,
-               std::lround(1000 * static_cast<double>(calls) / elapsed_ms),
-               after.connections - before.connections,
-               tenths(100 * ((kSlowCore * busy_ms) + after.cpu_ms - before.cpu_ms) / elapsed_ms),
-               cluster_.losses() - losses_before,
+    print_since(start, name);
+    fmt::print(kPeakColumns, std::lround(std::exchange(longest_step_ms_, 0)),
                tenths(static_cast<double>(std::exchange(peak_leader_bytes, leader_bytes)) / (1 << 20)),
                tenths(static_cast<double>(cluster_.take_most_memory_bytes()) / (1 << 20)));
+    if (committed_ && submitted_) {
+      print_since(*submitted_, "  that night in all");
+      submitted_.reset();
+      fmt::print("\n");
+    }
     static_cast<void>(std::fflush(stdout));
+  }
+
+  void print_since(const Reading& start, std::string_view name) const {
+    const Reading now = read();
+    const auto elapsed_ms = static_cast<double>(now.at_ms - start.at_ms);
+    const double busy_ms = now.busy_ms - start.busy_ms;
+    const uint64_t calls = now.counts.calls - start.counts.calls;
+    fmt::print(kColumns, name, tenths(elapsed_ms / 1000), fmt::format("{:.2f}", busy_ms / 1000), calls,
+               std::lround(1000 * static_cast<double>(calls) / elapsed_ms),
+               now.counts.connections - start.counts.connections,
+               tenths(100 * ((kSlowCore * busy_ms) + now.counts.cpu_ms - start.counts.cpu_ms) / elapsed_ms),
+               now.losses - start.losses);
   }
 
   uint64_t node_bytes_;
@@ -238,6 +255,7 @@ class ScaleRun {
   SimulatedCluster cluster_;
   uint64_t job_ = 0;
   bool committed_ = false;
+  std::optional<Reading> submitted_;  // until the commit
   std::string failure_;
   std::vector<Buckets> files_;
   double busy_ms_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exchange/slice_budget.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // etcd takes its copy in base64, and over HTTP.
 constexpr uint64_t kEtcdCopies = 2;
 constexpr uint64_t kManifestLineBytes = 64;  // and the range's weight in the plan
+constexpr uint64_t kHeartbeatBytes = 136;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
       sources_(source_set.sources.size()),
       early_bytes_(4 * early_handshakes_bytes(source_set.prefix_credit)),
       catalog_copies_(cluster.keepers + kEtcdCopies),
-      range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_)) {
+      range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_) +
+                        (outcomes_carry_heartbeats(nodes_) ? kHeartbeatBytes : 0)) {
   constexpr uint64_t kAllowanceBytes = 256 << 10;
   constexpr uint64_t kReportLineBytes = 256;  // it is stored twice
   // A list of splits is in a command, with its chunks, and in two metadata; and a sort may be raced twice.

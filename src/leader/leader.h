@@ -25,7 +25,7 @@ struct LeaderHost {
 // The real clock and network.
 class NodeEnv : public LeaderEnv {
  public:
-  NodeEnv(LeaderHost host, const Catalog::Term& term);
+  explicit NodeEnv(LeaderHost host, std::string gaps = {});
   ~NodeEnv() override { NodeEnv::take_memory(0); }
 
   void follow_cluster() { cluster = host_.cluster.get(); }

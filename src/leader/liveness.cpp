@@ -50,8 +50,13 @@ void Liveness::hear(NodeId node, int64_t at_ms) {
 }
 
 void Liveness::hear_heartbeat(NodeId node, int64_t at_ms) {
+  nodes_[node].beat_ms = at_ms;
+  hear_carried_heartbeat(node, at_ms);
+}
+
+void Liveness::hear_carried_heartbeat(NodeId node, int64_t at_ms) {
   hear(node, at_ms);
-  const int64_t gap_ms = at_ms - std::exchange(nodes_[node].beat_ms, at_ms).value_or(at_ms);
+  const int64_t gap_ms = at_ms - std::exchange(nodes_[node].reported_ms, at_ms).value_or(at_ms);
   note_delay(node, gap_ms - heartbeat_gap_ms(nodes_.size()), at_ms);
 }
 

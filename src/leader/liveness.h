@@ -23,10 +23,12 @@ class Liveness {
   void hear(NodeId node, int64_t at_ms);
   // Heartbeats come at a known pace, so they also show how late sound nodes can be.
   void hear_heartbeat(NodeId node, int64_t at_ms);
-  // So does an answer that took this long.
+  // One that came in a reply, and so over the leader's own connection.
+  void hear_carried_heartbeat(NodeId node, int64_t at_ms);
+  // An answer that took this long shows the same.
   void note_delay(NodeId node, int64_t delay_ms, int64_t at_ms);
   // The wait for a new process's first heartbeat is no lateness.
-  void note_restart(NodeId node) { nodes_[node].beat_ms.reset(); }
+  void note_restart(NodeId node) { nodes_[node].reported_ms.reset(); }
   // While nothing is gained by giving a node up, each gets the longest wait.
   void set_patient(bool patient) { patient_ = patient; }
   // Call at each of the leader's ticks. Nodes that are not `awaited` are known to be away.
@@ -60,7 +62,8 @@ class Liveness {
   struct Node {
     int64_t heard_ms = 0;
     std::optional<int64_t> beat_ms;
-    int64_t late_ms = 0;  // when it last was, while it was up
+    std::optional<int64_t> reported_ms;  // carried heartbeats count too
+    int64_t late_ms = 0;                 // when it last was, while it was up
     Lateness lateness;
     bool silent = false;
   };

@@ -139,5 +139,18 @@ TEST_F(LivenessTest, RepliesDoNotShowThatTheLeaderCanBeDialled) {
   EXPECT_TRUE(liveness_.hears_no_other_machine());
 }
 
+TEST_F(LivenessTest, CarriedHeartbeatsAreOnTimeButDoNotShowThatTheLeaderCanBeDialled) {
+  constexpr NodeId kNodes = 100;
+  start(kNodes);
+  for (int64_t time_ms = 0; time_ms < 3 * silence_limit_ms(kNodes); time_ms += 1000) {
+    for (NodeId node = 1; node < kNodes; ++node) liveness_.hear_carried_heartbeat(node, now_ms_);
+    pass(1000, [](NodeId node) { return node > 0; });
+  }
+  EXPECT_TRUE(liveness_.hears_no_other_machine());
+  pass(kLeaderTickMs);
+  EXPECT_EQ(losses_, 0U);
+  EXPECT_EQ(liveness_.limit_ms(1), silence_limit_ms(kNodes));
+}
+
 }  // namespace
 }  // namespace prefixsort

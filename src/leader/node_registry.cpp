@@ -183,35 +183,46 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
     dependents_[serial] = {node, charge, needs_any ? kNoNode : command.target};
   for (const NodeId changed : {node, command.target}) inventories_.expect_changes(changed, 1);
   if (command.task != 0) command.request.set_serial(serial);
-  call_with_retry(node, std::move(command.request), charge,
-                  [=, this, task = command.task, target = command.target, returned = std::move(returned),
-                   settled = std::move(settled)](const Reply& reply) {
-                    dependents_.erase(serial);
-                    for (const NodeId changed : {node, target}) inventories_.expect_changes(changed, -1);
-                    if (task == 0) return;
-                    returned();
-                    Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
-                    auto range = parse<pb::RangeOutcome>(is_range ? reply.body : "");
-                    if (is_audit) outcome.audit = parse<pb::AuditReply>(reply.body);
-                    if (changes_nothing && !reply.error) return settled(outcome);
-                    if (!is_range && !is_audit && !reply.error && !reply.body.empty())
-                      *range.add_receipts() = parse<pb::Receipt>(reply.body);
-                    if (!range.error().empty())
-                      outcome.error.emplace(static_cast<Fault>(range.fault()), range.error());
-                    if (range.has_culprit()) outcome.culprit = range.culprit();
-                    if (range.has_spending()) outcome.spending = range.spending();
-                    std::vector<NodeId> involved = {node};
-                    if (target != kNoNode) involved.push_back(target);
-                    if (outcome.culprit != kNoNode && outcome.culprit != target)
-                      involved.push_back(outcome.culprit);
-                    for (const pb::Receipt& receipt : range.receipts()) {
-                      if (!inventories_.take_receipt(receipt)) continue;
-                      // The sender of a copy or a recovery file has changed nothing of its own.
-                      std::erase_if(involved, [&](NodeId one) { return !is_range || one == receipt.node(); });
-                    }
-                    if (involved.empty()) return settled(outcome);
-                    refresh(involved, {job, charge.counter}, [settled, outcome] { settled(outcome); });
-                  });
+  const auto answered = [=, this, task = command.task, target = command.target,
+                         returned = std::move(returned), settled = std::move(settled)](const Reply& reply) {
+    dependents_.erase(serial);
+    for (const NodeId changed : {node, target}) inventories_.expect_changes(changed, -1);
+    if (task == 0) return;
+    returned();
+    Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
+    if (is_audit) outcome.audit = parse<pb::AuditReply>(reply.body);
+    std::set<NodeId> changed = {node, target};
+    if (is_range) {
+      take_outcome(node, parse<pb::RangeOutcome>(reply.body), outcome, changed);
+    } else if (!reply.error &&
+               (changes_nothing || (!is_audit && !reply.body.empty() &&
+                                    inventories_.take_receipt(parse<pb::Receipt>(reply.body))))) {
+      changed.clear();  // the sender of a copy or a recovery file has changed nothing of its own
+    }
+    changed.erase(kNoNode);
+    if (changed.empty()) return settled(outcome);
+    refresh({changed.begin(), changed.end()}, {job, charge.counter},
+            [settled, outcome] { settled(outcome); });
+  };
+  call_with_retry(node, std::move(command.request), charge, answered);
+}
+
+// Leaves in `changed` the nodes whose files must be listed anew.
+void NodeRegistry::take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome,
+                                std::set<NodeId>& changed) {
+  if (range.has_heartbeat() && world_.up(owner)) {
+    liveness_.hear_carried_heartbeat(owner, env_.steady_ms());
+    take_report(owner, range.heartbeat());
+  }
+  const auto fault = static_cast<Fault>(range.fault());
+  if (!range.error().empty()) outcome.error.emplace(fault, range.error());
+  if (range.has_spending()) outcome.spending = range.spending();
+  // An attempt that was called off, such as the loser of a race, has stored nothing that the job needs.
+  if (!range.error().empty() && fault == Fault::kCancelled && range.has_spending()) changed.clear();
+  if (range.has_culprit()) changed.insert(outcome.culprit = range.culprit());
+  for (const pb::Receipt& receipt : range.receipts()) {
+    if (inventories_.take_receipt(receipt)) changed.erase(receipt.node());
+  }
 }
 
 pb::StatusReply NodeRegistry::status() {

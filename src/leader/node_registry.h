@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "catalog/cluster_file.h"
 #include "leader/inventories.h"
@@ -81,6 +82,7 @@ class NodeRegistry {
   };
 
   void take_report(NodeId node, const pb::Heartbeat& heartbeat);
+  void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void call_roll();
   void tell_dependents(NodeId lost);

@@ -47,6 +47,16 @@ pb::Heartbeat Membership::report_to(NodeId leader) {
   return take_heartbeat();
 }
 
+// The keepers' heartbeats are never carried, so they still find out whether the leader is there.
+void Membership::add_heartbeat(const Incoming& call, pb::RangeOutcome& outcome) {
+  const size_t nodes = pace(*node_.cluster.get());
+  const bool arrives = call.from.node == leader_ && answered_ms_ != 0 && !call.connection.expired();
+  if (!arrives || !outcomes_carry_heartbeats(nodes)) return;
+  answered_ms_ = heard_ms_ = steady_ms();
+  next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
+  *outcome.mutable_heartbeat() = take_heartbeat();
+}
+
 void Membership::hear(Peer peer) {
   if (leader_ != node_.self.node) return;
   const std::lock_guard lock(mutex_);

@@ -26,6 +26,8 @@ class Membership {
 
   // A leader has asked for the whole inventory. The answer stands in for a heartbeat.
   pb::Heartbeat report_to(NodeId leader);
+  // Adds the next heartbeat to the answer to this call, if that saves the leader one.
+  void add_heartbeat(const Incoming& call, pb::RangeOutcome& outcome);
   // Any request proves its sender's life, which matters if this node leads.
   void hear(Peer peer);
 

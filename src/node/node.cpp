@@ -291,9 +291,12 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
   switch (request->body_case()) {
     case pb::Request::kRunRange: {
       const auto task = context_.tasks.add(job, request->run_range().attempt());
-      ranges_.post([=, this, attempt = context_.attempts.add(request->run_range(), task, call)] {
+      ranges_.post([=, this, attempt = context_.attempts.add(request->run_range(), task, call),
+                    awaiting = std::weak_ptr(call)] {
         const pb::RunRange& command = request->run_range();
-        context_.attempts.finish(*attempt, run_range(context_, job, command, *task, *attempt->budget));
+        pb::RangeOutcome outcome = run_range(context_, job, command, *task, *attempt->budget);
+        if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
+        context_.attempts.finish(*attempt, outcome);
       });
       return true;
     }

@@ -22,6 +22,11 @@ constexpr int64_t heartbeat_gap_ms(size_t nodes) {
   return std::max<int64_t>(400, 25 * static_cast<int64_t>(nodes) / 2);
 }
 
+// Where that limit applies, a range's outcome carries its owner's next heartbeat, which saves a call.
+constexpr bool outcomes_carry_heartbeats(size_t nodes) {
+  return heartbeat_gap_ms(nodes) > heartbeat_gap_ms(1);
+}
+
 // A node that has not been heard for this long is overdue, and then declared lost.
 constexpr int64_t overdue_limit_ms(size_t nodes) {
   return heartbeat_gap_ms(nodes) + (2 * heartbeat_ms(nodes));

@@ -163,13 +163,21 @@ void SimulatedCluster::watch_leader() {
   if (leader_ && time_.now_ms() - renewed_ms_ > kLeaseMs) depose(0);
 }
 
+size_t SimulatedCluster::heartbeat_ticks() const {
+  return static_cast<size_t>(heartbeat_gap_ms(nodes_.size()) / kLeaderTickMs);
+}
+
 void SimulatedCluster::tick(size_t number) {
   read_sockets();
   watch_leader();
   if (!leader_ && time_.now_ms() >= next_election_ms_) elect(static_cast<NodeId>(time_.below(nodes_.size())));
-  const auto ticks = static_cast<size_t>(heartbeat_gap_ms(nodes_.size()) / kLeaderTickMs);
-  for (size_t node = number % ticks; node < nodes_.size(); node += ticks)
-    send_heartbeat(static_cast<NodeId>(node));
+  const size_t ticks = heartbeat_ticks();
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (number == 0) ticks_to_heartbeat_[node] = node % ticks;
+    if (ticks_to_heartbeat_[node]-- > 0) continue;
+    ticks_to_heartbeat_[node] = ticks - 1;
+    send_heartbeat(node);
+  }
   if (const size_t own_ticks = heartbeat_gap_ms(kKeeperPace) / kLeaderTickMs;
       leader_ && ticks > own_ticks && number % own_ticks == 0)
     send_heartbeat(last_leader_);
@@ -252,6 +260,17 @@ void SimulatedCluster::send_heartbeat(NodeId node) {
   call_leader({node, nodes_[node].life}, {}, std::move(request), {}, nullptr);
 }
 
+// As Membership::add_heartbeat does.
+void SimulatedCluster::add_heartbeat(NodeId node, std::string& outcome) {
+  if (!outcomes_carry_heartbeats(nodes_.size()) || std::ranges::count(file_->keepers, node) > 0 ||
+      node == last_leader_)
+    return;
+  ticks_to_heartbeat_[node] = heartbeat_ticks() - 1;
+  pb::RangeOutcome addition;
+  *addition.mutable_heartbeat() = nodes_.take_heartbeat(node);
+  outcome += addition.SerializeAsString();
+}
+
 void SimulatedCluster::ask(const pb::Request& request, const Network::Callback& done) {
   constexpr int64_t kRetryMs = 100;
   call_leader({}, {}, request, {}, [=, this](const Reply& reply) {
@@ -299,7 +318,8 @@ void SimulatedCluster::call_node(NodeId node, const std::string& bytes, CallOpti
     });
   }
   const uint64_t life = nodes_[node].life;
-  const auto respond = [=, this](Reply reply) {
+  const auto respond = [=, this, is_range = command.request.has_run_range()](Reply reply) {
+    if (is_range && !reply.error && open_calls_[node].contains(number)) add_heartbeat(node, reply.body);
     if (!reply.error || reply.error->fault() != Fault::kUnreachable) reply.from = {node, life};
     time_.after(1 + jitter_ms(), [=, this, reply = std::move(reply)] {
       reach_leader(node, [=, this] { end_call(node, number, reply); });

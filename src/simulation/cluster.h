@@ -71,12 +71,14 @@ class SimulatedCluster {
   class Term;
   class Env;
 
+  size_t heartbeat_ticks() const;
   void tick(size_t number);
   void watch_leader();
   void depose(int64_t vacant_ms);
   void wake();
   void step();
   void send_heartbeat(NodeId node);
+  void add_heartbeat(NodeId node, std::string& outcome);
   void call_leader(Peer from, Charge charge, pb::Request request, std::weak_ptr<const void> connection,
                    Network::Callback done);
   void call_node(NodeId node, const std::string& bytes, CallOptions options, Network::Callback done);
@@ -100,6 +102,7 @@ class SimulatedCluster {
   std::optional<bool> failing_write_;
   int64_t jitter_ms_ = 0;
   bool loses_heartbeats_ = false;
+  std::vector<size_t> ticks_to_heartbeat_ = std::vector<size_t>(nodes_.size());  // by node
   std::map<NodeId, int64_t> broken_until_ms_;
 
   uint64_t epoch_ = 0;

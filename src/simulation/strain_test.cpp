@@ -1,6 +1,7 @@
 // The real leader among machines that are sound but late.
 #include <gtest/gtest.h>
 
+#include "protocol/timing.h"
 #include "simulation/even_job.h"
 
 namespace prefixsort {
@@ -48,6 +49,21 @@ TEST(Strain, AStarvedLeaderAmongLateMachinesLosesNone) {
   job.run_to_commit();
   EXPECT_EQ(job.cluster_.losses(), 0U) << job.cluster_.last_log_lines();
   EXPECT_EQ(job.cluster_.counts().connections, (2 * 800U) - 1);
+}
+
+TEST(Strain, RangesStandInForHeartbeatsAndRacesNeedNoInventories) {
+  constexpr uint32_t kNodes = 800;
+  StrainedJob job(kNodes, 1, kBusyNight);
+  job.run_to_exchange();
+  job.commands_.clear();
+  const int64_t start_ms = job.time_.now_ms();
+  uint64_t heartbeats = -job.cluster_.counts().calls;
+  job.run_to_commit();
+  heartbeats += job.cluster_.counts().calls;
+  for (const auto& [kind, count] : job.commands_) heartbeats -= count;
+  EXPECT_LT(heartbeats, (job.time_.now_ms() - start_ms) * kNodes / heartbeat_gap_ms(kNodes) * 4 / 5);
+  EXPECT_GT(job.commands_[pb::Request::kCancel], 100U);
+  EXPECT_LT(job.commands_[pb::Request::kGetInventory], job.commands_[pb::Request::kCancel] / 4);
 }
 
 TEST(Strain, ALossIsAnnouncedToAFewNodesHoweverManyThereAre) {
