@@ -106,6 +106,7 @@ void Membership::send_heartbeat() {
 
   pb::Request request;
   *request.mutable_heartbeat() = take_heartbeat();
+  if (leader == node_.self.node) request.mutable_heartbeat()->set_own_sent_ms(steady_ms());
   node_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
                      [this, leader, sent_ms = steady_ms()](const Reply& reply) {
                        if (leader != leader_) return;

@@ -257,6 +257,7 @@ void SimulatedCluster::send_heartbeat(NodeId node) {
   if (!nodes_[node].answers() || loses_heartbeats_ || is_broken(node)) return;
   pb::Request request;
   *request.mutable_heartbeat() = nodes_.take_heartbeat(node);
+  if (leader_ && node == last_leader_) request.mutable_heartbeat()->set_own_sent_ms(env_->steady_ms());
   call_leader({node, nodes_[node].life}, {}, std::move(request), {}, nullptr);
 }
 

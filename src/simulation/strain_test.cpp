@@ -51,6 +51,15 @@ TEST(Strain, AStarvedLeaderAmongLateMachinesLosesNone) {
   EXPECT_EQ(job.cluster_.counts().connections, (2 * 800U) - 1);
 }
 
+// As among 10,000 nodes, the handshakes put it behind by more than the longest silence.
+TEST(Strain, NorDoesOneWhoseNetworkIsFarBehind) {
+  Strain strain = kBadNight;
+  strain.connection_ms = 10;
+  StrainedJob job(800, 1, strain);
+  job.run_to_exchange();
+  EXPECT_EQ(job.cluster_.losses(), 0U) << job.cluster_.last_log_lines();
+}
+
 TEST(Strain, RangesStandInForHeartbeatsAndRacesNeedNoInventories) {
   constexpr uint32_t kNodes = 800;
   StrainedJob job(kNodes, 1, kBusyNight);
