@@ -212,6 +212,7 @@ def test_an_honest_record_passes(events):
         ("history", [*DROPPED, cat(38, KEYS["old"])]),
         ("hold-up", [at(0, "only_hold_ups"), failure("n1 did not answer")]),
         ("hold-up", [at(0, "only_hold_ups"), *struck("cut_off", 0, 1), failure("the bound cannot pay")]),
+        ("hold-up", [at(0, "only_hold_ups"), failure("the client went away")]),
         ("hold-up", [at(0, "only_hold_ups"), *MISSED_ITS_TABLE]),
         ("report", [failure("", bytes={"sort": 2 * BOUND})]),
         ("damage", [*ROTTED, damage("n1/data/1f/segment-12 fails its checksum")]),

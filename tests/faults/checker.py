@@ -33,8 +33,7 @@ FIXED_FIELDS = "seconds options parts ranges races crash_free crashed version ba
 DAMAGING = {"rot_data", "old_disk", "restored_in_place", "rolled_back"}
 CLOCK_SLACK_S = 0.01
 UNDONE = "was then rolled back or removed"
-# Why a job may fail although its input is there and no process has ended. Other checks judge the guards.
-OWN_FAULTS = ("--allow-empty", "--max-shrink", "was expected", "the client went away")
+GUARDS = ("--allow-empty", "--max-shrink", "was expected")
 NO_TABLE = "there is no table named"
 UNPAID = "cannot pay"
 DISK_ERRORS = ("No space left", "Input/output error")
@@ -227,7 +226,8 @@ class Checker:
             for report in (one for one in self.reports(job)[-1:] if one["state"] == "failed"):
                 ended = submit | {"end": verdict_time(report)}
                 if not (
-                    any(words in report["error"] for words in OWN_FAULTS)
+                    any(words in report["error"] for words in GUARDS)
+                    or (submit.get("killed") and "the client went away" in report["error"])
                     or (resets and UNPAID in report["error"])
                     or (is_merge(submit) and self.was_undone(ended, submit["start"]))
                     or (NO_TABLE in report["error"] and is_merge(submit) and self.may_lack_table(ended))
