@@ -22,11 +22,10 @@ LeaderMachine::LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term
 void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
   if (request.has_heartbeat()) {
     call->answer({});
-    // The leader's own count from when they were sent, so that they show how far its network is behind.
-    const pb::Heartbeat& beat = request.heartbeat();
-    const int64_t at_ms = beat.has_own_sent_ms() ? beat.own_sent_ms() : context_.host.steady_ms();
     mailbox_->post_quietly(
-        [this, from = call->from, beat, at_ms] { context_.registry.hear(from, beat, at_ms); });
+        [this, from = call->from, beat = request.heartbeat(), at_ms = context_.host.steady_ms()] {
+          context_.registry.hear(from, beat, at_ms);
+        });
     return;
   }
   mailbox_->post([this, request = std::move(request), call = guard(call)] { serve(request, call); });

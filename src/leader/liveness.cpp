@@ -91,12 +91,12 @@ int64_t Liveness::common_doubt_ms(const Awaited& awaited) const {
 }
 
 // The leader could not have heard anyone while this thread was stalled, or while the network's thread was too
-// far behind to deliver even the leader's own heartbeats.
+// far behind to deliver even the leader's own heartbeats in time.
 void Liveness::excuse_own_delay(int64_t now_ms) {
   const int64_t elapsed_ms = now_ms - std::exchange(judged_ms_, now_ms);
   const int64_t stalled_ms = std::max<int64_t>(0, elapsed_ms - kLeaderStallMs);
   const int64_t behind_ms =
-      now_ms - nodes_[self_].beat_ms.value_or(began_ms_) - overdue_limit_ms(kKeeperPace);
+      now_ms - nodes_[self_].beat_ms.value_or(began_ms_) + backlog_ms_ - overdue_limit_ms(kKeeperPace);
   own_lateness_.note(std::max(stalled_ms, behind_ms), now_ms);
   const int64_t deaf_ms = std::clamp(behind_ms, stalled_ms, elapsed_ms);
   listened_ms_ += elapsed_ms - deaf_ms;
@@ -114,8 +114,9 @@ void Liveness::judge(int64_t now_ms, const Awaited& awaited) {
   }
 }
 
+// A node's first heartbeat waits in the backlog twice, since its handshake does too.
 bool Liveness::hears_no_other_machine() const {
-  const int64_t since_ms = judged_ms_ - (2 * silence_limit_ms(nodes_.size()));
+  const int64_t since_ms = judged_ms_ - (2 * (silence_limit_ms(nodes_.size()) + backlog_ms_));
   if (began_ms_ > since_ms) return false;
   std::set<uint32_t> machines;
   for (NodeId node = 0; node < nodes_.size() && machines.size() < 2; ++node) {

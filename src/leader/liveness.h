@@ -27,6 +27,8 @@ class Liveness {
   void hear_carried_heartbeat(NodeId node, int64_t at_ms);
   // An answer that took this long shows the same.
   void note_delay(NodeId node, int64_t delay_ms, int64_t at_ms);
+  // The leader's latest heartbeat to itself took this long, so all frames are that far behind.
+  void note_backlog(int64_t backlog_ms) { backlog_ms_ = backlog_ms; }
   // The wait for a new process's first heartbeat is no lateness.
   void note_restart(NodeId node) { nodes_[node].reported_ms.reset(); }
   // While nothing is gained by giving a node up, each gets the longest wait.
@@ -78,6 +80,7 @@ class Liveness {
   int64_t judged_ms_;
   std::vector<Node> nodes_;
   int64_t listened_ms_ = 0;
+  int64_t backlog_ms_ = 0;
   bool patient_ = false;
   Lateness own_lateness_;
   int64_t doubt_ms_ = 0;  // about any node

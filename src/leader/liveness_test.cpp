@@ -129,6 +129,16 @@ TEST_F(LivenessTest, ALeaderThatDoesNotHearItselfLosesNobody) {
   EXPECT_EQ(losses_, 0U);
 }
 
+TEST_F(LivenessTest, NorDoesOneThatHearsItselfSteadilyButLate) {
+  start(4);
+  liveness_.note_backlog(30'000);
+  pass(30'000, only(2));
+  EXPECT_EQ(losses_, 0U);
+  liveness_.note_backlog(0);
+  pass(longest_silence_ms(4) + 100, only(2));
+  EXPECT_EQ(losses_, 1U);
+}
+
 TEST_F(LivenessTest, RepliesDoNotShowThatTheLeaderCanBeDialled) {
   start(4);
   for (int second = 0; second < 9; ++second) {

@@ -50,6 +50,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   }
   calls_.set_incarnation(peer);
   liveness_.hear_heartbeat(peer.node, at_ms);
+  if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
   inventories_.catch_up(peer.node, heartbeat.inventory_version());
 }

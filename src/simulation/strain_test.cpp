@@ -58,6 +58,7 @@ TEST(Strain, NorDoesOneWhoseNetworkIsFarBehind) {
   StrainedJob job(800, 1, strain);
   job.run_to_exchange();
   EXPECT_EQ(job.cluster_.losses(), 0U) << job.cluster_.last_log_lines();
+  EXPECT_EQ(job.cluster_.epoch(), 1U) << job.cluster_.last_log_lines();
 }
 
 TEST(Strain, RangesStandInForHeartbeatsAndRacesNeedNoInventories) {
