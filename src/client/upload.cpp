@@ -8,7 +8,7 @@
 #include "client/known_files.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
-#include "load/liveness.h"
+#include "load/stall_watch.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
@@ -220,16 +220,16 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
 
 void Upload::call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take) {
   const auto nodes = std::views::keys(requests);
-  Liveness liveness(client_.network(), {nodes.begin(), nodes.end()});
+  StallWatch stalls(client_.network(), {nodes.begin(), nodes.end()});
   Calls calls(client_.network(), [&] {
     check();
-    liveness.check();
+    stalls.check();
   });
   for (const auto& [node, request] : requests) calls.start(node, node, request, {{job_, Counter::kLoad}});
   while (calls.in_flight() > 0) {
     const auto [tag, reply] = calls.next_success();
     take(static_cast<NodeId>(tag), reply.body);
-    liveness.release(static_cast<NodeId>(tag));
+    stalls.release(static_cast<NodeId>(tag));
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include "client/table_cursor.h"
 #include "client/tables.h"
-#include "load/liveness.h"
+#include "load/stall_watch.h"
 #include "protocol/ids.h"
 #include "sorter/crew.h"
 
@@ -128,8 +128,8 @@ class Verifier {
   void check_file(NodeId node, const pb::FileName& name) {
     pb::Request request;
     *request.mutable_check_file() = name;
-    Liveness liveness(client_.network(), {node});
-    Calls calls(client_.network(), [&] { liveness.check(); });
+    StallWatch stalls(client_.network(), {node});
+    Calls calls(client_.network(), [&] { stalls.check(); });
     calls.start(0, node, request, {});
     calls.next_success();
   }

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "load/liveness.h"
+#include "load/stall_watch.h"
 #include "protocol/ids.h"
 #include "protocol/send_file.h"
 #include "sorter/crew.h"
@@ -82,12 +82,12 @@ class Delivery {
 
   // A failure is blamed on the last of the nodes, which is the one that receives.
   bool succeeds(const std::vector<NodeId>& nodes, const std::function<void(const Check&)>& transfer) {
-    Liveness liveness(network_, nodes, charge_);
+    StallWatch stalls(network_, nodes, charge_);
     const int64_t deadline_ms = steady_ms() + transfer_limit_ms(bytes_);
     try {
       transfer([&] {
         check_();
-        liveness.check();
+        stalls.check();
         if (steady_ms() > deadline_ms) fail(Fault::kUnreachable, "node {} is too slow", nodes.back());
       });
       return true;

@@ -1,6 +1,6 @@
 #include "node/file_service.h"
 
-#include "load/liveness.h"
+#include "load/stall_watch.h"
 #include "node/compactor.h"
 #include "node/copy_sender.h"
 #include "node/repairing.h"
@@ -31,7 +31,7 @@ void write_page(NodeContext& node, const pb::WriteFile& request, std::string_vie
 pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task) {
   const pb::FileInfo info = node.store.info(command.name());
   // The leader knows nothing of a load's copies, so it never calls off one that waits for a paused node.
-  std::optional<Liveness> target;
+  std::optional<StallWatch> target;
   if (charge.counter == Counter::kLoad) target.emplace(node.network, std::vector{command.target()}, charge);
   const auto check = [&] {
     task.check(command.target());

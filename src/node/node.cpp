@@ -89,6 +89,22 @@ void Node::end_job(uint64_t job) {
   job_ended_ms_ = steady_ms();
 }
 
+// A whole inventory starts a leader's session, so it also ends the work of earlier ones.
+pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leader) {
+  pb::Inventory inventory = context_.store.inventory(request.since());
+  if (request.since() != 0) return inventory;
+  const Ids open_jobs(request.open_jobs().begin(), request.open_jobs().end());
+  context_.attempts.detach_all();
+  context_.tasks.cancel_all(open_jobs);
+  context_.plans.forget_all_but(open_jobs);
+  context_.removals.forget_all_but(open_jobs);
+  context_.unclosed_sessions.forget_all_but(open_jobs);
+  context_.input_files.forget_all_but(open_jobs);
+  inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
+  *inventory.mutable_heartbeat() = membership_.report_to(leader);
+  return inventory;
+}
+
 pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
   const Ids down = to_ids(request.down());
   pb::AuditReply reply;
@@ -199,22 +215,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
   const uint64_t job = charge.job;
   switch (request->body_case()) {
     case pb::Request::kGetInventory:
-      answer(call, [&] {
-        pb::Inventory inventory = context_.store.inventory(request->get_inventory().since());
-        if (request->get_inventory().since() == 0) {
-          const auto& listed = request->get_inventory().open_jobs();
-          const Ids open_jobs(listed.begin(), listed.end());
-          context_.attempts.detach_all();
-          context_.tasks.cancel_all(open_jobs);
-          context_.plans.forget_all_but(open_jobs);
-          context_.removals.forget_all_but(open_jobs);
-          context_.unclosed_sessions.forget_all_but(open_jobs);
-          context_.input_files.forget_all_but(open_jobs);
-          inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
-          *inventory.mutable_heartbeat() = membership_.report_to(call->from.node);
-        }
-        return inventory;
-      });
+      answer(call, [&] { return take_inventory(request->get_inventory(), call->from.node); });
       return true;
     case pb::Request::kListInput:
       answer_on(sampling_, call, [=, this] { return list_input(context_, job, request->list_input()); });

@@ -49,7 +49,7 @@ uint64_t number_below(uint64_t limit, ByteReader& stored) {
 // For each value in turn, the index of the width that owns it. Each width's values lie as evenly as can be.
 std::array<uint16_t, Automaton::kSlots> spread(std::span<const uint32_t> widths) {
   const auto for_each_slot = [&](auto visit) {
-    for (uint16_t owner = 0; owner < widths.size(); ++owner) {
+    for (size_t owner = 0; owner < widths.size(); ++owner) {
       const uint32_t stride = (Automaton::kSlots << 16) / widths[owner];
       for (uint32_t slot = 0; slot < widths[owner]; ++slot)
         visit(owner, ((slot * stride) + (stride / 2)) >> 16);

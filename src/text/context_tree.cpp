@@ -138,7 +138,7 @@ class ContextTree::Loader {
   std::vector<uint32_t> symbols_;  // with their marks
   std::vector<uint32_t> widths_;
   std::vector<uint32_t> keys_;
-  std::vector<Slots> key_slots_;
+  std::vector<SlotSpan> key_slots_;
 };
 
 ContextTree::ContextTree(ByteReader& stored, const std::function<uint8_t(uint32_t)>& mark_of) {

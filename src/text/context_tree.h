@@ -35,7 +35,7 @@ class ContextTree {
   };
   struct Entry {
     uint32_t key;  // for reading: the symbol's mark << 24 | the symbol
-    Slots slots;
+    SlotSpan slots;
   };
 
   // A copy that can live in registers. A leaf is its first slot << 8 | how many bits its slots lack.

@@ -20,14 +20,14 @@ constexpr uint32_t kScale = 1U << kScaleBits;
 constexpr uint32_t kLeastState = 1U << 16;
 
 // A symbol's chance: it owns `width` of kScale slots, from `start`.
-struct Slots {
+struct SlotSpan {
   uint16_t start;
   uint16_t width;
 };
 
 // Writes one lane. Takes symbols last first, and writes downwards from `at`, 2 bytes for each at most.
 struct LaneWriter {
-  [[gnu::always_inline]] void put(Slots slots) {
+  [[gnu::always_inline]] void put(SlotSpan slots) {
     const bool full = state >> (32 - kScaleBits) >= slots.width;
     std::memcpy(at - 2, &state, 2);
     char* next = computed(at - 2);
@@ -51,7 +51,7 @@ struct LaneReader {
 
   uint32_t slot(size_t lane) const { return states[lane] % kScale; }
 
-  [[gnu::always_inline]] void take(size_t lane, Slots slots) {
+  [[gnu::always_inline]] void take(size_t lane, SlotSpan slots) {
     const uint32_t state = (states[lane] >> kScaleBits) * slots.width + slot(lane) - slots.start;
     uint16_t word = 0;
     std::memcpy(&word, at, 2);

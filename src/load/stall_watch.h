@@ -7,9 +7,9 @@
 namespace prefixsort {
 
 // Tells a slow call from a stalled one, by asking the nodes that work on it for a sign of life.
-class Liveness {
+class StallWatch {
  public:
-  Liveness(Network& network, std::vector<NodeId> nodes, Charge charge = {});
+  StallWatch(Network& network, std::vector<NodeId> nodes, Charge charge = {});
 
   // Call this often while waiting. Throws kUnreachable once a node has been silent for some seconds.
   void check();

@@ -1,4 +1,4 @@
-#include "load/liveness.h"
+#include "load/stall_watch.h"
 
 #include <algorithm>
 
@@ -12,13 +12,13 @@ constexpr int64_t kSilenceMs = 5'000;
 
 }  // namespace
 
-Liveness::Liveness(Network& network, std::vector<NodeId> nodes, Charge charge)
+StallWatch::StallWatch(Network& network, std::vector<NodeId> nodes, Charge charge)
     : probes_(network, [] {}),
       nodes_(std::move(nodes)),
       charge_(charge),
       next_probe_ms_(steady_ms() + kProbeEveryMs) {}
 
-void Liveness::check() {
+void StallWatch::check() {
   while (probes_.in_flight() > 0) {
     const auto finished = probes_.next_within(0);
     if (!finished) return;
