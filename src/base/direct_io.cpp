@@ -12,7 +12,6 @@
 #include <cerrno>
 #include <cstring>
 #include <mutex>
-#include <new>
 #include <utility>
 
 #include "base/clock.h"
@@ -27,12 +26,6 @@ constexpr size_t kMostReads = 32;  // in one request
 
 uint64_t round_down(uint64_t bytes) { return bytes / kAlignment * kAlignment; }
 uint64_t round_up(uint64_t bytes) { return round_down(bytes + kAlignment - 1); }
-
-AlignedBytes allocate(size_t bytes) {
-  AlignedBytes memory(static_cast<char*>(std::aligned_alloc(kAlignment, bytes)));
-  if (!memory) throw std::bad_alloc();
-  return memory;
-}
 
 bool set_direct(const File& file, bool direct) {
   return ::fcntl(file.descriptor(), F_SETFL, direct ? O_DIRECT : 0) == 0;
@@ -75,6 +68,12 @@ class ReadQueue {
 };
 
 }  // namespace
+
+AlignedBytes::AlignedBytes(size_t bytes) : room_(new char[bytes + kAlignment]) {}
+
+char* AlignedBytes::get() const {
+  return room_.get() + (-reinterpret_cast<uintptr_t>(room_.get()) % kAlignment);
+}
 
 bool is_on_block_device(int descriptor) {
   struct statfs system{};
@@ -121,10 +120,7 @@ void forget() {
 }  // namespace disk_pace
 
 DirectWriter::DirectWriter(const File& file)
-    : file_(file),
-      is_direct_(set_direct(file, true)),
-      filling_(allocate(kBufferBytes)),
-      writing_(allocate(kBufferBytes)) {}
+    : file_(file), is_direct_(set_direct(file, true)), filling_(kBufferBytes), writing_(kBufferBytes) {}
 
 void DirectWriter::append(std::string_view bytes) {
   while (!bytes.empty()) {
@@ -211,7 +207,8 @@ void DirectWindow::fill(std::span<DirectWindow* const> windows) {
       window.fetch_into_cache();
       continue;
     }
-    if (!window.bytes_) window.bytes_ = allocate(window.wanted_bytes());  // later ones are no larger
+    // Later ones are no larger.
+    if (window.bytes_.get() == nullptr) window.bytes_ = AlignedBytes(window.wanted_bytes());
     reads[i] = {.aio_data = i,
                 .aio_lio_opcode = IOCB_CMD_PREAD,
                 .aio_fildes = static_cast<uint32_t>(window.direct_.descriptor()),

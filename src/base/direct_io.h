@@ -32,8 +32,16 @@ void forget();  // for tests
 
 }  // namespace disk_pace
 
-using AlignedBytes =
-    std::unique_ptr<char, decltype([](char* bytes) { std::free(bytes); })>;  // NOLINT(*-malloc)
+// A buffer that starts on a page. `aligned_alloc` would leave splinters of every size in the heap.
+class AlignedBytes {
+ public:
+  AlignedBytes() = default;
+  explicit AlignedBytes(size_t bytes);
+  char* get() const;  // null if it has no size
+
+ private:
+  std::unique_ptr<char[]> room_;  // NOLINT(*-avoid-c-arrays): a vector would zero them first
+};
 
 // Fills a new file from its start. It goes on through the cache if the disk proves slow.
 class DirectWriter {

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/block_cache.h"
 #include "base/borrowed.h"
 #include "base/usage.h"
 #include "catalog/config_bundle.h"
@@ -30,6 +31,7 @@ void prepare_process(const ClusterFile& cluster) {
   const uint64_t kept_bytes = Limits(cluster).spill_bytes / heap_arenas(cluster);
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(kept_bytes, 1 << 30)));
   // NOLINTEND(concurrency-mt-unsafe)
+  block_cache.keep_up_to(std::min<uint64_t>(cluster.memory_bytes / 40, 48 << 20));
   most_workspaces = codec_workspaces(cluster);
 }
 

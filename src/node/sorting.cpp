@@ -1,10 +1,9 @@
 #include "node/sorting.h"
 
-#include <malloc.h>
-
 #include <deque>
 #include <set>
 
+#include "base/block_cache.h"
 #include "input/read_ahead.h"
 #include "node/input_files.h"
 #include "node/removal_lists.h"
@@ -69,7 +68,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
   std::unique_lock memory(node.sort_memory);
-  ::malloc_trim(0);  // the sort maps pages of its own, and so cannot use what others have freed
+  trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
   std::mutex mutex;
   Store::WriteBacks write_backs;
