@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 
@@ -35,7 +36,11 @@ void SpillBuffer::seal() {
   if (size == 0) return;
 
   SpillBudget& budget = scratch_->budget_;
-  if (budget.free_bytes.fetch_sub(capacity) >= capacity) {
+  const int64_t left_bytes = scratch_->habit_ == Scratch::Habit::kFrugal ? budget.serving_bytes : 0;
+  if (uint64_t& lent_bytes = scratch_->loan_.bytes; std::cmp_greater_equal(lent_bytes, capacity)) {
+    lent_bytes -= capacity;
+    chunks_.push_back({std::move(bytes), {.size = size}});
+  } else if (budget.free_bytes.fetch_sub(capacity) >= capacity + left_bytes) {
     reserved_bytes_ += capacity;
     chunks_.push_back({std::move(bytes), {.size = size}});
   } else {

@@ -20,17 +20,31 @@ struct SpillBudget {
   size_t chunk_bytes = 64 << 10;  // held by each spill buffer that is being written, or read back from disk
   Path folder;
   uint64_t merge_bytes = UINT64_MAX;  // for the oversized records that one merge holds
+  int64_t serving_bytes = 0;          // the last of the free bytes, which frugal tasks leave alone
+};
+
+// Memory from outside the budget.
+struct MemoryLoan {
+  std::shared_ptr<void> token;  // ends the loan
+  uint64_t bytes = 0;
 };
 
 // The spill file of one task's spill buffers. It is made on first need and gone with the task.
 class Scratch {
  public:
-  explicit Scratch(SpillBudget& budget) : budget_(budget) {}
+  // An owner's task is frugal. If it used the budget up, each small reply to another owner would need a file.
+  enum class Habit : uint8_t { kPlain, kFrugal };
+
+  explicit Scratch(SpillBudget& budget, Habit habit = Habit::kPlain) : budget_(budget), habit_(habit) {}
   const SpillBudget& budget() const { return budget_; }
+  // It is spent first, each byte once, and ends with the task.
+  void add_loan(MemoryLoan loan) { loan_ = std::move(loan); }
 
  private:
   friend class SpillBuffer;
   SpillBudget& budget_;
+  Habit habit_;
+  MemoryLoan loan_;
   File file_;
   uint64_t end_ = 0;
 };

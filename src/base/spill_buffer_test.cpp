@@ -66,6 +66,30 @@ TEST(SpillBuffer, InterleavedBuffersReadBackWithinAnyBudgetAndReturnIt) {
   }
 }
 
+TEST(SpillBuffer, AFrugalTaskSpendsItsLoanFirstAndLeavesRoomForServing) {
+  const TestFolder folder;
+  SpillBudget budget{.free_bytes = 2560, .chunk_bytes = 256, .folder = folder.path(), .serving_bytes = 1024};
+  const auto fill = [](SpillBuffer& buffer, int chunks) {
+    while (chunks-- > 0) buffer.add_text(std::string(200, 't'), 0U);
+    buffer.seal();
+  };
+  Scratch owner(budget, Scratch::Habit::kFrugal);
+  owner.add_loan({.bytes = 1024});
+  SpillBuffer keys(owner);
+  fill(keys, 4);
+  EXPECT_EQ(budget.free_bytes, 2560);
+  fill(keys, 20);
+  EXPECT_EQ(budget.free_bytes, 1024);
+  Scratch origin(budget);
+  SpillBuffer reply(origin);
+  fill(reply, 4);
+  EXPECT_EQ(spill_files(folder.path()).size(), 1);
+  EXPECT_EQ(read_records(keys).size(), 24);
+  keys.clear();
+  reply.clear();
+  EXPECT_EQ(budget.free_bytes, 2560);
+}
+
 TEST(SpillBuffer, DamageToTheSpillFileIsFound) {
   const TestFolder folder;
   SpillBudget budget{0, 256, folder.path()};

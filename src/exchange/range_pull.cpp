@@ -3,14 +3,19 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "exchange/spill_merge.h"
 
 namespace prefixsort {
 
 RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
-                     uint64_t shuffle_seed)
-    : channel_(channel), scratch_(budget), packing_(std::move(packing)), positions_(sources) {
+                     uint64_t shuffle_seed, std::function<MemoryLoan()> borrow)
+    : channel_(channel),
+      scratch_(budget, Scratch::Habit::kFrugal),
+      borrow_(std::move(borrow)),
+      packing_(std::move(packing)),
+      positions_(sources) {
   for (size_t position = 0; position < sources; ++position) slices_.emplace_back(scratch_);
   std::iota(positions_.begin(), positions_.end(), 0);
   std::shuffle(positions_.begin(), positions_.end(), std::mt19937_64(shuffle_seed));
@@ -24,6 +29,11 @@ void RangePull::settle_order(const Bounds& bounds) {
   heads.take_whole = [&](size_t at, const SpillBuffer& reply) {
     slices_[at].take_whole({reply, packing_.model.get()}, bounds.from, packing_.fold_cdx);
     ++whole_slices_;
+  };
+  heads.expect_keys = [&](uint64_t packed_bytes) {
+    // Keys unpack to about four times their size, and other ranges go on arriving meanwhile.
+    if (borrow_ && std::cmp_greater(8 * packed_bytes, scratch_.budget().free_bytes.load()))
+      scratch_.add_loan(borrow_());
   };
   run_step(channel_, scratch_, heads);
   std::erase_if(positions_, [&](size_t at) { return !slices_[at].incomplete(); });

@@ -17,8 +17,9 @@ namespace prefixsort {
 class RangePull {
  public:
   // Owners that start at different positions do not all call on the same origin at once.
+  // `borrow` is called at most once, if the range would crowd the budget and waits for no origin any more.
   RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
-            uint64_t shuffle_seed);
+            uint64_t shuffle_seed, std::function<MemoryLoan()> borrow = {});
 
   // Fetches heads, and more of the tied ones, until the order is final.
   void settle_order(const Bounds& bounds);
@@ -33,6 +34,7 @@ class RangePull {
 
   SliceChannel& channel_;
   Scratch scratch_;
+  std::function<MemoryLoan()> borrow_;
   Packing packing_;
   std::deque<OwnerSlice> slices_;
   std::vector<size_t> positions_;  // of the slices whose origins have more to send

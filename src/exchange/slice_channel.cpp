@@ -47,12 +47,14 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     (conversation.whole ? step.take_whole : step.take)(position, conversation.reply);
   };
   uint64_t received_bytes = 0;
+  bool all_whole = true;
   for (size_t left = open.size(); left > 0;) {
     const auto [position, reply] = channel.next();
     Conversation& conversation = open.at(position);
     if (!reply.packet().empty()) conversation.reply.add_text(reply.packet());
     conversation.reply.seal();
     conversation.whole = reply.whole();
+    all_whole = all_whole && reply.whole();
     received_bytes += reply.packet().size();
     if (conversation.asks) {
       channel.start(position, next_asks(conversation, *conversation.asks), counter);
@@ -63,6 +65,7 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     }
   }
   channel.begin_merging();
+  if (all_whole && step.expect_keys) step.expect_keys(received_bytes);
   while (!open.empty()) take(open.begin()->first);
 }
 

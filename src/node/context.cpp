@@ -11,7 +11,7 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
       limits(file),
       store(file.nodes[id].dir, name),
       buffers{static_cast<int64_t>(limits.spill_bytes), limits.chunk_bytes, store.scratch(),
-              limits.merge_bytes},
+              limits.merge_bytes, static_cast<int64_t>(limits.spill_bytes / 8)},
       network({.self = self,
                .listen = file.nodes[id].address,
                .secrets = watch_tokens(file.token_file()),

@@ -30,6 +30,12 @@ Codec recovery_codec(const Packing& packing) {
 }
 
 // Notes in `outcome` what it has made, and whom it had trouble with.
+MemoryLoan borrow_from_sort(NodeContext& node) {
+  MemoryLoan loan{node.sort_memory.borrow()};
+  if (loan.token) loan.bytes = node.limits.sort_bytes / node.sort_memory.shares();
+  return loan;
+}
+
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
                AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
@@ -47,7 +53,8 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     RemoteSlices channel(node, task, job, source_set, opening,
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
     BaseSlices with_base(command, channel);
-    RangePull pull(with_base, node.buffers, packing, source_set.size(), command.attempt());
+    RangePull pull(with_base, node.buffers, packing, source_set.size(), command.attempt(),
+                   std::bind_front(borrow_from_sort, std::ref(node)));
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
     const int64_t settled_ms = steady_ms();
