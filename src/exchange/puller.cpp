@@ -13,6 +13,28 @@ constexpr int64_t kBriefCutMs = 8000;
 
 }  // namespace
 
+Puller::Update::Update(Puller& puller) : puller_(puller) {
+  const auto lock = puller_.lock();
+  compute();
+}
+
+Puller::Update::~Update() {
+  const auto lock = puller_.lock();
+  wait();
+}
+
+void Puller::Update::compute() { puller_.computing_ += std::exchange(computes_, true) ? 0 : 1; }
+
+void Puller::Update::hold_back(Pull& pull) const {
+  if (computes_) pull.held_until_ms_ = steady_ms() + kMostHeldMs;
+}
+
+void Puller::Update::wait() {
+  if (!std::exchange(computes_, false) || --puller_.computing_ >= puller_.cores_) return;
+  for (Pull* pull : puller_.pulls_) pull->held_until_ms_ = 0;
+  puller_.pump();
+}
+
 bool Puller::links_are_busy() {
   const std::lock_guard lock(mutex_);
   return window_.links_are_busy();
@@ -74,7 +96,7 @@ bool Puller::start_next(int64_t now_ms) {
   for (unsigned level = 0, next = 0; next != UINT_MAX; level = next) {
     next = UINT_MAX;
     for (Pull* pull : pulls_) {
-      if (!pull->has_room()) continue;
+      if (!pull->has_room() || is_held(*pull, now_ms)) continue;
       for (const auto [key, origin] : pull->queue_) {
         const Origin& state = origins_[origin];
         if (state.due_ms > now_ms || (state.late_calls > 0 && !state.detoured)) continue;

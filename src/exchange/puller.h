@@ -18,7 +18,8 @@ namespace prefixsort {
 // - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the link
 // nothing.
 // - An origin that is late gets no further call until it has answered, and one that fails gets a rest.
-// - Small requests to one origin share a call, whichever ranges they are for.
+// - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
+//   small, so they wait for those of the other updates while these keep the cores busy.
 class Puller {
  public:
   // How a request is about to travel.
@@ -66,10 +67,30 @@ class Puller {
    private:
     friend class Puller;
     std::map<std::pair<uint64_t, size_t>, NodeId> queue_;  // by the origin's place in the order, and position
+    int64_t held_until_ms_ = 0;                            // before that, its requests go only with others
   };
 
-  Puller(Network& network, NodeId self, size_t most_calls, size_t credit_bytes)
-      : network_(network), self_(self), most_calls_(most_calls), credit_bytes_(credit_bytes) {}
+  // An update of a range, which by turns computes and waits for replies. At first it computes.
+  class Update {
+   public:
+    explicit Update(Puller& puller);
+    Update(const Update&) = delete;
+    Update& operator=(const Update&) = delete;
+    ~Update();
+
+    // These need the lock.
+    void compute();
+    void hold_back(Pull& pull) const;  // the requests that it makes while it computes
+    void wait();
+
+   private:
+    Puller& puller_;
+    bool computes_ = false;
+  };
+  static constexpr int64_t kMostHeldMs = 4 * WindowSize::kLateMs;
+
+  Puller(Network& network, NodeId self, size_t most_calls, size_t credit_bytes, unsigned cores)
+      : network_(network), self_(self), most_calls_(most_calls), credit_bytes_(credit_bytes), cores_(cores) {}
 
   std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
   bool links_are_busy();
@@ -84,6 +105,7 @@ class Puller {
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();
   bool has_room() const;
+  static bool is_held(const Pull& pull, int64_t now_ms) { return now_ms < pull.held_until_ms_; }
 
  private:
   struct Origin {
@@ -122,7 +144,9 @@ class Puller {
   const NodeId self_;
   const size_t most_calls_;
   const size_t credit_bytes_;  // of a call's reply, but for its last packet
+  const unsigned cores_;
   std::mutex mutex_;
+  unsigned computing_ = 0;       // updates
   std::list<Pull*> pulls_;       // oldest first
   std::vector<Origin> origins_;  // by node
   Calls calls_;

@@ -84,7 +84,7 @@ class PullerTest : public testing::Test {
     options.address_of = [this](NodeId node) {
       return fmt::format("127.0.0.1:{}", origins_[node - 1].network.port());
     };
-    puller_.emplace(network_.emplace(options), 0, 64, 1 << 20);
+    puller_.emplace(network_.emplace(options), 0, 64, 1 << 20, 1);
   }
   void TearDown() override {
     pulls_.clear();
@@ -98,6 +98,15 @@ class PullerTest : public testing::Test {
       for (const NodeId origin : origins) puller_->ask(pull, origin, origin);
     }
     puller_->pump();
+  }
+  // Ends a step's computing.
+  void ask_as(Puller::Update& update) {
+    const auto lock = puller_->lock();
+    OneStep& pull = pulls_.emplace_back(*puller_, pulls_.size());
+    update.hold_back(pull);
+    for (const NodeId origin : {1, 2}) puller_->ask(pull, origin, origin);
+    puller_->pump();
+    update.wait();
   }
   bool answers_reach(int wanted) {
     return eventually([&] {
@@ -123,6 +132,21 @@ TEST_F(PullerTest, SmallRequestsShareACallAndItsBytes) {
   for (const OneStep& pull : pulls_) wire_bytes += pull.wire_bytes;
   const Traffic traffic = network_->meter().of_job(1);
   EXPECT_EQ(wire_bytes, traffic.sent[0] + traffic.received[0]);
+}
+
+TEST_F(PullerTest, UpdatesThatAreReadyAtDifferentTimesShareTheirCalls) {
+  std::deque<Puller::Update> updates;
+  for (int left = 5; left > 0; --left) updates.emplace_back(*puller_);
+  for (Puller::Update& update : updates) ask_as(update);
+  ASSERT_TRUE(answers_reach(10));
+  EXPECT_EQ(origins_[0].calls + origins_[1].calls, 2);
+}
+
+TEST_F(PullerTest, AnUpdateThatIsStuckDelaysOthersOnlyForAWhile) {
+  const Puller::Update stuck(*puller_);
+  Puller::Update ready(*puller_);
+  ask_as(ready);
+  EXPECT_TRUE(answers_reach(2));
 }
 
 TEST_F(PullerTest, RequestsBeyondTheCreditGoAgain) {

@@ -65,7 +65,7 @@ struct NodeContext {
                            [this] { return puller.links_are_busy(); }};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
   Network network;
-  Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2};
+  Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2, limits.threads};
   // More ranges than that would only push each other out of the cache.
   Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once)};
   Tasks tasks;

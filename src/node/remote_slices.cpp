@@ -23,6 +23,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
       longest_reply_bytes_(longest_piece_bytes(books.packet_bytes)),
       copy_counter_(copy_counter),
       patient_(books.patient),
+      update_(books.update),
       unclosed_(opening_.plan_epoch() != 0 ? node.unclosed_sessions.of(job) : nullptr),
       budget_(books.budget),
       outcome_(books.outcome),
@@ -69,6 +70,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
                       {.counter = copies ? copy_counter_ : counter,
                        .repeat = slice.reopened && !copies,
                        .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
+  if (update_ != nullptr) update_->hold_back(*this);
   node_.puller.ask(*this, position, peer(position));
   node_.puller.pump();
 }
@@ -206,7 +208,8 @@ bool RemoteSlices::take_piece(const Puller::Leg& leg, pb::SliceReply& piece, Tur
                     std::min<uint64_t>(guessed_bytes, piece.packet().size() + piece.bytes_left()));
 
   if (!entire) turn.packet += piece.packet();
-  if ((turn.left_bytes = piece.bytes_left()) > 0) {
+  turn.left_bytes = piece.bytes_left();
+  if (turn.left_bytes > 0) {
     pb::SliceRequest rest;
     rest.set_session(turn.request.session());
     rest.set_turn(leg.turn);
@@ -225,6 +228,7 @@ bool RemoteSlices::take_piece(const Puller::Leg& leg, pb::SliceReply& piece, Tur
 SliceChannel::Answer RemoteSlices::next() {
   for (auto lock = node_.puller.lock();; changed_.wait_for(lock, std::chrono::milliseconds(kTickMs))) {
     if (error_) throw Error(*error_);
+    if (update_ != nullptr) update_->wait();
     if (const int64_t now_ms = steady_ms(); now_ms - watched_ms_ >= kTickMs) {
       watch(watched_ms_ = now_ms);
       find_funds(now_ms);
@@ -245,6 +249,10 @@ SliceChannel::Answer RemoteSlices::next() {
 void RemoteSlices::begin_merging() {
   if (waiting_) --node_.waiting_ranges;
   waiting_.reset();
+  if (update_ != nullptr) {
+    const auto lock = node_.puller.lock();
+    update_->compute();
+  }
   if (!core_) core_ = node_.merge_turns.take([&] { task_.check(); });
   busy_ms_ = answered_ms_ = steady_ms();
 }
@@ -287,7 +295,7 @@ void RemoteSlices::watch(int64_t now_ms) {
       if (peer(at) == abandoned && !slices_[at].finished) task_.check(abandoned);
     }
   }
-  if (turns_.size() > 1 + (slices_.size() / 8)) busy_ms_ = now_ms;
+  if (turns_.size() > 1 + (slices_.size() / 8) || Puller::is_held(*this, now_ms)) busy_ms_ = now_ms;
   for (const auto& [position, turn] : turns_) {
     if (turn.failures > (slices_[position].fragile ? 1 : 0)) node_.cut_from = peer(position);
   }

@@ -23,6 +23,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     pb::RangeOutcome& outcome;  // gets the origins whose connections failed, and the one that ended the pull
     size_t packet_bytes = 0;    // of the job, to price a reply that was lost
     bool patient = false;       // it waits for an origin until the leader says otherwise
+    Puller::Update* update = nullptr;  // if the attempt is one
   };
 
   // `opening` has the fields of the first request that are the same for all origins.
@@ -85,6 +86,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   const uint64_t longest_reply_bytes_;
   const Counter copy_counter_;
   const bool patient_;
+  Puller::Update* const update_;
   const uint64_t first_session_ = node_.sessions.fetch_add(source_set_.size());
   // Sessions of this job that the next call to their origin will close.
   const std::shared_ptr<PerJob<std::multimap<NodeId, uint64_t>>::Locked> unclosed_;

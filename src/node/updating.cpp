@@ -21,13 +21,14 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
                         : command.has_removals() ? fetch_removals(node, job, check)
                                                  : nullptr;
   const Ids sources = to_ids(command.source_set());
+  Puller::Update turns(node.puller);
   const auto connect = [&](pb::SliceRequest opening) {
     opening.set_range(command.range());
     opening.set_plan_epoch(command.plan_epoch());
     return std::make_unique<RemoteSlices>(
         node, task, job, sources, std::move(opening),
-        RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing),
-                                 !command.race()});
+        RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing), !command.race(),
+                                 &turns});
   };
   const Segment base = node.store.open_segment(command.update().base());
   RangeUpdate update(base, node.buffers,
