@@ -1,5 +1,6 @@
 #include "delta/base_matcher.h"
 
+#include <functional>
 #include <numeric>
 
 #include "exchange/key_record.h"
@@ -10,7 +11,7 @@ namespace prefixsort {
 namespace {
 
 // How many keys ahead memory is prefetched, since nearly every access misses the cache.
-constexpr size_t kAhead = 16;
+constexpr size_t kAhead = 32;
 
 template <typename Item>
 void add_array(const std::vector<Item>& items, SpillBuffer& buffer) {
@@ -46,16 +47,17 @@ uint64_t BaseMatcher::Claims::count_at(uint64_t at) const {
   return found != repeated.end() && *found == at ? counts[found - repeated.begin()] : 1;
 }
 
-BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer& copy,
+BaseMatcher::BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer* copy,
                          KeyHasher& hasher, Scratch& scratch)
     : hasher_(hasher), scratch_(scratch), has_more_(has_any) {
   keys_.reserve(most_keys);
+  prefer_huge_pages(keys_.data(), most_keys * sizeof(BaseKey));
   while (has_more_ && keys_.size() < most_keys) {
     const size_t first = keys_.size();
     const size_t end = std::min<size_t>(first + KeyHasher::kBatchKeys, most_keys);
     for (; has_more_ && keys_.size() < end; has_more_ = base.next()) {
       const Entry& entry = base.entry();
-      KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(copy);
+      if (copy != nullptr) KeyRecord{entry.lcp, entry.count, entry.key.substr(entry.lcp)}.write(*copy);
       hasher.add(entry.key);
       keys_.push_back({.count = std::min<uint64_t>(entry.count, UINT8_MAX)});
     }
@@ -82,6 +84,12 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   key.claims += count;
   if (key.claims > key.count) overclaimed_[claim.index / 64] |= uint64_t{1} << (claim.index % 64);
   slice.unexplained -= key.hash * static_cast<int64_t>(count);
+}
+
+[[gnu::always_inline]] inline void BaseMatcher::prefetch_key(uint32_t index) const {
+  const BaseKey* const key = keys_.data() + index;
+  __builtin_prefetch(key);
+  __builtin_prefetch(reinterpret_cast<const char*>(key + 1) - 1);
 }
 
 // Unlike the table, it looks at the keys' hashes.
@@ -116,11 +124,7 @@ void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
       all[at] = {index, keys == 0 ? Claim::kUnmatched : (keys == 1 ? Claim::kMatched : Claim::kSeveral)};
     }
     for (size_t at = 0; at < all.size(); ++at) {
-      if (at + kAhead < all.size()) {
-        const BaseKey* const key = &keys_[all[at + kAhead].index];
-        __builtin_prefetch(key);
-        __builtin_prefetch(reinterpret_cast<const char*>(key + 1) - 1);
-      }
+      if (at + kAhead < all.size()) prefetch_key(all[at + kAhead].index);
       if (fingerprint_at(all[at].index) != fingerprints[at]) [[unlikely]]
         all[at] = find(fingerprints[at], std::nullopt);
       stake(all[at], all[at].holds() ? 1 : 0, slice);
@@ -163,14 +167,18 @@ void BaseMatcher::take_words(Slice& slice, PacketReader& reply) {
   AskReader asks(slice.asks);
   std::optional<Ask> next = asks.next();
   std::vector<Ask> asked;
+  std::vector<Ask> worded;
   uint64_t first_place = 0;
   for (SpillBuffer::Reader reader(slice.claims); claims_.read(reader); claims_.write(changed)) {
     std::vector<Claim>& all = claims_.all;
     for (asked.clear(); next && next->place < first_place + all.size(); next = asks.next()) {
       asked.push_back({next->place - first_place, next->key});
-      __builtin_prefetch(&keys_[all[asked.back().place].index]);
+      prefetch_key(all[asked.back().place].index);
     }
-    for (const Ask& ask : asked) table_->prefetch(fingerprint_at(all[ask.place].index));
+    std::erase_if(worded = asked, std::mem_fn(&Ask::key));
+    for (const Ask& ask : worded) table_->prefetch(fingerprint_at(all[ask.place].index));
+    for (const Ask& ask : worded)
+      table_->for_each(fingerprint_at(all[ask.place].index), [&](uint32_t index) { prefetch_key(index); });
     for (const auto [at, key] : asked) {
       const uint64_t count = claims_.count_at(at);
       if (all[at].holds()) stake(all[at], -count, slice);

@@ -19,8 +19,8 @@ class BaseMatcher {
   static constexpr uint64_t kMostKeys = kMostHashes;
 
   // Takes up to `most_keys` entries from the cursor, which stands on the first of them. It is left standing
-  // on the next, if `has_more`. The entries are appended to `copy`, which is quicker to read than the base.
-  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer& copy, KeyHasher& hasher,
+  // on the next, if `has_more`. The entries are appended to `copy`, if there is one.
+  BaseMatcher(SegmentCursor& base, bool has_any, uint64_t most_keys, SpillBuffer* copy, KeyHasher& hasher,
               Scratch& scratch);
 
   bool has_more() const { return has_more_; }
@@ -78,6 +78,7 @@ class BaseMatcher {
 
   void stake(Claim claim, uint64_t count, Slice& slice);
   uint64_t fingerprint_at(size_t index) const { return fingerprint_of(keys_[index].hash, modulus_); }
+  void prefetch_key(uint32_t index) const;
   Claim find(uint64_t fingerprint, std::optional<uint64_t> word) const;
   void take_fingerprints(Slice& slice, const SpillBuffer& reply);
   bool write_asks(Slice& slice, Doubt doubt);

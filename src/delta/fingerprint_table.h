@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "exchange/fingerprints.h"
+#include "sorter/pages.h"
 
 namespace prefixsort {
 
@@ -22,7 +23,11 @@ class FingerprintTable {
     uint32_t index = 0;  // of one of them; if there is none, of any key
   };
 
-  explicit FingerprintTable(uint64_t modulus) : buckets_((modulus >> 8) + 1) {}
+  explicit FingerprintTable(uint64_t modulus) {
+    buckets_.reserve((modulus >> 8) + 1);
+    prefer_huge_pages(buckets_.data(), buckets_.capacity() * sizeof(Bucket));
+    buckets_.resize((modulus >> 8) + 1);
+  }
 
   void prefetch(uint64_t fingerprint) const { __builtin_prefetch(&buckets_[fingerprint >> 8]); }
 

@@ -35,6 +35,10 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   const uint64_t distinct_keys = base_.metadata().distinct_keys();
   const uint64_t window_keys = 1 + (distinct_keys / (1 + (distinct_keys / room)));
   SpillBuffer& counts = counts_.emplace(scratch_);
+  // A copy is quicker to read than the base. But one that spills is not, and makes all other buffers spill
+  // too.
+  if (3 * static_cast<int64_t>(base_.metadata().kept().bytes()) < scratch_.budget().free_bytes)
+    base_keys_.emplace(scratch_);
   KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);
   first_ordinal_ = base.ordinal();
@@ -42,7 +46,7 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   Bounds window = options_.bounds;
   for (bool first = true, more = base.next(); first || more; first = false) {
     options_.check();
-    BaseMatcher matcher(base, more, window_keys, base_keys_, hasher, scratch_);
+    BaseMatcher matcher(base, more, window_keys, base_keys_ ? &*base_keys_ : nullptr, hasher, scratch_);
     more = matcher.has_more();
     window.to = more ? std::string(base.entry().key.substr(0, base.entry().lcp + 1)) : options_.bounds.to;
     pb::SliceRequest opening;
@@ -54,7 +58,7 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
     join_fetched();
     window.from = window.to.value_or("");
   }
-  base_keys_.seal();
+  if (base_keys_) base_keys_->seal();
   counts.seal();
 }
 
@@ -91,7 +95,7 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
   added_.seal();
   std::optional<SegmentCursor> unread;
   const bool stays = same_shape && removals == nullptr && leaves_base_as_it_is();
-  if (!stays && !counts_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
+  if (!stays && !base_keys_) first_ordinal_ = unread.emplace(base_, options_.bounds).ordinal();
   DeltaWriter delta(std::move(out), base_, options_.bounds, first_ordinal_);
   if (stays) {
     const pb::SegmentMetadata& base = base_.metadata();
@@ -105,8 +109,8 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
     delta.copy_parts(base_.top());
   } else if (unread) {
     apply(*unread, delta, removals, same_shape, metadata);
-  } else {
-    KeyRecordCursor base(base_keys_);
+  } else if (base_keys_) {
+    KeyRecordCursor base(*base_keys_);
     apply(base, delta, removals, same_shape, metadata);
   }
   delta.finish(same_shape, metadata);

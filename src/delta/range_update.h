@@ -48,9 +48,9 @@ class RangeUpdate {
   std::vector<size_t> positions_;
   std::deque<OwnerSlice> fetched_;
   SpillBuffer added_{scratch_};  // all fetched keys, merged
-  // After `compare`: the base's keys within the bounds, the ordinal of the first, and the counts that have
-  // changed (see BaseMatcher::write_changes).
-  SpillBuffer base_keys_{scratch_};
+  // After `compare`: the base's keys within the bounds if memory has room, the ordinal of the first, and the
+  // counts that have changed (see BaseMatcher::write_changes).
+  std::optional<SpillBuffer> base_keys_;
   uint64_t first_ordinal_ = 0;
   std::optional<SpillBuffer> counts_;
   KeyBuffer last_added_;

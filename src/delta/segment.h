@@ -45,13 +45,14 @@ class SegmentCursor {
     ordinal_ += entry_.count;
     entry_.count = 0;
     if (ordinal_ >= end_ || !(deltas_.has_deltas() ? next_of_deltas() : next_of_whole())) return false;
-    if (to_ && to_->is_reached_by(entry_)) [[unlikely]] {
+    if (to_ && to_->is_reached_by(entry())) [[unlikely]] {
       end_ = entry_.count = 0;
       return false;
     }
     return true;
   }
-  const Entry& entry() const { return entry_; }
+  // A copy of a fresh entry would wait for the stores that have just made its fields.
+  const Entry& entry() const { return deltas_.has_deltas() ? entry_ : whole_.entry(); }
   // Of the entry's first repeat. Before the first entry and after the last, of the key that would come next.
   uint64_t ordinal() const { return ordinal_; }
 
@@ -76,7 +77,7 @@ class SegmentCursor {
   OwnKeys open(const Segment& segment, const std::string& from);
   [[gnu::always_inline]] bool next_of_whole() {
     if (!whole_.next()) return false;
-    entry_ = whole_.entry();
+    entry_.count = whole_.entry().count;
     return true;
   }
   bool next_of_deltas();

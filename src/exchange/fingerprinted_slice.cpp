@@ -16,12 +16,13 @@ constexpr uint64_t kNumbersPerBlock = 1 << 18;
 // Calls `visit(entry, number)` on the run's keys within the bounds, until it returns false. Numbers count
 // from the run's start.
 template <typename Visit>
-bool visit_keys(const KeyFile& run, const Bounds& bounds, std::string& stored, Visit visit) {
+bool visit_keys(BlockReader& run, const Bounds& bounds, BlockDecoder& keys, std::string& stored,
+                Visit visit) {
   std::optional<KeyBound> from(bounds.from);
   std::optional<KeyBound> to(bounds.to);
-  BlockDecoder keys;
-  for (uint64_t block = run.block_of_key(bounds.from); block < run.blocks(); ++block) {
-    keys.load(run.view_block(block, stored));
+  for (uint64_t block = run.span().begin; block < run.span().end; ++block) {
+    keys.load(run.view(block, stored));
+    if (block == run.span().begin) keys.make_first();
     uint64_t number = block * kNumbersPerBlock;
     for (bool more = true; more; more = keys.next(), ++number) {
       if (to && to->is_reached_by(keys.entry())) return true;
@@ -86,15 +87,18 @@ bool FingerprintedSlice::open(const Keys& keys, const Terms& terms, SpillBuffer&
   uint64_t first_number = 0;
   const auto add = [&](const Entry& entry, uint64_t number) {
     hasher.add(entry.key);
-    listed.push_back({first_number + number, entry.count});
+    RunKey& key = listed.emplace_back();
+    key.number = first_number + number;
+    key.count = entry.count;
     if (listed.size() < list_keys) return true;
     add_packets(hasher.take(), listed, terms.modulus, reply);
     listed.clear();
     return place_count_ <= terms.most_keys;
   };
-  for (std::string stored; const auto& run : runs_) {
-    if (!visit_keys(*run, keys.bounds, stored, add)) return false;
-    first_number += run->blocks() * kNumbersPerBlock;
+  BlockDecoder decoder;
+  for (std::string stored; BlockReader & run : blocks_within(keys.runs, keys.bounds)) {
+    if (!visit_keys(run, keys.bounds, decoder, stored, add)) return false;
+    first_number += run.file().blocks() * kNumbersPerBlock;
   }
   add_packets(hasher.take(), listed, terms.modulus, reply);
   places_.seal();
@@ -114,17 +118,20 @@ void FingerprintedSlice::add_packets(std::span<const Hash128> hashes, std::span<
     std::string counts;
     size_t size = 0;
     for (; at < order.size() && size < kPlacesPerPacket; ++size) {
+      const size_t ahead = order[std::min(at + 16, order.size() - 1)] % kMostHashes;
+      __builtin_prefetch(&hashes[ahead]);
+      __builtin_prefetch(&keys[ahead]);
       const Hash128 hash = hashes[order[at] % kMostHashes];
-      RunKey key = keys[order[at] % kMostHashes];
+      auto [number, count] = keys[order[at] % kMostHashes];
       for (++at; at < order.size() && hashes[order[at] % kMostHashes] == hash; ++at)
-        key.count += keys[order[at] % kMostHashes].count;
-      digest += hash * key.count;
+        count += keys[order[at] % kMostHashes].count;
+      digest += hash * count;
       fingerprints[size] = fingerprint_of(hash, modulus);
-      places[size] = (key.number << kHashWordBits) + word_of(hash);
-      if (key.count == 1) continue;
+      places[size] = (number << kHashWordBits) + word_of(hash);
+      if (count == 1) continue;
       repeated.push_back(size);
-      append_varint(counts, key.count);
-      repeats_.add_numbers(place_count_ + size, key.count);
+      append_varint(counts, count);
+      repeats_.add_numbers(place_count_ + size, count);
     }
     std::string packet = to_bytes(digest);
     append_rice(std::span(fingerprints).first(size), packet);

@@ -4,11 +4,17 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <memory>
 
 #include "base/error.h"
 #include "base/usage.h"
 
 namespace prefixsort {
+
+void prefer_huge_pages(void* unused, size_t bytes) {
+  if (bytes >= 4 * kHugePageBytes && std::align(kHugePageBytes, kHugePageBytes, unused, bytes) != nullptr)
+    ::madvise(unused, bytes / kHugePageBytes * kHugePageBytes, MADV_HUGEPAGE);
+}
 
 Pages::Pages(size_t bytes) : size_(bytes) {
   void* const mapped =

@@ -6,6 +6,9 @@ namespace prefixsort {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 
+// Room for a table that is read at random. In small pages, most reads of a large one would miss the TLB too.
+void prefer_huge_pages(void* unused, size_t bytes);
+
 // Memory straight from the kernel, and straight back: only the pages that are touched become resident.
 class Pages {
  public:

@@ -23,13 +23,13 @@ class PairMerge {
     lcp_ = reach - 1;
     if (left_reach_ == right_reach_) [[unlikely]]
       compare(left.entry().key, right.entry().key);
-    key_ = in_left_ ? left.entry().key : right.entry().key;
+    key_ = in_left_ ? &left.entry().key : &right.entry().key;
     return true;
   }
 
   bool in_left() const { return in_left_; }
   bool in_right() const { return in_right_; }
-  std::string_view key() const { return key_; }
+  std::string_view key() const { return {key_->data(), key_->size()}; }
   uint32_t lcp() const { return lcp_; }
 
  private:
@@ -45,7 +45,7 @@ class PairMerge {
   uint32_t right_reach_ = 0;
   bool in_left_ = true;
   bool in_right_ = true;
-  std::string_view key_;
+  const std::string_view* key_ = nullptr;  // a copy would wait for the stores that have just made it
   uint32_t lcp_ = 0;
 };
 
