@@ -38,20 +38,28 @@ bool visit_keys(BlockReader& run, const Bounds& bounds, BlockDecoder& keys, std:
 // A cursor over chosen keys of one run. It reads only the blocks that have one, and those only that far.
 class ChosenKeys {
  public:
-  ChosenKeys(const KeyFile& run, std::string& stored, Scratch& scratch)
-      : run_(run), stored_(stored), chosen_(scratch) {}
+  ChosenKeys(std::string& stored, Scratch& scratch) : stored_(stored), chosen_(scratch) {}
 
-  // In ascending order, and all before `next`.
-  void choose(uint64_t number, uint64_t count) { chosen_.add_numbers(number, count); }
+  // In ascending order.
+  void choose(uint64_t number, uint64_t count) {
+    if (chosen_.empty()) span_.begin = number / kNumbersPerBlock;
+    span_.end = (number / kNumbersPerBlock) + 1;
+    chosen_.add_numbers(number, count);
+  }
+  BlockSpan span() const { return span_; }
+  // Ends the choosing. The reader of the span must outlive the cursor.
+  void read_from(BlockReader& blocks) {
+    chosen_.seal();
+    blocks_ = &blocks;
+  }
 
   bool next() {
-    if (!number_) chosen_.seal();
     if (!reader_.more()) return false;
     const uint64_t wanted = reader_.fields().varint();
     uint64_t number = number_.value_or(UINT64_MAX);
     uint32_t lcp = UINT32_MAX;
     if (number / kNumbersPerBlock != wanted / kNumbersPerBlock) {
-      keys_.load(run_.view_block(wanted / kNumbersPerBlock, stored_));
+      keys_.load(blocks_->view(wanted / kNumbersPerBlock, stored_));
       number = wanted - (wanted % kNumbersPerBlock);
       lcp = keys_.entry().lcp;
     }
@@ -64,7 +72,8 @@ class ChosenKeys {
   const Entry& entry() const { return entry_; }
 
  private:
-  const KeyFile& run_;
+  BlockSpan span_{0, 0};
+  BlockReader* blocks_ = nullptr;
   std::string& stored_;
   SpillBuffer chosen_;
   SpillBuffer::Reader reader_{chosen_};
@@ -147,7 +156,7 @@ void FingerprintedSlice::answer(const SpillBuffer& asks, const std::function<voi
                                 const std::function<void(const Entry&)>& take_key) const {
   std::string stored;
   std::deque<ChosenKeys> runs;
-  for (const auto& run : runs_) runs.emplace_back(*run, stored, scratch_);
+  while (runs.size() < runs_.size()) runs.emplace_back(stored, scratch_);
   // Each list's keys have higher numbers than the last one's.
   std::vector<RunKey> chosen;
   const auto end_list = [&] {
@@ -189,6 +198,11 @@ void FingerprintedSlice::answer(const SpillBuffer& asks, const std::function<voi
     chosen.push_back({place >> kHashWordBits, repeat_end == ask->place + 1 ? repeat_count : 1});
   }
   end_list();
+  std::vector<BlockReader> readers;
+  readers.reserve(runs.size());
+  for (size_t run = 0; run < runs.size(); ++run)
+    runs[run].read_from(readers.emplace_back(*runs_[run], runs[run].span()));
+  BlockReader::start_all(readers);
   for (MergedCursor<ChosenKeys> keys(pointers_to(runs)); keys.next();) take_key(keys.entry());
 }
 
