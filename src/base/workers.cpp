@@ -9,6 +9,7 @@ namespace prefixsort {
 namespace {
 
 thread_local Workers* own_pool = nullptr;
+thread_local int own_waits = 0;
 
 }  // namespace
 
@@ -42,7 +43,8 @@ void Workers::start_thread_if_needed() {
 }
 
 void Workers::Waiting::shift(int running) {
-  if (own_pool == nullptr) return;
+  const bool is_outermost = running < 0 ? own_waits++ == 0 : --own_waits == 0;
+  if (own_pool == nullptr || !is_outermost) return;
   std::unique_lock lock(own_pool->mutex_);
   own_pool->running_ += running;
   own_pool->waiting_ -= running;

@@ -24,7 +24,8 @@ void RangeUpdate::fetch_additions() {
     fetched_.emplace_back(scratch_).take_whole({reply, packing.model.get()}, options_.bounds.from,
                                                packing.fold_cdx);
   };
-  run_step(*options_.connect({}), scratch_, step);
+  channel_ = options_.connect({});
+  run_step(*channel_, scratch_, step);
   join_fetched();
 }
 
@@ -37,7 +38,7 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   SpillBuffer& counts = counts_.emplace(scratch_);
   // A copy is quicker to read than the base. But one that spills is not, and makes all other buffers spill
   // too.
-  if (3 * static_cast<int64_t>(base_.metadata().kept().bytes()) < scratch_.budget().free_bytes)
+  if (5 * static_cast<int64_t>(base_.metadata().kept().bytes()) < scratch_.budget().free_bytes)
     base_keys_.emplace(scratch_);
   KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);
@@ -46,13 +47,15 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   Bounds window = options_.bounds;
   for (bool first = true, more = base.next(); first || more; first = false) {
     options_.check();
+    channel_.reset();
     BaseMatcher matcher(base, more, window_keys, base_keys_ ? &*base_keys_ : nullptr, hasher, scratch_);
     more = matcher.has_more();
     window.to = more ? std::string(base.entry().key.substr(0, base.entry().lcp + 1)) : options_.bounds.to;
     pb::SliceRequest opening;
     matcher.set_terms(opening);
     if (!first || more) *opening.mutable_bounds() = window.to_message();
-    matcher.match(*options_.connect(opening), positions_, options_.packing, window.from, fetched_);
+    channel_ = options_.connect(opening);
+    matcher.match(*channel_, positions_, options_.packing, window.from, fetched_);
     matcher.write_changes(matched_keys, counts);
     matched_keys += matcher.keys();
     join_fetched();

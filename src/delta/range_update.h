@@ -54,6 +54,7 @@ class RangeUpdate {
   uint64_t first_ordinal_ = 0;
   std::optional<SpillBuffer> counts_;
   KeyBuffer last_added_;
+  std::unique_ptr<SliceChannel> channel_;  // after its last step, it still holds the core to merge on
 };
 
 }  // namespace prefixsort

@@ -56,7 +56,7 @@ struct NodeContext {
   const int64_t started_ms = steady_ms();
   Store store;
   AbandonedUploads abandoned_uploads;
-  SortMemory sort_memory{update_slots(limits.ranges_at_once, limits.threads, cluster.get()->nodes.size())};
+  SortMemory sort_memory{limits.sort_bytes};
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};

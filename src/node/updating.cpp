@@ -11,6 +11,33 @@
 namespace prefixsort {
 namespace {
 
+// The memory of an update. One that needs none of its worker's share lets the next range start, so that many
+// ranges can share their calls.
+struct Room {
+  Room(NodeContext& node, const Task& task, const Segment& base, const pb::Update& update)
+      : table_bytes(node.limits.merge_bytes) {
+    // Each window of a range costs its own calls to every origin, so one that would need several borrows.
+    const uint64_t wanted_bytes = (base.metadata().distinct_keys() + 1) * BaseMatcher::kBytesPerKey;
+    if (!update.extends_base() && wanted_bytes > table_bytes) {
+      const uint64_t cursor_bytes = (3 * kMaxKeyBytes) + base.deltas_cursor_bytes();
+      const uint64_t bytes = std::min(wanted_bytes, node.limits.sort_bytes / 2);
+      // Other loans soon end, unless their ranges wait for an origin that is gone.
+      int64_t moving_ms = steady_ms();
+      loan = node.sort_memory.borrow(std::min(bytes + cursor_bytes, node.limits.sort_bytes), [&] {
+        task.check();
+        if (node.waiting_ranges == 0) moving_ms = steady_ms();
+        return steady_ms() - moving_ms < link_patience_ms(node.cluster.get()->nodes.size());
+      });
+      if (loan) table_bytes = bytes;
+    }
+    if ((loan || update.extends_base()) && node.limits.lets_ranges_wait) waiting.emplace();
+  }
+
+  uint64_t table_bytes;
+  std::shared_ptr<void> loan;
+  std::optional<Workers::Waiting> waiting;
+};
+
 pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRange& command,
                                 const Task& task, AttemptBudget& budget, pb::RangeOutcome& outcome,
                                 File out) {
@@ -21,6 +48,8 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
                         : command.has_removals() ? fetch_removals(node, job, check)
                                                  : nullptr;
   const Ids sources = to_ids(command.source_set());
+  const Segment base = node.store.open_segment(command.update().base());
+  const Room room(node, task, base, command.update());
   Puller::Update turns(node.puller);
   const auto connect = [&](pb::SliceRequest opening) {
     opening.set_range(command.range());
@@ -30,7 +59,6 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
         RemoteSlices::Accounting{budget, outcome, node.limits.packet_bytes_for(plan.packing), !command.race(),
                                  &turns});
   };
-  const Segment base = node.store.open_segment(command.update().base());
   RangeUpdate update(base, node.buffers,
                      {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,
                       sources.size(), command.attempt(), connect, check});
@@ -38,12 +66,7 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   if (command.update().extends_base()) {
     update.fetch_additions();
   } else {
-    // Each window of a range costs three calls to every origin, so one that would need several borrows
-    // memory.
-    const uint64_t own_bytes = node.limits.merge_bytes;
-    const bool fits = base.metadata().distinct_keys() * BaseMatcher::kBytesPerKey < own_bytes;
-    const std::shared_ptr<void> loan = fits ? nullptr : node.sort_memory.borrow();
-    update.compare(plan.secret, own_bytes + (loan ? node.limits.sort_bytes / node.sort_memory.shares() : 0));
+    update.compare(plan.secret, room.table_bytes);
   }
   const int64_t fetched_ms = steady_ms();
   pb::SegmentMetadata metadata;
