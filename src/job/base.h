@@ -12,6 +12,7 @@ struct Base {
   StoredVersion version;
   pb::Plan plan;
   uint64_t prefix_sum = 0;  // its keys' D is at least this
+  uint64_t copy_bytes = 0;  // on disk, of the tighter copy of each range
 
   // The one range with keys that a range of tonight's overlaps.
   struct Overlap {

@@ -54,6 +54,14 @@ FileIndex::Files::const_iterator FileIndex::parent_of(const Files& files, const 
                                 : files.find({delta.parent_job, pb::KIND_LAYER, delta.parent_id, 0});
 }
 
+uint64_t FileIndex::bytes_of_copy(NodeId node, const pb::FileName& name) const {
+  const Files& held = files(node);
+  uint64_t bytes = 0;
+  for (auto layer = held.find(to_key(name)); layer != held.end(); layer = parent_of(held, layer->first))
+    bytes += layer->second.bytes;
+  return bytes;
+}
+
 void FileIndex::forget_if_empty(uint64_t job) {
   if (jobs_[job].empty()) jobs_.erase(job);
 }

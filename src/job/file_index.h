@@ -32,6 +32,8 @@ class FileIndex {
   std::vector<NodeId> holders(const pb::FileName& name) const;
   // The segment or layer that a delta among one node's `files` rests on, or their end.
   static Files::const_iterator parent_of(const Files& files, const FileKey& file);
+  // Of one node's copy of a segment, with the layers below it.
+  uint64_t bytes_of_copy(NodeId node, const pb::FileName& name) const;
   // Rises whenever a file comes or goes.
   uint64_t version() const { return version_; }
 

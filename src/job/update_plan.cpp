@@ -130,21 +130,22 @@ class RangeCutter {
 
 }  // namespace
 
-// New keys go whole, as sorting bytes. If the bound cannot pay for that, every key crosses the network as on
-// a first night, and the new ones twice.
+// New keys go whole, as sorting bytes, and each range is paid for by the prefixes of those before it. So the
+// bound must have a third to spare, or the ranges would go one at a time.
 bool new_keys_outweigh_bound(const Night& night, ClusterShape cluster) {
   const StoredVersion& base = night.base.version;
-  uint64_t stored_bytes = 0;
-  for (const auto& [job, files] : base.files) stored_bytes += files->stored_bytes;
-  const uint64_t copy_bytes = stored_bytes / 2;
-  const uint64_t bound_bytes =
-      (2 * std::max(night.source_set.prefix_credit, night.base.prefix_sum)) + (cluster.nodes * (256 << 10));
+  const Totals input = to_totals(night.source_set.input.totals());
+  const bool has_repeats = base.record.spec().layout().unique() && !night.extends_base;
+  const auto ratio = [](uint64_t one, uint64_t other) {
+    return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
+  };
+  const double copy_bytes = static_cast<double>(night.base.copy_bytes) *
+                            (has_repeats ? 1 : ratio(input.bytes, base.totals().bytes));
+  const uint64_t bound_bytes = (std::max(night.source_set.prefix_credit, night.base.prefix_sum) / 3 * 4) +
+                               (cluster.nodes * (256 << 10));
   // A few draws miss a small share, but the table's growth may show it.
-  const auto keys = static_cast<double>(std::max<uint64_t>(1, night.source_set.input.totals().keys()));
-  const double growth =
-      base.record.spec().layout().unique() ? 0 : 1 - (static_cast<double>(base.totals().keys) / keys);
-  return std::max(night.new_share, growth) * static_cast<double>(copy_bytes) >
-         static_cast<double>(bound_bytes);
+  const double growth = has_repeats ? 0 : 1 - ratio(base.totals().keys, input.keys);
+  return std::max(night.new_share, growth) * copy_bytes > static_cast<double>(bound_bytes);
 }
 
 std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
@@ -176,6 +177,7 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
   // A merge's removals leave the base's prefixes unproven, but seldom take most of them.
   plan.set_changes_fit(night.extends_base &&
                        input_bytes < night.source_set.prefix_credit / 2 + night.base.prefix_sum);
+  plan.set_by_heads(night.extends_base && !plan.changes_fit() && new_keys_outweigh_bound(night, cluster));
   plan.set_prefix_credit(night.source_set.prefix_credit);
   return plan;
 }

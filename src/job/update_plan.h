@@ -18,7 +18,7 @@ struct Night {
   uint64_t most_ranges = UINT64_MAX;  // that the leader has memory for
 };
 
-// Of a night that compares keys. A first night then commits sooner.
+// A night that compares keys then commits sooner from scratch, and any other by heads.
 bool new_keys_outweigh_bound(const Night& night, ClusterShape cluster);
 
 // Keeps the base's ranges, so that their holders can update them in place. A range that has grown is split in

@@ -19,26 +19,29 @@ class UpdatePlanTest : public testing::Test {
 
   std::optional<pb::Plan> plan(double new_share = 0.02) {
     Base base;
-    base.version.files[1] = &files;
+    base.copy_bytes = copy_bytes;
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
       if (range > 0) base.version.splitters.add(key(range), 0);
       pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
       entry.set_parts(held[range] > 0 ? 1 : 0);
       entry.mutable_kept()->set_keys(held[range]);
+      entry.mutable_kept()->set_bytes(held[range] * kRangeBytes / kSamples);
       base.plan.add_weights(static_cast<uint32_t>(held[range]) + 1);
       for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
     }
     SourceSet sources;
     sources.front_coded_bytes = sources.prefix_credit = sample.total_count() * kRangeBytes / kSamples;
     sources.input.mutable_totals()->set_keys(sample.total_count());
+    sources.input.mutable_totals()->set_bytes(sources.front_coded_bytes);
     sources.sources = {1, 2, 3, 4, 5, 6, 7, 8};
     sources.extents.assign(8, {.first = "", .last = "z", .bytes = sources.front_coded_bytes / 8});
     const ClusterShape cluster{.nodes = 8, .memory_bytes = 1 << 30};
-    return plan_update({base, sources, sample, false, new_share}, cluster, size_job(sources, cluster));
+    return plan_update({base, sources, sample, extends_base, new_share}, cluster, size_job(sources, cluster));
   }
 
-  JobFiles files;
+  bool extends_base = false;
+  uint64_t copy_bytes = 0;
   std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
   std::vector<uint64_t> samples = held;
 };
@@ -54,11 +57,23 @@ TEST_F(UpdatePlanTest, MostlyNewKeysStartFromScratch) { EXPECT_FALSE(plan(0.6));
 
 TEST_F(UpdatePlanTest, NewKeysThatOutweighTheBoundStartFromScratch) {
   EXPECT_TRUE(plan(0.3));
-  files.stored_bytes = 200 * kRanges * kRangeBytes;
+  copy_bytes = 100 * kRanges * kRangeBytes;
   EXPECT_FALSE(plan(0.05));
   EXPECT_TRUE(plan(0));
   std::ranges::fill(samples, kSamples + 2);
   EXPECT_FALSE(plan(0));
+}
+
+// Each range's prefixes would pay for little more than the next range.
+TEST_F(UpdatePlanTest, NewKeysThatTheBoundOnlyJustPaysForDoNotGoWhole) {
+  copy_bytes = 6 * kRanges * kRangeBytes;
+  EXPECT_TRUE(plan(0.2));
+  EXPECT_FALSE(plan(0.3));
+  extends_base = true;
+  std::ranges::fill(samples, kSamples / 2);
+  EXPECT_TRUE(plan(1).value_or(pb::Plan()).by_heads());
+  copy_bytes /= 6;
+  EXPECT_FALSE(plan(1).value_or(pb::Plan()).by_heads());
 }
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {

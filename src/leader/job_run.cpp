@@ -27,8 +27,13 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
   // Its D counted the repeats that -u then dropped, and those whole.
   const uint64_t lost_bytes =
       kBaseDebtBytes + (2 * (report.input().totals().bytes() - report.kept().bytes()));
+  uint64_t copy_bytes = 0;
+  for (int range = 0; range < version.manifest.ranges_size(); ++range) {
+    if (const std::vector<NodeId>& holders = version.holders(range); !holders.empty())
+      copy_bytes += context.registry.file_index().bytes_of_copy(holders.back(), version.segment(range));
+  }
   return Base{version, context.records.get<pb::Plan>("plan", record.base_job()).value_or(pb::Plan()),
-              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes)};
+              report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes), copy_bytes};
 }
 
 pb::MirrorState mirror_state_at_commit(const pb::JobRecord& record) {
