@@ -38,3 +38,15 @@ def test_large_runs_stay_out_of_the_cache_and_still_rebuild_a_lost_machine(make_
         assert sum(shares) / len(shares) < 0.75  # training reads some blocks through it
     cluster.destroy("n3")
     check_answer(cluster, "t", report, keys)
+
+
+def test_a_rewritten_night_finds_its_changes_in_such_runs(make_cluster):
+    cluster = make_cluster(nodes=4, memory="256M")
+    resource.prlimit(cluster.pid("n0"), resource.RLIMIT_DATA, (1 << 30, 1 << 30))
+    rng = random.Random(2)
+    keys = [b"%d/%s" % (rng.randrange(10**6), rng.randbytes(150).hex().encode()) for _ in range(200_000)]
+    for night in (keys[:-1000], keys[500:]):
+        pattern = place(cluster, "t", [night, [], [], []])
+        report = report_of(cluster, job_of(cluster.run("submit", "t", "--local", pattern)))
+    assert report["changed"] == {"added": 1000, "removed": 500}
+    check_answer(cluster, "t", report, night)
