@@ -38,7 +38,6 @@ struct JobSetting {
 
   pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
   std::optional<Base> base;
-  unsigned update_slots = range_slots;
   bool may_use_base = base.has_value();  // if it does, the runs are no copy, and so are not synced
   NodePicker picker{world};
   int64_t now_ms = 0;

@@ -36,6 +36,8 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     const auto overlaps = job.base->overlaps(splitters_);
     for (size_t number = 0; number < ranges_.size(); ++number) ranges_[number].base = overlaps[number];
     for (const uint64_t number : to_ids(plan.updates())) ranges_.at(number).updates = true;
+    for (Range& range : ranges_) range.by_heads = plan.by_heads();
+    base_keys_ = job.base->version.totals().keys;
   }
   job.budget.set_plan(plan);
   intake_.emplace(job, splitters_, total_weight_);
@@ -281,7 +283,7 @@ unsigned Scheduler::slots_taken(NodeId node) const {
 
 // The nodes that have room for a range. An owner calls every origin, so one with a cut link sits out, unless
 // so many have one that the fault is hardly theirs.
-std::vector<NodeId> Scheduler::owners() const {
+std::vector<NodeId> Scheduler::owners(unsigned slots) const {
   std::vector<NodeId> nodes;
   size_t keeping = 0;
   size_t whole = 0;
@@ -290,7 +292,7 @@ std::vector<NodeId> Scheduler::owners() const {
     if (!may_own(node)) continue;
     ++keeping;
     whole += job_.picker.reaches_all(node) ? 1 : 0;
-    if (slots_taken(node) < job_.range_slots && job_.picker.rested(node)) nodes.push_back(node);
+    if (slots_taken(node) < slots && job_.picker.rested(node)) nodes.push_back(node);
   }
   if (whole < keeping && 3 * whole >= keeping) {
     std::erase_if(nodes, [&](NodeId node) { return !job_.picker.reaches_all(node); });
@@ -300,7 +302,7 @@ std::vector<NodeId> Scheduler::owners() const {
 
 void Scheduler::hand_out(const SourceSet& source_set) {
   if (pending_.empty()) return;
-  const std::vector<NodeId> nodes = owners();
+  const std::vector<NodeId> nodes = owners(job_.range_slots);
   auto next = pending_.begin();
   // A range in flight is held at its origins and again at its owner, on spill buffers that spill beyond a
   // quarter of the memory.

@@ -87,7 +87,8 @@ class Scheduler {
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
   void hand_out(const SourceSet& source_set);
-  std::vector<NodeId> owners() const;
+  std::vector<NodeId> owners(unsigned slots) const;
+  unsigned update_slots() const;
   bool mostly_idle() const;
   std::vector<std::pair<double, uint64_t>> last_tasks() const;
   void race(const SourceSet& source_set);
@@ -124,6 +125,7 @@ class Scheduler {
   };
   std::vector<Held> held_;  // by node
   int64_t next_listing_ms_ = 0;
+  uint64_t base_keys_ = 0;
   bool changes_fit_;
   uint64_t changed_bytes_;
   unsigned stalls_ = 0;        // of updates, for want of bytes

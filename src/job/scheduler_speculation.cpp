@@ -48,7 +48,7 @@ void Scheduler::race(const SourceSet& source_set) {
   constexpr double kLeastGainMs = 1000;
   next_race_ms_ = job_.now_ms + survey_ms(load_.size());
   if (!health_.measured()) return;
-  std::vector<NodeId> racers = owners();
+  std::vector<NodeId> racers = owners(job_.range_slots);
   std::erase_if(racers, [&](NodeId node) { return load_[node] > 0 || health_.is_strained(node); });
   if (racers.empty()) return;
   std::ranges::sort(racers, {}, [&](NodeId node) { return health_.range_ms(node, 0); });

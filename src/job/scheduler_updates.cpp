@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "delta/base_matcher.h"
 #include "job/scheduler.h"
 #include "protocol/timing.h"
 
@@ -77,6 +78,20 @@ void Scheduler::list_updates() {
   }
 }
 
+// A holder's open updates share their calls, which among many origins cost more than the keys do. Among few,
+// it is better to keep ranges back for whichever holder is free.
+unsigned Scheduler::update_slots() const {
+  const uint64_t usual = job_.range_slots;
+  const uint64_t most =
+      std::max(usual, std::min<uint64_t>(load_.size() / 4, most_open_ranges(job_.memory_bytes)));
+  if (job_.extends_base()) return static_cast<unsigned>(most);
+  // Small tables fit the workers' own memory, and large ones borrow the sort's.
+  const uint64_t table_bytes = BaseMatcher::kBytesPerKey * base_keys_ / ranges_.size();
+  if (table_bytes <= job_.memory_bytes / 8 / usual) return job_.range_slots;
+  return static_cast<unsigned>(
+      std::clamp(job_.memory_bytes / 8 * 3 / table_bytes, std::min<uint64_t>(usual, 3), most));
+}
+
 // Each holder takes its own ranges. One that has none left helps a partner that has more to do.
 void Scheduler::hand_out_updates(const SourceSet& source_set) {
   if (pending_updates_.empty()) return;
@@ -92,8 +107,8 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
     }
     return std::nullopt;
   };
-  const std::vector<NodeId> nodes = owners();
-  const unsigned slots = job_.extends_base() ? job_.range_slots : job_.update_slots;
+  const unsigned slots = update_slots();
+  const std::vector<NodeId> nodes = owners(slots);
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
@@ -127,11 +142,11 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
       (slices * kSliceBytes) +
       static_cast<uint64_t>(share * static_cast<double>(changed_bytes_ + (fingerprints * kFingerprintBytes)));
   const auto fair_bytes = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.spendable_bytes())) /
-                          (2 * load_.size() * job_.range_slots);
+                          (2 * load_.size() * update_slots());
   uint64_t bytes = std::clamp(fair_bytes, likely_bytes, (8 * likely_bytes) + (slices * kAmpleSliceBytes));
   // What is set aside for updates that are open must not be what a range needs to be sorted anew.
   const auto surplus_share = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.surplus_bytes())) /
-                             (load_.size() * job_.range_slots);
+                             (load_.size() * update_slots());
   if (!changes_fit_) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
   return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
 }

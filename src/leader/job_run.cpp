@@ -67,8 +67,7 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
           .inherited = inherited,
           .crashed = {earlier.crashed().begin(), earlier.crashed().end()},
           .input = input,
-          .base = base_of(context, tables, record),
-          .update_slots = update_slots(slots, cluster->threads, cluster->nodes.size())};
+          .base = base_of(context, tables, record)};
 }
 
 }  // namespace

@@ -89,12 +89,6 @@ constexpr unsigned range_slots(uint64_t memory_bytes, unsigned threads, size_t n
 // Where the cores are the limit, more ranges only push each other out of the cache.
 constexpr unsigned fast_range_slots(unsigned threads) { return threads + 3; }
 
-// Updates are bound by the cores. Among many origins a few fill the link too, and the rest can then still go
-// to whichever holder is free.
-constexpr unsigned update_slots(unsigned range_slots, unsigned threads, size_t nodes) {
-  return static_cast<unsigned>(std::min<size_t>(range_slots, std::max<size_t>(threads + 2, 128 / nodes)));
-}
-
 constexpr unsigned kJobsAtOnce = 3;
 
 }  // namespace prefixsort
