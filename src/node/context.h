@@ -56,7 +56,7 @@ struct NodeContext {
   const int64_t started_ms = steady_ms();
   Store store;
   AbandonedUploads abandoned_uploads;
-  SortMemory sort_memory{limits.sort_bytes};
+  SortMemory sort_memory{limits.sort_bytes, std::min(limits.ranges_at_once, limits.threads + 2)};
   Pace copy_pace;
   CopyModels copy_models{store, sort_memory, limits.training_bytes};
   Restorer restorer{store, limits.copy_models};

@@ -14,7 +14,7 @@ namespace prefixsort {
 // it are lent. Thread-safe.
 class SortMemory {
  public:
-  explicit SortMemory(uint64_t bytes) : bytes_(bytes) {}
+  SortMemory(uint64_t bytes, unsigned shares) : bytes_(bytes), shares_(shares) {}
 
   // Waits for the loans to end. No more are made meanwhile.
   void lock() {
@@ -49,9 +49,15 @@ class SortMemory {
               memory->freed_.notify_all();
             }};
   }
+  // One equal share, if that is free.
+  std::shared_ptr<void> borrow() {
+    return borrow(bytes_ / shares_, [] { return false; });
+  }
+  unsigned shares() const { return shares_; }
 
  private:
   const uint64_t bytes_;
+  const unsigned shares_;
   std::mutex mutex_;
   std::condition_variable freed_;
   bool locked_ = false;
