@@ -77,7 +77,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     const std::lock_guard lock(mutex);
     write_backs.push_back(node.write_back.start(run));
   };
-  const bool bypass_cache = node.limits.may_bypass_cache && ahead.drop_behind && !command.later_night();
+  const bool bypass_cache = node.limits.may_bypass_cache && ahead.drop_behind;
   // Unpacked runs are as large as the input, and the segments need room too.
   const auto has_room = [&](uint64_t bytes) { return expected_bytes > 0 && 3 * expected_bytes <= bytes; };
   const bool fits_on_disk = bypass_cache && has_room(std::filesystem::space(node.store.scratch()).available);
