@@ -303,8 +303,13 @@ void RemoteSlices::watch(int64_t now_ms) {
   if (now_ms - answered_ms_ > link_patience_ms(node_.cluster.get()->nodes.size())) let_others_pass();
   if (now_ms - busy_ms_ <= WindowSize::kLateMs) return;
   if (node_.limits.lets_ranges_wait && node_.puller.has_room()) let_others_pass();
-  if (turns_.size() == 1 && !slices_[turns_.begin()->first].fragile)
-    node_.waiting_on = peer(turns_.begin()->first);
+  if (turns_.empty()) return;
+  // An origin that has sorted for another has several sources.
+  const NodeId origin = peer(turns_.begin()->first);
+  const auto is_late = [&](const auto& turn) {
+    return peer(turn.first) == origin && !slices_[turn.first].fragile;
+  };
+  if (std::ranges::all_of(turns_, is_late)) node_.waiting_on = origin;
 }
 
 void RemoteSlices::let_others_pass() {
