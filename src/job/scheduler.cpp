@@ -71,6 +71,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
     health_.forgive_delays();
+    next_listing_ms_ = 0;
     regain_attempts();
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {

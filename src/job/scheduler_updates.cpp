@@ -60,7 +60,8 @@ std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
 }
 
 void Scheduler::list_updates() {
-  next_listing_ms_ = job_.now_ms + survey_ms(load_.size());
+  // A range takes a few microseconds here, so this keeps to about a hundredth of the core.
+  next_listing_ms_ = job_.now_ms + std::max(survey_ms(load_.size()), std::ssize(pending_updates_) / 2);
   held_.assign(load_.size(), {});
   for (const uint32_t turn : std::set(pending_updates_)) {
     const std::optional<Base::Overlap>& base = ranges_[queue_[turn]].base;
