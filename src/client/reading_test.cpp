@@ -31,6 +31,7 @@ class ReadingTest : public InputTest {
       Network& network = *networks_.emplace_back(std::make_unique<Network>(test_options(node, false)));
       network.serve([this, node](const std::shared_ptr<Incoming>& call) { serve(node, call); });
       cluster_.nodes.push_back({fmt::format("n{}", node), "", fmt::format("127.0.0.1:{}", network.port())});
+      cluster_.keepers.push_back(node);
     }
   }
 

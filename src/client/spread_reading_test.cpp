@@ -36,6 +36,7 @@ class SpreadReadingTest : public InputTest {
     for (auto& [key, count] : sources_[0]) count = all_[key];
     network_.serve([this](const Call& call) { answer_or_refuse(*call, [&] { return serve(call->body); }); });
     cluster_.nodes.push_back({"n0", "", fmt::format("127.0.0.1:{}", network_.port())});
+    cluster_.keepers = {0};
   }
 
   // The segment answers `first` calls, then the spread copy `second`, and then the segment again.
