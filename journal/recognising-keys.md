@@ -13,7 +13,7 @@ came and went, for as few bytes as possible. There are two ways.
 
 ## How they were measured
 
-`bench/recognising_keys.cpp` runs both in one process, with the product's key files, packets and text model. It decodes all
+`bench/recognising_keys.cpp` (last in fe4677d) runs both in one process, with the product's key files, packets and text model. It decodes all
 that it sends, and checks each range against tonight's sorted input.
 
     build/recognising_keys NIGHT1 NIGHT2 128 /dev/shm 6 8 10 12
