@@ -255,7 +255,7 @@ class Origin {
     std::vector<uint64_t> fingerprints;
     uint64_t place = 0;
     for (SpillBuffer::Reader reader(reply); reader.more();) {
-      ByteReader packet(reader.fields().sized().substr(sizeof(Hash128)));
+      ByteReader packet(reader.fields().sized().substr(sizeof(Hash128) + sizeof(uint32_t)));
       read_rice(packet, fingerprints);
       for (const uint64_t fingerprint : fingerprints) {
         if (is_asked(fingerprint)) asks.add({place, true});

@@ -1,10 +1,10 @@
 #include "delta/base_matcher.h"
 
 #include <functional>
-#include <numeric>
 
 #include "exchange/key_record.h"
 #include "exchange/rice.h"
+#include "format/fixed_record.h"
 
 namespace prefixsort {
 
@@ -83,7 +83,7 @@ void BaseMatcher::set_terms(pb::SliceRequest& opening) const {
   BaseKey& key = keys_[claim.index];
   key.claims += count;
   if (key.claims > key.count) overclaimed_[claim.index / 64] |= uint64_t{1} << (claim.index % 64);
-  slice.unexplained -= key.hash * static_cast<int64_t>(count);
+  slice.unexplained.add(key.hash, fingerprint_of(key.hash, modulus_), -static_cast<int64_t>(count));
 }
 
 [[gnu::always_inline]] inline void BaseMatcher::prefetch_key(uint32_t index) const {
@@ -111,7 +111,8 @@ void BaseMatcher::take_fingerprints(Slice& slice, const SpillBuffer& reply) {
   auto& [all, repeated, counts] = claims_;
   for (SpillBuffer::Reader packets(reply); packets.more(); claims_.write(slice.claims)) {
     ByteReader packet(packets.fields().sized());
-    slice.unexplained += to_hash(packet.bytes(sizeof(Hash128)));
+    slice.unexplained.sum += to_hash(packet.bytes(sizeof(Hash128)));
+    slice.unexplained.locator += take_record<uint32_t>(packet);
     read_rice(packet, fingerprints);
     read_rice(packet, repeated);
     if (std::ranges::any_of(fingerprints, [&](uint64_t one) { return one >= modulus_; }) ||
@@ -153,6 +154,10 @@ bool BaseMatcher::write_asks(Slice& slice, Doubt doubt) {
         // To fetch both claimants of a single key costs fewer bytes than a round for the false one.
         if (((overclaimed_[claim.index / 64] >> (claim.index % 64)) & 1) != 0)
           asks.add({first_place + at, keys_[claim.index].count == 1});
+      } else if (doubt == Doubt::kLocated) {
+        if (at + kAhead < claims_.all.size()) prefetch_key(claims_.all[at + kAhead].index);
+        if (claim.holds() && slice.unexplained.points_to(fingerprint_at(claim.index)))
+          asks.add({first_place + at, true});
       } else if (doubt == Doubt::kAll ? claim.holds()
                                       : doubt == Doubt::kMatched && claim.state == Claim::kMatched) {
         asks.add({first_place + at, doubt == Doubt::kAll});
@@ -200,7 +205,8 @@ void BaseMatcher::take_fetched(Slice& slice, const SpillBuffer& keys) {
       hasher_.add(key.entry().key);
       counts.push_back(key.entry().count);
     }
-    slice.unexplained -= std::inner_product(counts.begin(), counts.end(), hasher_.take().begin(), Hash128{0});
+    for (size_t at = 0; const Hash128 hash : hasher_.take())
+      slice.unexplained.add(hash, fingerprint_of(hash, modulus_), -static_cast<int64_t>(counts[at++]));
   }
 }
 
@@ -218,15 +224,15 @@ void BaseMatcher::match(SliceChannel& channel, std::vector<size_t> positions, co
        .take = [&](size_t at, const SpillBuffer& reply) { take_fingerprints(slices_[at], reply); },
        .take_whole = [&](size_t, const SpillBuffer& reply) { take_keys({reply, packing.model.get()}); }});
 
-  const auto is_explained = [&](size_t at) { return slices_[at].unexplained == 0; };
+  const auto is_explained = [&](size_t at) { return slices_[at].unexplained.sum == 0; };
   for (bool first = true; std::erase_if(positions, is_explained), !positions.empty(); first = false) {
     SliceStep more{.step = pb::SliceRequest::MORE};
     // Most wrong matches show at once: a new key takes an old one's fingerprint, so that one is claimed too
-    // often. The rest show in the digest, and then all of that slice's matches are in doubt.
+    // often. The rest show in the digest. If it cannot locate them, all of that slice's matches are in doubt.
     for (const size_t at : positions) {
       const auto asks = [&](Doubt doubt) { return write_asks(slices_[at], doubt); };
       if (first ? asks(Doubt::kOverclaimed)
-                : asks(Doubt::kNone) || asks(Doubt::kMatched) || asks(Doubt::kAll)) {
+                : asks(Doubt::kNone) || asks(Doubt::kLocated) || asks(Doubt::kMatched) || asks(Doubt::kAll)) {
         more.positions.push_back(at);
       } else if (!first) {
         fail(Fault::kCorrupt, "an origin's keys do not add up to its digest");

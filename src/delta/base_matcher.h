@@ -72,9 +72,9 @@ class BaseMatcher {
 
     SpillBuffer claims;
     SpillBuffer asks;
-    Hash128 unexplained = 0;  // its digest, less all keys that are matched or fetched
+    Digest unexplained;  // its digest, less all keys that are matched or fetched
   };
-  enum class Doubt : uint8_t { kOverclaimed, kNone, kMatched, kAll };
+  enum class Doubt : uint8_t { kOverclaimed, kNone, kLocated, kMatched, kAll };
 
   void stake(Claim claim, uint64_t count, Slice& slice);
   uint64_t fingerprint_at(size_t index) const { return fingerprint_of(keys_[index].hash, modulus_); }

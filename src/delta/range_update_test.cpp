@@ -270,6 +270,24 @@ TEST(RangeUpdate, AForcedCollisionCostsRoundsButNoKey) {
   }
 }
 
+TEST(RangeUpdate, TheLocatorFindsAWrongMatchAndIsOnlyAHint) {
+  for (const bool same_word : {false, true}) {
+    const Origins origins = {{{find_collision("old", same_word), 1}}};
+    for (const bool is_spoiled : {false, true}) {
+      size_t rounds = 0;
+      const auto watch = [&](const TestChannel::Call& call, pb::SliceReply& reply) {
+        rounds += call.request.step() == pb::SliceRequest::MORE ? 1 : 0;
+        if (is_spoiled && call.request.step() == pb::SliceRequest::FINGERPRINTS)
+          reply.mutable_packet()->at(sizeof(Hash128)) ^= 1;
+      };
+      Nights nights({{"old", 1}});
+      nights.run({.origins = origins, .change_reply = watch});
+      EXPECT_TRUE(keys_of(nights.current()) == keys_within(origins));
+      EXPECT_EQ(rounds, is_spoiled ? 2 : 1);
+    }
+  }
+}
+
 TEST(RangeUpdate, AWrongDigestFailsTheAttempt) {
   const KeyCounts keys = {{"a", 1}, {"b", 2}};
   Nights nights(keys);

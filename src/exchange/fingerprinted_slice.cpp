@@ -122,7 +122,7 @@ void FingerprintedSlice::add_packets(std::span<const Hash128> hashes, std::span<
   std::vector<uint64_t> fingerprints(std::min(order.size(), kPlacesPerPacket));
   std::vector<uint64_t> places(fingerprints.size());
   for (size_t at = 0; at < order.size();) {
-    Hash128 digest = 0;
+    Digest digest;
     std::vector<uint64_t> repeated;
     std::string counts;
     size_t size = 0;
@@ -134,15 +134,16 @@ void FingerprintedSlice::add_packets(std::span<const Hash128> hashes, std::span<
       auto [number, count] = keys[order[at] % kMostHashes];
       for (++at; at < order.size() && hashes[order[at] % kMostHashes] == hash; ++at)
         count += keys[order[at] % kMostHashes].count;
-      digest += hash * count;
       fingerprints[size] = fingerprint_of(hash, modulus);
+      digest.add(hash, fingerprints[size], static_cast<int64_t>(count));
       places[size] = (number << kHashWordBits) + word_of(hash);
       if (count == 1) continue;
       repeated.push_back(size);
       append_varint(counts, count);
       repeats_.add_numbers(place_count_ + size, count);
     }
-    std::string packet = to_bytes(digest);
+    std::string packet = to_bytes(digest.sum);
+    packet.append(reinterpret_cast<const char*>(&digest.locator), sizeof digest.locator);
     append_rice(std::span(fingerprints).first(size), packet);
     append_rice(repeated, packet);
     reply.add_text(packet + counts);

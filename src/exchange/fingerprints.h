@@ -16,8 +16,7 @@ namespace prefixsort {
 // A key's *fingerprint* is its hash, scaled to the *modulus*: the owner's number of keys times 32. The origin
 // sends its slice's fingerprints, and the owner names keys by their *place* in that list.
 //
-//   FINGERPRINTS  packets of  digest:16 | fingerprints | places in the packet of keys that repeat | their
-//   counts
+//   FINGERPRINTS  packets of  digest:16 | locator:4 | fingerprints | places of keys that repeat | counts
 //                 Fingerprints ascend within a packet. The digest is the sum of its keys' hashes.
 //   MORE          asks: packets of places, each doubled, plus one if the key itself is wanted
 //                 reply: a record with the *word* for each of the others, which is 14 more bits of its hash;
@@ -39,6 +38,20 @@ inline uint64_t word_of(Hash128 hash) { return static_cast<uint64_t>(hash) % (1 
 inline uint64_t fingerprint_of(Hash128 hash, uint64_t modulus) {
   return static_cast<uint64_t>((static_cast<Hash128>(lead_of(hash)) * modulus) >> 64);
 }
+
+// Sums over some keys. If one key is taken for another, the two digests differ by some number, and the two
+// *locators* by that times the keys' fingerprint. So the owner can tell which match is wrong.
+struct Digest {
+  // A negative count takes keys away.
+  void add(Hash128 hash, uint64_t fingerprint, int64_t count) {
+    sum += hash * count;
+    locator += static_cast<uint32_t>(static_cast<uint64_t>(hash) * fingerprint * count);
+  }
+  bool points_to(uint64_t fingerprint) const { return static_cast<uint32_t>(sum * fingerprint) == locator; }
+
+  Hash128 sum = 0;
+  uint32_t locator = 0;
+};
 
 // What an owner wants to know about the key at a place.
 struct Ask {
