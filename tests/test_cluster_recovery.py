@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import ssl
+import time
 from pathlib import Path
 
 import pytest
@@ -211,3 +212,19 @@ def test_a_retired_node_is_neither_waited_for_nor_counted_as_dead(make_cluster, 
     cluster.run("cluster", "drain", "--undo", "n4")
     submit(cluster, "t", "--local", pattern)
     assert read(cluster, "t") == sorted(sum(shares, []))
+
+
+def test_the_advice_to_recover_ends_once_a_leader_has_served(make_hosts):
+    hosts = make_hosts(3)
+    commit(hosts, "t")
+    hosts.kill(0, 1, 2)
+    hosts.start(0, 2)
+    await_waiting(hosts, absent=1)
+    wait_until(lambda: all("cannot_lead" in hosts.log(machine) for machine in (0, 2)), "both to try to lead")
+    hosts.run("cluster", "recover", "--without", "n1")
+    commit(hosts, "u")
+    hosts.kill(int(hosts.status()["leader"][1:]))  # etcd now has no quorum
+    with hosts.spawn("ls") as listing:
+        time.sleep(5)
+        listing.kill()
+        assert b"latest records" not in listing.stderr.read()

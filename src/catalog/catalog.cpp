@@ -211,6 +211,8 @@ void Catalog::keep_if_given_up(const std::string& gaps) {
   if (!gaps.empty()) state_->keeper.keep_if_in_gap(gaps);
 }
 
+void Catalog::forget_obstacle() { state_->note_obstacle({}); }
+
 std::optional<Error> Catalog::obstacle() const {
   const std::scoped_lock lock(state_->obstacle_mutex);
   return state_->last_obstacle;

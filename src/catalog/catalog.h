@@ -59,6 +59,8 @@ class Catalog {
   std::unique_ptr<Term> campaign();
   // Why the last campaign failed, if no leader has been seen since.
   std::optional<Error> obstacle() const;
+  // A leader has called this node, so what kept it from leading is past.
+  void forget_obstacle();
   // Reads this node's copy against its checksums, and returns its size. The leader replaces a damaged one.
   uint64_t scrub();
   // Call before deleting files for a leader. If this disk has writes that were given up, it may have the only

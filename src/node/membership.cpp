@@ -36,6 +36,7 @@ size_t Membership::pace(const ClusterFile& cluster) const {
 }
 
 pb::Heartbeat Membership::report_to(NodeId leader) {
+  catalog_.forget_obstacle();
   // A node that leads finds out from its own lease whether it still does.
   if (leader_ != node_.self.node && leader_.exchange(leader) != leader) {
     departed_ = kNoNode;
