@@ -29,13 +29,13 @@ Codec recovery_codec(const Packing& packing) {
   return packing.model ? Codec::kLight : Codec::kSmall;
 }
 
-// Notes in `outcome` what it has made, and whom it had trouble with.
 MemoryLoan borrow_from_sort(NodeContext& node) {
   MemoryLoan loan{node.sort_memory.borrow()};
   if (loan.token) loan.bytes = node.limits.sort_bytes / node.sort_memory.shares();
   return loan;
 }
 
+// Notes in `outcome` what it has made, and whom it had trouble with.
 void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
                AttemptBudget& budget, pb::RangeOutcome& outcome) {
   const auto loaded = node.plan(job, epoch);
