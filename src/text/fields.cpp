@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/cpu.h"
-#include "text/prefetch.h"
 
 namespace prefixsort::text {
 namespace {
@@ -102,9 +101,6 @@ namespace {
 size_t TextSegment::cut(std::string_view text, const Lexicon& lexicon) {
   const size_t taken = boundaries_.find(text);
   const size_t count = boundaries_.view().count;
-  prefetch_table(lexicon.index.moves(), count);
-  prefetch_table(lexicon.bodies, count);
-  prefetch_table(lexicon.words, count);
   unknown_count_ =
       run_fastest<look_up>(boundaries_.view(), lexicon, fields_.make(count), unknown_.make(count));
   run_fastest<settle>(boundaries_, lexicon.separators, wordless(), fields_.get());

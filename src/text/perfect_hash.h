@@ -27,7 +27,6 @@ class PerfectHash {
 
   size_t slots() const { return size_t{1} << slot_bits_; }
   View view() const { return {multiplier_, 64 - slot_bits_, moves_.size() - 1, moves_.data()}; }
-  const std::vector<uint16_t>& moves() const { return moves_; }
   size_t memory_bytes() const { return std::span(moves_).size_bytes(); }
 
  private:
