@@ -1,151 +1,123 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
-#include <cstring>
 #include <string_view>
 #include <utility>
 #include <vector>
 
-#include "base/cpu.h"
 #include "strings/entry.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
 
-// A copy of a view that may just have been stored. One wide load of its two halves would wait for both stores
-// to reach the cache.
-[[gnu::always_inline]] inline std::string_view reloaded(const std::string_view& view) {
-  return {computed(view.data()), computed(view.size())};
-}
+// A cursor whose entries hold only what follows the LCP. A merge never looks before that, so it needs no
+// copy of each input's key. Its own entries are then of the same kind.
+template <typename Cursor>
+concept SuffixCursor = requires { Cursor::kSuffixesOnly; };
 
-// Merges sorted cursors, reading each byte of a shared prefix about once (Ng and Kakehi's LCP merge, as
+// Merges sorted cursors, reading each byte of a shared prefix at most once (Ng and Kakehi's LCP merge, as
 // a loser tree). Equal keys come out one after another, lower source first. The cursor that gave the
 // current entry advances only in the following `next()`. The cursors must outlive the tree.
 template <typename Cursor>
 class LoserTree {
  public:
   explicit LoserTree(std::vector<Cursor*> cursors)
-      : fronts_(cursors.size()), losers_(std::bit_ceil(cursors.size())), tie_mask_((losers_.size() * kColumnBytes) - 1) {
-    for (size_t source = 0; source < cursors.size(); ++source) fronts_[source].cursor = cursors[source];
-  }
+      : cursors_(std::move(cursors)), keys_(cursors_.size()), losers_(cursors_.size()) {}
 
-  [[gnu::always_inline]] bool next() {
-    Player player = winner_;
-    if (player == kExhausted) [[unlikely]] {
-      if (std::exchange(started_, true)) return false;
-      player = build(1);
-    } else {
-      const size_t leaf = source_of(player);
-      Player* const losers = losers_.data();
-      player = advance(leaf);
-      for (size_t node = (losers_.size() + leaf) / 2; node > 0; node /= 2) player = play(player, losers[node]);
+  bool next() {
+    if (!started_) [[unlikely]] {
+      started_ = true;
+      if (!cursors_.empty()) winner_ = build(1);
+    } else if (winner_ != kExhausted) {
+      Player player = advance(source());
+      for (size_t node = parent_of_winner(); node > 0; node /= 2) player = play(player, losers_[node]);
+      winner_ = player;
     }
-    winner_ = player;
-    if (player == kExhausted) return false;
-    const Front& front = fronts_[source_of(player)];
-    // The zeros that fill the last key's column may have passed for a match.
-    entry_ = {reloaded(front.key), static_cast<uint32_t>(std::min(lcp_of(player), entry_.key.size())), front.count};
+    if (winner_ == kExhausted) return false;
+    const uint32_t lcp = lcp_of(winner_);
+    entry_ = {SuffixCursor<Cursor> ? after(source(), lcp) : keys_[source()].text, lcp, keys_[source()].count};
     return true;
   }
 
   const Entry& entry() const { return entry_; }
   size_t source() const { return source_of(winner_); }
+
   // Whether another cursor already stands on the current key.
-  bool repeats() const { return fronts_[source()].repeats; }
+  bool repeats() const {
+    Player best = kExhausted;
+    for (size_t node = parent_of_winner(); node > 0; node /= 2) best = std::max(best, losers_[node]);
+    return best >= player_of(UINT32_MAX, keys_[source()].start + keys_[source()].text.size(), -1);
+  }
 
  private:
-  // A key as seen from a smaller one, which is the key that beat it or the last output. A *column* is four
-  // bytes of a key, from a multiple of four on.
-  //   1 + the column in which they part:19 | that column, inverted:32 | source:11 | bytes shared in it:2
+  // A key as seen from a smaller one, which is the key that beat it or the last output:
+  //   1 + their LCP:23 | 255 - its next byte, or 256 at its end:9 | inverted source:32
   // This is an offset-value code (Conner): of two players seen from the same key, the larger number wins.
-  // Over 2,048 sources take bits from the column.
   using Player = uint64_t;
   static constexpr Player kExhausted = 0;
-  static constexpr size_t kColumnBytes = 4;
-  static constexpr unsigned kValueShift = 13;
-  static constexpr unsigned kColumnShift = kValueShift + 32;
-  static_assert((kMaxKeyBytes / kColumnBytes) + 1 < uint64_t{1} << (64 - kColumnShift));
 
-  struct Front {
-    std::string_view key;
+  // A cursor's key, from byte `start` on.
+  struct Key {
+    std::string_view text;
+    size_t start = 0;
     uint64_t count = 0;
-    Cursor* cursor = nullptr;
-    bool repeats = false;
   };
 
-  static uint64_t load_column(const char* bytes) {
-    uint32_t column = 0;
-    std::memcpy(&column, bytes, sizeof column);
-    return __builtin_bswap32(column);
+  std::string_view after(size_t source, size_t lcp) const {
+    std::string_view text = keys_[source].text;
+    text.remove_prefix(lcp - keys_[source].start);
+    return text;
   }
 
-  [[gnu::always_inline]] Player player_of(size_t source, std::string_view key, size_t lcp) const {
-    const size_t shared = lcp % kColumnBytes;
-    uint64_t column = 0;
-    if (lcp >= kColumnBytes && lcp + kColumnBytes <= key.size()) [[likely]] {
-      // In two parts: the cursor has just stored the second, and a load across both would wait for that.
-      column = ((load_column(&key[lcp - kColumnBytes]) << 32) | load_column(&key[lcp])) >> (8 * shared);
-    } else {
-      for (size_t at = lcp - shared; at < lcp - shared + kColumnBytes; ++at)
-        column = (column << 8) | (at < key.size() ? static_cast<uint8_t>(key[at]) : 0U);
-    }
-    const uint64_t value = uint64_t{static_cast<uint32_t>(~column)} << kValueShift;
-    return (((lcp / kColumnBytes) + 1) << kColumnShift) | (value & ~tie_mask_) | (source * kColumnBytes) | shared;
+  static Player player_of(size_t source, size_t lcp, int next_byte) {
+    return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) |
+           static_cast<uint32_t>(~source);
   }
-  size_t source_of(Player player) const { return (player & tie_mask_) / kColumnBytes; }
-  static size_t column_start_of(Player player) { return ((player >> kColumnShift) - 1) * kColumnBytes; }
-  static size_t lcp_of(Player player) { return column_start_of(player) + (player % kColumnBytes); }
+  static size_t source_of(Player player) { return static_cast<uint32_t>(~player); }
+  static uint32_t lcp_of(Player player) { return static_cast<uint32_t>(player >> 41) - 1; }
+
+  size_t parent_of_winner() const { return (cursors_.size() + source()) / 2; }
 
   [[gnu::always_inline]] Player advance(size_t source) {
-    Front& front = fronts_[source];
-    if (!front.cursor->next()) return kExhausted;
-    const Entry& entry = front.cursor->entry();
-    const std::string_view key = reloaded(entry.key);
-    front.key = key;
-    front.count = entry.count;
-    front.repeats = false;
-    return player_of(source, key, entry.lcp);
+    Cursor& cursor = *cursors_[source];
+    if (!cursor.next()) return kExhausted;
+    const Entry& entry = cursor.entry();
+    const size_t start = SuffixCursor<Cursor> ? entry.lcp : 0;
+    keys_[source] = {entry.key, start, entry.count};
+    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp - start));
   }
 
   Player build(size_t node) {
-    if (node >= losers_.size())
-      return node - losers_.size() < fronts_.size() ? advance(node - losers_.size()) : kExhausted;
+    if (node >= cursors_.size()) return advance(node - cursors_.size());
     const Player left = build(2 * node);
     losers_[node] = build((2 * node) + 1);
     return play(left, losers_[node]);
   }
 
   // Returns the winner and leaves the loser in `stored`.
-  [[gnu::always_inline]] Player play(Player player, Player& stored) {
+  [[gnu::always_inline]] Player play(Player player, Player& stored) const {
     const Player rival = stored;
-    const uint64_t difference = player ^ rival;
-    if (difference <= tie_mask_) [[unlikely]]
-      return player == kExhausted ? kExhausted : settle_tie(player, rival, stored);
-    // No key is read. From the winner the loser looks the same, but may share more of the same column.
-    const Player loser = std::min(player, rival);
-    const int equal_bits = std::countl_zero(difference) - static_cast<int>(64 - kColumnShift);
-    stored = std::max(loser, (loser / kColumnBytes * kColumnBytes) + (static_cast<uint64_t>(std::max(equal_bits, 0)) / 8));
-    return std::max(player, rival);
+    const Player winner = std::max(player, rival);
+    // The LCPs or the next bytes differ: no key is read, and the loser looks the same from the winner.
+    if ((player ^ rival) >> 32 != 0 || winner == kExhausted) {
+      stored = std::min(player, rival);
+      return winner;
+    }
+    // Otherwise the comparison resumes at the LCP, and the loser's grows.
+    const size_t lcp = lcp_of(player);
+    const std::string_view mine = after(source_of(player), lcp);
+    const std::string_view theirs = after(source_of(rival), lcp);
+    const size_t more = common_prefix(mine, theirs);
+    const Player my_code = player_of(source_of(player), lcp + more, byte_or_end(mine, more));
+    const Player their_code = player_of(source_of(rival), lcp + more, byte_or_end(theirs, more));
+    stored = std::min(my_code, their_code);
+    return (player >> 32 << 32) | static_cast<uint32_t>(std::max(my_code, their_code));
   }
 
-  [[gnu::always_inline]] Player settle_tie(Player player, Player rival, Player& stored) {
-    const size_t mine = source_of(player);
-    const size_t theirs = source_of(rival);
-    const size_t lcp = common_prefix(fronts_[mine].key, fronts_[theirs].key, column_start_of(player));
-    const int my_byte = byte_or_end(fronts_[mine].key, lcp);
-    const int their_byte = byte_or_end(fronts_[theirs].key, lcp);
-    const bool wins = __builtin_unpredictable((2 * my_byte) - (mine < theirs ? 1 : 0) < 2 * their_byte);
-    const size_t loser = wins ? theirs : mine;
-    fronts_[mine ^ theirs ^ loser].repeats |= my_byte == their_byte;
-    stored = player_of(loser, fronts_[loser].key, lcp);
-    return wins ? player : rival;
-  }
-
-  std::vector<Front> fronts_;
-  std::vector<Player> losers_;  // node 1 is the root; source s is the leaf at size + s, a power of two
-  uint64_t tie_mask_;           // the bits of a player that do not order it
+  std::vector<Cursor*> cursors_;
+  std::vector<Key> keys_;
+  std::vector<Player> losers_;  // node 1 is the root; source s is the leaf at size + s
   Player winner_ = kExhausted;
   Entry entry_;
   bool started_ = false;
@@ -158,15 +130,13 @@ class MergedCursor {
  public:
   explicit MergedCursor(std::vector<Cursor*> cursors) : tree_(std::move(cursors)) {}
 
-  [[gnu::always_inline]] bool next() {
-    uint64_t count = 0;
-    uint32_t lcp = 0;
-    do {
-      if (!tree_.next()) return false;
-      lcp = count == 0 ? tree_.entry().lcp : lcp;
-      count += tree_.entry().count;
-    } while (tree_.repeats());
-    entry_ = {reloaded(tree_.entry().key), lcp, count};
+  bool next() {
+    if (!tree_.next()) return false;
+    entry_ = tree_.entry();
+    while (tree_.repeats() && tree_.next()) {
+      entry_.key = tree_.entry().key;
+      entry_.count += tree_.entry().count;
+    }
     return true;
   }
 
