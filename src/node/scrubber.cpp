@@ -1,5 +1,8 @@
 #include "node/scrubber.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/haste.h"
 #include "base/log.h"
 
@@ -19,16 +22,23 @@ void Scrubber::step() {
     unchecked_ = node_.store.names();
     round_started_ms_ = now_ms;
   }
-  due_ms_ = std::max(due_ms_, now_ms - kCatchUpMs);
-  for (; !unchecked_.empty() && due_ms_ <= now_ms && node_.tasks.count() == 0; unchecked_.pop_back()) {
+  // A file is paid for in idle time before it is read. A job's brief pauses would otherwise each set off a
+  // check of all of its runs, which takes the core for many seconds.
+  const int64_t passed_ms = now_ms - std::exchange(stepped_ms_, now_ms);
+  if (node_.tasks.count() == 0) idle_ms_ += passed_ms;
+  for (; !unchecked_.empty() && node_.tasks.count() == 0; unchecked_.pop_back()) {
     try {
-      due_ms_ +=
+      const int64_t price_ms =
           1 + hastened(static_cast<int64_t>(node_.store.info(unchecked_.back()).bytes()) / kBytesPerMs);
+      if (idle_ms_ < price_ms) return;
+      idle_ms_ -= price_ms;
       node_.store.scrub(unchecked_.back());
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) log("scrub_failed", "{}", error.what());
+      idle_ms_ = std::min(idle_ms_, kCatchUpMs);
     }
   }
+  if (unchecked_.empty()) idle_ms_ = std::min(idle_ms_, kCatchUpMs);
 }
 
 }  // namespace prefixsort

@@ -18,7 +18,8 @@ class Scrubber {
   Catalog& catalog_;
   int64_t catalog_due_ms_ = steady_ms();
   std::vector<pb::FileName> unchecked_;
-  int64_t due_ms_ = steady_ms();
+  int64_t stepped_ms_ = steady_ms();
+  int64_t idle_ms_ = 0;  // not yet spent on a file
   int64_t round_started_ms_ = steady_ms();
 };
 
