@@ -1,6 +1,6 @@
 // Reading and writing past the page cache (O_DIRECT). On a virtual machine, a page that has not been used
 // lately costs more than sorting the keys that it holds, and a fast disk gives them back for less: see
-// journal/fresh-pages.md. Whatever fails here is done again through the cache, which names the fault.
+// journal/data-path.md. Whatever fails here is done again through the cache, which names the fault.
 
 #pragma once
 

@@ -38,9 +38,6 @@ class OriginSlice {
     local_ = true;
   }
 
-  // For a job that has lost a node, and with it the bound.
-  void waive_budget() { packing_.whole_keys = waived_ = true; }
-
   // Each prepares the reply to the request that opens the session.
   void open_heads(const SourceRuns& runs, const Bounds& bounds);
   void open_whole(const SourceRuns& runs, const Bounds& bounds);

@@ -41,11 +41,6 @@ constexpr uint64_t round_cost_bytes(uint64_t round) {
 constexpr uint64_t kSliceCostBytes =
     (2 * call_cost_bytes(0)) + 50 + kSliceBudgetStartBytes + kRoundsCostBytes;
 
-// The most that sending a file costs, and giving that up.
-constexpr uint64_t upload_cost_bytes(uint64_t file_bytes) {
-  return file_bytes + (file_bytes / 64) + kHandshakeBytes + (8 * call_cost_bytes(0));
-}
-
 // Where a head should end, between `wanted` and `most` bytes: after punctuation if there is some nearby,
 // because whole words pack better than their halves.
 inline size_t end_of_word(std::string_view text, size_t wanted, size_t most) {

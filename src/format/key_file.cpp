@@ -273,12 +273,6 @@ bool KeyFile::is_tight() const { return state_->is_tight(); }
 
 std::shared_ptr<const TextModel> KeyFile::model() const { return state_->model(); }
 
-Extent KeyFile::model_extent() const {
-  if (!is_tight()) return {};
-  const Slot slot = state_->model_slot();
-  return {slot.offset, slot.offset + slot.bytes};
-}
-
 std::string KeyFile::record(Section section, uint64_t number) const {
   const Slot slot = state_->slot(list_of(section), number);
   return state_->content(slot, slot.offset, slot.bytes);

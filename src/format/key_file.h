@@ -117,7 +117,6 @@ class KeyFile {
   // Whether it has a text model, for blocks that are tight (tight_block.h).
   bool is_tight() const;
   std::shared_ptr<const TextModel> model() const;
-  Extent model_extent() const;
 
  private:
   friend class BlockReader;

@@ -45,8 +45,7 @@ struct Mirror {
       for (uint64_t number = 0; number < segment->records(section); ++number)
         EXPECT_TRUE(copy.record(section, number) == segment->record(section, number));
     }
-    const Extent place = copy.model_extent();
-    EXPECT_TRUE(File::open(path).read_at(place.begin, place.end - place.begin) == model.stored());
+    EXPECT_TRUE(copy.model()->stored() == model.stored());
     return static_cast<double>(file_size(path)) / static_cast<double>(file_size(segment->path()));
   }
 

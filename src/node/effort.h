@@ -15,7 +15,7 @@ namespace prefixsort {
 //
 // Over a real network the kernel takes more CPU for the bytes that the cheaper code adds than that code
 // saves. So the model is given up only while replies are known to cross quickly and the cores are full. See
-// journal/exchange-cpu.md.
+// journal/data-path.md.
 class EffortLevel {
  public:
   // Where a job starts.

@@ -1,7 +1,6 @@
 #include "node/node.h"
 
-#include <malloc.h>
-
+#include "base/block_cache.h"
 #include "base/log.h"
 #include "exchange/training.h"
 #include "load/load_local.h"
@@ -127,7 +126,7 @@ void Node::give_back_memory() {
   int64_t ended_ms = job_ended_ms_;
   if (ended_ms == 0 || steady_ms() - ended_ms < kDelayMs) return;
   job_ended_ms_.compare_exchange_strong(ended_ms, 0);
-  ::malloc_trim(0);
+  trim_heap();
 }
 
 template <typename Work>

@@ -3,7 +3,7 @@
 namespace prefixsort {
 namespace {
 
-// A page costs half a dozen thread switches, whatever its size: see journal/mirror-cpu.md.
+// A page costs half a dozen thread switches, whatever its size: see journal/data-path.md.
 constexpr uint64_t kPageBytes = 128 << 10;
 
 }  // namespace
