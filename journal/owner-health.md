@@ -1,5 +1,7 @@
 # One measure of an owner, and one rule for races
 
+[one-fault.md](one-fault.md) has what changed since.
+
 Several mechanisms made up for slow nodes, and a race had six conditions. Each was timed, to see which could go.
 
 ## The last ranges
