@@ -1,0 +1,101 @@
+# Rewritten nights still sort
+
+## The problem
+
+A rewritten night sorts all of its input to learn that 97% of it is in the table. The goal was 0.4 of release 0.4.0's CPU and time, whether keys stay on
+their nodes or move. **It was missed: the night takes 0.65 on real machines.** This entry has the two ways that do not sort, why neither is in
+the product, and what was done instead. [shared-calls.md](shared-calls.md) has the calls.
+
+Figures from one machine were taken at a load of 100 to 200 on 32 cores. Rivals ran at the same time or in turns, so only their ratios count.
+
+## Where the time went
+
+A profile of 8 nodes with 3.5 GB of `urls`, at about 850 ns a key:
+
+| Step | Share |
+|---|---|
+| Origin: reading 7, sorting 15, writing runs 10 | 32% |
+| Origin: fingerprints 16, asked keys 10 | 26% |
+| Holder: unpacking and hashing the base 11, matching 10 | 21% |
+| Holder: the delta and its second copy | 8% |
+| Network and the rest | 13% |
+
+The sort itself is a seventh. Even an origin that cost nothing would leave 42%.
+
+## Two ways that do not sort
+
+`bench/unsorted_nights.cpp` times an origin alone, on 4.4 million keys and 640 ranges, with the product's reader, hash and packets.
+
+- **Binned.** Each key's range is found among the base's splitters, and the key is appended to that range's blocks. Fingerprints go as now.
+- **Kept.** The origin keeps last night's hashes, drops the keys that it finds among them, and sorts the rest.
+
+| ns a key | Keys stay: median of three (range) | Keys move: one run | Written, over N |
+|---|---|---|---|
+| Reading alone | 49 (37-66) | 37 | |
+| Sorted, as in the product | 502 (467-553) | 518 | 0.70 |
+| Binned | 392 (351-461) | 473 | 1.01 |
+| Kept | 176 (164-203) | 942 | 0.10; 0.69 if keys move |
+
+A fourth run, at a lower load, gave 386, 366 and 160.
+
+**Binned** saves 5 to 22% of the origin's time, so at most an eighth of the night. A search and a scattered copy cost nearly what the sort does. It would lose the prefixes that pay
+for the bound, the samples, and the runs that every fallback reads.
+
+**Kept** is the only way that could reach 0.4, and only while keys stay. The prototype is a lower bound: it has 64 bits of each hash, and no ranges, counts
+or list of dropped keys. Adding those and the holder's pass over the base gives 340 to 380 ns a key on paper, about 0.4 of release 0.4.0. Against that:
+
+- A dropped key is known only to the origin that had it. If one origin of 800 has lost its hashes, all must read their input again, and sort it.
+  So must they if a range has to be sorted anew.
+- Every first night must hash and store 16 bytes a key, for a night that may never come.
+- Unsorted keys prove nothing of D, so the hashes would need LCPs beside them.
+- The fingerprints must stay for keys that move, so it adds a mechanism and removes none.
+
+**Sorted stays.** It is one way for both kinds of night, and it keeps nothing that can go stale. Kept is what to build if a table's keys are known to
+stay on their nodes, and a rewritten night's CPU matters more than the code.
+
+## What was done instead
+
+| Change | Evidence |
+|---|---|
+| Hashing each run by itself, with vectors, and reading the asked keys again | With all other work of that time, 43.5 s for 53.1 s on 32 machines |
+| Large runs bypass the page cache, as on a first night | Kernel time to commit fell from 10.2 to 5.0 s a node, together with shared calls. Among 272 machines the sort had taken 16 s, against a first night's 10 |
+| Huge pages for a large range's hashes; signposts to find a slice; prefetching; no copies of an entry whose fields were just stored | Below |
+| The base's keys are copied for the delta only if the copy fits in memory | Decoding twice cost the holder 249 ns a key for 192 on a range of 44 MB, and 272 for 288 on one of 220 MB. A copy that spills also makes every small buffer spill |
+| A *locator* of four bytes a packet names a false match | 58.3 MB of sorting bytes for 62.2. Before, such a slice was asked for two more bytes of every hash, and taking those replies was 8% of a real machine's profile |
+
+`bench/update_cpu.cpp` times both ends after the sort. The last three rows together, in ns a key, as medians of five:
+
+| Origins, keys in a range | Before: origins + holder | After |
+|---|---|---|
+| 32, 0.44 million | 262 + 388 | 216 + 325 |
+| 600, 2.2 million | 432 + 578 | 289 + 408 |
+
+The whole night, before the locator:
+
+| | Release 0.4.0 | Now | Ratio |
+|---|---|---|---|
+| 32 real machines, 2.6 GB each, one run: seconds to commit | 53.1 | 34.7 | 0.65 |
+| The same: CPU seconds a node | 32.2 | 21.4 | 0.66 |
+| 8 nodes on loopback, 3.5 GB in memory: CPU seconds, rewritten | 38.5 (37.4-39.3) | 31.5 (30.7-34.1) | 0.82 |
+| The same, moved | 40.1 (38.4-42.1) | 30.4 (29.5-32.2) | 0.76 |
+
+What is left is flat: no function has over a tenth.
+
+## Never much slower than from scratch
+
+New keys go whole, as sorting bytes. On `tails`, whose D is 0.09 N, the bound cannot pay for many. Ordering such ranges by heads, all at once, had ended the worst case.
+But near the limit a night never got that far. Each range's prefixes paid for just one more range, so they went one at a time for 7 s, with the links at an eighth.
+
+Now the plan wants a third of the bound to spare. Otherwise a merge goes by heads from the start, and a rebuild starts from scratch. The estimate had two
+more faults: it took the base's size for tonight's, and after a later night it saw only the base's deltas.
+
+| 400 MB of `tails` on 8 nodes at 50 Mbit/s; seconds to commit, single runs | Before | After | From scratch |
+|---|---|---|---|
+| `merge` of 50% more | 14.1 | 8.0 | 11.9 |
+| Rewritten, with 50% more | 19.6 | 11.3 | 11.9 |
+| `merge` of 10% more | 1.8 | 5.0 | 11.9 |
+| Rewritten, with 10% more | 8.2 | 9.1 | 11.9 |
+
+The load was higher in the runs after, and slowed the last two rows throughout: their first nights took up to 9.9 s for 7.2, and from scratch would take about 8 s on an idle machine. Their bytes did not
+change. The last row goes by heads, and so sends every key once, though the bound could have paid for its changes. An update may spend only what would
+leave enough to sort every open range anew, and at the start that is little.
