@@ -564,3 +564,61 @@ The four failures are not fixed, and were not run again.
 |---|---|---|
 | 420, 777 | The report names a node under `crashed` that was never killed | Connections were being reset, so the leader had not heard from it at the verdict. In 777 the resets were on the leader's own machine, and it had lost the node only 1.3 s before. The leader could ask another node before it names one |
 | 183, 960 | A node with 64 MiB peaked at 67.0 and 65.7 MiB | Both clusters had three nodes, and the node had been elected leader. In 183 several jobs overlapped. The cause is not known |
+
+## The check of 0.5.0
+
+By a checker that wrote none of the product.
+
+### Promises that had no check, or a weak one
+
+| Promise | What was missing | Now |
+|---|---|---|
+| Takedowns | The model had none. Nothing checked later jobs, exports, old versions, `rollback` or `rm` under faults | They are steps in the order that must explain every read. `tended_*` add and lift them under a seed's faults |
+| Request ids | Only that an id commits once | The same request must get its first job, and another must be refused |
+| Pauses and cuts fail no job | Two of three seeds let any job fail | In a seed that ends no process, a failure needs a reason of the job's own, or resets that the bound cannot pay for |
+| The same, for late nodes | Clogged links, starved nodes and rolling pauses met only one job at a time | Even `tended_*` draw them |
+| The same, for six seconds | Only a pair was cut, and calls went round it | `six_second_*` also cut off and pause a whole machine |
+| The byte bound | Not held against jobs that failed or were cancelled | It is, except for a `merge`, whose base is then unknown |
+| No sound file is set aside | One flipped bit excused every file of its machine | In seeds, it excuses only its own file |
+
+The new user is in cases of its own, so that seeds 1 to 1,000 keep the users and faults that they had on 0.4.0.
+
+Three of the planted bugs no longer fitted the source, and a test now notices that. They and three new ones are caught; the other ten were not planted again.
+One new one, which reuses files after a `lift`, at first went unnoticed, so `tended_calm` now rebuilds right after a lift.
+
+### Runs
+
+Each was made once, on 32 cores under a load of 50 to 250 from other work, and 1,150 at its peak. **Of seeds 1 to 1,000, 992 passed.** None lost a key, gave a wrong or stale answer, or passed
+the byte bound or `--memory`. They ran 26,371 jobs, of which 19,379 committed and 5,030 had a base, and 53,080 reads. They held a commit back for a fault 1,756 times.
+
+| Product | Seeds | Passed | Directed cases | Passed |
+|---|---|---|---|---|
+| 139d0f8, before the checks above | 1-170 | 170 | | |
+| f62b040 | 171-287 | 116 | 32 `tended_*` | 31 |
+| cfa0578 | 288-528 | 240 | 161 of the other 343 | 161 |
+| 3cd04a1 and 4a2b564 | 529-749 | 221 | 138 more | 138 |
+| 0f5f054 | 750-858 | 103 | The last 44 | 44 |
+| 63e6ff1 | 859-1000 | 142 | 43 again, nearly all of later nights | 43 |
+| 374ccda | 1001-1050 | 50 | | |
+
+| Failure | At fault | Outcome |
+|---|---|---|
+| Seed 350: replication was 40 KB too high, under a garbled link | The product. A frame whose first record was damaged was charged to the frame before it, often another job's. Once the sender had restarted, the report took the receiver's count. In 120 small jobs under that fault, reports differed by 66 KB between sent and received, either way | "Charge a broken frame to no job until its header is known". The same run showed a chunk that was sent twice and not counted as repeated, which is fixed too |
+| Seeds 813, 814, 819, 820, 823 and 825: no leader answered within a client's patience | The test machine ran out of memory, and six separate clusters failed in the same minute. In each, neither nodes nor clients recorded anything for 14 to 43 s at a stretch | Counted as failed, and not run again. In 814 the error advised a `cluster recover` that had been done: "Stop advising to recover once a leader has served" |
+| Seed 256 and `tended_7320`: a `merge` failed for want of its table | The new rule on pauses and cuts. In the second, the merge was queued behind the first `submit`, which was cancelled | Excused only if no earlier commit can have left the table in place. Both records pass that rule |
+| A first form of `tended_calm` | The case: it left a takedown in force that its next operator did not know of | It lifts that one |
+
+### Changed tests
+
+| Test | As strict? |
+|---|---|
+| `file_history_test.cpp`, for `digest_cache_test.cpp` | **No.** It asked the product where digests must be remembered. It asks the file system again, and passes |
+| `fingerprints_test.cpp` | **No.** It had dropped keys of 15, 16, 17 and 100 bytes. They are back, and pass |
+| A silent node is noticed in 5 s, in `timing_test.cpp` and `test_large_cluster.py` | No, since that promise was withdrawn. Its successors compared the product with its own formula, or at one size, so a test now holds the documented times |
+| `silent_peer_test.cpp` for `path_probe_test.cpp`, and `relays_test.cpp` | They follow a changed rule, which they hold strictly. No unit test now shows that a call ends when no relay gets through either, which TCP does after 30 s |
+| Summonses, watchers, announcements of losses, staggered ranges and early recovery files | Gone with their mechanisms. `liveness_test.cpp` asks more of what replaced them |
+| `window_size_test.cpp`, `effort_test.cpp`, `node_health_test.cpp`, `update_plan_test.cpp` | They follow new rules for speed, and guard no promise |
+| `test_requests.py` for a test in `test_versions.py`; hosts with a byte order mark; pages of CDX; the unit for etcd | They follow changes of the interface, and ask at least as much of it |
+| Forced collisions, `store_test.cpp`, `file_digest_test.cpp`, `phrases_test.cpp`, `tight_copy_test.cpp`, `test_edited_input.py`, `test_cluster_recovery.py` | Yes, or stricter |
+
+Still unchecked: the seeds ran only on 3 to 8 nodes, with inputs of at most 8 MiB. Nobody else has reviewed the new checks.
