@@ -38,7 +38,8 @@ void RangeUpdate::compare(std::string_view secret, uint64_t memory_bytes) {
   SpillBuffer& counts = counts_.emplace(scratch_);
   // A copy is quicker to read than the base. But one that spills is not, and makes all other buffers spill
   // too.
-  if (5 * static_cast<int64_t>(base_.metadata().kept().bytes()) < scratch_.budget().free_bytes)
+  if (options_.may_copy_base &&
+      5 * static_cast<int64_t>(base_.metadata().kept().bytes()) < scratch_.budget().free_bytes)
     base_keys_.emplace(scratch_);
   KeyHasher hasher(secret);
   SegmentCursor base(base_, options_.bounds);

@@ -23,6 +23,7 @@ class RangeUpdate {
     uint64_t shuffle_seed = 0;
     Connect connect;
     std::function<void()> check;  // called often; may throw to stop
+    bool may_copy_base = true;    // not if very many updates run at once
   };
   RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
 

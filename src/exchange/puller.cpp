@@ -29,9 +29,14 @@ void Puller::Update::hold_back(Pull& pull) const {
   if (computes_) pull.held_until_ms_ = steady_ms() + kMostHeldMs;
 }
 
+// While updates keep getting ready, none is stuck, and the wait starts anew.
 void Puller::Update::wait() {
-  if (!std::exchange(computes_, false) || --puller_.computing_ >= puller_.cores_) return;
-  for (Pull* pull : puller_.pulls_) pull->held_until_ms_ = 0;
+  if (!std::exchange(computes_, false)) return;
+  const bool cores_are_busy = --puller_.computing_ >= puller_.cores_;
+  const int64_t now_ms = steady_ms();
+  for (Pull* pull : puller_.pulls_) {
+    if (is_held(*pull, now_ms)) pull->held_until_ms_ = cores_are_busy ? now_ms + kMostHeldMs : 0;
+  }
   puller_.pump();
 }
 

@@ -86,9 +86,9 @@ unsigned Scheduler::update_slots() const {
   const uint64_t most =
       std::max(usual, std::min<uint64_t>(load_.size() / 4, most_open_ranges(job_.memory_bytes)));
   if (job_.extends_base()) return static_cast<unsigned>(most);
-  // Small tables fit the workers' own memory, and large ones borrow the sort's.
+  // Small tables fit the workers' own memory. Large ones borrow the sort's, and so do most among many nodes.
   const uint64_t table_bytes = BaseMatcher::kBytesPerKey * base_keys_ / ranges_.size();
-  if (table_bytes <= job_.memory_bytes / 8 / usual) return job_.range_slots;
+  if (table_bytes <= job_.memory_bytes / 8 / usual && load_.size() / 8 <= usual) return job_.range_slots;
   return static_cast<unsigned>(
       std::clamp(job_.memory_bytes / 8 * 3 / table_bytes, std::min<uint64_t>(usual, 3), most));
 }

@@ -18,7 +18,9 @@ struct Room {
       : table_bytes(node.limits.merge_bytes) {
     // Each window of a range costs its own calls to every origin, so one that would need several borrows.
     const uint64_t wanted_bytes = (base.metadata().distinct_keys() + 1) * BaseMatcher::kBytesPerKey;
-    if (!update.extends_base() && wanted_bytes > table_bytes) {
+    // Among many nodes, so does any but a tiny one, since the workers are too few to fill a call.
+    const bool among_many = node.cluster.get()->nodes.size() / 8 > node.limits.ranges_at_once;
+    if (!update.extends_base() && wanted_bytes > (among_many ? table_bytes / 8 : table_bytes)) {
       const uint64_t cursor_bytes = (3 * kMaxKeyBytes) + base.deltas_cursor_bytes();
       const uint64_t bytes = std::min(wanted_bytes, node.limits.sort_bytes / 2);
       // Other loans soon end, unless their ranges wait for an origin that is gone.
@@ -61,7 +63,7 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
   };
   RangeUpdate update(base, node.buffers,
                      {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,
-                      sources.size(), command.attempt(), connect, check});
+                      sources.size(), command.attempt(), connect, check, !room.loan});
   const int64_t started_ms = steady_ms();
   if (command.update().extends_base()) {
     update.fetch_additions();
