@@ -1,6 +1,6 @@
 # What a first night must cost in CPU
 
-`build/roofline FILE /dev/shm` times each pass that a key cannot avoid, alone on one core. The keys were 125 MB of each kind: one node's
+`build/roofline FILE /dev/shm` times each pass that a key cannot avoid, alone on one core. These figures are older than model version 5; [data-path.md](data-path.md) has newer ones. The keys were 125 MB of each kind: one node's
 share of 2 GB. Figures are ns of CPU for each byte of input, which is also seconds a GB. Each is the median of three runs on a quiet
 virtual machine (AMD EPYC). It has no instruction counters.
 
