@@ -8,6 +8,9 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 | Entry | Decision |
 |---|---|
+| [pulling-slices](pulling-slices.md) | One puller makes a node's calls, and a slow node is sent no extra work |
+| [data-path](data-path.md) | A key's path, the roofline of each pass, and what each change saved |
+| [one-fault](one-fault.md) | Which aids for slow nodes are left, and what one fault costs |
 | [tails-and-copies](tails-and-copies.md) | The sorted runs stay as one copy, so each key crosses the network once before commit |
 | [finding-heads](finding-heads.md) | Owners ask for more of tied heads; no hashed prefix doubling |
 | [sampling](sampling.md) | Samples are spaced by front-coded bytes, not by keys or characters |
@@ -15,7 +18,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [many-origins](many-origins.md) | How to pack the small slices of a thousand origins |
 | [before-the-exchange](before-the-exchange.md) | Shortening the time in which links wait for the sort and the plan |
 | [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
-| [deep-queues](deep-queues.md) | A process has at most a quarter of a second of its link's bytes under way |
+| [deep-queues](deep-queues.md) | A process limits how much of its link's time its bytes may fill |
 | [busy-cores](busy-cores.md) | Cheaper codecs take over when the cores are the limit |
 | [link-or-cores](link-or-cores.md) | The text model stays while replies queue for links, however busy the cores are |
 | [cold-passes](cold-passes.md) | Fresh pages and cold tables, and faster writers of segments |
@@ -36,6 +39,11 @@ Each entry records a decision: the problem, the options that were measured, and 
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
+| [unsorted-nights](unsorted-nights.md) | A rewritten night still sorts: binning gains little, and kept hashes help only while keys stay |
+| [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
+| [removal-lists](removal-lists.md) | A merge's long list goes only to the holders of each range |
+| [takedowns](takedowns.md) | A takedown is a record that readers and later jobs obey |
+| [stored-copies](stored-copies.md) | A file is damaged only if its own bytes fail a fresh look |
 | [digest-cache](digest-cache.md) | When a node may skip reading last night's files |
 | [reloading-datasets](reloading-datasets.md) | A dataset that is loaded again keeps its earlier loads |
 | [mirror-modes](mirror-modes.md) | Mirroring after commit is the default |
@@ -55,6 +63,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [local-sort](local-sort.md) | The sorter, its runs and its parallel merge, against DuckDB and GNU sort |
 | [local-sort-passes](local-sort-passes.md) | Eight ways to make the local sort cheaper; large gains must come from not sorting |
 | [client](client.md) | Even export files, loads that lose a node, and a thread for each HTTP connection |
+| [cdx-clients](cdx-clients.md) | What pywb, cdx_toolkit and the `wayback` client expect of a CDX server |
 | [uploads](uploads.md) | Chunks are finished and sent one after another, and an HTTP body is stored as it arrives |
 | [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
 | [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
@@ -68,7 +77,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [catalog](catalog.md) | Keepers sync each write beside etcd, which can lose one |
 | [going-back-in-time](going-back-in-time.md) | Quorums that survive one restored machine, and why three machines must wait |
 | [changing-a-cluster](changing-a-cluster.md) | Replacing keepers, passing on the cluster file and rotating secrets while it runs |
-| [noticing-silence](noticing-silence.md) | Nodes of a large cluster watch each other, and pins age only while the leader serves |
+| [noticing-silence](noticing-silence.md) | The leader finds failures by listening and doubts itself first; pins age only while it serves |
 | [full-disks](full-disks.md) | Reserve files let `rm` work on full disks |
 | [memory-overruns](memory-overruns.md) | Three ways past `--memory`, and their fixes |
 | [leader-memory](leader-memory.md) | The leader's state takes at most a quarter of `--memory` |
@@ -83,8 +92,11 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [thousand-nodes](thousand-nodes.md) | What grew with the square of the cluster, among a thousand processes |
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
 | [three-nights](three-nights.md) | Three nights on 272 and 400 machines, the loss of a rack, and why 1,000 did not commit |
+| [eight-hundred](eight-hundred.md) | Three nights of 3 TB on 800 machines, and where their time went |
+| [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
+| [release-0.5.0](release-0.5.0.md) | Release 0.5.0 beside 0.4.0, and which targets it meets |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
 | [release-0.3.0](release-0.3.0.md) | The figures of release 0.3.0, with Spark, DuckDB and 1,000 machines |
 | [spark](spark.md) | How Spark was tuned to be a fair peer |

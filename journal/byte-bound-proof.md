@@ -64,7 +64,10 @@ It prices its plan at the worst case, and makes a coarser one until that fits. A
 | Splitters | Their size, twice a node and once for each copy of the catalogue | A half at most |
 | Ranges | 1,500 bytes, the list of sources five times, 8 bytes a source, 64 for each copy of the catalogue, and above 32 nodes 136 for a heartbeat | The rest |
 | Slices | 3,804 bytes, for sources whose first and last keys span the range | The rest |
-| Handshakes | 500 bytes, once for each owner and origin | The rest |
+| Handshakes | 500 bytes, once for each owner and origin, and C/64 for early ones | The rest |
+
+A node that has sorted dials its peers ahead of the plan, for at most 1/256 of its own source's credit. A split may be sorted three times, so four times that is set aside.
+The price of all handshakes is never more than that of every pair.
 
 With C = 0, shuffled input gets 20 to 40 ranges on any number of nodes. So a large cluster with few, long, unrelated keys uses
 few owners. That costs time only.
@@ -93,12 +96,15 @@ also come from all that is proven: 15/8 of C or of the finished ranges' prefixes
 | A race against a slow owner | A prepaid attempt, from half of the surplus at most |
 | Tails, recovery files and rebuilds | Nothing: they are `replication` |
 
+A late call stays open, so a pause or a cut repeats nothing. A second leg through a relay is paid from the allowance before it goes, and is not tried in the first 8 s of a cut unless
+the surplus could pay for the whole range again. Several requests share a call only if they are prepaid or are tails, because the origin may leave one unanswered, and keys pay for their request only once.
+
 ### Attempts are not thrown away
 
 An attempt that is stopped has wasted its heads. So an owner keeps calling a silent origin until the leader stops it, and the
 leader does so only if the job can probably pay to go on without that origin. Until then `job status` says what it waits for.
 
-Attempts also outlive their leader. When a leader takes over, or a node goes or comes, the leader holds an **audit**
+Attempts also outlive their leader. A node that returns before any audit gets its attempts back as they were. Otherwise, when a leader takes over or must do without a node, it holds an **audit**
 (`src/job/auditor.h`). It has all origins stop serving heads to the nodes that are down, lists the attempts under way, and reads
 every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known, unless what was set aside for them has been spent since. It also
 audits when it is short of bytes, since the counters are usually lower than the prices.

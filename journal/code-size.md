@@ -71,3 +71,39 @@ literal give 485. The rule in use gives 560.
 Without the simulation, which only tests and benchmarks use, the source grew by 49% and its constants by 46%. So the aim of fewer constants is missed. Most of the growth is
 new capability: versions, later nights, S3, the CDX server, racks, moves, relays and an inflater. Of the exchange's aids for slow nodes only the head start went
 ([owner-health.md](owner-health.md)). The byte bound without an escape took 620 lines more than the one with, mirror copies have two forms, and four windows still limit one link.
+
+## Release 0.5.0
+
+| Folder | Files | Lines | Constants | Durations | Files with durations | Assertions | Test lines |
+|---|---|---|---|---|---|---|---|
+| base | 34 | 1,888 | 23 | 5 | 2 | 2 | 459 |
+| catalog | 43 | 3,532 | 46 | 22 | 6 | 1 | 423 |
+| cli | 35 | 2,430 | 9 | 3 | 2 | 0 | 0 |
+| client | 53 | 3,954 | 68 | 28 | 10 | 1 | 363 |
+| cluster | 36 | 2,933 | 47 | 27 | 13 | 0 | 392 |
+| delta | 18 | 1,626 | 15 | 0 | 0 | 2 | 416 |
+| exchange | 54 | 4,620 | 78 | 7 | 4 | 6 | 1,882 |
+| export | 19 | 966 | 8 | 1 | 1 | 2 | 159 |
+| format | 30 | 2,727 | 56 | 0 | 0 | 4 | 750 |
+| gen | 9 | 670 | 9 | 0 | 0 | 0 | 173 |
+| http | 44 | 3,383 | 54 | 12 | 6 | 0 | 49 |
+| input | 45 | 3,716 | 61 | 1 | 1 | 3 | 1,068 |
+| job | 60 | 5,788 | 60 | 3 | 3 | 11 | 1,038 |
+| leader | 42 | 5,094 | 34 | 3 | 3 | 14 | 524 |
+| load | 14 | 828 | 12 | 4 | 3 | 1 | 144 |
+| mirror | 11 | 569 | 13 | 3 | 1 | 1 | 369 |
+| net | 34 | 3,314 | 40 | 13 | 6 | 14 | 1,126 |
+| node | 72 | 6,189 | 59 | 19 | 11 | 1 | 907 |
+| protocol | 14 | 1,918 | 20 | 12 | 2 | 1 | 72 |
+| s3 | 10 | 971 | 18 | 4 | 2 | 1 | 67 |
+| simulation | 16 | 1,920 | 9 | 4 | 2 | 2 | 1,419 |
+| sorter | 35 | 2,172 | 45 | 1 | 1 | 0 | 187 |
+| strings | 9 | 796 | 9 | 0 | 0 | 0 | 272 |
+| text | 50 | 5,272 | 120 | 0 | 0 | 0 | 73 |
+| All | 787 | 67,276 | 913 | 172 | 79 | 67 | 12,332 |
+
+The aim was fewer lines and constants than 0.4.0, which at fe4677d had 60,194 and 826. **It is missed:** lines grew by 12% and constants by 11%. `net`, `exchange`, `job`, `leader` and `node`
+together have 25,005 lines and 271 constants, against 22,282 and 244.
+
+The path probe, the watchers, the summonses, `job/holdups`, the early recovery files and the staggered start are gone. But what replaced them is no smaller, and the three byte budgets and the origins'
+sessions remain. Other growth is takedowns, CDX paging, many small files, direct I/O, and a second text model beside the one that 0.4.0's files need.

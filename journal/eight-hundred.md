@@ -1,0 +1,66 @@
+# Three nights of three terabytes on 800 machines
+
+The goal was a first night in 100 s and mirrored by 180 s, a rewritten night in 45 s and an appended night in 20 s.
+**All three nights committed, no node was lost, and the table was exact. All four times were missed.** Release 0.4.0 had not finished the first night.
+
+Every machine had one core, 4 GiB, 100 Mbit/s and 3.75 GB of uncached URLs from a generator that shares no code with ours. Nodes had 2 GiB, TLS and default settings, in 20 racks of 40.
+No machine was left out. Their processors differ by up to a factor of two, and traffic goes through a tunnel that uses the same core. This is one run, at 1ac28a4, on a cluster that had just started.
+
+| Night | Commit | Mirrored | Slowest sort | In all / N | Messages a node | Races | Peak memory |
+|---|---|---|---|---|---|---|---|
+| First, 3.00 TB | 145.6 s | 235.9 s | 28 s | 0.404 | 31,777 | 133 | 1,031 MiB |
+| Rewritten | 124.0 s | | 31 s | 0.031 | 18,116 | 65 | 1,441 MiB |
+| Appended | 34.3 s | | 8 s | 0.0099 | 3,984 | 396 | no higher |
+
+Then a rack was destroyed, with a keeper and an etcd member. Under a minute later the other 760 machines, their caps lifted, began to read the last version's 16,946 parts, and took about two minutes.
+No read failed. A separate program counted 31,251,312,225 keys, in order within and between parts. Count, bytes and digest equalled the input's, and the sum of distinguishing prefixes equalled the report's.
+
+## Where a median node's time went, until commit
+
+Each machine recorded its CPU, bytes and accepted connections every second. Rows are medians taken apart, so they add up only roughly.
+
+| Seconds of the one core | 0.4.0 without probes, on other URLs | Needed for 100 s | First night | Rewritten | Appended |
+|---|---|---|---|---|---|
+| The process: sort | 16 | 10 | 10 | 10 | |
+| The process: exchange | 73 | 35 | 50 | 38 | 9, with its sort |
+| Kernel and network | 47 | 35 | 41 | 23 | 7 |
+| Taken by the host | 22 | 12 | 15 | 9 | 2 |
+| Idle | 44 | 8 | 29 | 45 | 16 |
+| Commit | 202 | 100 | 146 | 124 | 34 |
+| Connections accepted: median, most | 4,482 and 172,919 with probes | | 1,593 and 1,610 | 797 and 864 | 0 and 110 |
+
+**First night.** Its bytes need 65 s of link. From 50 s to 130 s the median core was under 7% idle, and links carried 67 Mbit/s. So the cores are the limit, and the exchange's 50 s
+are what [data-path](data-path.md) has yet to halve. Of the idle time, 13 s were a wait for the slowest sort, which took nearly three times the median. Another 10 s came at the end.
+
+**The mirror** filled links to 92 Mbit/s. Its last 30 s belong to the fastest machines, which had owned the most.
+
+**Rewritten.** The slowest machines were idle for only 15 s, and the median for 45 s. Each range needs several answers from every origin, so the slow ones set the pace. The leader's sort ended last.
+It [still sorts](unsorted-nights.md) all of its input. Each node also accepted 797 connections again, since the first night's had been closed. We did not find out why.
+
+**Appended.** 8 s passed before every node had listed and sorted its new file. The 396 races sent 3% of the night's bytes, and we do not know that any of them helped.
+
+**The leader's** decisions took 1.9, 4.5 and 2.9 s of CPU, which is 1%, 4% and 8% of the three nights. That leaves out its network thread and the kernel, which we could not tell apart from its work as an origin.
+The [simulation](what-leading-costs.md) counts them, and puts later nights well above a tenth of the core.
+
+## The rehearsals, on 272 machines
+
+The work a node was the same. Each row is one run, and no node was lost in any. After the first row a rack of 17 was destroyed, and all 10.6 billion keys were read back exact.
+
+| Build | First night | Rewritten | Appended | What had changed |
+|---|---|---|---|---|
+| 0.4.0's rehearsal, on 3 GB a node | 119 | 130 | 28 | |
+| 139d0f8 | 129; 111 the second time | 108 | 29; 26 the second time | The [new exchange](pulling-slices.md), direct I/O, a cheaper model |
+| 9b7b267, on other machines | 128 | 94; 86 the second time | 22 | [Shared calls](shared-calls.md), fewer wake-ups, a cache in front of malloc |
+| 0f5f054 with the scrubber's fix, on the same machines | 110 | | | The scrubber alone, as far as a first night goes |
+
+**A call costs about 1.4 ms** of tunnel and host time, whatever its size. An appended night made 16,038 messages a node, and 1,952 once a holder's ranges shared their calls.
+
+**Wrong guess:** one origin spent 20 s in the kernel and held up all others, and we blamed an oversized range that it owned. The cause was the scrubber. A node with no task counted as idle, and checked all of its runs through the page cache.
+That struck exactly the nodes that had been relieved of ranges for being slow, and the leader. It did not show on the rig, where a fresh page is cheap.
+
+## What to try next
+
+1. Plan before the slowest sort has ended. That is up to 13 s of a first night and 20 s of a rewritten one, less what the slow origins then need to catch up.
+2. Let a slow origin pack with a cheaper code even while its link looks busy.
+3. Do not sort a rewritten night's input where keys have stayed on their nodes.
+4. Race no range whose owner is only waiting for the same origins as everyone else.
