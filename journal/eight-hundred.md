@@ -29,13 +29,15 @@ Each machine recorded its CPU, bytes and accepted connections every second. Rows
 | Commit | 202 | 100 | 146 | 124 | 34 |
 | Connections accepted: median, most | 4,482 and 172,919 with probes | | 1,593 and 1,610 | 797 and 864 | 0 and 110 |
 
+The kernel's count of connections includes the tunnel's own, which it seems to open for each peer after a silence: among 272 machines a node accepted 535 on a cold network, and 271 when restarted on a warm one.
+
 **First night.** Its bytes need 65 s of link. From 50 s to 130 s the median core was under 7% idle, and links carried 67 Mbit/s. So the cores are the limit, and the exchange's 50 s
 are what [data-path](data-path.md) has yet to halve. Of the idle time, 13 s were a wait for the slowest sort, which took nearly three times the median. Another 10 s came at the end.
 
 **The mirror** filled links to 92 Mbit/s. Its last 30 s belong to the fastest machines, which had owned the most.
 
 **Rewritten.** The slowest machines were idle for only 15 s, and the median for 45 s. Each range needs several answers from every origin, so the slow ones set the pace. The leader's sort ended last.
-It [still sorts](unsorted-nights.md) all of its input. Each node also accepted 797 connections again, since the first night's had been closed. We did not find out why.
+It [still sorts](unsorted-nights.md) all of its input.
 
 **Appended.** 8 s passed before every node had listed and sorted its new file. The 396 races sent 3% of the night's bytes, and we do not know that any of them helped.
 
