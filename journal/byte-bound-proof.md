@@ -104,7 +104,7 @@ the surplus could pay for the whole range again. Several requests share a call o
 An attempt that is stopped has wasted its heads. So an owner keeps calling a silent origin until the leader stops it, and the
 leader does so only if the job can probably pay to go on without that origin. Until then `job status` says what it waits for.
 
-Attempts also outlive their leader. A node that returns before any audit gets its attempts back as they were. Otherwise, when a leader takes over or must do without a node, it holds an **audit**
+Attempts also outlive their leader. A node that returns before any audit gets its attempts back as they were. When a leader takes over, has lost track of an attempt, or a node returns that the last audit found down, it holds an **audit**
 (`src/job/auditor.h`). It has all origins stop serving heads to the nodes that are down, lists the attempts under way, and reads
 every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known, unless what was set aside for them has been spent since. It also
 audits when it is short of bytes, since the counters are usually lower than the prices.

@@ -60,6 +60,22 @@ The work a node was the same. Each row is one run, and no node was lost in any. 
 **Wrong guess:** one origin spent 20 s in the kernel and held up all others, and we blamed an oversized range that it owned. The cause was the scrubber. A node with no task counted as idle, and checked all of its runs through the page cache.
 That struck exactly the nodes that had been relieved of ranges for being slow, and the leader. It did not show on the rig, where a fresh page is cheap.
 
+## 32 machines, beside 0.4.0
+
+2.6 GB a node, one run of each release on the same machines, at 1ac28a4. CPU is a median node's process, until commit.
+
+| | 0.4.0 | 0.5.0 | Ratio | Goal |
+|---|---|---|---|---|
+| First night: commit, over 0.4.0's link time of 44.3 s | 80.9 s, 1.83 | 62.1 s, 1.40 | | 1.3, missed |
+| Its CPU; and until mirrored | 46.6 s; 67 s | 31.8 s; 48 s | 0.68; 0.71 | 0.5 and 0.6, missed |
+| Mirrored, and bytes in all / N | 140.4 s, 0.409 | 112.8 s, 0.408 | | |
+| Rewritten: commit, CPU | 51.6 s, 32.6 s | 38.1 s, 22.4 s | 0.74, 0.69 | 0.4, missed |
+| Its bytes in all / N | 0.0279 | 0.0250 | | |
+| Appended | 10.8 s | 8.7 s | | |
+
+Here the links are the limit. The slowest sort takes 10 s, and the tunnel carries about 90 Mbit/s, so the bytes need 49 s more. Only an exchange that overlaps the sort could reach the goal.
+An earlier build took 34.7 s for the rewritten night on other machines, so the later changes to it did not clearly help at this size.
+
 ## What to try next
 
 1. Plan before the slowest sort has ended. That is up to 13 s of a first night and 20 s of a rewritten one, less what the slow origins then need to catch up.
