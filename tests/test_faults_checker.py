@@ -8,7 +8,7 @@ from random import Random
 
 import pytest
 from cluster_fixture import REPOSITORY
-from faults.checker import FIXED_FIELDS, UNDONE, Checker
+from faults.checker import ABANDONED, FIXED_FIELDS, UNDONE, Checker
 from faults.disk import Disk
 from faults.inputs import as_text, make_keys
 from faults.planted import BUGS
@@ -95,7 +95,15 @@ def merged(**changes):
 
 
 def asking(start, *words, **fields):
-    return submit(start, "more", "--request-id", "same", *words, **fields)
+    return submit(start, "more", "--request-id", "same", *words) | fields
+
+
+def dying(*words, **fields):
+    return asking(32, *words, **{"job": "dead", "code": -9, "killed": True, "input": "shared"} | fields)
+
+
+def status_of_dead(start, state, error=""):
+    return command("status", start, job="dead", json={"state": state, "error": error})
 
 
 def takedown(start, action="add", *words, **fields):
@@ -119,6 +127,10 @@ HIDDEN = (KEYS["old"][-1], KEYS["new"][-1])
 DROPPED = [takedown(22), submit(32, "old", takedowns=[takedown(22)]) | {"job": "again"}, lift(36)]
 MISSED_ITS_TABLE = [submit(32, "more", "--detach", verb="merge")]
 MISSED_ITS_TABLE += [report("more", state="failed", error="there is no table named t", seconds=33)]
+MADE_AGAIN = [command("rm", 22), submit(30.5, "random", "--detach"), command("wait", 36, job="random")]
+LISTED = ("--remove", "list")
+WENT_AWAY = status_of_dead(50, "failed", ABANDONED)
+RETRIED = [dying(*LISTED), status_of_dead(33, "loading"), asking(34, *LISTED), WENT_AWAY]
 ROTTED = [*struck("rot_data", 2, 3), at(2, "rotted", path="n1/data/1f/segment-1")]
 MERGED = sorted(KEYS["new"] + KEYS["more"])
 OVER = {"sort": BOUND + 1}
@@ -152,6 +164,9 @@ DETACHED += [command("wait", 36, job=job) for job in ("random", "more")]
         [*ROTTED, damage("n1/data/1f/layer-1 fails its checksum")],
         [asking(32), asking(34), asking(36, "-u", code=1, errors="nothing was done: it had other options")],
         [asking(32), command("rm", 34), asking(36, code=1, errors=f"nothing was done: it {UNDONE}")],
+        [*RETRIED, asking(36, *LISTED)],
+        [dying("--remove-prefix", "~"), asking(34, "--remove-prefix", "~"), WENT_AWAY],
+        [dying(input="upload"), asking(34, "-u"), WENT_AWAY],
         [takedown(22), cat(22, KEYS["new"]), cat(24, shown("new")), cat(24, shown("old"), version=1)],
         [takedown(22), lift(24), cat(26, KEYS["new"])],
         [at(0, "only_hold_ups"), command("rm", 22), *MISSED_ITS_TABLE],
@@ -203,6 +218,17 @@ def test_an_honest_record_passes(events):
         ("request", [asking(32), asking(34, "-u")]),
         ("request", [asking(32), asking(34, code=1, errors="nothing was done: it had other options")]),
         ("request", [asking(32), asking(34, code=1, errors=f"nothing was done: it {UNDONE}")]),
+        ("request", [dying(*LISTED, killed=False, code=1, errors="no leader"), *RETRIED[1:]]),
+        ("request", [dying(), asking(34), WENT_AWAY]),
+        ("request", RETRIED[:-1]),
+        ("request", [*RETRIED[:-1], status_of_dead(50, "failed", "No space left")]),
+        ("request", [*RETRIED[:-1], status_of_dead(50, "cancelled", ABANDONED)]),
+        ("request", [*RETRIED, status_of_dead(34, "queued")]),
+        ("request", [*RETRIED, status_of_dead(34, "running")]),
+        ("request", [*RETRIED, asking(36, *LISTED, job="third", code=1, errors="no leader")]),
+        ("request", [*RETRIED, asking(36, *LISTED, job="dead", code=1, errors="no leader")]),
+        ("request", [*RETRIED, asking(36, *LISTED, "-u")]),
+        ("request", [*RETRIED, asking(36, *LISTED, code=1, errors="nothing was done: it had other options")]),
         ("history", [takedown(22), cat(24, KEYS["new"])]),
         ("history", [takedown(22), cat(24, KEYS["old"], version=1)]),
         ("history", [takedown(22), command("rollback", 24), cat(26, KEYS["old"])]),
@@ -214,6 +240,7 @@ def test_an_honest_record_passes(events):
         ("hold-up", [at(0, "only_hold_ups"), *struck("cut_off", 0, 1), failure("the bound cannot pay")]),
         ("hold-up", [at(0, "only_hold_ups"), failure("the client went away")]),
         ("hold-up", [at(0, "only_hold_ups"), *MISSED_ITS_TABLE]),
+        ("hold-up", [at(0, "only_hold_ups"), *MADE_AGAIN, *MISSED_ITS_TABLE]),
         ("report", [failure("", bytes={"sort": 2 * BOUND})]),
         ("damage", [*ROTTED, damage("n1/data/1f/segment-12 fails its checksum")]),
         ("report", [report(distinguishing_prefix_sum=PREFIX_SUM + 1)]),

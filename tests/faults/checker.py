@@ -33,6 +33,7 @@ FIXED_FIELDS = "seconds options parts ranges races crash_free crashed version ba
 DAMAGING = {"rot_data", "old_disk", "restored_in_place", "rolled_back"}
 CLOCK_SLACK_S = 0.01
 UNDONE = "was then rolled back or removed"
+ABANDONED = "the client went away while it was loading"
 GUARDS = ("--allow-empty", "--max-shrink", "was expected")
 NO_TABLE = "there is no table named"
 UNPAID = "cannot pay"
@@ -116,7 +117,11 @@ class Checker:
                 yield f"request {request} was committed {commits} times"
         firsts: dict[tuple[str, str | None], Event] = {}
         for submit in (one for one in self.of_kind("submit") if one["job"] and option(one, "--request-id")):
-            first = firsts.setdefault((submit["table"], option(submit, "--request-id")), submit)
+            name = (submit["table"], option(submit, "--request-id"))
+            first = firsts.setdefault(name, submit)
+            if submit["job"] != first["job"] and self.died_loading(first):
+                firsts[name] = submit
+                continue
             refused, undone = ("nothing was done" in submit["errors"], UNDONE in submit["errors"])
             if submit["job"] != first["job"]:
                 yield f"the id of job {first['job']} made another: {show(submit)}"
@@ -125,6 +130,19 @@ class Checker:
                     yield f"another request was taken for that of its id: {show(submit)}"
             elif refused and not (undone and self.was_undone(submit, first["start"])):
                 yield f"the same request was refused: {show(submit)}"
+
+    def died_loading(self, submit: Event) -> bool:
+        """Whether its client was killed before the end of its upload, and so took no request id."""
+        events = self.about[submit["job"]]
+        seen = [event["json"] for event in events if "json" in event]
+        ended = [one for one in seen if one["state"] != "loading"]
+        return (
+            bool(submit.get("killed") and ended)
+            and (submit["input"] == "upload" or bool({"--remove", "--remove-prefix"} & set(submit["words"])))
+            and all(one["state"] == "failed" and ABANDONED in one["error"] for one in ended)
+            # Only a job that has its id can be found by it.
+            and all(event is submit for event in events if event["kind"] == "submit")
+        )
 
     def check_histories(self) -> Findings:
         for name in {event["table"] for event in self.commands if "table" in event}:
@@ -288,11 +306,12 @@ class Checker:
         return found_no_table(event) or found_no_version(event) or "has no part" in event["errors"]
 
     def may_lack_table(self, merge: Event) -> bool:
-        """A merge may be queued behind the job that would have made its table."""
+        """A merge may be queued behind the job that would have made its table, unless that job committed."""
+        accepted = (one for one in self.committed.values() if one["code"] == 0 or verdict_of(one))
         return all(
             self.was_undone(merge, one["start"])
-            for one in self.committed.values()
-            if one["table"] == merge["table"] and verdict_of(one) and one["end"] < merge["start"]
+            for one in accepted
+            if one["table"] == merge["table"] and one["end"] < merge["start"]
         )
 
     def was_undone(self, submit: Event, since: float) -> bool:
