@@ -622,3 +622,50 @@ the byte bound or `--memory`. They ran 26,371 jobs, of which 19,379 committed an
 | Forced collisions, `store_test.cpp`, `file_digest_test.cpp`, `phrases_test.cpp`, `tight_copy_test.cpp`, `test_edited_input.py`, `test_cluster_recovery.py` | Yes, or stricter |
 
 Still unchecked: the seeds ran only on 3 to 8 nodes, with inputs of at most 8 MiB. Nobody else has reviewed the new checks.
+
+## The check of 0.5.0 after its last fixes
+
+By another checker that wrote none of the product. **It found one fault of the product, which is open at 9b7cec8.**
+
+### Runs
+
+All were on a build of 9b7cec8, once each, on 24 virtual machines of 8 cores and 32 GiB. Each machine ran ten seeds at a time, or up to six directed cases, and had over 20 GB
+available at every reading. No run lost a key, gave a wrong or stale answer, or passed the byte bound or `--memory`.
+
+| Runs | Passed |
+|---|---|
+| Seeds 1 to 1,000 | 999 |
+| All 375 directed cases | 374 |
+| Seeds 1051 to 1062, as a rehearsal | 12 |
+| Seeds 3101 to 3108, with `--nodes 64 --machines 16 --job-kib 32768 --shapes cdx page lopsided` | 8 |
+
+Seeds 1 to 1,000 ran 29,007 jobs, of which 21,411 committed and 6,075 had a base, and 56,415 reads. They held a commit back for a fault 1,777 times.
+
+An earlier run on the same source was interrupted. It failed seed 183, and the rest of its results were lost. That seed passed here, but a seed does not fix its timing.
+
+| Failure | At fault | Outcome |
+|---|---|---|
+| `six_second_cut_off_grown`: a machine was cut off for 6 s, and the job failed with `--patience 40s`, since "the bound on sorting bytes cannot pay" | **The product.** A cut that ends within `--patience` must cost only time | Open. The case was not changed or run again |
+| Seed 183 of the interrupted run: a client was killed while it uploaded its `--remove` list, and its retry with the same `--request-id` got a new job | The checker. An id is [taken only after the upload](../docs/commands.md#retries) | The rule was replaced, as below |
+| Seed 192: the same, with `--remove-prefix` | The checker. The first form of the new rule knew only of files and `--remove`, but prefixes are uploaded too | Counted as failed, and not run again. Its record passes the final rule, which excuses all that the first form did |
+
+**The cut.** It began 1.2 s into a later night, when one range had been updated, by heads. No process ended, and the leader stayed. From 0.4 to 1.6 s *after* the cut had healed, the node that
+had been cut off declared four of its five links dead, and the leader declared its link to that node dead. No further range finished, and the job gave up 44 s after the healing.
+The likely cause, from the source and not from a trial: TCP was still backing off on the old connections, while a ping through a relay got through. The calls on those connections were
+then given up, and nothing could pay to repeat them.
+
+**The rule on request ids.** A second job for an id is excused only if the first one's client was killed and had something to upload, and that job was seen only as loading and then as failed
+because "the client went away while it was loading". No other request may have been given that job. The id then belongs to the second job. Eleven forged near misses are caught.
+
+The excuse for a `merge` that lacks its table is narrower too: a detached job that committed now counts as having made the table.
+
+### Changed tests
+
+These were read, and not run, by this checker.
+
+| Commit | Test | As strict? |
+|---|---|---|
+| 31aad5e, ce2bd0f, 6cbc82d | `liveness_test.cpp`, `strain_test.cpp` | Yes. They only add tests and one expectation |
+| 55f6b4b | `node_health_test.cpp`, for `holdups_test.cpp` | Yes. It keeps both speeds and their verdicts, gives the slow one 1 s in place of 6 s to learn the others' speed, and also asks who is named |
+| e8eda88 | `tight_copy_test.cpp` | Yes. The model may now come from a cache, by its checksum, and not from the file. But the test also calls `check()`, which holds the file's bytes to that checksum |
+| 9cc4d70 | None | It changes how updates share memory from 48 nodes up, and adds no test. The usual seeds are too small for that, so eight were run on 64 nodes. Their logs were not searched for that path |
