@@ -11,6 +11,7 @@ void Auditor::advance() {
   // The origins refuse a node that was down at the last audit, and the budget knows nothing of its attempts.
   due_ |= std::exchange(job_.lost_track, false) ||
           std::ranges::any_of(down_, [&](uint64_t node) { return job_.world.up(static_cast<NodeId>(node)); });
+  due_ |= tasks_.empty() && job_.budget.needs_recount();
   if (job_.now_ms - concluded_ms_ > heartbeat_ms(job_.world.nodes.size())) job_.budget.forget_begun();
   const bool shortage = std::exchange(job_.short_of_bytes, false) && job_.now_ms >= next_shortage_ms_;
   if (!tasks_.empty() || !(due_ || shortage || !job_.budget.audited())) return;
@@ -79,7 +80,7 @@ void Auditor::conclude() {
   // Those of a node that has gone since are found again when it returns.
   std::erase_if(running_, [&](const auto& one) { return !job_.world.up(owners_.at(one.attempt())); });
   const uint64_t plans_due_bytes = plan_bytes_ * (job_.world.nodes.size() - plan_holders_);
-  const Ids resumed = job_.budget.end_audit(sent_bytes_ + plans_due_bytes, running_);
+  const Ids resumed = job_.budget.end_audit(sent_bytes_ + plans_due_bytes, running_, urgent_);
   const std::set<uint64_t> taken(resumed.begin(), resumed.end());
   for (const pb::RunningAttempt& attempt : running_) {
     const NodeId node = owners_.at(attempt.attempt());

@@ -96,6 +96,12 @@ int64_t JobBudget::spendable_bytes() const {
   return std::max(surplus_bytes(), proven_bound_bytes() - spent_bytes_);
 }
 
+// Commands, audits and refused requests for funds are in no allowance, so each node and attempt keeps a fund.
+bool JobBudget::can_stake(uint64_t bytes) const {
+  const uint64_t funds = static_cast<uint64_t>(nodes_) + attempts_.size() + 1;
+  return as_signed(bytes + (funds * PlanBudget::kNodeFundBytes)) + command_bytes_ <= surplus_bytes();
+}
+
 bool JobBudget::pay(uint64_t bytes) {
   if (bytes > 0 && as_signed(bytes) > spendable_bytes()) return false;
   overdrawn_ |= bytes > 0 && as_signed(bytes) > surplus_bytes();
@@ -135,6 +141,8 @@ std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range) {
     if (lifted_) funds.set_allowance_bytes(kNoLimitBytes);
     return funds;
   }
+  // Spending beyond the surplus could leave no range able to fund itself.
+  if (price_bytes(now) == 0 && in_doubt()) return std::nullopt;
   // Attempts that ran out together would waste all that they had, so each leaves room for the others to grow.
   const bool measured = finished_.weight > 0;
   const int64_t wanted_bytes = as_signed(measured ? usual_bytes(range) : whole_bytes(range));
@@ -188,9 +196,10 @@ void JobBudget::begin_audit() {
 }
 
 std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
-                                           const std::vector<pb::RunningAttempt>& running) {
+                                           const std::vector<pb::RunningAttempt>& running, bool stale) {
+  const int64_t priced_bytes = spent_bytes_;
   spent_bytes_ += as_signed(sent_bytes) - spent_at_audit_bytes_;
-  std::erase_if(attempts_at_audit_, [&](const auto& entry) {
+  const size_t unheard = std::erase_if(attempts_at_audit_, [&](const auto& entry) {
     if (entry.second.unheard) close(entry.first, 0);
     return entry.second.unheard;
   });
@@ -218,6 +227,8 @@ std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
   begun_ = begun.weight > 0 ? std::optional(begun) : std::nullopt;
 
   const bool inherited = !std::exchange(audited_, true);
+  if (!stale && !inherited && unheard == 0 && found.empty())
+    spent_bytes_ = std::min(spent_bytes_, priced_bytes);
   int64_t regained_bytes = 0;
   for (const auto& [range, bytes] : regained) regained_bytes += bytes;
   overdrawn_ &= surplus_bytes() + regained_bytes < 0;
@@ -226,6 +237,8 @@ std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
   for (const pb::RunningAttempt* one : found) {
     if (resume(*one, inherited)) resumed.push_back(one->attempt());
   }
+  const bool quiet = attempts_at_audit_.empty() && opened_since_audit_.empty();
+  doubt_bytes_ = quiet ? 0 : std::max<int64_t>(0, doubt_bytes_ + spent_bytes_ - priced_bytes);
   return resumed;
 }
 

@@ -46,8 +46,12 @@ class JobBudget {
 
   // An audit replaces prices by the nodes' own counts. What is reserved or settled meanwhile stays so.
   void begin_audit();
-  // Returns those of the `running` attempts that it had lost track of, and has opened again.
-  std::vector<uint64_t> end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running);
+  // Returns those of the `running` attempts that it had lost track of, and has opened again. Counts take
+  // bytes in flight and fixed costs twice, so unless the prices are `stale`, the lower of the two stands.
+  std::vector<uint64_t> end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
+                                  bool stale = true);
+  // The surplus is negative, perhaps only by such bytes in flight, and an audit would now meet none.
+  bool needs_recount() const { return attempts_.empty() && in_doubt(); }
   // What an audit has seen of unfinished attempts soon says little.
   void forget_begun() { begun_.reset(); }
   bool audited() const { return audited_; }
@@ -63,6 +67,9 @@ class JobBudget {
   int64_t spendable_bytes() const;
   // For work that may prove needless. It leaves as much again for work that must be done.
   bool can_spare(uint64_t bytes) const { return 2 * static_cast<int64_t>(bytes) <= free_bytes(); }
+  // For an update, which may have to be given up. If that left the surplus a byte short, no range could fund
+  // itself.
+  bool can_stake(uint64_t bytes) const;
   // Whether the job is likely to finish if all open attempts are stopped, the `lost` ranges are done again,
   // and it gets that many more sources. The surplus must cover that, unless `may_overdraw`.
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
@@ -98,6 +105,7 @@ class JobBudget {
   uint64_t estimate_bytes(uint32_t range, Rate rate) const;
   int64_t free_bytes() const { return surplus_bytes() - wasted_bytes_; }
   int64_t proven_bound_bytes() const;
+  bool in_doubt() const { return surplus_bytes() < 0 && surplus_bytes() + doubt_bytes_ >= 0; }
 
   bool resume(const pb::RunningAttempt& attempt, bool inherited);
   void open(uint64_t id, const Attempt& attempt);
@@ -119,6 +127,7 @@ class JobBudget {
   int64_t worth_bytes_ = 0;    // of all ranges
   int64_t wasted_bytes_ = 0;   // likewise
   int64_t spent_bytes_ = 0;    // with allowances, and without what open self-funded attempts have sent
+  int64_t doubt_bytes_ = 0;    // what audits have added to that while attempts ran
   // What ranges cost, by ever worse evidence.
   Rate finished_;
   std::optional<Rate> begun_;

@@ -65,6 +65,55 @@ TEST(JobBudget, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
   EXPECT_TRUE(self_funded(budget.reserve(12, 0)));
 }
 
+TEST(JobBudget, RangesCanFundThemselvesAfterUpdatesHaveTakenAllTheyMayAndFailed) {
+  constexpr uint64_t kRefusalsBytes = 2000;
+  JobBudget budget = budget_for(0);
+  std::vector<uint64_t> granted(kRanges, 10'000);
+  for (uint32_t range = 0; range < kRanges; ++range) {
+    ASSERT_TRUE(budget.can_stake(granted[range]));
+    ASSERT_TRUE(budget.reserve_prepaid(range, range, granted[range]));
+  }
+  for (; budget.can_stake(100); granted[0] += 100) ASSERT_TRUE(budget.extend(0, 100));
+  ASSERT_TRUE(budget.pay(kNodes * kRefusalsBytes));
+  for (uint32_t range = 0; range < kRanges; ++range)
+    budget.settle(range, spent(granted[range] + kRefusalsBytes));
+  for (uint32_t range = 0; range < kRanges; ++range)
+    EXPECT_TRUE(self_funded(budget.reserve(kRanges + range, range)));
+}
+
+// An update has all that it may, and the audit counts half of that both as sent and as still to be sent.
+class AuditOfARunningUpdate : public testing::Test {
+ protected:
+  void audit(bool stale) {
+    ASSERT_TRUE(budget_.reserve_prepaid(1, 0, granted_bytes_));
+    budget_.begin_audit();
+    pb::RunningAttempt running;
+    running.set_attempt(1);
+    budget_.end_audit(granted_bytes_ / 2, {running}, stale);
+  }
+
+  JobBudget budget_ = budget_for(kRanges * kPrefixSum);
+  const uint64_t granted_bytes_ = budget_.surplus_bytes() - 30'000;
+};
+
+TEST_F(AuditOfARunningUpdate, TakesNothingFromPricesThatStillHold) {
+  audit(false);
+  budget_.settle(1, spent(granted_bytes_));
+  EXPECT_FALSE(budget_.needs_recount());
+  EXPECT_TRUE(self_funded(budget_.reserve(2, 0)));
+}
+
+TEST_F(AuditOfARunningUpdate, IsRepeatedInPeaceBeforeTheJobSpendsBeyondItsSurplus) {
+  audit(true);
+  EXPECT_FALSE(budget_.needs_recount());
+  budget_.settle(1, spent(granted_bytes_));
+  EXPECT_FALSE(budget_.reserve(2, 0));
+  ASSERT_TRUE(budget_.needs_recount());
+  budget_.begin_audit();
+  budget_.end_audit(granted_bytes_, {});
+  EXPECT_TRUE(self_funded(budget_.reserve(3, 0)));
+}
+
 TEST(JobBudget, APrepaidAttemptLeavesTheRangesOwnCreditAloneOrEarnsIt) {
   JobBudget budget = budget_for(0);
   ASSERT_TRUE(budget.reserve_prepaid(1, 0, 50'000));

@@ -126,7 +126,7 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
 
 // Unless the changes are known to fit the bound, updates leave enough to sort every open range anew.
 bool Scheduler::may_spend_on_update(uint64_t bytes) const {
-  return changes_fit_ || static_cast<int64_t>(bytes) <= job_.budget.surplus_bytes();
+  return changes_fit_ || job_.budget.can_stake(bytes);
 }
 
 // A tight allowance makes for small replies and calls to the leader, so a rich job gives more than is likely

@@ -174,11 +174,13 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
 
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
   plan.set_changed_bytes(static_cast<uint64_t>(night.new_share * static_cast<double>(input_bytes)));
-  // A merge's removals leave the base's prefixes unproven, but seldom take most of them.
-  plan.set_changes_fit(night.extends_base &&
-                       input_bytes < night.source_set.prefix_credit / 2 + night.base.prefix_sum);
+  // A merge's removals leave the base's prefixes unproven. Only a job whose ranges could never fund
+  // themselves counts on those.
+  const uint64_t credit = night.source_set.prefix_credit;
+  const uint64_t base_credit = affordable ? std::min(credit, night.base.prefix_sum) : night.base.prefix_sum;
+  plan.set_changes_fit(night.extends_base && input_bytes < credit / 2 + base_credit);
   plan.set_by_heads(night.extends_base && !plan.changes_fit() && new_keys_outweigh_bound(night, cluster));
-  plan.set_prefix_credit(night.source_set.prefix_credit);
+  plan.set_prefix_credit(credit);
   return plan;
 }
 

@@ -11,7 +11,7 @@ void NodeCalls::call(NodeId node, pb::Request request, Charge charge, int64_t ti
             [this, charge, mailbox = mailbox_, done = std::move(done)](Reply reply) {
               mailbox->post([=, this, reply = std::move(reply)]() mutable {
                 hooks_.heard(reply.from, env_.steady_ms());
-                // The second hop of a command is small, and an audit finds it if it cannot be paid now.
+                // The second hop of a command is small, and the nodes' fixed costs have room for it.
                 if (reply.relayed) pay(charge, reply.request_wire_bytes + reply.reply_wire_bytes);
                 done(std::move(reply));
               });

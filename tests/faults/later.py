@@ -238,6 +238,19 @@ def by_heads(fault: Fault | None) -> Scenario:
     return play
 
 
+def lopsided_merge(megabytes: int) -> Scenario:
+    """Its removals leave the base's prefixes unproven, and the first ranges need thrice their share."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        chain = Chain(client, "local", shape="paired", size=24 << 20)
+        recipe, removed = ("paired", 41, 3 * megabytes << 20), make_keys(chain.recipe)[:5]
+        done = client.merge("t", recipe, "local", "--patience", "20s", changes=("narrowed",), removed=removed)
+        expect(done["code"] == 0, "the merge did not commit")
+        expect_table(client, "t", done["job"])
+
+    return play
+
+
 def most_is_removed(bed: Testbed, client: Client) -> None:
     """D is taken after removals, so these jobs have little more than the nodes' allowances to spend."""
     chain = Chain(client, "local", "--keep", 5, shape="tail")
@@ -484,6 +497,7 @@ CASES["night_chain_gzip"] = every_change("local", packed=True)
 CASES |= {f"night_options_{shape}": options_vary(shape) for shape in ("url", "cdx", "hot")}
 CASES |= {f"night_merges_{kind}": merges_and_rollbacks(kind) for kind in INPUT_KINDS}
 CASES |= {f"night_{play.__name__}": play for play in (merges_queue, most_is_removed, a_month)}
+CASES |= {f"night_lopsided_merge_of_{megabytes}_mb": lopsided_merge(megabytes) for megabytes in (4, 6, 7)}
 CASES |= {f"night_hostile_{shape}": hostile(shape) for shape in ("tail", "stub", "twin", "huge", "ordered")}
 CASES |= {"night_hostile_tiny": hostile("tiny", 2 << 20), "night_hostile_wide": hostile("tail", 4 * SIZE)}
 CASES |= {

@@ -105,6 +105,13 @@ def tailed(files: Files, fresh: Fresh, dice: Random) -> Files:
     }
 
 
+def narrowed(files: Files, fresh: Fresh, dice: Random) -> Files:
+    """Only the lowest third of the keys stay."""
+    keys = sorted(key for lines in files.values() for key in lines)
+    limit = keys[len(keys) // 3]
+    return {name: [key for key in lines if key < limit] for name, lines in files.items()}
+
+
 CHANGES: dict[str, Change] = {
     f.__name__: f
     for f in (unchanged, appended, rewritten, moved, renewed, passed_on, doubled, dropped, edited, lumped)
@@ -112,7 +119,7 @@ CHANGES: dict[str, Change] = {
 # These switch the form of every file, and leave its keys alone.
 CHANGES |= {"headed": unchanged, "packed": unchanged}
 # Seeds do not draw these.
-DIRECTED_CHANGES: dict[str, Change] = {"tailed": tailed, "grown": grown}
+DIRECTED_CHANGES: dict[str, Change] = {f.__name__: f for f in (tailed, grown, narrowed)}
 
 
 @functools.cache
