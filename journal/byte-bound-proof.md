@@ -107,7 +107,7 @@ leader does so only if the job can probably pay to go on without that origin. Un
 Attempts also outlive their leader. A node that returns before any audit gets its attempts back as they were. When a leader takes over, has lost track of an attempt, or a node returns that the last audit found down, it holds an **audit**
 (`src/job/auditor.h`). It has all origins stop serving heads to the nodes that are down, lists the attempts under way, and reads
 every node's `sort` counter. That sum replaces its prices, and it takes on the attempts that it had not known, unless what was set aside for them has been spent since. It also
-audits when it is short of bytes, since the counters are usually lower than the prices.
+audits when it is short of bytes, since the counters are usually lower than the prices. Both are upper limits, so such an audit keeps the lower, unless it has found an attempt that the prices lack.
 
 ### If nothing can pay
 
