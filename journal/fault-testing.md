@@ -625,7 +625,7 @@ Still unchecked: the seeds ran only on 3 to 8 nodes, with inputs of at most 8 Mi
 
 ## The check of 0.5.0 after its last fixes
 
-By another checker that wrote none of the product. **It found one fault of the product, which is open at 9b7cec8.**
+By another checker that wrote none of the product. **It found one fault of the product, which 8f17a2f has fixed.**
 
 ### Runs
 
@@ -645,17 +645,17 @@ An earlier run on the same source was interrupted. It failed seed 183, and the r
 
 | Failure | At fault | Outcome |
 |---|---|---|
-| `six_second_cut_off_grown`: a machine was cut off for 6 s, and the job failed with `--patience 40s`, since "the bound on sorting bytes cannot pay" | **The product.** A cut that ends within `--patience` must cost only time | Open. The case was not changed or run again |
+| `six_second_cut_off_grown`: a machine was cut off for 6 s, and the job failed with `--patience 40s`, since "the bound on sorting bytes cannot pay" | **The product.** A cut that ends within `--patience` must cost only time | Fixed by "Leave a later night's ranges able to fund themselves". The case was not changed |
 | Seed 183 of the interrupted run: a client was killed while it uploaded its `--remove` list, and its retry with the same `--request-id` got a new job | The checker. An id is [taken only after the upload](../docs/commands.md#retries) | The rule was replaced, as below |
 | Seed 192: the same, with `--remove-prefix` | The checker. The first form of the new rule knew only of files and `--remove`, but prefixes are uploaded too | Counted as failed, and not run again. Its record passes the final rule, which excuses all that the first form did |
 
 **The cut.** It began 1.2 s into a later night, when one range had been updated, by heads. No process ended, and the leader stayed. From 0.4 to 1.6 s *after* the cut had healed, the node that
 had been cut off declared four of its five links dead, and the leader declared its link to that node dead. No further range finished, and the job gave up 44 s after the healing.
-The likely cause, from the source and not from a trial: TCP was still backing off on the old connections, while a ping through a relay got through. The calls on those connections were
-then given up, and nothing could pay to repeat them.
+This checker blamed calls that were given up on those links, which was wrong. [Updates had starved](starved-updates.md) after a low estimate of the new keys, and that needs no cut.
 
 **The rule on request ids.** A second job for an id is excused only if the first one's client was killed and had something to upload, and that job was seen only as loading and then as failed
 because "the client went away while it was loading". No other request may have been given that job. The id then belongs to the second job. Eleven forged near misses are caught.
+The lead, who did not write the rule, has reviewed it and found it as strict.
 
 The excuse for a `merge` that lacks its table is narrower too: a detached job that committed now counts as having made the table.
 
@@ -669,3 +669,75 @@ These were read, and not run, by this checker.
 | 55f6b4b | `node_health_test.cpp`, for `holdups_test.cpp` | Yes. It keeps both speeds and their verdicts, gives the slow one 1 s in place of 6 s to learn the others' speed, and also asks who is named |
 | e8eda88 | `tight_copy_test.cpp` | Yes. The model may now come from a cache, by its checksum, and not from the file. But the test also calls `check()`, which holds the file's bytes to that checksum |
 | 9cc4d70 | None | It changes how updates share memory from 48 nodes up, and adds no test. The usual seeds are too small for that, so eight were run on 64 nodes. Their logs were not searched for that path |
+
+## The check of 0.5.0 after the fix for starved updates
+
+By a third checker that wrote none of the product. **The starved updates did not come back.** One directed case failed. Looking into it showed a fault of the product in uploads, which
+is older than the fix and is open at 13aa2af.
+
+### Runs
+
+All were on a build of 13aa2af, once each, on 24 virtual machines of 8 cores and 32 GiB. Each machine ran ten seeds or six cases at a time, and had over 20 GB available at every reading.
+No run lost a key, gave a wrong or stale answer, or passed the byte bound or `--memory`.
+
+| Runs | Passed |
+|---|---|
+| Seeds 1 to 1,000 | 1,000 |
+| All 378 directed cases | 377: not `night_by_heads_empty_disk` |
+| 100 more of `six_second_cut_off_grown` | 100 |
+| 120 later nights with no fault | 120 |
+
+The seeds ran 28,301 jobs, of which 20,937 committed and 5,868 had a base, and 55,647 reads. They held a commit back for a fault 1,757 times.
+
+The 120 nights are not kept as cases. Each had keys of its own, 4, 6 or 8 nodes, and links of 4 or 40 Mbit/s. Their bases were 24 MiB of `paired`, `tail` or `twin`, or 8 MiB of `stub`. Each shape had these 30:
+
+| Nights | Change |
+|---|---|
+| 9 | Rewritten with 5 to 45% more keys |
+| 4 | Rewritten with 10 to 45% more, all in the lowest third |
+| 3 | Rewritten with 15 to 45% replaced |
+| 2 | `tailed` |
+| 12 | A `merge` of 10 or 30%, even or in the lowest third, that removes nothing, five keys or 5% |
+
+Of the 220 nights in the last two rows of runs, 188 used their base. The estimate of new keys was not forced, and the old build was not run on them, so they do not show how often it would have failed.
+
+### The failure
+
+In `night_by_heads_empty_disk`, a night committed the right keys but did not use its base. It counts as failed. To find the cause, the case ran 48 more times on each of two builds, eight at a time on a machine:
+
+| Build | Passed | Did not use its base | `submit --detach` had not returned after 240 s |
+|---|---|---|---|
+| 9b7cec8, before the fix | 43 | 1 | 4 |
+| 13aa2af | 40 | 3 | 5 |
+
+The case holds one node's writes, to strike that node in mid-night. But its first two nights have a `--remove` list, and the hold stalls their `submit` instead, for 60 s or more.
+In the 87 runs that did not hang, the fault came before any range of those two nights had finished. Only the third night was struck in mid-exchange, in 85.
+
+| Finding | At fault | What is known |
+|---|---|---|
+| The base was not used | The case, which strikes too early | The night compared keys in place of files, and 23% were new, which outweighs the bound. It then starts [from scratch](../docs/later-nights.md#from-scratch), and said so. By the source, it compares keys if a node dies while it reads its files' digests. The manual's list of reasons lacks that one |
+| An upload waited for over 240 s | **The product.** One node of four answered while its disk hung, and the other three were sound | The first night's `submit` always got round that node in about 60 s. The second night's, 6 s after the node came back empty in the two records that were read, took about 60 s in 55 runs, 120 s in 4 and 180 s in 28. The harness ended the other 9 |
+
+The likely cause of the wait, from the source and the logs and not from a trial: a chunk's second copy shares a node's `copies_` workers with the copying of stored files. In the hung run whose logs were read, two sound nodes had moves
+open to the hung one until it was killed, and all nine logged two failed moves. A copy between sound nodes would queue behind those, and cost 60 s a try. The client gives up after six.
+
+### Review of the fix
+
+The checker found no way for the fix to break the bound or to loop.
+
+| Question | Answer |
+|---|---|
+| Is the lower of prices and counts safe? | Yes, if prices are an upper limit, which the bound already needed: an audit for a shortage comes only after they are spent. Counts still stand after a new leader, a lost attempt, a node's return, or when an unknown attempt is found |
+| What is lost? | Such an audit no longer charges [small costs that nobody reserved](byte-bound-proof.md#what-this-assumes), such as the second hop of a command that could not be paid. They rest on the nodes' 28 KiB alone |
+| Can the recount loop? | No. One that meets no attempt clears the doubt, so another needs a new attempt. It is paid like any audit, and at most 16 go unpaid |
+| Do `can_stake`, the wait in doubt and the merge's plan risk the bound? | No. They only refuse or reorder spending, and every allowance is still reserved |
+
+Nine changes were planted, one at a time, and run against `job_test` and `simulation_test`. The three new unit tests are real, and caught four. The fault harness was not run on them.
+
+| Planted | Caught |
+|---|---|
+| Updates leave no funds; an audit never keeps the lower; it does so with stale prices; nothing waits while in doubt | Yes, each by a new unit test |
+| An audit keeps the lower although it found an unknown or unheard attempt; the auditor never calls prices stale | **No.** These two guard the bound |
+| The auditor always calls prices stale; it never recounts; a recount never clears the doubt | **No.** These three guard progress |
+
+The merge's two changes have no unit test. `night_lopsided_merge_*` [passes with either alone](starved-updates.md#the-same-fault-in-a-merge), so it would not notice the loss of one.
