@@ -389,12 +389,12 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
     std::vector<PlacedFile> garbage = list_files(job, file_index.of_job(job));
-    // What is set aside may be the last of a segment that a live version names.
-    const bool keeps_set_aside = !file_index.of_job(job).damaged.empty() && is_shared_at_risk(job);
-    if (keeps_set_aside) swept_.erase(job);
+    // Files that were set aside, or that an old disk has brought back, may be the last copy of a segment that
+    // a live version names.
+    const bool at_risk = is_shared_at_risk(job);
+    if (at_risk) swept_.erase(job);
     std::erase_if(garbage, [&](const PlacedFile& file) {
-      return file.name.kind() == pb::KIND_DAMAGED ? keeps_set_aside
-                                                  : shared_segments_.contains(to_key(file.name));
+      return file.name.kind() == pb::KIND_SEGMENT ? shared_segments_.contains(to_key(file.name)) : at_risk;
     });
     context_.registry.remove(garbage, clearing_charge(context_.records.job(job)));
     if (!garbage.empty())

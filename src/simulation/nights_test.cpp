@@ -242,6 +242,10 @@ class Chain {
   // In the end, the disks and the catalogue hold the kept versions and nothing else. Nothing if that is so.
   std::string find_mess() {
     if (!faults_.healed() || open_requests_ > 0 || !readers_.empty()) return "clients or faults are at work";
+    for (NodeId node = 0; node < count_; ++node) {
+      if (!cluster_.is_up(node) || !cluster_.knows_life(node))
+        return fmt::format("n{} has yet to report", node);
+    }
     if (const Ids open = open_jobs(); !open.empty()) {
       pb::JobView view;
       if (const JobMachine* machine = cluster_.machine(open.front())) machine->describe_progress(view);
