@@ -110,8 +110,27 @@ TEST_F(AuditOfARunningUpdate, IsRepeatedInPeaceBeforeTheJobSpendsBeyondItsSurplu
   EXPECT_FALSE(budget_.reserve(2, 0));
   ASSERT_TRUE(budget_.needs_recount());
   budget_.begin_audit();
-  budget_.end_audit(granted_bytes_, {});
+  budget_.end_audit(granted_bytes_, {}, true);
   EXPECT_TRUE(self_funded(budget_.reserve(3, 0)));
+}
+
+// No price covers what such attempts have sent, so only the counts can.
+TEST(JobBudget, CountsStandAbovePricesIfAnAttemptWentUnheard) {
+  JobBudget budget = budget_for(0);
+  ASSERT_TRUE(self_funded(budget.reserve(1, 0)));
+  budget.settle(1, std::nullopt);
+  budget.begin_audit();
+  budget.end_audit(kPrefixSum, {}, false);
+  EXPECT_EQ(budget.spent_bytes(), kPrefixSum);
+}
+
+TEST(JobBudget, CountsStandAbovePricesIfAnUnknownAttemptRuns) {
+  JobBudget budget = budget_for(0);
+  pb::RunningAttempt running;
+  running.set_attempt(1);
+  budget.begin_audit();
+  budget.end_audit(kPrefixSum, {running}, false);
+  EXPECT_EQ(budget.spent_bytes(), kPrefixSum);
 }
 
 TEST(JobBudget, APrepaidAttemptLeavesTheRangesOwnCreditAloneOrEarnsIt) {
@@ -135,7 +154,7 @@ TEST(JobBudget, ThePrefixCreditCanBeSpentOnlyWhileNoAttemptIsSelfFunded) {
   budget.settle(1, std::nullopt);
   EXPECT_FALSE(budget.pay(kRanges * kPrefixSum)) << "its owner may still be at work";
   budget.begin_audit();
-  budget.end_audit(1000, {});
+  budget.end_audit(1000, {}, true);
   EXPECT_TRUE(budget.pay(kRanges * kPrefixSum));
   EXPECT_FALSE(self_funded(budget.reserve(2, 1)));
 }
@@ -149,7 +168,7 @@ TEST(JobBudget, ANewLeaderEndsUpWithWhatTheOldOneHad) {
   running.set_attempt(1);
   running.set_certain_bytes(300'000);
   next.begin_audit();
-  EXPECT_EQ(next.end_audit(300'000, {running}), Ids{1});
+  EXPECT_EQ(next.end_audit(300'000, {running}, true), Ids{1});
   for (JobBudget* budget : {&old, &next}) {
     budget->settle(1, spent(500'000));
     budget->prove(segment(0, 500'000));
@@ -169,11 +188,11 @@ TEST(JobBudget, AnAttemptThatWasGivenUpResumesIfItsBytesAreStillThere) {
       running[range].set_certain_bytes(kPrefixSum);
     }
     budget.begin_audit();
-    budget.end_audit(running.size() * kPrefixSum, {});
+    budget.end_audit(running.size() * kPrefixSum, {}, true);
     ASSERT_LT(budget.surplus_bytes(), 0);
     ASSERT_TRUE(budget.pay(paid_bytes));
     budget.begin_audit();
-    const Ids resumed = budget.end_audit((running.size() * kPrefixSum) + paid_bytes, running);
+    const Ids resumed = budget.end_audit((running.size() * kPrefixSum) + paid_bytes, running, true);
     EXPECT_EQ(resumed.size(), paid_bytes == 10'000 ? running.size() : 0);
   }
 }
