@@ -46,8 +46,7 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
   std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
     return std::pair(ranges_[number].weight / 8, checksum({}, job.record.id() + number));
   });
-  // If the ranges that finish must pay for the rest, those with the fewest changes go first.
-  if (changes_fit_ && changed_bytes_ > plan.prefix_credit() / 2 * 3) std::ranges::reverse(queue_);
+  if (plan.lightest_first()) std::ranges::reverse(queue_);
   for (uint32_t turn = 0; turn < queue_.size(); ++turn) ranges_[queue_[turn]].turn = turn;
 }
 

@@ -8,6 +8,8 @@
 namespace prefixsort {
 namespace {
 
+// A second copy before commit costs what the first does, so beyond this a first night commits sooner.
+constexpr double kMostNewShare = 0.45;
 // For a base whose plan does not say.
 constexpr double kFrontCodedShare = 0.6;
 // A first night's ranges are up to 1.25 times the mean, and samples err by about a third.
@@ -128,29 +130,42 @@ class RangeCutter {
   bool updates_ = false;
 };
 
-}  // namespace
+double ratio(uint64_t one, uint64_t other) {
+  return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
+}
+
+// Whether the input may have many keys for each of the base's, so that their numbers say nothing.
+bool has_repeats(const Night& night) {
+  return night.base.version.record.spec().layout().unique() && !night.extends_base;
+}
+
+// A few draws can miss a small share, but it is at least what the table has grown by.
+double share_of_new_keys(const Night& night) {
+  const double growth = 1 - ratio(night.base.version.totals().keys, night.source_set.input.totals().keys());
+  return std::max(night.new_share.value_or(1), has_repeats(night) ? 0 : growth);
+}
 
 // New keys go whole, as sorting bytes, and each range is paid for by the prefixes of those before it. So the
 // bound must have a third to spare, or the ranges would go one at a time.
-bool new_keys_outweigh_bound(const Night& night, ClusterShape cluster) {
-  const StoredVersion& base = night.base.version;
-  const Totals input = to_totals(night.source_set.input.totals());
-  const bool has_repeats = base.record.spec().layout().unique() && !night.extends_base;
-  const auto ratio = [](uint64_t one, uint64_t other) {
-    return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
-  };
-  const double copy_bytes = static_cast<double>(night.base.copy_bytes) *
-                            (has_repeats ? 1 : ratio(input.bytes, base.totals().bytes));
+bool outweighs_bound(const Night& night, double new_share, ClusterShape cluster) {
+  const double scale = ratio(night.source_set.input.totals().bytes(), night.base.version.totals().bytes);
+  const double copy_bytes = static_cast<double>(night.base.copy_bytes) * (has_repeats(night) ? 1 : scale);
   const uint64_t bound_bytes = (std::max(night.source_set.prefix_credit, night.base.prefix_sum) / 3 * 4) +
                                (cluster.nodes * (256 << 10));
-  // A few draws miss a small share, but the table's growth may show it.
-  const double growth = has_repeats ? 0 : 1 - ratio(base.totals().keys, input.keys);
-  return std::max(night.new_share, growth) * copy_bytes > static_cast<double>(bound_bytes);
+  return new_share * copy_bytes > static_cast<double>(bound_bytes);
 }
 
-std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
-  if (!night.extends_base && (night.new_share > kMostNewShare || new_keys_outweigh_bound(night, cluster)))
-    return std::nullopt;
+}  // namespace
+
+Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
+  constexpr const char* kTooSmall = "the job is too small to update it within the byte bound";
+  const double new_share = share_of_new_keys(night);
+  const bool outweighs = outweighs_bound(night, new_share, cluster);
+  if (!night.extends_base) {
+    if (!night.new_share) return {.why_not = kTooSmall};
+    if (new_share > kMostNewShare) return {.why_not = "most keys are new"};
+    if (outweighs) return {.why_not = "the new keys outweigh the byte bound"};
+  }
   const std::vector<Drift> drifts = measure_drift(night);
   double total_bytes = 1;
   for (const Drift& drift : drifts) total_bytes += drift.size;
@@ -170,18 +185,19 @@ std::optional<pb::Plan> plan_update(const Night& night, ClusterShape cluster, co
                  static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
     if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
   }
-  if (!affordable && !night.extends_base) return std::nullopt;
+  if (!affordable && !night.extends_base) return {.why_not = kTooSmall};
 
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
-  plan.set_changed_bytes(static_cast<uint64_t>(night.new_share * static_cast<double>(input_bytes)));
+  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)));
   // A merge's removals leave the base's prefixes unproven. Only a job whose ranges could never fund
   // themselves counts on those.
   const uint64_t credit = night.source_set.prefix_credit;
   const uint64_t base_credit = affordable ? std::min(credit, night.base.prefix_sum) : night.base.prefix_sum;
   plan.set_changes_fit(night.extends_base && input_bytes < credit / 2 + base_credit);
-  plan.set_by_heads(night.extends_base && !plan.changes_fit() && new_keys_outweigh_bound(night, cluster));
+  plan.set_by_heads(night.extends_base && !plan.changes_fit() && outweighs);
+  plan.set_lightest_first(plan.changes_fit() && input_bytes >= credit / 2 * 3);
   plan.set_prefix_credit(credit);
-  return plan;
+  return {plan};
 }
 
 }  // namespace prefixsort

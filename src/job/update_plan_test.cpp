@@ -20,6 +20,7 @@ class UpdatePlanTest : public testing::Test {
   std::optional<pb::Plan> plan(double new_share = 0.02) {
     Base base;
     base.copy_bytes = copy_bytes;
+    base.prefix_sum = base_prefix_sum;
     KeyList sample;
     for (size_t range = 0; range < kRanges; ++range) {
       if (range > 0) base.version.splitters.add(key(range), 0);
@@ -31,17 +32,22 @@ class UpdatePlanTest : public testing::Test {
       for (size_t number = 0; number < samples[range]; ++number) sample.add(key(range, number), 1);
     }
     SourceSet sources;
-    sources.front_coded_bytes = sources.prefix_credit = sample.total_count() * kRangeBytes / kSamples;
+    sources.front_coded_bytes = sample.total_count() * kRangeBytes / kSamples;
+    sources.prefix_credit = sources.front_coded_bytes / bytes_per_credit;
     sources.input.mutable_totals()->set_keys(sample.total_count());
     sources.input.mutable_totals()->set_bytes(sources.front_coded_bytes);
     sources.sources = {1, 2, 3, 4, 5, 6, 7, 8};
     sources.extents.assign(8, {.first = "", .last = "z", .bytes = sources.front_coded_bytes / 8});
-    const ClusterShape cluster{.nodes = 8, .memory_bytes = 1 << 30};
-    return plan_update({base, sources, sample, extends_base, new_share}, cluster, size_job(sources, cluster));
+    const ClusterShape cluster{.nodes = 8, .keepers = keepers, .memory_bytes = 1 << 30};
+    return plan_update({base, sources, sample, extends_base, new_share}, cluster, size_job(sources, cluster))
+        .plan;
   }
 
   bool extends_base = false;
   uint64_t copy_bytes = 0;
+  uint64_t base_prefix_sum = 0;
+  uint64_t bytes_per_credit = 1;
+  uint64_t keepers = 0;
   std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
   std::vector<uint64_t> samples = held;
 };
@@ -74,6 +80,30 @@ TEST_F(UpdatePlanTest, NewKeysThatTheBoundOnlyJustPaysForDoNotGoWhole) {
   EXPECT_TRUE(plan(1).value_or(pb::Plan()).by_heads());
   copy_bytes /= 6;
   EXPECT_FALSE(plan(1).value_or(pb::Plan()).by_heads());
+}
+
+TEST_F(UpdatePlanTest, AtLeastAsManyKeysAreNewAsTheTableHasGrownBy) {
+  std::ranges::fill(samples, kSamples / 4 * 5);
+  EXPECT_NEAR(plan(0).value_or(pb::Plan()).changed_bytes(), 0.25 * kRanges * kRangeBytes, 100);
+  std::ranges::fill(samples, 2 * kSamples);
+  EXPECT_FALSE(plan(0));
+}
+
+// The base's prefixes are only likely to be proven, since the merge may remove keys.
+TEST_F(UpdatePlanTest, AMergeCountsOnItsBaseOnlyIfItsRangesCannotFundThemselves) {
+  extends_base = true;
+  base_prefix_sum = kRanges * kRangeBytes;
+  std::ranges::fill(samples, 2);
+  const pb::Plan proven = plan(1).value_or(pb::Plan());
+  EXPECT_TRUE(proven.changes_fit());
+  EXPECT_FALSE(proven.lightest_first());
+  bytes_per_credit = 2;
+  std::ranges::fill(samples, kSamples / 2);
+  EXPECT_FALSE(plan(1).value_or(pb::Plan()).changes_fit());
+  keepers = 100;  // their records leave nothing for the ranges
+  const pb::Plan likely = plan(1).value_or(pb::Plan());
+  EXPECT_TRUE(likely.changes_fit());
+  EXPECT_TRUE(likely.lightest_first());
 }
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {

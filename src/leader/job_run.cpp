@@ -261,15 +261,12 @@ void JobRun::choose_plan() {
   const JobSetting& job = machine_.setting();
   Planning& planning = *planning_;
   if (!job.base) return;
-  const Night night{
-      *job.base,    planning.source_set, planning.sample, job.extends_base(), planning.new_share.value_or(1),
-      most_ranges()};
-  planning.update = plan_update(night, shape(), planning.sizing);
+  const Night night{*job.base,          planning.source_set, planning.sample,
+                    job.extends_base(), planning.new_share,  most_ranges()};
+  const Update update = plan_update(night, shape(), planning.sizing);
+  planning.update = update.plan;
   if (planning.update) return;
-  report_.set_base_unused("the job is too small to update it within the byte bound");
-  if (planning.new_share && new_keys_outweigh_bound(night, shape()))
-    report_.set_base_unused("the new keys outweigh the byte bound");
-  if (planning.new_share > kMostNewShare) report_.set_base_unused("most keys are new");
+  report_.set_base_unused(update.why_not);
   context_.host.log("base_unused", "job {}: {}", job_name(record_.id()), report_.base_unused());
   planning.with_base = false;
   size_and_train();

@@ -14,6 +14,8 @@ struct Coverage {
   std::map<int, size_t> commands;
   size_t commits_among_faults = 0;
   size_t deletions = 0;
+  int64_t commits = 0;
+  int64_t commit_ms = 0;  // of all those
 };
 
 class Schedule {
@@ -105,6 +107,8 @@ class Schedule {
     if (record.state() != pb::JOB_COMMITTED) return;
     segments_ = judge_.segments_of(kSimulatedJob);
     EXPECT_EQ(segments_.size(), machine.scheduler()->splitters().size() + 1);
+    ++coverage_.commits;
+    coverage_.commit_ms += time_.now_ms();
     coverage_.commits_among_faults += faults_.healed() ? 0 : 1;
     EXPECT_TRUE(judge_.survives_any_one_loss(kSimulatedJob)) << "at commit";
     if (spec_.mirror() != pb::MIRROR_BEFORE_COMMIT) return;
@@ -189,6 +193,8 @@ class FaultSchedules : public testing::TestWithParam<uint64_t> {
     for_each_seed(3000, [&](uint64_t seed) {
       if (seed % kShards == GetParam()) Schedule(seed, coverage, kind).run();
     });
+    RecordProperty("mean_commit_ms",
+                   static_cast<int>(coverage.commit_ms / std::max<int64_t>(1, coverage.commits)));
     return coverage;
   }
 };
