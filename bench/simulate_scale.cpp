@@ -72,7 +72,8 @@ class ScaleRun {
         slots_(range_slots(memory_bytes, 1, nodes)),
         nodes_(time_, nodes, nodes),
         cluster_(time_, nodes_, memory_bytes,
-                 {.ended = [this](const pb::JobRecord& record, const JobMachine&) { note_verdict(record); },
+                 {.ended = [this](const pb::JobRecord& record,
+                                  const JobMachine& machine) { note_verdict(record, machine); },
                   .running = [this](bool leaders, const auto& work) { return measure(leaders, work); }}) {}
 
   void run(const Strain& strain, bool faults) {
@@ -186,7 +187,8 @@ class ScaleRun {
     time_.after(kGapMs, [this] { scrape(); });
   }
 
-  void note_verdict(const pb::JobRecord& record) {
+  void note_verdict(const pb::JobRecord& record, const JobMachine& machine) {
+    if (const auto& scheduler = machine.scheduler()) races_ = scheduler->races();
     failure_ = record.error();
     committed_ = record.state() == pb::JOB_COMMITTED;
   }
@@ -230,7 +232,7 @@ class ScaleRun {
     if (committed_ && submitted_) {
       print_since(*submitted_, "  that night in all");
       submitted_.reset();
-      fmt::print("\n");
+      fmt::print("  {} races\n", races_);
     }
     static_cast<void>(std::fflush(stdout));
   }
@@ -255,6 +257,7 @@ class ScaleRun {
   SimulatedCluster cluster_;
   uint64_t job_ = 0;
   bool committed_ = false;
+  uint32_t races_ = 0;
   std::optional<Reading> submitted_;  // until the commit
   std::string failure_;
   std::vector<Buckets> files_;

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <map>
-#include <vector>
-
 #include "job/job_setting.h"
 
 namespace prefixsort {
@@ -14,45 +11,41 @@ namespace prefixsort {
 // reads the counters, which by then hold all that the first has listed.
 class Auditor {
  public:
-  explicit Auditor(JobSetting& job) : job_(job) {}
+  // Called for an attempt that had lost its leader, and that the budget has taken on again.
+  using Found = std::function<void(const OwnedAttempt&)>;
+  Auditor(JobSetting& job, Found found) : job_(job), found_(std::move(found)) {}
 
   void advance();
-  // Returns false if the task is not one of its own.
-  bool settle(const Outcome& outcome);
-
-  struct Found {
-    NodeId node = kNoNode;
-    uint64_t attempt = 0;
-    uint32_t range = 0;
-  };
-  // Attempts that had lost their leader, and that the budget has taken on again.
-  std::vector<Found> take_found() { return std::exchange(found_, {}); }
   // Whether it is known what the nodes run. A range that seems idle may be under way until then.
-  bool current() const { return job_.budget.audited() && !due_ && (!urgent_ || tasks_.empty()); }
+  bool current() const { return job_.budget.audited() && !due_ && !(audit_ && audit_->was_due); }
   // One is needed, and cannot be paid for.
-  bool overdue() const { return !current() && tasks_.empty(); }
+  bool overdue() const { return !current() && !audit_; }
 
  private:
-  void ask(bool counts);
-  void conclude();
+  struct Audit {
+    bool was_due = false;  // it is for more than a shortage, so the prices are stale
+    size_t open_calls = 0;
+    bool failed = false;
+    std::vector<pb::RunningAttempt> running;
+    std::map<uint64_t, NodeId> owners;  // by attempt
+    uint64_t sent_bytes = 0;
+    uint64_t plan_holders = 0;
+  };
+  bool pay();
+  void ask(Audit& audit, bool counts);
+  void take(Audit& audit, NodeId node, const Outcome& outcome);
+  void conclude(Audit& audit);
 
   JobSetting& job_;
+  Found found_;
+  std::optional<Audit> audit_;  // while one is under way
   bool due_ = false;
-  bool urgent_ = false;  // the one under way is for more than a shortage
   unsigned audits_ = 0;
   unsigned unpaid_audits_ = 0;
   int64_t next_shortage_ms_ = 0;
   int64_t concluded_ms_ = 0;
-  Ids down_;
-  std::map<uint64_t, NodeId> tasks_;
-  bool counting_ = false;
-  bool failed_ = false;
-  std::vector<pb::RunningAttempt> running_;
-  std::map<uint64_t, NodeId> owners_;  // by attempt
-  uint64_t sent_bytes_ = 0;
+  Ids down_;  // at the latest audit
   uint64_t plan_bytes_ = 0;
-  uint64_t plan_holders_ = 0;
-  std::vector<Found> found_;
 };
 
 }  // namespace prefixsort

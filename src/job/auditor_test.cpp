@@ -26,9 +26,9 @@ class Audits : public testing::Test {
     const bool held = !job_.commands.empty();
     while (!job_.commands.empty()) {
       for (const NodeCommand& command : std::exchange(job_.commands, {})) {
-        Outcome outcome{command.task};
+        Outcome outcome;
         if (command.node == 0 && command.request.audit().counts()) outcome.audit.set_sort_bytes(sent_bytes);
-        auditor_.settle(outcome);
+        command.settled(outcome);
       }
     }
     return held;
@@ -44,7 +44,7 @@ class Audits : public testing::Test {
   JobFiles files_;
   JobSetting job_{.record = record(), .world = world_, .files = files_};
   JobBudget& budget_ = job_.budget;
-  Auditor auditor_{job_};
+  Auditor auditor_{job_, [](const OwnedAttempt&) {}};
 };
 
 TEST_F(Audits, OneForAShortageFreesBytesButTakesNone) {
@@ -52,7 +52,7 @@ TEST_F(Audits, OneForAShortageFreesBytesButTakesNone) {
     EXPECT_FALSE(audit_if_due(sent_bytes));
     budget_.charge(100'000);
     job_.short_of_bytes = true;
-    job_.now_ms += 60'000;
+    world_.now_ms += 60'000;
     ASSERT_TRUE(audit_if_due(sent_bytes));
     EXPECT_LT(budget_.spent_bytes(), 110'000U);
   }

@@ -40,11 +40,7 @@ const FileIndex::OnNode& FileIndex::on(NodeId node) const {
 
 std::vector<NodeId> FileIndex::holders(const pb::FileName& name) const {
   const auto job = jobs_.find(name.job());
-  if (job == jobs_.end()) return {};
-  const JobFiles& files = job->second;
-  if (name.kind() == pb::KIND_CHUNK)
-    return files.chunks.contains(name.id()) ? files.chunks.at(name.id()) : std::vector<NodeId>();
-  return files.attempts.contains(name.id()) ? files.attempts.at(name.id()).copies : std::vector<NodeId>();
+  return job == jobs_.end() ? kNoHolders : job->second.holders(name.kind(), name.id());
 }
 
 FileIndex::Files::const_iterator FileIndex::parent_of(const Files& files, const FileKey& file) {
@@ -63,7 +59,7 @@ uint64_t FileIndex::bytes_of_copy(NodeId node, const pb::FileName& name) const {
 }
 
 void FileIndex::forget_if_empty(uint64_t job) {
-  if (jobs_[job].empty()) jobs_.erase(job);
+  if (jobs_[job].count == 0) jobs_.erase(job);
 }
 
 }  // namespace prefixsort

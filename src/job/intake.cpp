@@ -23,7 +23,7 @@ void Intake::update(const SourceSet& source_set) {
     for (size_t at = 0; at < source_set.sources.size(); ++at)
       positions_[job_.world.machine(origin_of(source_set.sources[at]))].push_back(at);
   }
-  received_.resize(job_.world.nodes.size());
+  received_.resize(job_.nodes());
   double sum = 0;
   double usable = 0;
   for (NodeId node = 0; node < received_.size(); ++node) {
@@ -42,7 +42,7 @@ bool Intake::has_room(NodeId node, double weight) const {
 bool Intake::may_own(NodeId node, uint64_t weight) const {
   // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
   return has_room(node, static_cast<double>(weight)) || job_.disturbed ||
-         job_.now_ms - last_in_limit_ms_ > silence_limit_ms(received_.size()) / 4;
+         job_.now_ms() - last_in_limit_ms_ > silence_limit_ms(received_.size()) / 4;
 }
 
 double Intake::recovery_weight(NodeId owner, uint32_t range, uint64_t weight) const {
@@ -54,18 +54,13 @@ double Intake::recovery_weight(NodeId owner, uint32_t range, uint64_t weight) co
 }
 
 NodeId Intake::recovery_target(NodeId owner, uint32_t range, uint64_t weight) {
-  constexpr unsigned kMostTries = 16;
   const double recovery = recovery_weight(owner, range, weight);
-  NodeId best = job_.picker.recovery_target(owner);
-  for (unsigned tries = 1; tries < kMostTries && best != kNoNode && !has_room(best, recovery); ++tries) {
-    const NodeId next = job_.picker.recovery_target(owner);
-    if (received_[next] < received_[best]) best = next;
-  }
-  return best;
+  return job_.picker.recovery_target(
+      owner, [&](NodeId node) { return has_room(node, recovery) ? 0 : received_[node]; });
 }
 
 void Intake::add(NodeId owner, NodeId recovery_target, uint32_t range, uint64_t weight) {
-  if (has_room(owner, static_cast<double>(weight))) last_in_limit_ms_ = job_.now_ms;
+  if (has_room(owner, static_cast<double>(weight))) last_in_limit_ms_ = job_.now_ms();
   const double recovery = recovery_weight(owner, range, weight);
   received_[owner] += static_cast<double>(weight) - recovery;
   if (recovery_target != kNoNode) received_[recovery_target] += recovery;

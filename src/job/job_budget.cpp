@@ -195,8 +195,8 @@ void JobBudget::begin_audit() {
   spent_at_audit_bytes_ = spent_bytes_;
 }
 
-std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
-                                           const std::vector<pb::RunningAttempt>& running, bool stale) {
+std::set<uint64_t> JobBudget::end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
+                                        bool stale) {
   const int64_t priced_bytes = spent_bytes_;
   spent_bytes_ += as_signed(sent_bytes) - spent_at_audit_bytes_;
   const size_t unheard = std::erase_if(attempts_at_audit_, [&](const auto& entry) {
@@ -233,9 +233,9 @@ std::vector<uint64_t> JobBudget::end_audit(uint64_t sent_bytes,
   for (const auto& [range, bytes] : regained) regained_bytes += bytes;
   overdrawn_ &= surplus_bytes() + regained_bytes < 0;
   std::ranges::partition(found, std::not_fn(&pb::RunningAttempt::prepaid));
-  std::vector<uint64_t> resumed;
+  std::set<uint64_t> resumed;
   for (const pb::RunningAttempt* one : found) {
-    if (resume(*one, inherited)) resumed.push_back(one->attempt());
+    if (resume(*one, inherited)) resumed.insert(one->attempt());
   }
   const bool quiet = attempts_at_audit_.empty() && opened_since_audit_.empty();
   doubt_bytes_ = quiet ? 0 : std::max<int64_t>(0, doubt_bytes_ + spent_bytes_ - priced_bytes);

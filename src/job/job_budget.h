@@ -48,8 +48,8 @@ class JobBudget {
   void begin_audit();
   // Returns those of the `running` attempts that it had lost track of, and has opened again. Counts take
   // bytes in flight and fixed costs twice, so unless the prices are `stale`, the lower of the two stands.
-  std::vector<uint64_t> end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
-                                  bool stale);
+  std::set<uint64_t> end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
+                               bool stale);
   // The surplus is negative, perhaps only by such bytes in flight, and an audit would now meet none.
   bool needs_recount() const { return attempts_.empty() && in_doubt(); }
   // What an audit has seen of unfinished attempts soon says little.

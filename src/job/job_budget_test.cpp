@@ -168,7 +168,7 @@ TEST(JobBudget, ANewLeaderEndsUpWithWhatTheOldOneHad) {
   running.set_attempt(1);
   running.set_certain_bytes(300'000);
   next.begin_audit();
-  EXPECT_EQ(next.end_audit(300'000, {running}, true), Ids{1});
+  EXPECT_EQ(next.end_audit(300'000, {running}, true), std::set<uint64_t>{1});
   for (JobBudget* budget : {&old, &next}) {
     budget->settle(1, spent(500'000));
     budget->prove(segment(0, 500'000));
@@ -192,7 +192,7 @@ TEST(JobBudget, AnAttemptThatWasGivenUpResumesIfItsBytesAreStillThere) {
     ASSERT_LT(budget.surplus_bytes(), 0);
     ASSERT_TRUE(budget.pay(paid_bytes));
     budget.begin_audit();
-    const Ids resumed = budget.end_audit((running.size() * kPrefixSum) + paid_bytes, running, true);
+    const auto resumed = budget.end_audit((running.size() * kPrefixSum) + paid_bytes, running, true);
     EXPECT_EQ(resumed.size(), paid_bytes == 10'000 ? running.size() : 0);
   }
 }

@@ -32,6 +32,12 @@ pb::FileInfo abridged(pb::FileInfo info) {
   return info;
 }
 
+const std::vector<NodeId>& JobFiles::holders(pb::Kind kind, uint64_t id) const {
+  if (kind == pb::KIND_CHUNK) return chunks.contains(id) ? chunks.at(id) : kNoHolders;
+  const auto found = attempts.find(id);
+  return found == attempts.end() ? kNoHolders : found->second.copies;
+}
+
 void JobFiles::abridge() {
   for (auto& [id, metadata] : sources) metadata = essentials(metadata);
   for (auto& [id, attempt] : attempts) attempt.metadata = essentials(attempt.metadata);

@@ -8,6 +8,8 @@
 
 namespace prefixsort {
 
+inline const std::vector<NodeId> kNoHolders;
+
 // Where one job's files are, as the nodes last listed them. Files on nodes that are down stay listed.
 struct JobFiles {
   struct RecoveryFile {
@@ -23,11 +25,10 @@ struct JobFiles {
 
   void add(NodeId node, const pb::FileInfo& info);
   void remove(NodeId node, const pb::FileName& name);
+  // Of a segment or a chunk.
+  const std::vector<NodeId>& holders(pb::Kind kind, uint64_t id) const;
   // Once the job has ended, gives up the metadata that repairs and readers do not need.
   void abridge();
-  bool empty() const {
-    return sources.empty() && attempts.empty() && chunks.empty() && damaged.empty() && count == 0;
-  }
 
   std::map<uint64_t, pb::SourceMetadata> sources;
   std::map<uint64_t, Attempt> attempts;

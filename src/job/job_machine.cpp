@@ -8,30 +8,17 @@
 
 namespace prefixsort {
 
-JobMachine::JobMachine(JobSetting setting) : job_(std::move(setting)), sourcing_(job_) {}
-
-void JobMachine::task_returned(uint64_t task) {
-  if (scheduler_) scheduler_->free_slot(task);
+void JobMachine::resume(const OwnedAttempt& found) {
+  invariant(scheduler_.has_value(), "attempts follow the plan");
+  scheduler_->resume(found);
+  // It has missed the word.
+  for (auto& [node, absence] : absences_) absence.given_up = false;
+  for (const NodeId node : job_.picker.slow_nodes()) scheduler_->stop_waiting_for(node);
 }
 
-void JobMachine::task_settled(const Outcome& outcome, int64_t now_ms) {
-  job_.now_ms = now_ms;
-  job_.picker.update(now_ms);
-  if (!auditor_.settle(outcome) && !sourcing_.settle(outcome) && scheduler_) scheduler_->settle(outcome);
-  for (const uint64_t range : scheduler_ ? to_ids(outcome.audit.ranges_begun()) : Ids())
-    scheduler_->note_begun(range);
-  for (const Auditor::Found& found : auditor_.take_found()) {
-    invariant(scheduler_.has_value(), "attempts follow the plan");
-    scheduler_->resume(found);
-    // It has missed the word.
-    for (auto& [node, absence] : absences_) absence.given_up = false;
-    for (const NodeId node : job_.picker.slow_nodes()) scheduler_->stop_waiting_for(node);
-  }
-}
-
-std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
-  job_.now_ms = now_ms;
-  job_.picker.update(now_ms);
+void JobMachine::advance() {
+  const int64_t now_ms = job_.now_ms();
+  job_.picker.update();
   job_.picker.distrust_absent_nodes();
   const bool look =
       std::exchange(seen_version_, job_.world.version) != job_.world.version || now_ms >= next_poll_ms_;
@@ -49,12 +36,11 @@ std::vector<NodeCommand> JobMachine::advance(int64_t now_ms) {
   const bool may_start = job_.plan_epoch != 0 && auditor_.current();
   if (scheduler_ && job_.failure.empty())
     scheduler_->advance(may_start && source_set() ? &*source_set() : nullptr);
-  return std::exchange(job_.commands, {});
 }
 
 void JobMachine::watch_nodes() {
   const bool had_looked = next_poll_ms_ != 0;
-  for (NodeId node = 0; node < job_.world.nodes.size(); ++node) {
+  for (NodeId node = 0; node < job_.nodes(); ++node) {
     const NodeView& view = job_.world.nodes[node];
     if (node < job_.record.nodes() && view.started_ms > job_.submitted_ms) job_.crashed.insert(node);
     if (view.up) {
@@ -62,7 +48,7 @@ void JobMachine::watch_nodes() {
       job_.awaited.erase(node);
       continue;
     }
-    const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms, !scheduler_);
+    const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms(), !scheduler_);
     if (fresh && scheduler_) job_.awaited.insert(node);
     job_.lost_a_node |= fresh && had_looked;
     if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
@@ -73,7 +59,7 @@ void JobMachine::watch_nodes() {
 // The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
 // throw away, and for the sources that take its place. A straggler may be lost next, with its ranges.
 bool JobMachine::can_restart(size_t new_splits, bool replaceable, NodeId straggler) {
-  const size_t new_sources = replaceable ? std::min(new_splits, job_.world.nodes.size() - 1) : 0;
+  const size_t new_sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;
   const bool paid = job_.budget.can_restart(scheduler_->lost_ranges(straggler), new_sources, replaceable);
   job_.short_of_bytes |= !paid && new_sources > 0;
   return paid;
@@ -109,7 +95,7 @@ std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
 
 std::vector<NodeId> JobMachine::owners() const {
   std::vector<NodeId> nodes;
-  for (NodeId node = 0; scheduler_ && node < job_.world.nodes.size(); ++node) {
+  for (NodeId node = 0; scheduler_ && node < job_.nodes(); ++node) {
     if (scheduler_->busy(node)) nodes.push_back(node);
   }
   return nodes;
@@ -120,7 +106,7 @@ std::vector<NodeId> JobMachine::owners() const {
 // longer if the origin is only somewhat slow, or the other nodes have had no chance to show their speed.
 void JobMachine::replace_slow_origin() {
   if (!scheduler_ || !source_set() || source_set()->sources.size() < 4) return;
-  const size_t nodes = job_.world.nodes.size();
+  const size_t nodes = job_.nodes();
   const NodeHealth& health = scheduler_->health();
   const int64_t wait_ms = silence_limit_ms(nodes) * 3 / 4;
   if (!health.holdup_is_slow(wait_ms) && health.held_up_ms() < 3 * wait_ms) return;
@@ -135,7 +121,7 @@ void JobMachine::replace_slow_origin() {
 }
 
 void JobMachine::watch_patience() {
-  std::vector<NodeId> everyone(job_.world.nodes.size());
+  std::vector<NodeId> everyone(job_.nodes());
   std::iota(everyone.begin(), everyone.end(), 0);
   std::string reason = job_.blocked;
   if (reason.empty() && machines_keeping(job_.world, everyone) < 2) {
@@ -144,16 +130,16 @@ void JobMachine::watch_patience() {
   const bool stuck = reason.empty() && job_.awaited.empty() && scheduler_;
   if (stuck) reason = scheduler_->obstacle();
   if (reason.empty() && auditor_.overdue() && job_.budget.audited()) reason = kUnpaid;
-  if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms;
+  if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms();
   waiting_for_ = reason;
   // Other owners may get through, and prepaid attempts can use bytes that self-funded ones tie up.
-  if (!stuck || reason.empty()) moved_ms_ = job_.now_ms;
-  if (job_.now_ms - moved_ms_ > link_patience_ms(job_.world.nodes.size())) {
+  if (!stuck || reason.empty()) moved_ms_ = job_.now_ms();
+  if (job_.now_ms() - moved_ms_ > link_patience_ms(job_.nodes())) {
     if (job_.budget.can_restart({}, 0, true)) scheduler_->stop_attempts();
     job_.short_of_bytes = true;
   }
   if (!reason.empty() && job_.out_of_patience(waiting_since_ms_) && job_.failure.empty()) {
-    job_.failure = fmt::format("gave up after {} s: {}", (job_.now_ms - waiting_since_ms_) / 1000, reason);
+    job_.failure = fmt::format("gave up after {} s: {}", (job_.now_ms() - waiting_since_ms_) / 1000, reason);
   }
 }
 
@@ -177,9 +163,7 @@ JobMachine::Wait JobMachine::find_wait() const {
     }
     return count > kMostNames ? fmt::format("{} and {} more", text, count - kMostNames) : text;
   };
-  const auto few = [&](const auto& nodes) {
-    return !nodes.empty() && 4 * nodes.size() <= job_.world.nodes.size() + 1;
-  };
+  const auto few = [&](const auto& nodes) { return !nodes.empty() && 4 * nodes.size() <= job_.nodes() + 1; };
   if (!waiting_for_.empty()) return {waiting_for_};
   if (!job_.awaited.empty())
     return {fmt::format("no word from {}, and the bound on sorting bytes cannot pay to redo its work",
@@ -195,8 +179,7 @@ JobMachine::Wait JobMachine::find_wait() const {
 
 // That of most of these nodes, or of all if none is given. Only a lack of cores explains a late heartbeat.
 pb::Bottleneck JobMachine::bottleneck(std::vector<NodeId> nodes) const {
-  for (NodeId node = nodes.empty() ? 0 : kNoNode; node < job_.world.nodes.size(); ++node)
-    nodes.push_back(node);
+  for (NodeId node = nodes.empty() ? 0 : kNoNode; node < job_.nodes(); ++node) nodes.push_back(node);
   std::array<size_t, pb::Bottleneck_ARRAYSIZE> votes{};
   for (const NodeId node : nodes) {
     const NodeView& view = job_.world.nodes[node];
@@ -209,7 +192,7 @@ pb::Bottleneck JobMachine::bottleneck(std::vector<NodeId> nodes) const {
 void JobMachine::describe_progress(pb::JobView& view) const {
   const auto& current = source_set();
   std::set<NodeId> slow = sourcing_.sorters(true);
-  for (NodeId node = 0; node < job_.world.nodes.size(); ++node) {
+  for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (job_.picker.slow(node) || job_.world.nodes[node].erratic ||
         (scheduler_ && scheduler_->health().is_straggler(node)))
       slow.insert(node);

@@ -2,39 +2,27 @@
 
 #include <optional>
 
+#include "job/auditor.h"
 #include "job/scheduler.h"
 #include "job/sourcing.h"
 
 namespace prefixsort {
 
-// The coordinator of one job, as a pure state machine: events in, commands out.
+// The coordinator of one job, as a pure state machine. It sees what has changed in the world and the
+// files, and leaves its commands in the setting.
 class JobMachine {
  public:
-  explicit JobMachine(JobSetting setting);
+  explicit JobMachine(JobSetting& job) : job_(job) {}
 
-  // Events. Changes to the world and to the files need none: `advance` sees them.
-  void set_input(const pb::JobInput& input) {
-    job_.input = input;
-    sourcing_.look_again();
-  }
   void set_plan(const pb::Plan& stored_plan) {
     job_.may_use_base = stored_plan.uses_base();
     scheduler_.emplace(job_, stored_plan);
   }
-  void plan_is_shared(uint64_t epoch) { job_.plan_epoch = epoch; }
-  // For a plan's samples and models, which the planner has priced.
-  void charge(uint64_t bytes) { job_.budget.charge(bytes); }
-  // For a command that the driver must send again.
-  bool pay(uint64_t bytes) { return job_.budget.pay(bytes); }
   // For an owner that asks for more allowance.
   bool extend(uint64_t attempt, uint64_t bytes) { return scheduler_ && scheduler_->extend(attempt, bytes); }
-  void task_returned(uint64_t task);
-  void task_settled(const Outcome& outcome, int64_t now_ms);
-
-  std::vector<NodeCommand> advance(int64_t now_ms);
+  void advance();
 
   // What the machine wants of its driver, as of the last `advance`.
-  const std::string& failure() const { return job_.failure; }
   bool wants_plan() const {
     return job_.plan_epoch == 0 && job_.budget.audited() && source_set() &&
            (!scheduler_ || scheduler_->needs_source_set());
@@ -60,15 +48,16 @@ class JobMachine {
   };
   Wait find_wait() const;
   pb::Bottleneck bottleneck(std::vector<NodeId> nodes) const;
+  void resume(const OwnedAttempt& found);
   void watch_nodes();
   void weigh_absences();
   bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
   void replace_slow_origin();
   void watch_patience();
 
-  JobSetting job_;
-  Sourcing sourcing_;
-  Auditor auditor_{job_};
+  JobSetting& job_;
+  Sourcing sourcing_{job_};
+  Auditor auditor_{job_, std::bind_front(&JobMachine::resume, this)};
   std::optional<Scheduler> scheduler_;
   struct Absence {
     int64_t since_ms = 0;

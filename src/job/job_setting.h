@@ -21,10 +21,17 @@ struct LoadedInput {
   const JobFiles* files = nullptr;
 };
 
+struct OwnedAttempt {
+  NodeId owner = kNoNode;
+  uint64_t attempt = 0;
+  uint32_t range = 0;
+};
+
 // What the parts of a job's coordinator share.
 struct JobSetting {
   pb::JobRecord record;
   std::vector<LoadedInput> loads;  // if the input is chunks
+  pb::Dataset chunks;              // its own, with the lists of keys to remove
   uint64_t epoch = 0;
   unsigned range_slots = 0;
   const World& world;
@@ -32,7 +39,7 @@ struct JobSetting {
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
   uint64_t keepers = 0;
-  int64_t submitted_ms = 0;  // on the clock of `now_ms`
+  int64_t submitted_ms = 0;  // on the world's clock
   bool inherited = false;    // an earlier leader may have started it
   std::set<NodeId> crashed;  // restarted, or silent for all of its patience; any one lifts the bound
 
@@ -40,23 +47,23 @@ struct JobSetting {
   std::optional<Base> base;
   bool may_use_base = base.has_value();  // if it does, the runs are no copy, and so are not synced
   NodePicker picker{world};
-  int64_t now_ms = 0;
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
   std::vector<NodeCommand> commands;  // to be sent
-  uint64_t last_task = 0;
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   std::string failure;                // once set, the job has failed
   std::string blocked;                // why it cannot go on just now
 
   JobBudget budget{record.nodes(), inherited};
-  std::set<NodeId> awaited;     // down, but the budget cannot pay to have their input sorted elsewhere
-  bool input_is_away = false;   // some of it is only on nodes that are down
-  bool lost_track = false;      // of an attempt, so an audit is due
-  bool short_of_bytes = false;  // work that must be done waits for the budget
-  bool disturbed = inherited;   // a fault has had work done again, which no plan allows for
+  std::set<NodeId> awaited;         // down, but the budget cannot pay to have their input sorted elsewhere
+  bool input_is_away = false;       // some of it is only on nodes that are down
+  std::set<uint64_t> begun_ranges;  // by attempts whose owners cannot tell how far they got
+  bool lost_track = false;          // of an attempt, so an audit is due
+  bool short_of_bytes = false;      // work that must be done waits for the budget
+  bool disturbed = inherited;       // a fault has had work done again, which no plan allows for
   bool lost_a_node = inherited;
-  uint64_t last_attempt = 0;
 
+  int64_t now_ms() const { return world.now_ms; }
+  size_t nodes() const { return world.nodes.size(); }  // with those that were added since it began
   ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
   bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
@@ -75,19 +82,11 @@ struct JobSetting {
     return paid;
   }
   bool out_of_patience(int64_t since_ms) const {
-    return static_cast<uint64_t>(now_ms - since_ms) > record.spec().patience_ms();
+    return static_cast<uint64_t>(now_ms() - since_ms) > record.spec().patience_ms();
   }
-  uint64_t new_attempt() { return attempt_id(epoch, ++last_attempt); }
 
-  uint64_t issue(NodeCommand command) {
-    command.task = ++last_task;
-    commands.push_back(std::move(command));
-    return last_task;
-  }
   void call_off(NodeId node, uint64_t source_or_attempt) {
-    NodeCommand command{.node = node};
-    command.request.mutable_cancel()->add_tasks(source_or_attempt);
-    issue(std::move(command));
+    commands.emplace_back(node).request.mutable_cancel()->add_tasks(source_or_attempt);
   }
   // Rests the nodes that are to blame, and fails the job if the same piece of work keeps failing.
   void note_failure(const Outcome& outcome, NodeId node, unsigned& failures);

@@ -33,8 +33,7 @@ pb::RemovalChunks place_removals(const pb::Dataset& chunks, const JobFiles& file
     pb::RemovalChunks::Placed& placed = *located.add_chunks();
     *placed.mutable_chunk() = chunk;
     placed.mutable_chunk()->clear_bounds();
-    const auto held = files.chunks.find(chunk.id());
-    for (const NodeId node : held == files.chunks.end() ? std::vector<NodeId>() : held->second) {
+    for (const NodeId node : files.holders(pb::KIND_CHUNK, chunk.id())) {
       if (world.up(node)) placed.add_holders(node);
     }
   }

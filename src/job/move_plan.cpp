@@ -72,15 +72,6 @@ class Planner {
     return nodes;
   }
 
-  // Of the files under a delta that no version has any more.
-  static double bytes_under(const FileIndex::Files& held, const FileKey& file) {
-    double bytes = 0;
-    for (auto at = FileIndex::parent_of(held, file); at != held.end();
-         at = FileIndex::parent_of(held, at->first))
-      bytes += static_cast<double>(at->second.bytes);
-    return bytes;
-  }
-
   // Largest first.
   std::vector<Family> families_on(NodeId node) const {
     const FileIndex::Files& held = index_.files(node);
@@ -110,7 +101,8 @@ class Planner {
     std::vector<Family> families;
     for (auto& [root, family] : by_root) {
       if (const auto under = FileIndex::parent_of(held, root); under != held.end())
-        family.bytes += bytes_under(held, root) / heirs[under->first];
+        family.bytes +=
+            static_cast<double>(index_.bytes_of_copy(node, to_name(under->first))) / heirs[under->first];
       if (family.movable) families.push_back(std::move(family));
     }
     std::ranges::sort(families, std::greater(), &Family::bytes);

@@ -40,7 +40,7 @@ void NodeHealth::find_strained(bool first) {
   const int64_t margin_ms = heartbeat_ms(owners_.size());
   const int64_t limit_ms = first ? (usual_ms * 5 / 4) + margin_ms : (4 * usual_ms) + (margin_ms / 2);
   for (NodeId node = 0; node < owners_.size(); ++node) {
-    if (job_.world.up(node) && time_ms(node) > limit_ms) owners_[node].strained_ms = job_.now_ms;
+    if (job_.world.up(node) && time_ms(node) > limit_ms) owners_[node].strained_ms = job_.now_ms();
   }
 }
 
@@ -56,8 +56,8 @@ void NodeHealth::find_holdup() {
   const NodeId named =
       most != votes.end() && most->second >= std::max<size_t>(2, busy / 2) ? most->first : kNoNode;
   if (std::exchange(holdup_, named) != named && named != kNoNode)
-    holdup_began_ = {job_.now_ms, job_.world.nodes[named].sent_bytes};
-  if (holdup_is_slow(overdue_limit_ms(owners_.size()))) owners_[holdup_].slow_ms = job_.now_ms;
+    holdup_began_ = {job_.now_ms(), job_.world.nodes[named].sent_bytes};
+  if (holdup_is_slow(overdue_limit_ms(owners_.size()))) owners_[holdup_].slow_ms = job_.now_ms();
 }
 
 double NodeHealth::Reading::bytes_per_ms_since(const Reading& earlier) const {
@@ -66,8 +66,8 @@ double NodeHealth::Reading::bytes_per_ms_since(const Reading& earlier) const {
 
 // A node that reports in adds all that it has ever sent, so only readings of the same world are compared.
 void NodeHealth::measure_links() {
-  if (job_.now_ms - all_nodes_.at_ms < 2 * heartbeat_gap_ms(owners_.size())) return;
-  Reading now{job_.now_ms};
+  if (job_.now_ms() - all_nodes_.at_ms < 2 * heartbeat_gap_ms(owners_.size())) return;
+  Reading now{job_.now_ms()};
   for (const NodeView& node : job_.world.nodes) now.sent_bytes += node.sent_bytes;
   const double mean = now.bytes_per_ms_since(std::exchange(all_nodes_, now)) / real(owners_.size());
   if (std::exchange(world_version_, job_.world.version) == job_.world.version)
@@ -76,16 +76,16 @@ void NodeHealth::measure_links() {
 
 bool NodeHealth::holdup_is_slow(int64_t for_ms) const {
   if (held_up_ms() < for_ms) return false;
-  const Reading now{job_.now_ms, job_.world.nodes[holdup_].sent_bytes};
+  const Reading now{job_.now_ms(), job_.world.nodes[holdup_].sent_bytes};
   return kSlowFactor * now.bytes_per_ms_since(holdup_began_) <= peak_bytes_per_ms_;
 }
 
 void NodeHealth::update() {
   const bool first = owners_.empty();
-  owners_.resize(job_.world.nodes.size());
+  owners_.resize(job_.nodes());
   if (first) find_strained(true);
-  if (job_.now_ms < next_survey_ms_) return;
-  next_survey_ms_ = job_.now_ms + survey_ms(owners_.size());
+  if (job_.now_ms() < next_survey_ms_) return;
+  next_survey_ms_ = job_.now_ms() + survey_ms(owners_.size());
   find_strained(false);
   measure_links();
   find_holdup();
@@ -101,19 +101,19 @@ void NodeHealth::update() {
 }
 
 int64_t NodeHealth::stalled_ms(const Owner& owner) const {
-  return owner.open_weight > 0 ? job_.now_ms - owner.progress_ms : 0;
+  return owner.open_weight > 0 ? job_.now_ms() - owner.progress_ms : 0;
 }
 
 void NodeHealth::note_start(NodeId node, uint64_t weight) {
   Owner& owner = owners_.at(node);
-  if (owner.open_weight == 0) owner.progress_ms = job_.now_ms;
+  if (owner.open_weight == 0) owner.progress_ms = job_.now_ms();
   owner.open_weight += weight;
 }
 
 void NodeHealth::note_end(NodeId node, uint64_t weight) {
   Owner& owner = owners_.at(node);
   if (owner.open_weight == weight)
-    owner.worked_ms += job_.now_ms - std::exchange(owner.progress_ms, job_.now_ms);
+    owner.worked_ms += job_.now_ms() - std::exchange(owner.progress_ms, job_.now_ms());
   owner.open_weight -= weight;
 }
 
@@ -121,14 +121,14 @@ void NodeHealth::note_finish(NodeId node, uint64_t weight) {
   if (!measured()) next_survey_ms_ = 0;
   Owner& owner = owners_[node];
   owner.worked_ms += stalled_ms(owner);
-  owner.progress_ms = finished_ms_ = job_.now_ms;
+  owner.progress_ms = finished_ms_ = job_.now_ms();
   owner.finished_weight += weight;
   finished_weight_ += weight;
   ++finished_ranges_;
 }
 
 void NodeHealth::forgive_delays() {
-  for (Owner& owner : owners_) owner.progress_ms = job_.now_ms;
+  for (Owner& owner : owners_) owner.progress_ms = job_.now_ms();
 }
 
 // One more range, at the usual pace, keeps a node's first few from misleading.
@@ -152,7 +152,7 @@ double NodeHealth::range_ms(NodeId node, uint64_t weight) const {
 
 int64_t NodeHealth::calm_periods(NodeId node) const {
   const std::optional<int64_t>& strained_ms = owners_[node].strained_ms;
-  return strained_ms ? (job_.now_ms - *strained_ms) / overdue_limit_ms(owners_.size()) : INT64_MAX;
+  return strained_ms ? (job_.now_ms() - *strained_ms) / overdue_limit_ms(owners_.size()) : INT64_MAX;
 }
 
 // A strained node gets its slots back one by one. A slow one has as few as it can do in the usual time.
@@ -164,7 +164,7 @@ bool NodeHealth::may_own(NodeId node, unsigned load) const {
 bool NodeHealth::is_straggler(NodeId node) const {
   if (node >= owners_.size()) return false;
   const Owner& owner = owners_[node];
-  if (owner.slow_ms > job_.now_ms - (3 * silence_limit_ms(owners_.size()))) return true;
+  if (owner.slow_ms > job_.now_ms() - (3 * silence_limit_ms(owners_.size()))) return true;
   // While no range ends anywhere, the fault is not this node's.
   const int64_t worked_ms = owner.worked_ms + std::max<int64_t>(0, finished_ms_ - owner.progress_ms);
   const double usual_ms = real(owner.finished_weight + owner.open_weight) * usual_ms_per_weight_;

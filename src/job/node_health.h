@@ -37,7 +37,7 @@ class NodeHealth {
   bool is_strained(NodeId node) const { return calm_periods(node) == 0; }
 
   NodeId holdup() const { return holdup_; }  // or kNoNode
-  int64_t held_up_ms() const { return holdup_ == kNoNode ? 0 : job_.now_ms - holdup_began_.at_ms; }
+  int64_t held_up_ms() const { return holdup_ == kNoNode ? 0 : job_.now_ms() - holdup_began_.at_ms; }
   // Whether it has been the holdup for that long, and has sent far less than the nodes have shown they can.
   // On a thin link, a sound origin can be seconds behind.
   bool holdup_is_slow(int64_t for_ms) const;

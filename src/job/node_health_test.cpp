@@ -14,8 +14,7 @@ class Health : public testing::Test {
   Health() { world_.nodes.assign(kNodes, {.up = true}); }
 
   void pass_ms(int64_t time_ms) {
-    job_.now_ms += time_ms;
-    job_.picker.update(job_.now_ms);
+    world_.now_ms += time_ms;
     health_.update();
   }
   void finish(NodeId node, uint64_t weight) {

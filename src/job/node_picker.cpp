@@ -6,8 +6,7 @@
 
 namespace prefixsort {
 
-void NodePicker::update(int64_t now_ms) {
-  now_ms_ = now_ms;
+void NodePicker::update() {
   // Each node's turn starts opposite it, so that the first round of targets is spread over all nodes.
   while (standing_.size() < world_.nodes.size())
     standing_.push_back({.turn = standing_.size() + ((world_.nodes.size() - 1) / 2)});
@@ -32,44 +31,43 @@ void NodePicker::note_failure(NodeId node) {
   if (node >= standing_.size()) return;
   Standing& standing = standing_[node];
   standing.failures = std::min(standing.failures + 1, 7U);
-  standing.rest_until_ms = now_ms_ + (int64_t{50} << standing.failures);
+  standing.rest_until_ms = world_.now_ms + (int64_t{50} << standing.failures);
 }
 
 void NodePicker::note_cut(NodeId from, NodeId to) {
   constexpr int64_t kFirstShunMs = 15'000;
-  if (std::max(from, to) >= standing_.size() || from == to || !reaches(from, to)) return;
+  if (std::max(from, to) >= standing_.size() || from == to || !reaches_all(from)) return;
   Standing& standing = standing_[from];
-  standing.cut_until_ms[to] = now_ms_ + (kFirstShunMs << std::min(standing.cuts++, 6U));
-}
-
-bool NodePicker::reaches(NodeId from, NodeId to) const {
-  const auto& cuts = standing_[from].cut_until_ms;
-  const auto found = cuts.find(to);
-  return found == cuts.end() || found->second <= now_ms_;
+  standing.cut_from = to;
+  standing.cut_until_ms = world_.now_ms + (kFirstShunMs << std::min(standing.cuts++, 6U));
 }
 
 // A node that is down or slow is in no source set, if the job can help it.
-bool NodePicker::reaches_all(NodeId from) const {
-  return std::ranges::all_of(standing_[from].cut_until_ms, [&](const auto& cut) {
-    return cut.second <= now_ms_ || !world_.up(cut.first) || slow(cut.first);
-  });
+bool NodePicker::reaches_all(NodeId node) const {
+  const Standing& standing = standing_[node];
+  return standing.cut_until_ms <= world_.now_ms || !world_.up(standing.cut_from) || slow(standing.cut_from);
 }
 
 template <typename Nodes>
-NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, bool apart) {
-  for (size_t tries = 0; tries < nodes.size(); ++tries) {
-    const NodeId node = nodes[static_cast<NodeId>(++standing_[from].turn % nodes.size())];
-    if (usable(node) && world_.machine(node) != world_.machine(from) && reaches(from, node) &&
-        (!apart || world_.copy_sets.apart(from, node)))
-      return node;
+NodeId NodePicker::next_of(const Nodes& nodes, NodeId from, bool apart, const Cost& cost) {
+  NodeId best = kNoNode;
+  const size_t last_turn = standing_[from].turn;
+  for (size_t turn = last_turn + 1; turn <= last_turn + nodes.size(); ++turn) {
+    const NodeId node = nodes[static_cast<NodeId>(turn % nodes.size())];
+    if (!usable(node) || world_.machine(node) == world_.machine(from) ||
+        (apart && !world_.copy_sets.apart(from, node)) || (best != kNoNode && cost(node) >= cost(best)))
+      continue;
+    best = node;
+    standing_[from].turn = turn;
+    if (cost(best) == 0) break;
   }
-  return kNoNode;
+  return best;
 }
 
-NodeId NodePicker::recovery_target(NodeId from) {
+NodeId NodePicker::recovery_target(NodeId from, const Cost& cost) {
   const auto everyone = std::views::iota(NodeId{0}, static_cast<NodeId>(standing_.size()));
   for (const bool apart : {true, false}) {
-    if (const NodeId target = next_of(everyone, from, apart); target != kNoNode) return target;
+    if (const NodeId target = next_of(everyone, from, apart, cost); target != kNoNode) return target;
   }
   // A slow node is better than none.
   const auto found = std::ranges::find_if(everyone, [&](NodeId node) {
@@ -78,9 +76,9 @@ NodeId NodePicker::recovery_target(NodeId from) {
   return found == everyone.end() ? kNoNode : *found;
 }
 
-NodeId NodePicker::mirror_target(NodeId from) {
-  const NodeId target = next_of(world_.copy_sets.partners(from), from, true);
-  return target != kNoNode ? target : recovery_target(from);
+NodeId NodePicker::mirror_target(NodeId from, const Cost& cost) {
+  const NodeId target = next_of(world_.copy_sets.partners(from), from, true, cost);
+  return target != kNoNode ? target : recovery_target(from, cost);
 }
 
 }  // namespace prefixsort

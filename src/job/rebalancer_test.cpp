@@ -43,16 +43,9 @@ class RebalancerTest : public testing::Test {
   }
 
   void step() {
-    now_ms_ += 100;
-    const auto orders = rebalancer_.advance(
-        now_ms_, {may_start_, [this] { return live_; }, [this](uint64_t) { return in_use_; }});
-    for (const auto& [job, files] : orders.deletions) {
-      for (const auto& [node, name] : files) {
-        index_.remove(node, name);
-        ASSERT_EQ(machines_keeping(world_, index_.holders(name)), 2U);
-      }
-    }
-    for (const auto& [job, command] : orders.copies) {
+    world_.now_ms += 100;
+    rebalancer_.advance(may_start_);
+    for (const auto& [job, command] : std::exchange(copies_, {})) {
       const FileKey file = to_key(command.request.copy_file().name());
       const pb::FileInfo& info = infos_.at(file);
       ASSERT_EQ(job, kPayer);
@@ -61,14 +54,21 @@ class RebalancerTest : public testing::Test {
       ASSERT_TRUE(!info.segment().has_parent() ||
                   index_.files(command.target).contains(to_key(info.segment().parent())));
       moved_bytes_ += info.bytes();
-      Outcome outcome{command.task};
+      Outcome outcome;
       if (command.target == full_) {
         outcome.error.emplace(Fault::kDisk, "the disk is full");
         ++failures_;
       } else {
         index_.add(command.target, info);
       }
-      rebalancer_.settle(outcome, now_ms_);
+      command.settled(outcome);
+    }
+  }
+
+  void remove(const std::vector<PlacedFile>& files) {
+    for (const auto& [node, name] : files) {
+      index_.remove(node, name);
+      ASSERT_EQ(machines_keeping(world_, index_.holders(name)), 2U);
     }
   }
 
@@ -118,11 +118,17 @@ class RebalancerTest : public testing::Test {
 
   World world_;
   FileIndex index_;
-  Rebalancer rebalancer_{world_, index_};
+  Rebalancer rebalancer_{
+      world_,
+      index_,
+      {.live_files = [this] { return live_; },
+       .is_in_use = [this](uint64_t) { return in_use_; },
+       .run = [this](uint64_t job, const NodeCommand& command) { copies_.emplace_back(job, command); },
+       .remove = [this](uint64_t, const auto& files) { remove(files); }}};
+  std::vector<std::pair<uint64_t, NodeCommand>> copies_;
   LiveFiles live_;
   std::map<FileKey, pb::FileInfo> infos_;
   uint64_t ranges_ = 0;
-  int64_t now_ms_ = 0;
   uint64_t moved_bytes_ = 0;
   bool may_start_ = true;
   bool in_use_ = false;
@@ -198,7 +204,7 @@ TEST_F(RebalancerTest, AJobThatNeedsTheTableFindsItsCopiesWhereTheyWere) {
 TEST_F(RebalancerTest, TheOldCopyStaysIfTheOtherHolderIsLostMeanwhile) {
   set_nodes(8, 4);
   add_range(0, 1, kMiB);
-  while (moved_bytes_ == 0) step();
+  for (; copies_.empty(); world_.now_ms += 100) rebalancer_.advance(true);
   world_.nodes[1].up = false;
   ++world_.version;
   pass_minutes(1);

@@ -17,7 +17,7 @@ size_t count_sources(const JobFiles::Attempt& attempt) {
 
 }  // namespace
 
-ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& files)
+ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files)
     : subject_(std::move(subject)),
       world_(world),
       files_(files),
@@ -26,34 +26,14 @@ ReplicaRepairer::ReplicaRepairer(Subject subject, const World& world, JobFiles& 
   subject_.files[subject_.record.id()] = &files;
 }
 
-size_t ReplicaRepairer::items() const {
-  return static_cast<size_t>(subject_.manifest.ranges_size()) +
-         static_cast<size_t>(subject_.dataset.chunks_size());
-}
-
-pb::FileName ReplicaRepairer::name_of(size_t item) const {
-  const int at = static_cast<int>(item);
-  return subject_.record.has_spec()
-             ? subject_.segment(item)
-             : file_name(subject_.record.id(), pb::KIND_CHUNK, subject_.dataset.chunks(at).id());
-}
-
-const std::vector<NodeId>& ReplicaRepairer::holders(size_t item) const {
-  static const std::vector<NodeId> none;
-  if (subject_.record.has_spec()) return subject_.holders(item);
-  const auto found = files_.chunks.find(name_of(item).id());
-  return found == files_.chunks.end() ? none : found->second;
-}
-
 Assessment ReplicaRepairer::assess(size_t item) {
-  const pb::FileName name = name_of(item);
-  if (name.kind() == pb::KIND_SEGMENT) {
-    if (subject_.range(item).parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
+  if (subject_.record.has_spec()) {
+    const pb::Manifest::Range& range = subject_.range(item);
+    if (range.parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
     // Only a segment that had two copies is shared with a later version, so its runs are gone.
-    return subject_.range(item).job() != 0 ? assess_copies(world_, subject_.holders(item))
-                                           : judge_->assess(name.id());
+    if (range.job() == 0) return judge_->assess(range.attempt());
   }
-  return assess_copies(world_, holders(item));
+  return assess_copies(world_, subject_.holders(item));
 }
 
 const ReplicaRepairer::Health& ReplicaRepairer::health() {
@@ -64,7 +44,7 @@ const ReplicaRepairer::Health& ReplicaRepairer::health() {
     const Assessment state = assess(item);
     const Safety safety = state.safety;
     const bool is_empty = safety == Safety::kMirrored && state.node == kNoNode;
-    const std::vector<NodeId> two = best_holders(world_, holders(item));
+    const std::vector<NodeId> two = best_holders(world_, subject_.holders(item));
     health_.not_apart += is_empty || (two.size() == 2 && world_.copy_sets.apart(two[0], two[1])) ? 0 : 1;
     health_.mirrored += safety == Safety::kMirrored ? 1 : 0;
     health_.at_risk += safety >= Safety::kExposed ? 1 : 0;
@@ -99,24 +79,18 @@ void ReplicaRepairer::enqueue(size_t item) {
 // Copies that meet at one partner leave another's link idle. A partner with the recovery file needs fewer
 // keys, which counts for more among few origins.
 NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
-  constexpr int kDraws = 7;  // a machine has up to six partners, and the first draw should differ next time
   constexpr size_t kFewSources = 8;
-  const auto cost = [&](NodeId node) {
-    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return 2 * incoming_[node];
+  return picker_->mirror_target(from, [&](NodeId node) -> double {
+    if (name.kind() != pb::KIND_SEGMENT || name.job() != subject_.record.id()) return incoming_[node];
     const JobFiles::Attempt& attempt = files_.attempts.at(name.id());
-    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) == 0)
-      return 2 * incoming_[node];
-    return (2 * incoming_[node]) - (count_sources(attempt) <= kFewSources ? 5 : 1);
-  };
-  NodeId best = picker_->mirror_target(from);
-  for (int draw = 1; draw < kDraws && best != kNoNode; ++draw) {
-    if (const NodeId next = picker_->mirror_target(from); cost(next) < cost(best)) best = next;
-  }
-  return best;
+    if (std::ranges::count(attempt.recovery_files, node, &JobFiles::RecoveryFile::node) > 0)
+      return incoming_[node];
+    return incoming_[node] + (count_sources(attempt) <= kFewSources ? 2.5 : 0.5);
+  });
 }
 
 std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment& state) {
-  const pb::FileName name = name_of(item);
+  const pb::FileName name = subject_.file(item);
   if (state.safety == Safety::kRebuildable) {
     return rebuild_command(name.id(), state.node, subject_.splitters, static_cast<uint32_t>(item),
                            subject_.record.spec().layout(), Counter::kMirror);
@@ -134,9 +108,9 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
   return copy;
 }
 
-std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel effort) {
+std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort) {
   // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
-  if (rebuilds_ > 0) effort = RepairLevel::kReadable;
+  if (work_.contains(Safety::kRebuildable)) effort = RepairLevel::kReadable;
   const Versions now(world_.version, subject_.files_version());
   const bool new_effort = std::exchange(effort_, effort) != effort;
   if (new_effort || now.first != scanned_.first || (now != scanned_ && work_.empty())) {
@@ -148,7 +122,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel ef
   for (const uint32_t range : std::exchange(files_.changed_ranges, {})) {
     if (range < items()) enqueue(range);
   }
-  if (!to_visit_.empty()) return start_work(now_ms);
+  if (!to_visit_.empty()) return start_work();
   if (!work_.empty()) return {};
   // These grow with the cluster, and there may be thousands of tables.
   picker_.reset();
@@ -158,9 +132,9 @@ std::vector<NodeCommand> ReplicaRepairer::advance(int64_t now_ms, RepairLevel ef
   return {};
 }
 
-std::vector<NodeCommand> ReplicaRepairer::start_work(int64_t now_ms) {
+std::vector<NodeCommand> ReplicaRepairer::start_work() {
   if (!picker_) picker_.emplace(world_);
-  picker_->update(now_ms);
+  picker_->update();
   std::vector<NodeCommand> commands;
   for (const NodeId node : std::exchange(to_visit_, {})) {
     std::deque<size_t>& queue = queues_[node];
@@ -170,14 +144,7 @@ std::vector<NodeCommand> ReplicaRepairer::start_work(int64_t now_ms) {
       if (in_work_[item] || !needs_work(state)) continue;
       std::optional<NodeCommand> command = remedy(item, state);
       if (!command) break;
-      commands.push_back(std::move(*command));
-      commands.back().task = ++last_task_;
-      work_[last_task_] = {item, state.node, state.safety, commands.back().target};
-      ++incoming_[commands.back().target];
-      rebuilds_ += state.safety == Safety::kRebuildable ? 1 : 0;
-      repairs_ += state.safety >= Safety::kExposed ? 1 : 0;
-      in_work_[item] = true;
-      ++load_[state.node];
+      start(item, state.safety, commands.emplace_back(std::move(*command)));
     }
     if (!queue.empty() && load_[node] < kTasksPerNode) to_visit_.insert(node);
     if (queue.empty()) queues_.erase(node);
@@ -185,31 +152,21 @@ std::vector<NodeCommand> ReplicaRepairer::start_work(int64_t now_ms) {
   return commands;
 }
 
-void ReplicaRepairer::settle(const Outcome& outcome, int64_t now_ms) {
-  const auto entry = work_.extract(outcome.task);
-  if (!entry) return;
-  const Work& work = entry.mapped();
-  picker_->update(now_ms);
-  --load_[work.node];
-  --incoming_[work.target];
-  rebuilds_ -= work.safety == Safety::kRebuildable ? 1 : 0;
-  repairs_ -= work.safety >= Safety::kExposed ? 1 : 0;
-  to_visit_.insert(work.node);
-  in_work_[work.item] = false;
-  if (outcome.error) {
-    picker_->note_failure(outcome.culprit == kNoNode ? work.node : outcome.culprit);
-  } else {
-    picker_->note_success(work.node);
-  }
-  enqueue(work.item);
-}
-
-// Of a safe item, the copies on drained nodes, and all but one on each of two machines.
-void ReplicaRepairer::collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const {
-  const std::vector<NodeId> kept = best_holders(world_, holders(item));
-  for (const NodeId node : holders(item)) {
-    if (std::ranges::count(kept, node) == 0) garbage.push_back({node, name_of(item)});
-  }
+void ReplicaRepairer::start(size_t item, Safety safety, NodeCommand& command) {
+  ++load_[command.node];
+  ++incoming_[command.target];
+  in_work_[item] = true;
+  command.settled = [this, item, node = command.node, target = command.target,
+                     work = work_.insert(safety)](const Outcome& outcome) {
+    --load_[node];
+    --incoming_[target];
+    in_work_[item] = false;
+    work_.erase(work);
+    if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
+    if (!outcome.error) picker_->note_success(node);
+    to_visit_.insert(node);
+    enqueue(item);
+  };
 }
 
 std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& in_transit) {
@@ -219,35 +176,33 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
   if (std::exchange(swept_, now) == now) return {};
   std::vector<PlacedFile> garbage;
   std::set<FileKey> wanted;
-  std::set<uint64_t> unmirrored;
-  std::set<uint64_t> spread;
+  std::map<uint64_t, Safety> unmirrored;  // by attempt
   for (size_t item = 0; item < items(); ++item) {
     const Assessment state = assess(item);
-    if (state.safety != Safety::kMirrored) {
-      if (name_of(item).job() == subject_.record.id()) unmirrored.insert(name_of(item).id());
-      if (state.safety == Safety::kSpread) spread.insert(name_of(item).id());
-      if (state.safety == Safety::kSpread) collect_surplus(item, garbage);
-    } else if (state.node == kNoNode) {
-      continue;
-    } else if (in_transit.contains(to_key(name_of(item)))) {
-      spared_in_transit_ = true;
-    } else {
-      collect_surplus(item, garbage);
+    if (state.safety == Safety::kMirrored && state.node == kNoNode) continue;
+    const pb::FileName name = subject_.file(item);
+    wanted.insert(to_key(name));
+    if (state.safety != Safety::kMirrored && name.job() == subject_.record.id())
+      unmirrored[name.id()] = state.safety;
+    const bool moves = state.safety == Safety::kMirrored && in_transit.contains(to_key(name));
+    spared_in_transit_ |= moves;
+    if (moves || state.safety > Safety::kSpread) continue;
+    // A safe item can spare the copies on drained nodes, and all but one on each of two machines.
+    const std::vector<NodeId> kept = best_holders(world_, subject_.holders(item));
+    for (const NodeId node : subject_.holders(item)) {
+      if (std::ranges::count(kept, node) == 0) garbage.push_back({node, name});
     }
-    wanted.insert(to_key(name_of(item)));
   }
   for (PlacedFile& file : list_files(subject_.record.id(), files_)) {
     const pb::Kind kind = file.name.kind();
+    bool needed = wanted.contains(to_key(file.name)) || (kind == pb::KIND_DAMAGED && health().at_risk > 0);
     // While any range rests on the runs they all stay, unless a drained node waits to be empty.
-    const bool needed = (kind == pb::KIND_SOURCE && !unmirrored.empty() &&
-                         (world_.keeps(file.node) || health().at_risk > 0)) ||
-                        (kind == pb::KIND_RECOVERY && unmirrored.contains(file.name.id())) ||
-                        (kind == pb::KIND_DAMAGED && health().at_risk > 0) ||
-                        wanted.contains(to_key(file.name));
+    if (kind == pb::KIND_SOURCE)
+      needed = !unmirrored.empty() && (world_.keeps(file.node) || health().at_risk > 0);
     // A spread range is judged without the recovery files on drained nodes, so it does not need them.
-    const bool drained =
-        kind == pb::KIND_RECOVERY && !world_.keeps(file.node) && spread.contains(file.name.id());
-    if (!needed || drained) garbage.push_back(std::move(file));
+    if (kind == pb::KIND_RECOVERY && unmirrored.contains(file.name.id()))
+      needed = world_.keeps(file.node) || unmirrored.at(file.name.id()) != Safety::kSpread;
+    if (!needed) garbage.push_back(std::move(file));
   }
   std::erase_if(garbage, [&](const PlacedFile& file) { return !world_.up(file.node); });
   return garbage;

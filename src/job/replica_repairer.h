@@ -12,7 +12,6 @@ namespace prefixsort {
 // Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
 class ReplicaRepairer {
  public:
-  using Subject = StoredVersion;
   enum class RepairLevel : uint8_t {
     kReadable,  // only rebuild ranges that have no segment
     kSafe,      // also make second copies where one more failure would lose keys
@@ -26,42 +25,33 @@ class ReplicaRepairer {
     uint64_t unreadable = 0;
   };
 
-  ReplicaRepairer(Subject subject, const World& world, JobFiles& files);
+  ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files);
 
-  std::vector<NodeCommand> advance(int64_t now_ms, RepairLevel effort);
-  void settle(const Outcome& outcome, int64_t now_ms);
+  std::vector<NodeCommand> advance(RepairLevel effort);
   // Files that can go at once, all together. Empty unless something has changed since the last call.
   // Those `in_transit` keep all their copies.
   std::vector<PlacedFile> take_garbage(const std::set<FileKey>& in_transit = {});
 
-  const Subject& subject() const { return subject_; }
+  const StoredVersion& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
   // Whether some of its work is for items at risk, and not only for the mirror.
-  bool is_repairing() const { return repairs_ > 0; }
+  bool is_repairing() const { return !idle() && *work_.rbegin() >= Safety::kExposed; }
   // Whether it has nothing to do until something changes.
   bool at_rest() const { return idle() && to_visit_.empty(); }
-  size_t items() const;
-  pb::FileName name_of(size_t item) const;
+  size_t items() const { return subject_.items(); }
   Assessment assess(size_t item);
   const Health& health();
   bool mirrored() { return health().mirrored == items(); }
 
  private:
-  struct Work {
-    size_t item = 0;
-    NodeId node = kNoNode;
-    Safety safety = Safety::kSpread;  // when it began
-    NodeId target = kNoNode;
-  };
-  std::vector<NodeCommand> start_work(int64_t now_ms);
-  const std::vector<NodeId>& holders(size_t item) const;
+  std::vector<NodeCommand> start_work();
+  void start(size_t item, Safety safety, NodeCommand& command);
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
   NodeId choose_partner(const pb::FileName& name, NodeId from);
   std::optional<NodeCommand> remedy(size_t item, const Assessment& state);
-  void collect_surplus(size_t item, std::vector<PlacedFile>& garbage) const;
 
-  Subject subject_;
+  StoredVersion subject_;
   const World& world_;
   JobFiles& files_;
   std::optional<SafetyJudge> judge_;  // always has a value
@@ -71,11 +61,8 @@ class ReplicaRepairer {
   std::set<NodeId> to_visit_;  // may have both work and room for it
   std::map<NodeId, unsigned> load_;
   std::map<NodeId, int> incoming_;  // tasks that send to each node
-  std::map<uint64_t, Work> work_;
+  std::multiset<Safety> work_;      // that of each item in work, when it began
   std::vector<bool> in_work_;
-  size_t rebuilds_ = 0;  // under way
-  size_t repairs_ = 0;   // likewise, rebuilds included
-  uint64_t last_task_ = 0;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;

@@ -114,9 +114,8 @@ NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, C
 
 std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,
                                            Counter counter) {
-  const bool same_holder = state.recovery_holder != kNoNode && picker.usable(state.recovery_holder) &&
-                           picker.reaches(state.node, state.recovery_holder);
-  const NodeId target = same_holder ? state.recovery_holder : picker.recovery_target(state.node);
+  const NodeId target =
+      picker.usable(state.recovery_holder) ? state.recovery_holder : picker.recovery_target(state.node);
   if (target == kNoNode) return std::nullopt;
   NodeCommand command{.node = state.node, .counter = counter, .target = target};
   pb::Protect& protect = *command.request.mutable_protect();

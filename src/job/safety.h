@@ -67,7 +67,7 @@ inline Counter copy_counter(const pb::FileName& name) {
   return name.kind() == pb::KIND_CHUNK ? Counter::kLoad : Counter::kMirror;
 }
 
-// The commands that make a range safer. Their task is left to the caller.
+// The commands that make a range safer.
 NodeCommand copy_command(const pb::FileName& name, NodeId from, NodeId target, Counter counter);
 // Sends a recovery file for an exposed range, if there is a node to take it.
 std::optional<NodeCommand> protect_command(uint64_t attempt, const Assessment& state, NodePicker& picker,

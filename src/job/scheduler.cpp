@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "exchange/attempt_budget.h"
+#include "job/listed_keys.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -23,14 +24,14 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     : job_(job),
       judge_(job.world, job.files),
       splitters_(plan.splitters()),
+      total_weight_(std::reduce(plan.weights().begin(), plan.weights().end(), uint64_t{0})),
       mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || plan.uses_base()),
       ranges_(splitters_.size() + 1),
       queue_(ranges_.size()),
       changes_fit_(plan.changes_fit()),
       changed_bytes_(plan.changed_bytes()) {
-  for (size_t number = 0; number < ranges_.size(); ++number) {
-    total_weight_ += ranges_[number].weight = plan.weights().at(static_cast<int>(number));
-  }
+  for (int number = 0; number < std::ssize(ranges_); ++number)
+    ranges_[number].weight = plan.weights().at(number);
   if (plan.uses_base()) {
     invariant(job.base.has_value(), "a job's base outlives it");
     const auto overlaps = job.base->overlaps(splitters_);
@@ -40,7 +41,6 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     base_keys_ = job.base->version.totals().keys;
   }
   job.budget.set_plan(plan);
-  intake_.emplace(job, splitters_, total_weight_);
   // Equals in random order, or sorted input would send all owners to the same origin.
   std::iota(queue_.begin(), queue_.end(), 0);
   std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
@@ -63,8 +63,9 @@ uint32_t Scheduler::kept_ranges() const {
 }
 
 void Scheduler::advance(const SourceSet* source_set) {
-  load_.resize(job_.world.nodes.size());
+  load_.resize(job_.nodes());
   health_.update();
+  for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   const std::tuple versions(job_.world.version, job_.files.sources_removed,
                             job_.may_use_base ? job_.base->version.files_version() : 0, awaits_input_);
@@ -73,7 +74,11 @@ void Scheduler::advance(const SourceSet* source_set) {
   if (std::exchange(reviewed_versions_, versions) != versions) {
     health_.forgive_delays();
     next_listing_ms_ = 0;
-    regain_attempts();
+    // What was set aside for them still is, unless an audit has been held, so a brief absence costs no audit.
+    std::erase_if(unheard_, [&](const OwnedAttempt& found) {
+      if (job_.world.up(found.owner) && job_.budget.regain(found.attempt)) resume(found);
+      return job_.world.up(found.owner);
+    });
     for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
   } else {
     for (const uint32_t number : numbers) review(number, false);
@@ -83,36 +88,24 @@ void Scheduler::advance(const SourceSet* source_set) {
   if (source_set == nullptr) return;
   hand_out(*source_set);
   hand_out_updates(*source_set);
-  if (!needs_source_set() && job_.now_ms >= next_race_ms_) race(*source_set);
+  if (!needs_source_set() && job_.now_ms() >= next_race_ms_) race(*source_set);
 }
 
-void Scheduler::resume(const Auditor::Found& found) {
-  load_.resize(job_.world.nodes.size());
-  NodeCommand command{.node = found.node};
+void Scheduler::resume(const OwnedAttempt& found) {
+  load_.resize(job_.nodes());
+  NodeCommand command{.node = found.owner};
   command.request.set_await_range(found.attempt);
   start(std::move(command), found.range, found.attempt);
   to_review_.insert(found.range);
 }
-
-// What was set aside for them still is, unless an audit has been held, so a brief absence costs no audit.
-void Scheduler::regain_attempts() {
-  std::erase_if(unheard_, [&](const Auditor::Found& found) {
-    if (job_.world.up(found.node) && job_.budget.regain(found.attempt)) resume(found);
-    return job_.world.up(found.node);
-  });
-}
-
-void Scheduler::note_begun(uint64_t range) { ranges_.at(range).moved = everything(); }
 
 void Scheduler::review(uint32_t number, bool new_world) {
   Range& range = ranges_.at(number);
   uint64_t best = 0;
   Assessment state;
   for (const uint64_t attempt : job_.files.attempts_of_range[number]) {
-    if (const auto made = job_.files.attempts.find(attempt); made != job_.files.attempts.end()) {
-      job_.budget.prove(made->second.metadata);
-      range.moved = everything();
-    }
+    job_.budget.prove(job_.files.attempts.at(attempt).metadata);
+    range.moved = everything();
     Assessment assessed =
         is_unchanged(number, attempt) ? Assessment{Safety::kMirrored} : judge_.assess(attempt);
     if (assessed.safety >= state.safety) continue;
@@ -120,17 +113,21 @@ void Scheduler::review(uint32_t number, bool new_world) {
     best = attempt;
   }
   const bool safe = state.safety <= (mirror_first_ ? Safety::kMirrored : Safety::kSpread);
-  set_winner(range, safe ? best : 0);
+  if (const int change = (safe ? 1 : 0) - (range.winner != 0 ? 1 : 0); change != 0) {
+    safe_ranges_ += change;
+    safe_weight_ += change * range.weight;
+  }
+  range.winner = safe ? best : 0;
   pending_.erase(range.turn);
   pending_updates_.erase(range.turn);
   rebuildable_.erase(number);
-  for (const uint64_t task : state.safety <= Safety::kExposed ? range.tasks : Ids()) {
-    Work& work = work_.at(task);
+  for (Work* work : range.work) {
     // A node that is back can make a recovery file needless.
-    if ((work.attempt != best && (safe || work.is_attempt)) || (safe && new_world && work.protects))
-      call_off(work);
+    const bool needless =
+        (work->attempt != best && (safe || work->is_attempt)) || (safe && new_world && work->protects);
+    if (needless && state.safety <= Safety::kExposed) call_off(*work);
   }
-  if (safe || !range.tasks.empty()) return;
+  if (safe || !range.work.empty()) return;
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
     range.updates &= range.failures < 10;
@@ -165,18 +162,6 @@ void Scheduler::recover(bool has_source_set) {
   }
 }
 
-void Scheduler::set_winner(Range& range, uint64_t attempt) {
-  if (range.winner != 0) {
-    --safe_ranges_;
-    safe_weight_ -= range.weight;
-  }
-  range.winner = attempt;
-  if (range.winner != 0) {
-    ++safe_ranges_;
-    safe_weight_ += range.weight;
-  }
-}
-
 bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& state) {
   if (state.safety == Safety::kRebuildable) {
     NodeCommand command = rebuild_command(attempt, state.node, splitters_, number,
@@ -196,9 +181,13 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
           number, attempt);
     return true;
   }
-  if (job_.now_ms < ranges_[number].recovery_due_ms) return false;
-  std::optional<NodeCommand> command = protect_command(attempt, state, job_.picker, Counter::kReplication);
+  if (job_.now_ms() < ranges_[number].recovery_due_ms) return false;
+  Assessment lack = state;
+  if (ranges_[number].failed_recoveries % 2 == 1) lack.recovery_holder = kNoNode;  // its link may be dead
+  std::optional<NodeCommand> command = protect_command(attempt, lack, job_.picker, Counter::kReplication);
   if (!command) return false;
+  command->request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
+  command->repeated = true;
   start(std::move(*command), number, attempt);
   return true;
 }
@@ -208,30 +197,33 @@ void Scheduler::call_off(Work& work) {
 }
 
 Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t attempt) {
-  Work work{number, attempt, command.node, job_.now_ms,
-            command.request.has_run_range() || command.request.has_await_range()};
-  work.protects = command.request.has_protect();
-  if (work.protects) command.request.mutable_protect()->mutable_parcel()->set_plan_epoch(job_.plan_epoch);
-  command.repeated |= work.protects;
-  if (work.holds_slot) {
-    ++load_[work.node];
-    health_.note_start(work.node, ranges_[number].weight);
+  const bool is_attempt = command.request.has_run_range() || command.request.has_await_range();
+  const auto work = work_.insert(work_.end(), {number, attempt, command.node, job_.now_ms(), is_attempt});
+  work->protects = command.request.has_protect();
+  ranges_[number].work.push_back(&*work);
+  if (is_attempt) {
+    ++load_[work->node];
+    health_.note_start(work->node, ranges_[number].weight);
+    command.returned = [=, this] { free_slot(*work); };
   }
-  const uint64_t task = job_.issue(std::move(command));
-  ranges_[number].tasks.push_back(task);
-  return work_[task] = work;
+  command.settled = [=, this](const Outcome& outcome) {
+    settle(*work, outcome);
+    work_.erase(work);
+  };
+  job_.commands.push_back(std::move(command));
+  return *work;
 }
 
 bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set) {
   const uint64_t weight = ranges_[number].weight;
-  const bool race = !ranges_[number].tasks.empty();
+  const bool race = !ranges_[number].work.empty();
   const std::optional<Base::Overlap>& base = ranges_[number].base;
   const bool update = ranges_[number].updates;
   if (base && job_.extends_base() && job_.base->first_holder(base->range, job_.world) == kNoNode) {
     base_is_away_ = true;
     return false;
   }
-  const uint64_t attempt = job_.new_attempt();
+  const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   std::optional<pb::Funds> funds;
   const bool whole_keys = update && !ranges_[number].by_heads;
   if (whole_keys) {
@@ -249,19 +241,22 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   *funds->mutable_earlier() = ranges_[number].moved;
   funds->set_ample(job_.budget.can_spare(job_.budget.usual_bytes(number)));
   NodeCommand command{.node = owner,
-                      .target = mirror_first_ ? kNoNode : intake_->recovery_target(owner, number, weight)};
+                      .target = mirror_first_ ? kNoNode : intake_.recovery_target(owner, number, weight)};
   if (update) command.target = base_partner(number, owner);
-  if (!update) intake_->add(owner, command.target, number, weight);
+  if (!update) intake_.add(owner, command.target, number, weight);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
   run.set_plan_epoch(job_.plan_epoch);
-  *run.mutable_source_set() = intake_->spread().sources_to_ask(number);
+  *run.mutable_source_set() = intake_.spread().sources_to_ask(number);
   *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_recovery_target(command.target);
   *run.mutable_funds() = *funds;
   run.set_race(race);
+  if (job_.record.listed_bytes() != 0)
+    *run.mutable_listed() =
+        place_removals(job_.chunks, job_.files, job_.world, Bounds::of_range(splitters_, number));
   if (job_.may_use_base) add_base(number, owner, run);
   start(std::move(command), number, attempt).updates = whole_keys;
   return true;
@@ -317,7 +312,7 @@ void Scheduler::hand_out(const SourceSet& source_set) {
       if (next == pending_.end()) return;
       const uint64_t weight = ranges_[queue_[*next]].weight;
       const unsigned taken = slots_taken(node);
-      if (taken > level || !intake_->may_own(node, weight) || !health_.may_own(node, taken)) continue;
+      if (taken > level || !intake_.may_own(node, weight) || !health_.may_own(node, taken)) continue;
       const bool paid = start_attempt(queue_[*next], node, source_set);
       next = paid ? pending_.erase(next) : std::next(next);
     }
@@ -325,21 +320,20 @@ void Scheduler::hand_out(const SourceSet& source_set) {
 }
 
 bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
-  const auto found =
-      std::ranges::find_if(work_, [&](const auto& one) { return one.second.attempt == attempt; });
+  const auto work = std::ranges::find(work_, attempt, &Work::attempt);
+  if (work == work_.end()) return false;
   // A race is not worth the last of the budget.
-  const bool needed = found != work_.end() && ranges_[found->second.range].tasks.front() == found->first;
-  const bool updates = found != work_.end() && found->second.updates;
-  const bool paid = (!updates || may_spend_on_update(bytes)) && (needed || job_.budget.can_spare(bytes)) &&
-                    job_.budget.extend(attempt, bytes);
-  if (found != work_.end()) found->second.starved = !paid;
+  const bool needed = ranges_[work->range].work.front() == &*work;
+  const bool paid = (!work->updates || may_spend_on_update(bytes)) &&
+                    (needed || job_.budget.can_spare(bytes)) && job_.budget.extend(attempt, bytes);
+  work->starved = !paid;
   // If no other attempt can earn it the rest, the range's own keys can still pay for their heads.
-  const auto is_stuck = [](const auto& one) { return !one.second.is_attempt || one.second.starved; };
-  if (updates && !paid && !found->second.called_off &&
-      (ranges_[found->second.range].by_heads || std::ranges::all_of(work_, is_stuck))) {
-    update_by_heads(found->second.range);
-    found->second.starved = false;
-    call_off(found->second);
+  const auto is_stuck = [](const Work& one) { return !one.is_attempt || one.starved; };
+  if (work->updates && !paid && !work->called_off &&
+      (ranges_[work->range].by_heads || std::ranges::all_of(work_, is_stuck))) {
+    update_by_heads(work->range);
+    work->starved = false;
+    call_off(*work);
   }
   job_.short_of_bytes |= needed && !paid;
   return paid;
@@ -348,7 +342,7 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
   if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
-  for (const auto& [task, work] : work_) {
+  for (const Work& work : work_) {
     const NodeView& node = job_.world.nodes[work.node];
     if (!work.is_attempt || (!work.starved && node.cut_from == kNoNode)) return "";
     reason = work.starved
@@ -358,21 +352,15 @@ std::string Scheduler::obstacle() const {
   return reason;
 }
 
-void Scheduler::free_slot(uint64_t task) {
-  const auto found = work_.find(task);
-  if (found == work_.end() || !std::exchange(found->second.holds_slot, false)) return;
-  const Work& work = found->second;
+void Scheduler::free_slot(Work& work) {
+  work.holds_slot = false;
   --load_[work.node];
   health_.note_end(work.node, ranges_[work.range].weight);
 }
 
-void Scheduler::settle(const Outcome& outcome) {
-  free_slot(outcome.task);
-  const auto entry = work_.extract(outcome.task);
-  if (!entry) return;
-  const Work& work = entry.mapped();
+void Scheduler::settle(const Work& work, const Outcome& outcome) {
   Range& range = ranges_[work.range];
-  std::erase(range.tasks, outcome.task);
+  std::erase(range.work, &work);
   to_review_.insert(work.range);
   if (work.is_attempt) {
     job_.budget.settle(work.attempt, outcome.spending);
@@ -387,10 +375,11 @@ void Scheduler::settle(const Outcome& outcome) {
   if (!outcome.error) {
     job_.picker.note_success(work.node);
     if (work.is_attempt) health_.note_finish(work.node, range.weight);
+    if (work.is_attempt) quickest_ms_ = std::min(quickest_ms_, job_.now_ms() - work.started_ms);
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && job_.world.up(outcome.culprit))
-      range.recovery_due_ms = job_.now_ms + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
+      range.recovery_due_ms = job_.now_ms() + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
     if (work.is_attempt) {
       range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;
       next_listing_ms_ = 0;

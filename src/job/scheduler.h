@@ -1,14 +1,13 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
 
-#include "job/auditor.h"
 #include "job/intake.h"
 #include "job/node_health.h"
 #include "job/safety.h"
-#include "job/sourcing.h"
 
 namespace prefixsort {
 
@@ -18,12 +17,11 @@ class Scheduler {
   Scheduler(JobSetting& job, const pb::Plan& plan);
 
   // Prices the ranges by these sources. Attempts that a new leader takes over need that too.
-  void set_sources(const SourceSet& source_set) { intake_->update(source_set); }
+  void set_sources(const SourceSet& source_set) { intake_.update(source_set); }
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
-  void resume(const Auditor::Found& found);
-  // By an owner that cannot tell how far it got.
-  void note_begun(uint64_t range);
+  // Waits for an attempt that an earlier command has started.
+  void resume(const OwnedAttempt& found);
   // Stops the attempts that still need the origin.
   void stop_waiting_for(NodeId origin);
   // An owner has run out of allowance. Returns whether it gets this much more.
@@ -33,8 +31,6 @@ class Scheduler {
   void stop_attempts();
   // Those that were finished, but cannot be had back without the nodes that are down, and this one.
   Ids lost_ranges(NodeId doubted) const;
-  void free_slot(uint64_t task);
-  void settle(const Outcome& outcome);
 
   bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
   bool all_safe() const { return safe_ranges_ == ranges_.size(); }
@@ -49,22 +45,6 @@ class Scheduler {
   const NodeHealth& health() const { return health_; }
 
  private:
-  struct Range {
-    uint64_t weight = 1;
-    uint32_t turn = 0;    // its place in the queue
-    uint64_t winner = 0;  // an attempt that is safe now
-    Ids tasks;
-    unsigned failures = 0;
-    NodeId failed_on =
-        kNoNode;  // its latest failed attempt; if that holds its base, the other holder goes first
-    unsigned races = 0;
-    bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
-    bool by_heads = false;  // see scheduler_updates.cpp
-    std::optional<Base::Overlap> base;
-    unsigned failed_recoveries = 0;
-    int64_t recovery_due_ms = 0;
-    pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
-  };
   struct Work {
     uint32_t range = 0;
     uint64_t attempt = 0;
@@ -77,31 +57,44 @@ class Scheduler {
     bool is_attempt = holds_slot;
     bool starved = false;  // it waits for more allowance
   };
+  struct Range {
+    uint64_t weight = 1;
+    uint32_t turn = 0;        // its place in the queue
+    uint64_t winner = 0;      // an attempt that is safe now
+    std::vector<Work*> work;  // the oldest first
+    unsigned failures = 0;
+    NodeId failed_on = kNoNode;  // of its base's holders, the other then goes first
+    unsigned races = 0;
+    bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
+    bool by_heads = false;  // see scheduler_updates.cpp
+    std::optional<Base::Overlap> base;
+    unsigned failed_recoveries = 0;
+    int64_t recovery_due_ms = 0;
+    pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
+  };
 
   void review(uint32_t number, bool new_world);
   void recover(bool has_source_set);
-  void set_winner(Range& range, uint64_t attempt);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
+  void free_slot(Work& work);
+  void settle(const Work& work, const Outcome& outcome);
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
   unsigned update_slots() const;
-  bool mostly_idle() const;
-  std::vector<std::pair<double, uint64_t>> last_tasks() const;
+  std::vector<std::pair<double, uint32_t>> last_ranges() const;
   void race(const SourceSet& source_set);
-  void regain_attempts();
   bool may_own(NodeId node) const;
   unsigned slots_taken(NodeId node) const;
 
   // See scheduler_updates.cpp.
   void hand_out_updates(const SourceSet& source_set);
   void list_updates();
-  void sort_anew(uint32_t number);
   void update_by_heads(uint32_t number);
-  bool holds_base(uint32_t number, NodeId node) const;
+  const std::vector<NodeId>& base_holders(uint32_t number) const;
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   bool may_spend_on_update(uint64_t bytes) const;
@@ -111,7 +104,8 @@ class Scheduler {
   JobSetting& job_;
   SafetyJudge judge_;
   KeyList splitters_;
-  std::optional<Intake> intake_;
+  uint64_t total_weight_;
+  Intake intake_{job_, splitters_, total_weight_};
   NodeHealth health_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
@@ -132,17 +126,18 @@ class Scheduler {
   bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
-  std::map<uint64_t, Work> work_;                                    // by task
-  std::vector<Auditor::Found> unheard_;                              // attempts whose owners went down
+  std::list<Work> work_;                                             // the oldest first
+  std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
   std::vector<unsigned> load_;                                       // by node
   std::tuple<uint64_t, uint64_t, uint64_t, bool> reviewed_versions_;
   bool awaits_input_ = false;  // so the job cannot end before a node returns
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;
-  uint64_t total_weight_ = 0;
+  uint64_t last_attempt_ = 0;
 
   uint32_t races_ = 0;
   int64_t next_race_ms_ = 0;
+  int64_t quickest_ms_ = INT64_MAX;  // of the attempts that have finished
 };
 
 }  // namespace prefixsort

@@ -11,11 +11,6 @@
 
 namespace prefixsort {
 
-void Scheduler::sort_anew(uint32_t number) {
-  ranges_[number].updates = false;
-  if (pending_updates_.erase(ranges_[number].turn) > 0) pending_.insert(ranges_[number].turn);
-}
-
 // One range that pays for itself may prove enough for the rest. If the job is stuck again, its changes cost
 // more than they prove.
 void Scheduler::update_by_heads(uint32_t number) {
@@ -24,16 +19,15 @@ void Scheduler::update_by_heads(uint32_t number) {
   for (Range& range : ranges_) range.by_heads = true;
 }
 
-bool Scheduler::holds_base(uint32_t number, NodeId node) const {
+// None if the range has no keys of the base.
+const std::vector<NodeId>& Scheduler::base_holders(uint32_t number) const {
   const std::optional<Base::Overlap>& base = ranges_[number].base;
-  return base && job_.base && std::ranges::count(job_.base->version.holders(base->range), node) > 0;
+  return base && job_.base ? job_.base->version.holders(base->range) : kNoHolders;
 }
 
 NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
-  const std::optional<Base::Overlap>& base = ranges_[number].base;
-  if (!base || !job_.base) return kNoNode;
   NodeId best = kNoNode;
-  for (const NodeId node : job_.base->version.holders(base->range)) {
+  for (const NodeId node : base_holders(number)) {
     if (job_.world.keeps(node) && job_.world.machine(node) != job_.world.machine(owner) &&
         job_.picker.rested(node) && !job_.world.copy_sets.apart(owner, best))
       best = node;
@@ -43,10 +37,8 @@ NodeId Scheduler::base_partner(uint32_t number, NodeId owner) const {
 
 // Then the base's own copies make the range safe, and the empty delta needs none.
 bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
-  const std::optional<Base::Overlap>& base = ranges_[number].base;
-  const auto made = job_.files.attempts.find(attempt);
-  return base && job_.base && made != job_.files.attempts.end() && made->second.metadata.change().none() &&
-         machines_keeping(job_.world, job_.base->version.holders(base->range)) == 2;
+  return job_.files.attempts.at(attempt).metadata.change().none() &&
+         machines_keeping(job_.world, base_holders(number)) == 2;
 }
 
 std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
@@ -54,23 +46,23 @@ std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
     const std::optional<Base::Overlap>& base = ranges_[number].base;
     if (base && job_.base && is_unchanged(number, ranges_[number].winner))
-      segments[number] = job_.base->version.segment(base->range);
+      segments[number] = job_.base->version.file(base->range);
   }
   return segments;
 }
 
 void Scheduler::list_updates() {
   // A range takes a few microseconds here, so this keeps to about a hundredth of the core.
-  next_listing_ms_ = job_.now_ms + std::max(survey_ms(load_.size()), std::ssize(pending_updates_) / 2);
+  next_listing_ms_ = job_.now_ms() + std::max(survey_ms(load_.size()), std::ssize(pending_updates_) / 2);
   held_.assign(load_.size(), {});
   for (const uint32_t turn : std::set(pending_updates_)) {
-    const std::optional<Base::Overlap>& base = ranges_[queue_[turn]].base;
-    invariant(base && job_.base, "only a range with a base is updated");
-    std::vector<NodeId> holders = job_.base->version.holders(base->range);
+    Range& range = ranges_[queue_[turn]];
+    std::vector<NodeId> holders = base_holders(queue_[turn]);
     std::erase_if(holders, [&](NodeId node) { return !may_own(node) || !job_.picker.reaches_all(node); });
-    if (holders.size() > 1) std::erase(holders, ranges_[queue_[turn]].failed_on);
+    if (holders.size() > 1) std::erase(holders, range.failed_on);
     if (holders.empty()) {
-      sort_anew(queue_[turn]);
+      range.updates = false;
+      pending_.insert(pending_updates_.extract(turn));
       continue;
     }
     held_[holders.front()].first.push_back(turn);
@@ -96,7 +88,7 @@ unsigned Scheduler::update_slots() const {
 // Each holder takes its own ranges. One that has none left helps a partner that has more to do.
 void Scheduler::hand_out_updates(const SourceSet& source_set) {
   if (pending_updates_.empty()) return;
-  if (job_.now_ms >= next_listing_ms_ || held_.size() != load_.size()) list_updates();
+  if (job_.now_ms() >= next_listing_ms_ || held_.size() != load_.size()) list_updates();
   const auto next_for = [&](NodeId node) -> std::optional<uint32_t> {
     Held& held = held_[node];
     while (!held.first.empty() && !pending_updates_.contains(held.first.front())) held.first.pop_front();
@@ -113,7 +105,7 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       const std::optional<uint32_t> turn = load_[node] > level ? std::nullopt : next_for(node);
-      if (!turn || !holds_base(queue_[*turn], node)) continue;
+      if (!turn || std::ranges::count(base_holders(queue_[*turn]), node) == 0) continue;
       const uint32_t number = queue_[*turn];
       while (!start_attempt(number, node, source_set)) {
         if (!work_.empty() || !pending_.empty() || ranges_[number].by_heads) return;
@@ -160,14 +152,14 @@ void Scheduler::add_base(uint32_t number, NodeId owner, pb::RunRange& run) const
   const StoredVersion& base = job_.base->version;
   run.set_has_removals(job_.removes_from_base());
   if (range.updates) {
-    *run.mutable_update()->mutable_base() = base.segment(overlap->range);
+    *run.mutable_update()->mutable_base() = base.file(overlap->range);
     run.mutable_update()->set_by_heads(range.by_heads);
     run.mutable_update()->set_extends_base(job_.extends_base() && !range.by_heads);
     run.mutable_update()->set_same_shape(overlap->same_bounds && base.record.spec().layout().part_bytes() ==
                                                                      run.layout().part_bytes());
   }
   if (job_.extends_base() && !run.update().extends_base()) {
-    *run.mutable_base_slice() = base.segment(overlap->range);
+    *run.mutable_base_slice() = base.file(overlap->range);
     Ids sources = to_ids(run.source_set());
     const NodeId holder =
         range.updates ? owner : job_.base->first_holder(overlap->range, job_.world, range.failed_on);

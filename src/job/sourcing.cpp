@@ -80,11 +80,9 @@ SourceSet Sourcing::line_up(Ids sources) const {
 }
 
 void Sourcing::adopt(Ids sources) {
-  std::ranges::sort(sources);
-
   source_set_ = line_up(sources);
   members_ = std::move(sources);
-  for (const auto& [task, sort] : sorts_) job_.call_off(sort.node, sort.source);
+  for (const auto& [source, sort] : sorts_) job_.call_off(origin_of(source), source);
   sorts_.clear();
 }
 
@@ -92,7 +90,7 @@ void Sourcing::adopt(Ids sources) {
 // could then not afford its base's ranges, such nodes sort their splits again as one. Returns true meanwhile.
 bool Sourcing::join_sources(const Ids& sources) {
   if (!job_.base || job_.extends_base() || job_.budget.has_plan()) return false;
-  if (first_join_task_ == 0) {
+  if (first_joined_source_ == 0) {
     const SourceSet found = line_up(sources);
     if (plan_cost_bytes(found, job_.shape(), job_.base->plan) <=
         bytes_for_ranges(found, job_.shape(), size_job(found, job_.shape())))
@@ -107,16 +105,16 @@ bool Sourcing::join_sources(const Ids& sources) {
     std::erase_if(shares, [&](const auto& share) { return counts[share.first] == 1; });
     if (shares.empty()) return false;
     for (auto& [node, splits] : shares) std::ranges::sort(splits);
-    first_join_task_ = job_.last_task + 1;
+    first_joined_source_ = source_id(job_.epoch, generation_ + 1, 0);
     start_sorts(std::move(shares));
   }
-  return sorts_.lower_bound(first_join_task_) != sorts_.end();
+  return sorts_.lower_bound(first_joined_source_) != sorts_.end();
 }
 
 void Sourcing::assign(std::vector<bool> covered) {
-  std::vector<bool> overdue(job_.world.nodes.size());
-  for (const auto& [task, sort] : sorts_) {
-    overdue[sort.node] = overdue[sort.node] || sort.overdue;
+  std::vector<bool> overdue(job_.nodes());
+  for (const auto& [source, sort] : sorts_) {
+    if (sort.overdue) overdue[origin_of(source)] = true;
     for (const uint64_t split : sort.overdue ? Ids() : sort.splits) covered[split] = true;
   }
   Ids open;
@@ -126,11 +124,11 @@ void Sourcing::assign(std::vector<bool> covered) {
   if (open.empty()) return;
 
   std::vector<NodeId> anyone;
-  for (NodeId node = 0; node < job_.world.nodes.size() && splits_.shared(); ++node) {
+  for (NodeId node = 0; node < job_.nodes() && splits_.shared(); ++node) {
     if (job_.picker.usable(node) && !overdue[node]) anyone.push_back(node);
   }
   std::map<NodeId, Ids> shares;
-  std::vector<uint64_t> load(job_.world.nodes.size());
+  std::vector<uint64_t> load(job_.nodes());
   Ids unreadable;
   for (size_t at = 0; at < open.size(); ++at) {
     std::vector<NodeId> readers = splits_.holders(open[at]);
@@ -161,27 +159,37 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
     const uint64_t source = source_id(job_.epoch, generation_, node);
-    NodeCommand command{.node = node};
+    NodeCommand& command = job_.commands.emplace_back(node);
     *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);
-    sorts_[job_.issue(std::move(command))] = {node, source, std::move(splits), job_.now_ms};
+    command.settled = std::bind_front(&Sourcing::settle_sort, this, source);
+    Sort& sort = sorts_[source] = {.splits = std::move(splits), .started_ms = job_.now_ms()};
+    for (const uint64_t split : sort.splits) sort.weight += static_cast<double>(splits_.weight(split));
   }
 }
 
-// The tasks that take far longer than the rest did, once few are left.
-std::vector<uint64_t> Sourcing::late_sorts() const {
+void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
+  const auto entry = sorts_.extract(source);
+  if (!entry) return;  // it was called off
+  const Sort& sort = entry.mapped();
+  job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
+  if (outcome.error) return;
+  job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);
+  ms_per_weight_.push_back(static_cast<double>(job_.now_ms() - sort.started_ms) / sort.weight);
+}
+
+// The sources whose sorts take far longer than the rest did, once few are left.
+Ids Sourcing::late_sorts() const {
   if (ms_per_weight_.size() < 3 * sorts_.size() || sorts_.empty()) return {};
   std::vector<double> paces = ms_per_weight_;
   const auto middle = paces.begin() + (std::ssize(paces) / 2);
   std::ranges::nth_element(paces, middle);
-  std::vector<uint64_t> tasks;
-  for (const auto& [task, sort] : sorts_) {
-    double weight = 1;
-    for (const uint64_t split : sort.splits) weight += static_cast<double>(splits_.weight(split));
+  Ids late;
+  for (const auto& [source, sort] : sorts_) {
     const int64_t limit_ms =
-        static_cast<int64_t>(2 * *middle * weight) + (silence_limit_ms(job_.world.nodes.size()) / 2);
-    if (job_.now_ms - sort.started_ms > limit_ms) tasks.push_back(task);
+        static_cast<int64_t>(2 * *middle * sort.weight) + (silence_limit_ms(job_.nodes()) / 2);
+    if (job_.now_ms() - sort.started_ms > limit_ms) late.push_back(source);
   }
-  return tasks;
+  return late;
 }
 
 // Others race the late sorts, if they can read their splits.
@@ -189,19 +197,19 @@ void Sourcing::mark_overdue() {
   if (splits_.local() || (job_.crashed.empty() && generation_ >= kFreeGenerations)) return;
   // One race at a time: if the racers are as slow, the input is to blame.
   if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
-  for (const uint64_t task : late_sorts()) {
-    Sort& sort = sorts_.at(task);
+  for (const uint64_t source : late_sorts()) {
+    Sort& sort = sorts_.at(source);
     sort.overdue = splits_.shared() || std::ranges::all_of(sort.splits, [&](uint64_t split) {
-                     return other_holder(split, sort.node).has_value();
+                     return other_holder(split, origin_of(source)).has_value();
                    });
   }
 }
 
 std::set<NodeId> Sourcing::sorters(bool late) const {
-  const std::vector<uint64_t> tasks = late ? late_sorts() : std::vector<uint64_t>();
   std::set<NodeId> nodes;
-  for (const auto& [task, sort] : sorts_) {
-    if (!late || sort.overdue || std::ranges::binary_search(tasks, task)) nodes.insert(sort.node);
+  for (const uint64_t source : late_sorts()) nodes.insert(origin_of(source));
+  for (const auto& [source, sort] : sorts_) {
+    if (!late || sort.overdue) nodes.insert(origin_of(source));
   }
   return nodes;
 }
@@ -209,11 +217,15 @@ std::set<NodeId> Sourcing::sorters(bool late) const {
 void Sourcing::sync_sources() {
   if (job_.may_use_base) return;
   for (const auto& [source, metadata] : job_.files.sources) {
-    if (metadata.durable() || !job_.world.up(origin_of(source)) || !sync_asked_.insert(source).second)
-      continue;
-    NodeCommand command{.node = origin_of(source)};
+    const NodeId origin = origin_of(source);
+    if (metadata.durable() || !job_.world.up(origin) || !syncing_.insert(source).second) continue;
+    NodeCommand& command = job_.commands.emplace_back(origin);
     *command.request.mutable_sync_source() = file_name(job_.record.id(), pb::KIND_SOURCE, source);
-    syncs_[job_.issue(std::move(command))] = source;
+    command.settled = [=, this](const Outcome& outcome) {
+      syncing_.erase(source);
+      job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
+      if (outcome.error) job_.budget.charge(kMetadataBytes);  // the failures are few before the job fails
+    };
   }
 }
 
@@ -221,11 +233,12 @@ void Sourcing::advance(bool wanted) {
   // Each look costs a pass over all sources, and while a large cluster sorts they arrive by the thousand.
   uint64_t chunks_version = 0;
   for (const LoadedInput& load : job_.loads) chunks_version += load.files->inputs_version;
-  const std::tuple versions(job_.world.version, job_.files.inputs_version, chunks_version);
+  const std::tuple versions(job_.world.version, job_.files.inputs_version, chunks_version,
+                            job_.input.listings_size());
   const bool changed = versions != seen_versions_ && (source_set_ || sorts_.size() < 16);
-  if (!changed && job_.now_ms < next_look_ms_) return;
+  if (!changed && job_.now_ms() < next_look_ms_) return;
   seen_versions_ = versions;
-  next_look_ms_ = job_.now_ms + survey_ms(job_.world.nodes.size());
+  next_look_ms_ = job_.now_ms() + survey_ms(job_.nodes());
   job_.blocked.clear();
   sync_sources();
   // More sources cost more slices, so a job that is short of bytes goes back to its first ones if it can.
@@ -258,28 +271,6 @@ void Sourcing::advance(bool wanted) {
     mark_overdue();
     assign(newest.covered);
   }
-}
-
-bool Sourcing::settle(const Outcome& outcome) {
-  if (const auto sync = syncs_.extract(outcome.task)) {
-    sync_asked_.erase(sync.mapped());
-    const NodeId origin = origin_of(sync.mapped());
-    job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
-    if (outcome.error) job_.budget.charge(kMetadataBytes);  // the failures are few before the job fails
-    return true;
-  }
-  const auto entry = sorts_.extract(outcome.task);
-  if (!entry) return false;
-  const Sort& sort = entry.mapped();
-  job_.note_failure(outcome, sort.node, failures_[sort.splits.front()]);
-  if (!outcome.error) {
-    job_.sort_ms.try_emplace(sort.node, job_.now_ms - sort.started_ms);
-    uint64_t weight = 1;
-    for (const uint64_t split : sort.splits) weight += splits_.weight(split);
-    ms_per_weight_.push_back(static_cast<double>(job_.now_ms - sort.started_ms) /
-                             static_cast<double>(weight));
-  }
-  return true;
 }
 
 }  // namespace prefixsort

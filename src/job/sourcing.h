@@ -18,8 +18,6 @@ class Sourcing {
   void advance(bool wanted);
   // For a change that no version shows.
   void look_again() { next_look_ms_ = 0; }
-  // Returns false if the task is not one of its own.
-  bool settle(const Outcome& outcome);
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
   const Ids& members() const { return members_; }
@@ -34,9 +32,8 @@ class Sourcing {
 
  private:
   struct Sort {
-    NodeId node = kNoNode;
-    uint64_t source = 0;
     Ids splits;
+    double weight = 1;
     int64_t started_ms = 0;
     bool overdue = false;  // others have been given its splits too
   };
@@ -54,7 +51,8 @@ class Sourcing {
   bool join_sources(const Ids& sources);
   void assign(std::vector<bool> covered);
   void start_sorts(std::map<NodeId, Ids> shares);
-  std::vector<uint64_t> late_sorts() const;
+  Ids late_sorts() const;
+  void settle_sort(uint64_t source, const Outcome& outcome);
   void mark_overdue();
   void sync_sources();
 
@@ -64,15 +62,14 @@ class Sourcing {
   std::optional<SourceSet> source_set_;
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
-  std::map<uint64_t, Sort> sorts_;      // by task
-  std::map<uint64_t, uint64_t> syncs_;  // task to source
-  std::set<uint64_t> sync_asked_;
+  std::map<uint64_t, Sort> sorts_;         // by source
+  std::set<uint64_t> syncing_;             // sources
   std::set<NodeId> sorters_;               // that have been given a sort
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts
   uint64_t generation_ = 0;
-  uint64_t first_join_task_ = 0;  // sources are joined once at most
-  std::tuple<uint64_t, uint64_t, uint64_t> seen_versions_;
+  uint64_t first_joined_source_ = 0;  // sources are joined once at most
+  std::tuple<uint64_t, uint64_t, uint64_t, int> seen_versions_;
   int64_t next_look_ms_ = 0;
 };
 

@@ -35,9 +35,7 @@ Splits::Splits(const JobSetting& job)
 std::vector<NodeId> Splits::holders(uint64_t split) const {
   if (shared()) return {};
   if (local()) return {static_cast<NodeId>(local_nodes_[split])};
-  const auto& placed = chunks_[split].load->files->chunks;
-  const auto found = placed.find(chunks_[split].chunk->id());
-  return found == placed.end() ? std::vector<NodeId>() : found->second;
+  return chunks_[split].load->files->holders(pb::KIND_CHUNK, chunks_[split].chunk->id());
 }
 
 const pb::FileListing* Splits::listing(uint64_t split) const {

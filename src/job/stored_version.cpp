@@ -9,17 +9,16 @@ Totals StoredVersion::totals() const {
   return sum;
 }
 
-pb::FileName StoredVersion::segment(size_t number) const {
-  const uint64_t job = range(number).job();
-  return file_name(job != 0 ? job : record.id(), pb::KIND_SEGMENT, range(number).attempt());
+pb::FileName StoredVersion::file(size_t item) const {
+  if (!record.has_spec())
+    return file_name(record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id());
+  return file_name(range(item).job() != 0 ? range(item).job() : record.id(), pb::KIND_SEGMENT,
+                   range(item).attempt());
 }
 
-const std::vector<NodeId>& StoredVersion::holders(size_t number) const {
-  static const std::vector<NodeId> none;
-  const pb::Manifest::Range& entry = range(number);
-  const auto& attempts = files.at(entry.job() != 0 ? entry.job() : record.id())->attempts;
-  const auto found = attempts.find(entry.attempt());
-  return found == attempts.end() ? none : found->second.copies;
+const std::vector<NodeId>& StoredVersion::holders(size_t item) const {
+  const pb::FileName name = file(item);
+  return files.at(name.job())->holders(name.kind(), name.id());
 }
 
 uint64_t StoredVersion::files_version() const {

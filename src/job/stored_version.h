@@ -16,9 +16,10 @@ struct StoredVersion {
 
   Totals totals() const;
   const pb::Manifest::Range& range(size_t number) const { return manifest.ranges(static_cast<int>(number)); }
-  pb::FileName segment(size_t number) const;
-  // The nodes that have the range's segment, up or not.
-  const std::vector<NodeId>& holders(size_t number) const;
+  // An *item* is a range's segment, or a dataset's chunk.
+  size_t items() const { return manifest.ranges_size() + dataset.chunks_size(); }
+  pb::FileName file(size_t item) const;
+  const std::vector<NodeId>& holders(size_t item) const;  // up or not
   // Rises whenever any of its files comes or goes.
   uint64_t files_version() const;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -38,29 +39,31 @@ struct World {
   std::vector<NodeView> nodes;
   uint64_t version = 1;
   CopySets copy_sets{};
-  size_t running_jobs = 0;  // changes without a new version
+  // These change without a new version.
+  int64_t now_ms = 0;
+  size_t running_jobs = 0;
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }
   uint32_t machine(NodeId node) const { return node < nodes.size() ? nodes[node].machine : UINT32_MAX; }
 };
 
+struct Outcome {
+  std::optional<Error> error;
+  NodeId culprit = kNoNode;              // if not the node that ran the task
+  std::optional<pb::Spending> spending;  // of an attempt, if its owner has told
+  pb::AuditReply audit;
+};
+
 struct NodeCommand {
-  uint64_t task = 0;  // 0 if nobody waits for its outcome
   NodeId node = kNoNode;
   pb::Request request;
   Counter counter = Counter::kSort;
   NodeId target = kNoNode;  // another node that gets a file from it
   bool repeated = false;    // it sends what has been sent before
-};
-
-// Given only once the files of the nodes involved have been listed anew.
-struct Outcome {
-  uint64_t task = 0;
-  std::optional<Error> error;
-  NodeId culprit = kNoNode;              // if not the node that ran the task
-  std::optional<pb::Spending> spending;  // of an attempt, if its owner has told
-  pb::AuditReply audit;
+  // Called as the node answers, and then once the files of the nodes involved have been listed anew.
+  std::function<void()> returned = [] {};
+  std::function<void(const Outcome&)> settled = [](const Outcome&) {};
 };
 
 }  // namespace prefixsort

@@ -12,6 +12,10 @@ struct LeaderContext {
   LeaderEnv& host;
   Records records;
   NodeRegistry registry;
+  const World& world = registry.world();
+  NodeCalls& calls = registry.calls();
+  Inventories& inventories = registry.inventories();
+  FileIndex& files = inventories.index();
   MemoryBudget memory{host, records, registry};
 };
 

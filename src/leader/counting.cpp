@@ -31,36 +31,16 @@ void merge_life(pb::NodeCounts& into, const pb::NodeCounts& from) {
   into.set_repeated_bytes(larger(into.repeated_bytes(), from.repeated_bytes()));
 }
 
-void add_senders(std::map<Peer, pb::NodeCounts>& sums, const pb::Counts& counts) {
+void add_answer(Round& round, pb::Counts counts) {
   for (const pb::NodeCounts& sender : counts.senders()) {
-    pb::NodeCounts& sum = sums[peer_of(sender)];
+    pb::NodeCounts& sum = round.heard[peer_of(sender)];
     sum.set_node(sender.node());
     sum.set_incarnation(sender.incarnation());
     combine(*sum.mutable_sent(), sender.sent(), std::plus());
   }
+  counts.clear_senders();
+  round.answers.push_back(counts);  // a copy, since a cleared list keeps its memory
 }
-
-// After a restart of the cluster, every node names all that sent to it. So those lists are summed as they
-// come.
-class Round {
- public:
-  void add(const pb::Counts& counts) {
-    add_senders(senders_, counts);
-    *counts_.emplace_back().mutable_own() = counts.own();
-    *counts_.back().mutable_earlier() = counts.earlier();
-    counts_.back().set_inventory_version(counts.inventory_version());
-    counts_.back().set_busy(counts.busy());
-  }
-
-  std::vector<pb::Counts> take() {
-    for (auto& [peer, sum] : senders_) *counts_.front().add_senders() = std::move(sum);
-    return std::move(counts_);
-  }
-
- private:
-  std::vector<pb::Counts> counts_;
-  std::map<Peer, pb::NodeCounts> senders_;
-};
 
 // Bookkeeping is entered as one more life of each node, which no round of counts ever names.
 void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, Traffic>& by_peer) {
@@ -91,19 +71,17 @@ void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, T
 
 }  // namespace
 
-void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
+void merge_counts(pb::Report& report, const Round& round) {
   std::map<Peer, pb::NodeCounts> lives;
   for (const pb::NodeCounts& counts : report.nodes()) lives[peer_of(counts)] = counts;
-  std::map<Peer, pb::NodeCounts> heard;
-  for (const pb::Counts& counts : round) add_senders(heard, counts);
-  for (const auto& [peer, counts] : heard) {
+  for (const auto& [peer, counts] : round.heard) {
     const bool known = lives.contains(peer);
     pb::NodeCounts& life = lives[peer];
     const Numbers before = life.sent();
     merge_life(life, counts);
     if (!known || !std::ranges::equal(before, life.sent())) life.set_lost(true);
   }
-  for (const pb::Counts& counts : round) {
+  for (const pb::Counts& counts : round.answers) {
     merge_life(lives[peer_of(counts.own())], counts.own());
     lives[peer_of(counts.own())].set_lost(false);
     for (const pb::NodeCounts& earlier : counts.earlier()) {
@@ -116,13 +94,13 @@ void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round) {
   for (auto& [peer, counts] : lives) *report.add_nodes() = std::move(counts);
 }
 
-void name_unknown(const LeaderContext& context, pb::Report& report, const std::vector<pb::Counts>& round,
+void name_unknown(const LeaderContext& context, pb::Report& report, const Round& round,
                   const pb::JobRecord& job) {
   const int64_t since_ms = context.host.steady_ms() - (context.host.unix_ms() - job.submitted_unix_ms());
   std::set<NodeId> sure;
-  for (const pb::Counts& counts : round) sure.insert(counts.own().node());
+  for (const pb::Counts& counts : round.answers) sure.insert(counts.own().node());
   for (NodeId node = 0; node < job.nodes(); ++node) {
-    const NodeView& view = context.registry.world().nodes[node];
+    const NodeView& view = context.world.nodes[node];
     if ((sure.contains(node) && view.started_ms <= since_ms) || (view.drained && !view.up)) continue;
     pb::NodeCounts& unseen = *report.add_nodes();
     unseen.set_node(node);
@@ -146,8 +124,8 @@ uint64_t exchanged_bytes(const pb::Report& report) {
   return bytes;
 }
 
-void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
-  for (pb::Counts& counts : round) {
+void merge_later_counts(pb::Report& report, Round round) {
+  for (pb::Counts& counts : round.answers) {
     pb::NodeCounts& own = *counts.mutable_own();
     for (Numbers* numbers : {own.mutable_sent(), own.mutable_received()}) {
       numbers->Resize(kCounters, 0);
@@ -161,34 +139,26 @@ void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round) {
 }
 
 void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
-                    std::function<void(const std::vector<pb::Counts>&)> done,
-                    const std::vector<NodeId>& absent) {
-  struct Pending {
-    Round counts;
-    size_t left = 0;
-    std::function<void(const std::vector<pb::Counts>&)> done;
-  };
-  const auto round = std::make_shared<Pending>(Pending{.done = std::move(done)});
+                    std::function<void(const Round&)> done, const std::vector<NodeId>& absent) {
   pb::Request request;
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
   get.set_job_over(job_over);
   *get.mutable_lost_nodes() =
       to_id_set(context.registry.lost_within(context.host.unix_ms() - job.submitted_unix_ms()));
-  context.registry.after_deletions(job.id(), [&context, round, request, charge, absent] {
+  context.inventories.after_deletions(job.id(), [=, &context, done = std::move(done)] {
     std::vector<NodeId> nodes = context.registry.nodes_up();
     if (nodes.empty()) nodes.push_back(context.host.self);
-    round->left = nodes.size();
-    const auto take = [round](const Reply& reply) {
-      if (!reply.error) round->counts.add(parse<pb::Counts>(reply.body));
-      if (--round->left == 0) round->done(round->counts.take());
+    std::vector<NodeId> others;
+    std::ranges::set_difference(absent, nodes, std::back_inserter(others));
+    const auto take = [done, round = std::make_shared<Round>(),
+                       left = std::make_shared<size_t>(nodes.size() + others.size())](const Reply& reply) {
+      if (!reply.error) add_answer(*round, parse<pb::Counts>(reply.body));
+      if (--*left == 0) done(*round);
     };
-    for (const NodeId node : nodes) context.registry.call_with_retry(node, request, charge, take);
-    for (const NodeId node : absent) {
-      if (std::ranges::binary_search(nodes, node)) continue;
-      ++round->left;
-      context.registry.call(node, request, charge, heartbeat_ms(context.registry.world().nodes.size()), take);
-    }
+    for (const NodeId node : nodes) context.calls.call_with_retry(node, request, charge, take);
+    for (const NodeId node : others)
+      context.calls.call(node, request, charge, heartbeat_ms(context.world.nodes.size()), take);
   });
 }
 

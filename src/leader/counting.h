@@ -7,13 +7,21 @@
 
 namespace prefixsort {
 
+// What the nodes have answered when asked for their counts.
+struct Round {
+  std::vector<pb::Counts> answers;
+  // What they have received from lives that are lost. After a restart of the cluster every node names all
+  // that sent to it, so those lists are summed as they come.
+  std::map<Peer, pb::NodeCounts> heard;
+};
+
 // Folds one round of the nodes' counts into a report. Counts only ever rise, so a round can be repeated.
 // A node that could not answer is credited with what the others received from it.
-void merge_counts(pb::Report& report, const std::vector<pb::Counts>& round);
+void merge_counts(pb::Report& report, const Round& round);
 
 // Marks the nodes that did not answer the last round or have restarted, since they may have sent more than is
 // known.
-void name_unknown(const LeaderContext& context, pb::Report& report, const std::vector<pb::Counts>& round,
+void name_unknown(const LeaderContext& context, pb::Report& report, const Round& round,
                   const pb::JobRecord& job);
 // Whether the report has more than one life of the node.
 bool has_restarted(const pb::Report& report, NodeId node);
@@ -22,13 +30,12 @@ uint64_t exchanged_bytes(const pb::Report& report);
 
 // The same as `merge_counts` after the verdict, when the nodes' upkeep, memory and time are no longer the
 // job's.
-void merge_later_counts(pb::Report& report, std::vector<pb::Counts> round);
+void merge_later_counts(pb::Report& report, Round round);
 
 // Asks every node that is up what the job has cost it, once its files have been deleted as ordered.
 // Those in `absent` are tried too, briefly.
 void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge charge, bool job_over,
-                    std::function<void(const std::vector<pb::Counts>&)> done,
-                    const std::vector<NodeId>& absent = {});
+                    std::function<void(const Round&)> done, const std::vector<NodeId>& absent = {});
 
 // Who pays for deleting the files of a job that has ended.
 Charge clearing_charge(const pb::JobRecord& job);

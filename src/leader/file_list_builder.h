@@ -1,7 +1,6 @@
 #pragma once
 
-#include "job/known_files.h"
-#include "leader/table_manager.h"
+#include "leader/running_job.h"
 
 namespace prefixsort {
 
@@ -10,26 +9,25 @@ namespace prefixsort {
 // without.
 class FileListBuilder {
  public:
-  FileListBuilder(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
-                  const pb::JobInput& input)
-      : context_(context), tables_(tables), record_(record), input_(input) {}
+  explicit FileListBuilder(RunningJob& job) : job_(job) {}
 
-  // Fetches the digests of sources that hold the whole input, if `pay` grants the sorting bytes for that and
-  // for storing the list, and then calls `done`.
-  void collect(const Ids& sources, const std::function<bool(uint64_t)>& pay, const NodeRegistry::Done& done);
-  // `read` is what the committed ranges' sources held, and `report` has the job's figures.
-  std::optional<pb::InputFiles> finish(const pb::InputSummary& read, const pb::Report& report) const;
+  // Fetches the digests of sources that hold the whole input, if the job can pay for that and for storing the
+  // list.
+  void collect(const Ids& sources);
+  bool collecting() const { return open_calls_ > 0; }
+  // `read` is what the committed ranges' sources held. The job's report has its figures by then.
+  std::optional<pb::InputFiles> finish(const pb::InputSummary& read) const;
   // Why a job that has a base did not reuse its files, or nothing.
   std::string why_unused() const;
 
  private:
-  bool pay_for_list(uint64_t sources, const std::function<bool(uint64_t)>& pay);
+  bool pay_for_list(uint64_t sources);
   bool reads_files() const { return !input_.listings().empty(); }
 
-  LeaderContext& context_;
-  TableManager& tables_;
-  const pb::JobRecord& record_;
-  const pb::JobInput& input_;
+  RunningJob& job_;
+  const pb::JobRecord& record_ = job_.record;
+  const pb::JobInput& input_ = job_.input;
+  size_t open_calls_ = 0;
   bool sums_ = false;  // only the list's sum is stored
   std::optional<JoinedDigests> digests_;
   Totals collected_;  // of their sources

@@ -5,34 +5,29 @@
 
 namespace prefixsort {
 
-InputSurvey::InputSurvey(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,
-                         bool inherited)
-    : context_(context), record_(record) {
-  const pb::InputKind kind = record.spec().input_kind();
-  if (auto stored = context.records.get<pb::JobInput>("input", record.id())) {
+InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
+  const pb::InputKind kind = record_.spec().input_kind();
+  if (auto stored = job.context.records.get<pb::JobInput>("input", record_.id())) {
     input_ = std::move(*stored);
     if (!input_.listings().empty()) generation_ = input_.listings(0).generation();
   } else if (kind != pb::INPUT_UPLOAD) {
     start_lineage();
-    if (auto base = tables.reusable_files(record.base_job(), record.spec())) {
-      if (inherited && kind != pb::INPUT_DATASET && !record.spec().merge()) {
+    if (auto base = job.base_files()) {
+      // An earlier leader may have spent the allowance for digests.
+      if (job.inherited && kind != pb::INPUT_DATASET && !record_.spec().merge()) {
         input_.set_files_unused("the leader changed before it had found them");
       } else {
         input_.set_secret(base->secret());
         generation_ = base->generation() + 1;
-        if (!record.spec().merge()) matcher_.emplace(std::move(*base), most_files());
+        if (!record_.spec().merge()) matcher_.emplace(std::move(*base), most_files());
       }
     }
     if (kind == pb::INPUT_DATASET) fix_datasets();
   }
-  for (const uint64_t node : to_ids(record.local_nodes())) unlisted_[static_cast<NodeId>(node)];
+  for (const uint64_t node : to_ids(record_.local_nodes())) unlisted_.insert(static_cast<NodeId>(node));
   for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
   if (kind != pb::INPUT_SHARED || !input_.listings().empty()) return;
-  for (NodeId node = 0; node < record.nodes(); ++node) unlisted_[node];
-}
-
-uint64_t InputSurvey::most_files() const {
-  return most_listed_files(record_.nodes(), context_.host.cluster->memory_bytes);
+  for (NodeId node = 0; node < record_.nodes(); ++node) unlisted_.insert(node);
 }
 
 // Under a new secret, nodes forget the files of earlier versions.
@@ -43,13 +38,13 @@ void InputSurvey::start_lineage() {
 
 // A load never changes, so it counts as one file that its id stands for.
 void InputSurvey::fix_datasets() {
-  const Ids loads = context_.records.loads_of(record_);
+  const Ids loads = job_.context.records.loads_of(record_);
   pb::FileDigests files;
   for (uint64_t position = 0; position < loads.size(); ++position) {
     pb::FileDigests::Part& part = *files.add_parts();
     part.set_position(position);
     part.mutable_file()->set_digest(to_bytes(loads[position]));
-    const auto stored = context_.records.get<pb::Dataset>("chunks", loads[position]);
+    const auto stored = job_.context.records.get<pb::Dataset>("chunks", loads[position]);
     part.mutable_file()->set_text_bytes(stored && stored->chunks().empty() ? 0 : 1);
   }
   JoinedDigests datasets;
@@ -66,69 +61,54 @@ void InputSurvey::fix_datasets() {
   store();
 }
 
-std::vector<NodeId> InputSurvey::listers(int64_t now_ms) const {
-  const World& world = context_.registry.world();
-  std::vector<NodeId> nodes;
-  for (const auto& [node, lister] : unlisted_) {
-    if (lister.due_ms <= now_ms && (local() ? world.up(node) : world.keeps(node))) nodes.push_back(node);
-  }
-  if (local() || nodes.empty()) return nodes;
-  return {std::ranges::count(nodes, context_.host.self) > 0 ? context_.host.self : nodes.front()};
-}
-
 // Listings come in rounds, so that a large cluster makes one write to the catalogue and not a thousand.
-bool InputSurvey::advance(int64_t now_ms, const Hooks& hooks) {
-  if (open_calls_ > 0 || !failure_.empty()) return false;
+void InputSurvey::advance() {
+  if (open_calls_ > 0) return;
   check_matches();
-  if (!failure_.empty()) return false;
+  if (!job_.failure.empty()) return;
   if (!local() && !listed_.empty()) unlisted_.clear();
   // A file may have moved to any node, so none is known until all have listed theirs.
   if (!listed_.empty() && (unlisted_.empty() || !matcher_)) {
-    if (matcher_ && !std::exchange(guessed_, true) && start_digests(hooks)) return false;
+    if (matcher_ && !std::exchange(guessed_, true) && start_digests()) return;
     if (matcher_) input_.set_reuses_files(matcher_->mark_known(listed_));
     if (matcher_ && !input_.reuses_files()) input_.set_files_unused(matcher_->why_not());
-    store();
-    return true;
+    return store();
   }
-  for (const NodeId node : listers(now_ms)) ask(node, hooks);
-  return false;
+  const auto can_list = [&](NodeId node) {
+    return job_.picker.rested(node) && (local() ? job_.world.up(node) : job_.world.keeps(node));
+  };
+  if (!local() && unlisted_.contains(job_.leader) && can_list(job_.leader)) return ask(job_.leader);
+  for (const NodeId node : unlisted_) {
+    if (can_list(node) && (local() || open_calls_ == 0)) ask(node);
+  }
 }
 
-void InputSurvey::ask(NodeId node, const Hooks& hooks) {
+void InputSurvey::ask(NodeId node) {
   constexpr uint64_t kReplyBytes = 1500;
   pb::Request request;
   pb::ListInput& list = *request.mutable_list_input();
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
   if (matcher_) matcher_->prepare(list);
-  Lister& lister = unlisted_.at(node);
-  if (lister.calls > 0 && !hooks.pay(request.ByteSizeLong() + kReplyBytes)) return;
-  ++lister.calls;
+  if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + kReplyBytes)) return;
   ++open_calls_;
-  context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0,
-                         [this, node, hooks](const Reply& reply) {
-                           if (matcher_) hooks.charge(reply.body.size());
-                           take(node, reply);
-                         });
+  job_.call(node, request, 0, std::bind_front(&InputSurvey::take, this, node));
 }
 
 void InputSurvey::take(NodeId node, const Reply& reply) {
-  constexpr int64_t kRestMs = 250;
   --open_calls_;
+  if (matcher_) job_.budget.charge(reply.body.size());
   if (!reply.error) {
     listed_[node] = parse<pb::ListedInput>(reply.body);
     unlisted_.erase(node);
   } else if (reply.error->fault() == Fault::kUnreachable) {
-    Lister& lister = unlisted_.at(node);
-    lister.due_ms = context_.host.steady_ms() + (kRestMs << std::min(lister.calls, 4U));
+    job_.picker.note_failure(node);
   } else if (!local() && reply.error->fault() != Fault::kBadInput && !machine_failed_) {
     // It may be the only machine that cannot reach the files, so another one tries.
     machine_failed_ = true;
-    const World& world = context_.registry.world();
-    std::erase_if(unlisted_,
-                  [&](const auto& one) { return world.machine(one.first) == world.machine(node); });
+    std::erase_if(unlisted_, [&](NodeId one) { return job_.world.machine(one) == job_.world.machine(node); });
   } else {
-    failure_ = reply.error->what();
+    job_.failure = reply.error->what();
   }
 }
 
@@ -138,16 +118,16 @@ void InputSurvey::check_matches() {
   for (const auto& [node, listed] : listed_) {
     if (listed.unmatched().empty()) continue;
     if (pattern.empty()) pattern = listed.unmatched();
-    nodes.push_back(context_.registry.world().nodes.at(node).name);
+    nodes.push_back(job_.world.nodes.at(node).name);
   }
   if (nodes.empty()) return;
-  failure_ = local()
-                 ? describe_unmatched(pattern, nodes)
-                 : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
+  job_.failure =
+      local() ? describe_unmatched(pattern, nodes)
+              : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
 }
 
 // Returns false if no digests are needed.
-bool InputSurvey::start_digests(const Hooks& hooks) {
+bool InputSurvey::start_digests() {
   pb::SortSplits command;
   for (const std::string& pattern : inputs_of(record_.spec())) command.add_patterns(pattern);
   command.set_input_kind(record_.spec().input_kind());
@@ -156,13 +136,13 @@ bool InputSurvey::start_digests(const Hooks& hooks) {
     *command.mutable_listing() = listing;
     std::vector<NodeId> readers = {listing.node()};
     if (!local()) {
-      readers = context_.registry.nodes_up();
-      std::erase_if(readers, [&](NodeId one) { return !context_.registry.world().keeps(one); });
+      readers = job_.context.registry.nodes_up();
+      std::erase_if(readers, [&](NodeId one) { return !job_.world.keeps(one); });
     }
     command.set_split_count(static_cast<uint32_t>(readers.size()));
     for (uint64_t share = 0; share < readers.size(); ++share) {
       *command.mutable_splits() = to_id_set({share});
-      digest(readers[share], command, hooks);
+      digest(readers[share], command);
     }
   }
   return open_calls_ > 0;
@@ -170,19 +150,19 @@ bool InputSurvey::start_digests(const Hooks& hooks) {
 
 // Shared files that a node fails to read are read here. After that they stay unknown, and the job compares
 // keys. So it does if that node could not sort either, for not recalling which files are known.
-void InputSurvey::digest(NodeId node, const pb::SortSplits& command, const Hooks& hooks) {
+void InputSurvey::digest(NodeId node, const pb::SortSplits& command) {
   pb::Request request;
   *request.mutable_digest_splits() = command;
-  hooks.charge(request.ByteSizeLong());
+  job_.budget.charge(request.ByteSizeLong());
   ++open_calls_;
-  context_.registry.call(node, request, {record_.id(), Counter::kSort}, 0, [=, this](const Reply& reply) {
+  job_.call(node, request, 0, [=, this](const Reply& reply) {
     --open_calls_;
-    hooks.charge(reply.body.size());
+    job_.budget.charge(reply.body.size());
     if (!reply.error) {
       matcher_->add(parse<pb::FileDigests>(reply.body), command.listing().node());
-    } else if (!local() && command.listing().has_known() && node != context_.host.self &&
-               hooks.pay(command.ByteSizeLong())) {
-      digest(context_.host.self, command, hooks);
+    } else if (!local() && command.listing().has_known() && node != job_.leader &&
+               job_.budget.pay(command.ByteSizeLong())) {
+      digest(job_.leader, command);
     }
   });
 }
@@ -199,8 +179,7 @@ void InputSurvey::store() {
   for (pb::FileListing& listing : *input_.mutable_listings()) listing.set_sums(files > most_files());
   std::sort(input_.mutable_listings()->begin(), input_.mutable_listings()->end(),
             [](const pb::FileListing& a, const pb::FileListing& b) { return a.node() < b.node(); });
-  context_.records.write(Records::Change().put_packed("input", record_.id(), input_),
-                         {record_.id(), Counter::kSort});
+  job_.context.records.write(Records::Change().put_packed("input", record_.id(), input_), job_.charge());
 }
 
 }  // namespace prefixsort

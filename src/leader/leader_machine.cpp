@@ -49,12 +49,14 @@ void LeaderMachine::open_table(const pb::Request& request, const std::shared_ptr
 void LeaderMachine::step() {
   const std::lock_guard lock(state_mutex_);
   if (context_.host.cluster != cluster_) context_.registry.follow(*(cluster_ = context_.host.cluster));
+  context_.registry.read_clock();
   for (const Mailbox::Event& event : mailbox_->take()) {
     check_term();
     event();
   }
   check_term();
-  turn(context_.host.steady_ms());
+  context_.registry.read_clock();
+  turn(context_.world.now_ms);
 }
 
 void LeaderMachine::check_term() {

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -52,6 +53,21 @@ class Mailbox {
   std::condition_variable posted_;
   std::vector<Event> events_;
   bool closed_ = false;
+};
+
+// For an owner of callbacks that may end before they are called. They then do nothing.
+class Scope {
+ public:
+  template <typename Callback>
+  auto bind(Callback callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](const auto&... arguments) {
+      if (!alive.expired()) callback(arguments...);
+    };
+  }
+  void end() { alive_.reset(); }
+
+ private:
+  std::shared_ptr<int> alive_ = std::make_shared<int>();
 };
 
 }  // namespace prefixsort

@@ -66,7 +66,7 @@ std::string MemoryBudget::describe_lack(uint64_t bytes) const {
 }
 
 void MemoryBudget::check(uint64_t bytes) const {
-  if (!fits(bytes)) fail(Fault::kFailed, "{}", describe_lack(bytes));
+  if (stored_bytes() + bytes > limit_bytes()) fail(Fault::kFailed, "{}", describe_lack(bytes));
 }
 
 }  // namespace prefixsort

@@ -31,11 +31,9 @@ class MemoryBudget {
   // How finely a new table may be cut, so that there is room for its later nights too.
   uint64_t most_ranges() const;
 
-  // Whether so many more bytes fit now, and whether they will once the running jobs have ended.
   bool fits_now(uint64_t bytes) const { return held_bytes() + bytes <= limit_bytes(); }
-  bool fits(uint64_t bytes) const { return stored_bytes() + bytes <= limit_bytes(); }
   std::string describe_lack(uint64_t bytes) const;
-  void check(uint64_t bytes) const;  // throws unless they fit
+  void check(uint64_t bytes) const;  // throws unless they fit once the running jobs have ended
 
   void reserve(uint64_t job, uint64_t bytes) { reserved_bytes_[job] += bytes; }
   void release(uint64_t job) { reserved_bytes_.erase(job); }

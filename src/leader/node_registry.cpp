@@ -168,8 +168,8 @@ void NodeRegistry::set_open_jobs(Ids jobs) {
   inventories_.set_open_jobs(std::move(jobs));
 }
 
-void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
-                       std::function<void(const Outcome&)> settled) {
+void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
+                       std::string_view failure_event) {
   const Charge charge{job, command.counter, false, command.repeated};
   const NodeId node = command.node;
   const pb::Request& order = command.request;
@@ -183,14 +183,13 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
   if (needs_any || command.target != kNoNode)
     dependents_[serial] = {node, charge, needs_any ? kNoNode : command.target};
   for (const NodeId changed : {node, command.target}) inventories_.expect_changes(changed, 1);
-  if (command.task != 0) command.request.set_serial(serial);
-  const auto answered = [=, this, task = command.task, target = command.target,
-                         returned = std::move(returned), settled = std::move(settled)](const Reply& reply) {
+  command.request.set_serial(serial);
+  const auto answered = [=, this, target = command.target, returned = scope.bind(std::move(command.returned)),
+                         settled = scope.bind(std::move(command.settled))](const Reply& reply) {
     dependents_.erase(serial);
     for (const NodeId changed : {node, target}) inventories_.expect_changes(changed, -1);
-    if (task == 0) return;
     returned();
-    Outcome outcome{task, reply.error, is_range || !reply.error ? kNoNode : target};
+    Outcome outcome{reply.error, is_range || !reply.error ? kNoNode : target};
     if (is_audit) outcome.audit = parse<pb::AuditReply>(reply.body);
     std::set<NodeId> changed = {node, target};
     if (is_range) {
@@ -200,12 +199,14 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, Done returned,
                                     inventories_.take_receipt(parse<pb::Receipt>(reply.body))))) {
       changed.clear();  // the sender of a copy or a recovery file has changed nothing of its own
     }
+    if (outcome.error && outcome.error->fault() != Fault::kCancelled)
+      env_.log(failure_event, "{}", outcome.error->what());
     changed.erase(kNoNode);
     if (changed.empty()) return settled(outcome);
     refresh({changed.begin(), changed.end()}, {job, charge.counter},
             [settled, outcome] { settled(outcome); });
   };
-  call_with_retry(node, std::move(command.request), charge, answered);
+  calls_.call_with_retry(node, std::move(command.request), charge, answered);
 }
 
 // Leaves in `changed` the nodes whose files must be listed anew.

@@ -13,7 +13,7 @@ namespace prefixsort {
 
 // The leader's view of the nodes: which are up, and which tasks they run. A node is up only from the moment
 // that it has listed its files, so one that returns with an old or empty disk is never taken at its old
-// word. The rest of the leader reaches the nodes only through here.
+// word.
 class NodeRegistry {
  public:
   using Done = std::function<void()>;
@@ -29,8 +29,9 @@ class NodeRegistry {
   // Gives up the calls to the node, and stops the tasks that need it. It is up again once it has listed its
   // files.
   void lose(NodeId node, std::string_view why);
-  // `returned` is called as the node answers, and `settled` once its effects are in the file index.
-  void run(uint64_t job, NodeCommand command, Done returned, std::function<void(const Outcome&)> settled);
+  // A failure is logged as that event.
+  void run(uint64_t job, NodeCommand command, const Scope& scope, std::string_view failure_event);
+  void read_clock() { world_.now_ms = env_.steady_ms(); }
 
   // False until the nodes have had time to report to this leader.
   bool assembled() const { return assembled_; }
@@ -49,23 +50,13 @@ class NodeRegistry {
   std::vector<NodeId> nodes_in_doubt(const std::vector<pb::Counts>& round) const;
   pb::StatusReply status();
 
-  // See NodeCalls.
-  void call(NodeId node, pb::Request request, Charge charge, int64_t timeout_ms, Network::Callback done) {
-    calls_.call(node, std::move(request), charge, timeout_ms, std::move(done));
-  }
-  void call_with_retry(NodeId node, pb::Request request, Charge charge, Network::Callback done) {
-    calls_.call_with_retry(node, std::move(request), charge, std::move(done));
-  }
-  void set_payer(uint64_t job, std::function<bool(uint64_t)> pay) { calls_.set_payer(job, std::move(pay)); }
-
-  // See Inventories.
+  NodeCalls& calls() { return calls_; }
+  Inventories& inventories() { return inventories_; }
   FileIndex& file_index() { return inventories_.index(); }
   const FileIndex& file_index() const { return inventories_.index(); }
   void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
     inventories_.refresh(nodes, charge, std::move(done));
   }
-  void remove(const std::vector<PlacedFile>& files, Charge charge) { inventories_.remove(files, charge); }
-  void after_deletions(uint64_t job, Done done) { inventories_.after_deletions(job, std::move(done)); }
   void expect_uploads(uint64_t job) { inventories_.expect_uploads(job); }
   void set_open_jobs(Ids jobs);
 

@@ -89,11 +89,12 @@ class NodeRegistryTest : public testing::Test {
 
   // Node 1 finishes a range, with its recovery file on node 2. Returns how many inventories that took.
   unsigned finish_range(const pb::Receipt& recovery) {
-    NodeCommand command{.task = 1, .node = 1, .target = 2};
+    NodeCommand command{.node = 1, .target = 2};
     command.request.mutable_run_range();
     const unsigned before = inventories_;
     bool settled = false;
-    registry_->run(7, command, [] {}, [&](const Outcome&) { settled = true; });
+    command.settled = [&](const Outcome&) { settled = true; };
+    registry_->run(7, command, scope_, "failed");
     EXPECT_TRUE(soon([&] { return !unanswered_.empty(); }));
     pb::RangeOutcome outcome;
     *outcome.add_receipts() = recovery;
@@ -103,6 +104,7 @@ class NodeRegistryTest : public testing::Test {
     return inventories_ - before;
   }
 
+  Scope scope_;
   std::mutex mutex_;
   std::vector<pb::FileInfo> listed_;
   std::vector<Ids> cancels_;  // the nodes that each names
@@ -191,9 +193,9 @@ TEST_F(NodeRegistryTest, OnlyOpenJobsKeepTheMetadataOfTheirSources) {
 TEST_F(NodeRegistryTest, OnlyTheTasksThatNeedALostNodeAreTold) {
   pass(100, {0, 1, 2, 3});
   for (const auto& [node, target] : {std::pair<NodeId, NodeId>{0, 3}, {0, 3}, {1, 2}, {2, kNoNode}}) {
-    NodeCommand range{.task = 1, .node = node, .target = target};
+    NodeCommand range{.node = node, .target = target};
     range.request.mutable_run_range();
-    registry_->run(7, range, [] {}, [](const Outcome&) {});
+    registry_->run(7, range, scope_, "failed");
   }
   for (const NodeId node : {3, 2}) {
     registry_->lose(node, "its machine has failed");
@@ -204,9 +206,9 @@ TEST_F(NodeRegistryTest, OnlyTheTasksThatNeedALostNodeAreTold) {
 
 TEST_F(NodeRegistryTest, CallingOffACopyCountsAsTheCopyDoes) {
   pass(100, {0, 1, 2, 3});
-  NodeCommand copy{.task = 1, .node = 1, .counter = Counter::kMirror, .target = 2};
+  NodeCommand copy{.node = 1, .counter = Counter::kMirror, .target = 2};
   copy.request.mutable_copy_file();
-  registry_->run(7, copy, [] {}, [](const Outcome&) {});
+  registry_->run(7, copy, scope_, "failed");
   pass(5000, {0, 1, 3});
   ASSERT_TRUE(soon([&] { return charges_.contains(pb::Request::kCancel); }));
   EXPECT_EQ(charges_[pb::Request::kCancel].job, 7U);

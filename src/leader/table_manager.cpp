@@ -42,7 +42,18 @@ pb::Report abridged(pb::Report report) {
 // Pins live in the leader's memory, so a new leader gives all readers time to renew theirs.
 TableManager::TableManager(LeaderContext& context)
     : context_(context),
-      rebalancer_(std::make_shared<Rebalancer>(context.registry.world(), context.registry.file_index())) {
+      rebalancer_(context.world, context.files,
+                  {.live_files = [this] { return live_files(); },
+                   .is_in_use =
+                       [this](uint64_t job) {
+                         return jobs_.read.contains(job) || jobs_.open.contains(job) || !has(job);
+                       },
+                   .run =
+                       [this](uint64_t job, NodeCommand command) {
+                         kept(job).recount_due = true;
+                         context_.registry.run(job, std::move(command), scope_, "move_failed");
+                       },
+                   .remove = std::bind_front(&TableManager::remove, this)}) {
   for (const std::string_view kind : {"manifest", "chunks"}) {
     for (const uint64_t job : context.records.jobs_with(kind)) pin(job);
   }
@@ -53,7 +64,7 @@ TableManager::TableManager(LeaderContext& context)
 
 TableManager::Kept& TableManager::kept(uint64_t job) {
   if (const auto found = kept_.find(job); found != kept_.end()) return found->second;
-  ReplicaRepairer::Subject subject{context_.records.job(job)};
+  StoredVersion subject{context_.records.job(job)};
   const auto manifest = context_.records.get<pb::Manifest>("manifest", job);
   const auto plan = context_.records.get<pb::Plan>("plan", job);
   const auto chunks = context_.records.get<pb::Dataset>("chunks", job);
@@ -61,7 +72,7 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
     subject.manifest = *manifest;
     subject.splitters = KeyList(plan->splitters());
     for (const pb::Manifest::Range& range : manifest->ranges()) {
-      if (range.job() != 0) subject.files[range.job()] = &context_.registry.file_index().of_job(range.job());
+      if (range.job() != 0) subject.files[range.job()] = &context_.files.of_job(range.job());
     }
   } else if (chunks && !subject.record.has_spec()) {
     subject.dataset = *chunks;
@@ -70,18 +81,20 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   }
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
-  auto repairer = std::make_shared<ReplicaRepairer>(std::move(subject), context_.registry.world(),
-                                                    context_.registry.file_index().of_job(job));
-  return kept_[job] = {std::move(repairer), recorded};
+  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job));
+  return kept_.emplace(job, Kept{std::move(repairer), recorded}).first->second;
+}
+
+void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
+  context_.inventories.remove(files, clearing_charge(context_.records.job(job)));
 }
 
 void TableManager::advance(int64_t now_ms, Jobs jobs) {
   const bool settled =
       now_ms - context_.registry.last_loss_ms() >= kRepairDelayMs || context_.registry.complete();
-  const uint64_t world_version = context_.registry.world().version;
+  const uint64_t world_version = context_.world.version;
   if (std::get<0>(seen_) != world_version) disturbed_ms_ = now_ms;
-  const Inputs inputs(world_version, context_.registry.file_index().version(), context_.records.version(),
-                      settled);
+  const Inputs inputs(world_version, context_.files.version(), context_.records.version(), settled);
   has_work_ |= pins_.age(now_ms);
   has_work_ |= std::exchange(seen_, inputs) != inputs || jobs_ != jobs;
   jobs_ = std::move(jobs);
@@ -129,8 +142,8 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
 LiveFiles TableManager::live_files() {
   LiveFiles live;
   const auto add = [&](uint64_t job, uint64_t payer) {
-    const ReplicaRepairer& version = repairer(job);
-    for (size_t item = 0; item < version.items(); ++item) live[to_key(version.name_of(item))] = payer;
+    const StoredVersion& version = repairer(job).subject();
+    for (size_t item = 0; item < version.items(); ++item) live[to_key(version.file(item))] = payer;
   };
   for (const auto& [name, table] : context_.records.tables()) {
     for (const pb::Table::Version& version : table.versions())
@@ -148,23 +161,7 @@ void TableManager::rebalance(int64_t now_ms, bool settled) {
   const bool has_jobs = now_ms - last_job_ms_ < hastened(kMoveDelayMs);
   if (!has_jobs || last_without_jobs_ms_ == 0) last_without_jobs_ms_ = now_ms;
   const bool yields = has_jobs && now_ms - last_without_jobs_ms_ < hastened(kYieldToJobsMs);
-  const Rebalancer::Chance chance{
-      .may_start = !yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_,
-      .live_files = [this] { return live_files(); },
-      .is_in_use =
-          [this](uint64_t job) { return jobs_.read.contains(job) || jobs_.open.contains(job) || !has(job); }};
-  Rebalancer::Orders orders = rebalancer_->advance(now_ms, chance);
-  for (auto& [job, command] : orders.copies) {
-    kept(job).recount_due = true;
-    context_.registry.run(
-        job, std::move(command), [] {},
-        [this, rebalancer = std::weak_ptr(rebalancer_)](const Outcome& outcome) {
-          if (outcome.error) context_.host.log("move_failed", "{}", outcome.error->what());
-          if (const auto alive = rebalancer.lock()) alive->settle(outcome, context_.host.steady_ms());
-        });
-  }
-  for (const auto& [job, files] : orders.deletions)
-    context_.registry.remove(files, clearing_charge(context_.records.job(job)));
+  rebalancer_.advance(!yields && now_ms - disturbed_ms_ >= hastened(kMoveDelayMs) && !recording_);
 }
 
 // The current version has the links first. An older one waits while a later one is being repaired, and its
@@ -250,35 +247,29 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   Kept& entry = kept(job);
   // An idle repairer answers any change of its files with a pass over them all, at some microseconds each.
   // Moves and deletions bring changes by the thousand.
-  if (const uint64_t files_version = entry.repairer->subject().files_version();
-      entry.repairer->idle() && files_version != entry.files_version) {
+  if (const uint64_t files_version = entry.repairer.subject().files_version();
+      entry.repairer.idle() && files_version != entry.files_version) {
     if (now_ms < entry.next_scan_ms) {
       has_work_ = true;
       return;
     }
     entry.files_version = files_version;
-    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer->items() / 8);
+    entry.next_scan_ms = now_ms + static_cast<int64_t>(entry.repairer.items() / 8);
   }
-  for (NodeCommand& command : entry.repairer->advance(now_ms, effort)) {
+  for (NodeCommand& command : entry.repairer.advance(effort)) {
     entry.recount_due = true;
-    context_.registry.run(
-        job, std::move(command), [] {},
-        [this, repairer = std::weak_ptr(entry.repairer)](const Outcome& outcome) {
-          if (outcome.error) context_.host.log("copy_failed", "{}", outcome.error->what());
-          if (const auto alive = repairer.lock()) alive->settle(outcome, context_.host.steady_ms());
-        });
+    context_.registry.run(job, std::move(command), entry.scope, "copy_failed");
   }
-  has_work_ |= !entry.repairer->at_rest();
-  is_repairing_ |= !entry.repairer->idle();
-  if (!entry.repairer->idle()) return;
-  context_.registry.remove(entry.repairer->take_garbage(rebalancer_->in_transit()),
-                           clearing_charge(context_.records.job(job)));
-  const bool newly_mirrored = !entry.mirror_recorded && entry.repairer->mirrored();
+  has_work_ |= !entry.repairer.at_rest();
+  is_repairing_ |= !entry.repairer.idle();
+  if (!entry.repairer.idle()) return;
+  remove(job, entry.repairer.take_garbage(rebalancer_.in_transit()));
+  const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
   if (!newly_mirrored && !entry.recount_due) return;
   has_work_ = true;
-  if (recording_ || !(newly_mirrored || rebalancer_->at_rest())) return;
+  if (recording_ || !(newly_mirrored || rebalancer_.at_rest())) return;
   recording_ = true;
-  entry.recount_due = !rebalancer_->at_rest();
+  entry.recount_due = !rebalancer_.at_rest();
   recount(job, newly_mirrored, [this, job, newly_mirrored] {
     recording_ = false;
     has_work_ = true;
@@ -291,7 +282,7 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
   const pb::JobRecord& record = context_.records.job(job);
   const int64_t age_ms = std::max<int64_t>(1, context_.host.unix_ms() - record.submitted_unix_ms());
   // Telling nodes that the job is over calls off its tasks, and so would stop the copies under way.
-  const bool job_over = kept(job).repairer->idle() && rebalancer_->at_rest();
+  const bool job_over = kept(job).repairer.idle() && rebalancer_.at_rest();
   const Charge charge{job, record.has_spec() ? Counter::kMirror : Counter::kLoad, true};
   collect_counts(context_, record, charge, job_over, [=, this, done = std::move(done)](const auto& round) {
     if (auto report = context_.records.get<pb::Report>("report", job)) {
@@ -374,21 +365,20 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
       if (context_.records.job(job).base_job() == 0) continue;
       const StoredVersion& version = repairer(job).subject();
       for (int range = 0; range < version.manifest.ranges_size(); ++range) {
-        if (version.range(range).job() != 0) shared_segments_.insert(to_key(version.segment(range)));
+        if (version.range(range).job() != 0) shared_segments_.insert(to_key(version.file(range)));
       }
     }
   }
-  FileIndex& file_index = context_.registry.file_index();
   Ids jobs;
-  for (const auto& [job, files] : file_index.jobs()) {
+  for (const auto& [job, files] : context_.files.jobs()) {
     if (!is_dead(job)) continue;
-    const uint64_t version = files.version + context_.registry.world().version;
-    if (std::exchange(swept_[job], version) != version || files.empty()) jobs.push_back(job);
+    const uint64_t version = files.version + context_.world.version;
+    if (std::exchange(swept_[job], version) != version || files.count == 0) jobs.push_back(job);
   }
   for (const uint64_t job : jobs) {
     invariant(context_.records.job(job).state() > pb::JOB_RUNNING,
               "only an ended job's files are cleared away");
-    std::vector<PlacedFile> garbage = list_files(job, file_index.of_job(job));
+    std::vector<PlacedFile> garbage = list_files(job, context_.files.of_job(job));
     // Files that were set aside, or that an old disk has brought back, may be the last copy of a segment that
     // a live version names.
     const bool at_risk = is_shared_at_risk(job);
@@ -396,13 +386,13 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     std::erase_if(garbage, [&](const PlacedFile& file) {
       return file.name.kind() == pb::KIND_SEGMENT ? shared_segments_.contains(to_key(file.name)) : at_risk;
     });
-    context_.registry.remove(garbage, clearing_charge(context_.records.job(job)));
+    remove(job, garbage);
     if (!garbage.empty())
-      context_.registry.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
+      context_.inventories.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
     const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
-    if (shared == shared_segments_.end() || std::get<0>(*shared) != job) file_index.forget_if_empty(job);
+    if (shared == shared_segments_.end() || std::get<0>(*shared) != job) context_.files.forget_if_empty(job);
     // Files that arrive late start a new count, which could match the old one.
-    if (!file_index.jobs().contains(job)) swept_.erase(job);
+    if (!context_.files.jobs().contains(job)) swept_.erase(job);
   }
 }
 

@@ -33,7 +33,7 @@ class TableManager {
   }
   bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
-  ReplicaRepairer& repairer(uint64_t job) { return *kept(job).repairer; }
+  ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
   bool has(uint64_t job) const { return kept_.contains(job); }
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // The job whose version a job with this spec would build on now; 0 for none.
@@ -51,13 +51,15 @@ class TableManager {
 
  private:
   struct Kept {
-    std::shared_ptr<ReplicaRepairer> repairer;
+    ReplicaRepairer repairer;
     bool mirror_recorded = false;
     bool recount_due = false;
     uint64_t files_version = 0;  // when it was last tended while idle
     int64_t next_scan_ms = 0;
+    Scope scope{};
   };
   Kept& kept(uint64_t job);
+  void remove(uint64_t job, const std::vector<PlacedFile>& files);
   void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
   void tend_all(int64_t now_ms, bool settled);
@@ -72,9 +74,8 @@ class TableManager {
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
   Pins pins_;
-  std::map<uint64_t, bool>
-      was_mirrored_;               // of replaced tables, so that listing jobs need not read their reports
-  bool may_drop_versions_ = true;  // a mirror has ended since the last look
+  std::map<uint64_t, bool> was_mirrored_;  // of replaced tables, so that listing jobs reads no reports
+  bool may_drop_versions_ = true;          // a mirror has ended since the last look
   Jobs jobs_;
   // Tables are gone through only while they have work, or when something has changed.
   using Inputs = std::tuple<uint64_t, uint64_t, uint64_t, bool>;
@@ -82,7 +83,8 @@ class TableManager {
   bool has_work_ = true;
   bool is_repairing_ = false;
   int64_t tended_ms_ = 0;
-  std::shared_ptr<Rebalancer> rebalancer_;
+  Rebalancer rebalancer_;
+  Scope scope_;
   int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving
   int64_t last_job_ms_ = 0;
   int64_t last_without_jobs_ms_ = 0;

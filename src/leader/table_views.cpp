@@ -12,7 +12,7 @@ namespace {
 
 // The files of its own job, and of all that it rests on. What versions share counts for each of them.
 uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
-  const auto& held = context.registry.file_index().jobs();
+  const auto& held = context.files.jobs();
   uint64_t bytes = 0;
   const auto& records = context.records.jobs();
   for (uint64_t job = version.record.id(); records.contains(job); job = records.at(job).base_job()) {
@@ -23,7 +23,7 @@ uint64_t stored_bytes(LeaderContext& context, const StoredVersion& version) {
 
 pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, const std::string& name,
                            uint64_t version = 0) {
-  const ReplicaRepairer::Subject& subject = repairer.subject();
+  const StoredVersion& subject = repairer.subject();
   pb::TableSummary summary;
   for (const pb::Manifest::Range& range : subject.manifest.ranges())
     summary.set_parts(summary.parts() + range.parts());
@@ -32,7 +32,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   summary.set_job(subject.record.id());
   *summary.mutable_totals() = to_message(subject.totals());
   summary.set_mirrored(repairer.mirrored());
-  if (context.registry.world().copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
+  if (context.world.copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
   summary.set_ranges_at_risk(repairer.health().at_risk);
   summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
@@ -59,7 +59,7 @@ pb::TableSummary summarize_dataset(LeaderContext& context, TableManager& tables,
   return all;
 }
 
-const pb::Manifest::Range& range_of(const ReplicaRepairer::Subject& table, uint32_t number) {
+const pb::Manifest::Range& range_of(const StoredVersion& table, uint32_t number) {
   if (number >= static_cast<uint32_t>(table.manifest.ranges_size()))
     fail(Fault::kUsage, "the table has no such range");
   return table.manifest.ranges(static_cast<int>(number));
@@ -71,16 +71,16 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
   const pb::Manifest::Range& range = range_of(table, number);
   pb::RangeView view;
   view.set_range(number);
-  *view.mutable_segment() = table.segment(number);
+  *view.mutable_segment() = table.file(number);
   *view.mutable_totals() = range.kept();
   view.set_first_part(first_part);
   view.set_parts(range.parts());
   const Safety safety = repairer.assess(number).safety;
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
-  const auto& attempts = context.registry.file_index().of_job(view.segment().job()).attempts;
+  const auto& attempts = context.files.of_job(view.segment().job()).attempts;
   if (const auto found = attempts.find(range.attempt()); found != attempts.end()) {
-    const World& world = context.registry.world();
+    const World& world = context.world;
     for (const NodeId node : found->second.copies) {
       if (world.up(node)) view.add_holders(node);
     }
@@ -121,7 +121,7 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   const pb::Table::Version version = find_version(context.records.table(table_name), table_name, wanted);
   const uint64_t job = version.job();
   ReplicaRepairer& repairer = tables.repairer(job);
-  const ReplicaRepairer::Subject& table = repairer.subject();
+  const StoredVersion& table = repairer.subject();
   const pb::Bounds& bounds = request.bounds();
   const size_t first =
       table.splitters.count_while([&](std::string_view key) { return key <= bounds.from(); });
@@ -146,9 +146,8 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
     first_part += parts;
   }
   if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
-  for (const auto& [node, name] : list_files(job, context.registry.file_index().of_job(job))) {
-    if (!context.registry.world().up(node) ||
-        (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
+  for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {
+    if (!context.world.up(node) || (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY))
       continue;
     pb::TableView::Placed& placed = *view.add_spread_copy();
     placed.set_node(node);
@@ -162,8 +161,7 @@ pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool wit
   if (record.state() > pb::JOB_RUNNING) fail(Fault::kCancelled, "the job has ended");
   pb::RemovalChunks located;
   if (const auto uploaded = with_chunks ? context.records.get<pb::Dataset>("chunks", job) : std::nullopt)
-    located =
-        place_removals(*uploaded, context.registry.file_index().of_job(job), context.registry.world(), {});
+    located = place_removals(*uploaded, context.files.of_job(job), context.world, {});
   *located.mutable_taken_down() =
       hidden_keys(context.records, record.spec().table(), to_ids(record.takedowns()), {});
   return located;
@@ -179,11 +177,11 @@ pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const p
 
 // Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.
 pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
-  const ReplicaRepairer::Subject& table = tables.repairer(request.job()).subject();
+  const StoredVersion& table = tables.repairer(request.job()).subject();
   if (range_of(table, request.range()).job() != 0) fail(Fault::kMissing, "that range has no spread copy");
   const uint64_t attempt = table.range(request.range()).attempt();
-  const World& world = context.registry.world();
-  const JobFiles& files = context.registry.file_index().of_job(request.job());
+  const World& world = context.world;
+  const JobFiles& files = context.files.of_job(request.job());
   const auto found = files.attempts.find(attempt);
   if (found == files.attempts.end() || found->second.recovery_files.empty())
     fail(Fault::kMissing, "that range has no spread copy");
