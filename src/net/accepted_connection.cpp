@@ -1,7 +1,5 @@
 #include "net/accepted_connection.h"
 
-#include "base/log.h"
-
 namespace prefixsort {
 namespace {
 
@@ -64,12 +62,6 @@ class AcceptedConnection final : public Connection {
           if (const auto connection = weak.lock()) connection->send(std::move(reply));
         },
         weak_from_this());
-  }
-
-  // Strangers are not logged: they could fill the disk.
-  void on_closed(const std::string& reason, Outage /*outage*/, bool damaged) override {
-    if (damaged && peer().node != kNoNode)
-      log("connection_damaged", "closed a connection from node {}: {}", peer().node, reason);
   }
 };
 

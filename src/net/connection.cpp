@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/clock.h"
+#include "base/log.h"
 
 namespace prefixsort {
 namespace {
@@ -26,13 +27,14 @@ Connection::Connection(NetworkContext& context, Socket socket, Role role,
     : context_(context),
       socket_(std::move(socket)),
       role_(role),
+      peer_(context.options.self),
       handshake_(std::move(handshake)),
       parser_(format_from(opposite(role), context.options)) {}
 
 void Connection::enlist(int64_t connect_limit_ms) {
   deadline_ms_ = steady_ms() + connect_limit_ms;
   context_.connections.insert(shared_from_this());
-  ++context_.connection_count;
+  context_.connection_count = context_.connections.size();
 }
 
 void Connection::begin() {
@@ -60,23 +62,24 @@ void Connection::guarded(void (Connection::*step)()) {
   try {
     (this->*step)();
   } catch (const Error& error) {
-    shut(error.what(), Outage::kBreak, error.fault() == Fault::kCorrupt);
+    // Strangers are not logged: they could fill the disk.
+    if (error.fault() == Fault::kCorrupt && peer().node != kNoNode)
+      log("connection_damaged", "closed a connection with node {}: {}", peer().node, error.what());
+    close(error.what(), Outage::kBreak);
   }
 }
 
-void Connection::close(const std::string& reason, Outage outage) { shut(reason, outage, false); }
-
-void Connection::shut(const std::string& reason, Outage outage, bool damaged) {
+void Connection::close(const std::string& reason, Outage outage) {
   if (closed_) return;
   closed_ = true;
   const auto self = shared_from_this();
   count_received(kOpeningCall, handshake_ ? handshake_->charge() : frame_charge_, uncounted_bytes_);
+  context_.connections.erase(self);
+  context_.connection_count = context_.connections.size();
+  on_closed(reason, outage);
   context_.throttle.forget(socket_.native_handle());
   close_socket(socket_);
   outbox_ = {};
-  context_.connections.erase(self);
-  --context_.connection_count;
-  on_closed(reason, outage, damaged);
 }
 
 bool Connection::metered() const { return context_.options.self.node != kNoNode && peer().node != kNoNode; }
@@ -102,11 +105,8 @@ void Connection::read() {
   if (handshake_) return;
   take_frames(input);
   deadline_ms_ = (context_.heard_ms[peer_.node] = steady_ms()) + kSilenceLimitMs;
-  expect_rest_of_frame();
-}
 
-// Waking for each packet costs more than its bytes do: on one core it is two thread switches.
-void Connection::expect_rest_of_frame() {
+  // Waking for each packet costs more than its bytes do: on one core it is two thread switches.
   const size_t text_bytes = parser_.missing_bytes();
   const size_t missing_bytes = session_ ? session_->missing_bytes(text_bytes) : text_bytes;
   const size_t bytes = std::clamp<size_t>(missing_bytes, 1, kReadBytes / 2);
@@ -115,16 +115,19 @@ void Connection::expect_rest_of_frame() {
 
 void Connection::shake_hands(std::string_view& input) {
   std::string output;
+  const auto send_output = [&] { outbox_.add_handshake(output, kOpeningCall, handshake_->charge()); };
   bool finished = false;
   try {
     finished = handshake_->advance(input, output);
   } catch (const Error&) {
-    outbox_.add_handshake(std::move(output), kOpeningCall, handshake_->charge());
-    if (outbox_.prepare()) write_once();
+    send_output();
+    write_once(outbox_.next());
     throw;
   }
-  outbox_.add_handshake(std::move(output), kOpeningCall, handshake_->charge());
+  send_output();
   schedule_write();
+  constexpr size_t kMaxHandshakeBytes = 2048;
+  if (!finished && uncounted_bytes_ > kMaxHandshakeBytes) fail(Fault::kCorrupt, "the handshake is too long");
   if (!finished) return;
   peer_ = handshake_->peer();
   const Charge charge = handshake_->charge();
@@ -136,22 +139,17 @@ void Connection::shake_hands(std::string_view& input) {
 
 void Connection::take_frames(std::string_view input) {
   while (!input.empty()) {
-    inside_frame_ = true;
-    if (session_) {
-      std::string_view plain = session_->open(input);
-      parser_.feed(plain);
-      if (!plain.empty()) fail(Fault::kCorrupt, "a TLS record holds parts of two messages");
-    } else {
-      parser_.feed(input);
-    }
-    if (!parser_.has_header()) continue;
-    frame_charge_ = charge_of(parser_.frame());
-    if (!parser_.complete() && !input.empty()) continue;
-    count_received(parser_.frame().call, frame_charge_, uncounted_bytes_ - input.size());
-    if (!parser_.complete()) continue;
-    inside_frame_ = false;
+    std::string_view record = session_ ? session_->open(input) : std::string_view();
+    std::optional<Frame> whole = parser_.feed(session_ ? record : input);
+    if (!record.empty()) fail(Fault::kCorrupt, "a TLS record holds parts of two messages");
+    inside_frame_ = !whole;
+    const Frame* frame = whole ? &*whole : parser_.frame();
+    if (frame == nullptr) continue;
+    frame_charge_ = charge_of(*frame);
+    if (whole || input.empty()) count_received(frame->call, frame_charge_, uncounted_bytes_ - input.size());
+    if (!whole) continue;
     frame_charge_ = {};
-    on_frame(parser_.take());
+    on_frame(std::move(*whole));
   }
 }
 
@@ -159,7 +157,7 @@ void Connection::count_received(uint64_t call, Charge charge, uint64_t bytes) {
   if (bytes == 0) return;
   uncounted_bytes_ -= bytes;
   if (metered()) context_.meter.count_received(charge, peer(), bytes);
-  on_received(call, bytes);
+  if (Reply* reply = reply_to(call)) reply->reply_wire_bytes += bytes;
 }
 
 void Connection::send(Frame frame) {
@@ -176,40 +174,32 @@ void Connection::schedule_write() {
 }
 
 void Connection::write() {
-  write_scheduled_ = false;
-  for (int turn = 0; outbox_.prepare(); ++turn) {
-    if (turn == kWritesPerTurn) return schedule_write();
-    const size_t staged_bytes = outbox_.staged_bytes();
-    const bool small = staged_bytes <= Throttle::kSmallBytes;
-    const size_t room = small ? staged_bytes : context_.throttle.room(socket_.native_handle());
-    if (room == 0) return await_room();
-    const bool taken = write_once(room);
-    if (!small)
-      context_.throttle.note_written(socket_.native_handle(), staged_bytes - outbox_.staged_bytes(),
-                                     round_trip_ms_);
-    if (!taken) return write_later();
+  const auto resume = [self = shared_from_this()](auto...) { self->guarded(&Connection::write); };
+  const int descriptor = socket_.native_handle();
+  for (int turn = 0; turn < kWritesPerTurn; ++turn) {
+    const std::string_view bytes = outbox_.next();
+    write_scheduled_ = !bytes.empty();
+    if (bytes.empty()) return;
+    const bool small = bytes.size() <= Throttle::kSmallBytes;
+    const std::string_view offered = small ? bytes : bytes.substr(0, context_.throttle.room(descriptor));
+    if (offered.empty()) return context_.throttle.wait(resume);
+    const size_t taken_bytes = write_once(offered);
+    if (!small) context_.throttle.note_written(descriptor, taken_bytes, round_trip_ms_);
+    if (taken_bytes < offered.size()) return socket_.async_wait(Socket::wait_write, resume);
   }
+  boost::asio::post(*context_.io, resume);
 }
 
-void Connection::await_room() {
-  write_scheduled_ = true;
-  context_.throttle.wait([self = shared_from_this()] { self->guarded(&Connection::write); });
-}
-
-void Connection::write_later() {
-  write_scheduled_ = true;
-  socket_.async_wait(Socket::wait_write, [self = shared_from_this()](boost::system::error_code /*error*/) {
-    self->guarded(&Connection::write);
-  });
-}
-
-bool Connection::write_once(size_t most_bytes) {
+size_t Connection::write_once(std::string_view bytes) {
   const auto hold = context_.meter.hold();
-  return outbox_.write_to(socket_.native_handle(), most_bytes,
-                          [this](uint64_t call, Charge charge, uint64_t bytes) {
-                            if (metered()) context_.meter.count_sent(charge, bytes, peer().node);
-                            on_sent(call, bytes);
-                          });
+  const ssize_t result = ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  if (result < 0) throw Error(Fault::kUnreachable, describe_errno(errno));
+  outbox_.consume(result, [this](uint64_t call, Charge charge, uint64_t share) {
+    if (metered()) context_.meter.count_sent(charge, share, peer().node);
+    if (Reply* reply = reply_to(call)) reply->request_wire_bytes += share;
+  });
+  return result;
 }
 
 }  // namespace prefixsort

@@ -45,6 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send(Frame frame);
   void close(const std::string& reason, Outage outage = Outage::kNone);
   bool closed() const { return closed_; }
+  bool connected() const { return begun_; }
   // Called a few times a second. Closes the connection if it is stuck.
   virtual void watch(int64_t now_ms);
 
@@ -52,6 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The handshake's bytes are reported as those of this call, the first on a connection.
   static constexpr uint64_t kOpeningCall = 0;
 
+  // With no handshake it leads to this node itself, and never uses its socket.
   Connection(NetworkContext& context, Socket socket, Role role, std::unique_ptr<Handshake> handshake);
 
   // Lists the connection in the context until it closes.
@@ -62,32 +64,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Who pays for a frame whose header has arrived. Throws if nobody does.
   virtual Charge charge_of(const Frame& header) = 0;
   virtual void on_frame(Frame frame) = 0;
-  virtual void on_closed(const std::string& reason, Outage outage, bool damaged) = 0;
-  virtual void on_sent(uint64_t /*call*/, uint64_t /*bytes*/) {}
-  virtual void on_received(uint64_t /*call*/, uint64_t /*bytes*/) {}
+  virtual void on_closed(const std::string& /*reason*/, Outage /*outage*/) {}
+  virtual Reply* reply_to(uint64_t /*call*/) { return nullptr; }  // which is told what the call has cost
 
   NetworkContext& context() { return context_; }
   Socket& socket() { return socket_; }
   Outbox& outbox() { return outbox_; }
   Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
   int64_t round_trip_ms() const { return round_trip_ms_; }
-  bool connected() const { return begun_; }
-  bool established() const { return !handshake_ && !closed_; }
+  bool established() const { return !handshake_; }
 
  private:
   void guarded(void (Connection::*step)());
-  void shut(const std::string& reason, Outage outage, bool damaged);
   void await_input();
   void read();
-  void expect_rest_of_frame();
   void shake_hands(std::string_view& input);
   void take_frames(std::string_view input);
   void count_received(uint64_t call, Charge charge, uint64_t bytes);
   void schedule_write();
   void write();
-  void write_later();
-  void await_room();
-  bool write_once(size_t most_bytes = SIZE_MAX);
+  size_t write_once(std::string_view bytes);
   bool metered() const;
 
   NetworkContext& context_;

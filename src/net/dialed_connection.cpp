@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "net/accepted_connection.h"
 
 namespace prefixsort {
 namespace {
@@ -14,72 +15,83 @@ constexpr int64_t kQuietMs = 2000;
 
 DialedConnection::DialedConnection(NetworkContext& context, NodeId target, Charge charge)
     : Connection(context, Socket(*context.io), Role::kDialer,
-                 std::make_unique<Handshake>(context.options, target, charge)) {}
-
-std::shared_ptr<DialedConnection> DialedConnection::self() {
-  return std::static_pointer_cast<DialedConnection>(shared_from_this());
-}
+                 target == context.options.self.node
+                     ? nullptr
+                     : std::make_unique<Handshake>(context.options, target, charge)) {}
 
 void DialedConnection::call(std::string request, CallOptions options, Network::Callback done) {
+  const uint64_t number = next_number_++;
+  Call& call = calls_[number] = {options.charge, std::move(done), options.relay.has_value(), steady_ms()};
   ++awaited_;
-  const uint64_t number = calls_.add(options.charge, [this, done = std::move(done)](Reply reply) {
-    --awaited_;
-    last_ended_ms_ = steady_ms();
-    reply.round_trip_ms = round_trip_ms();
-    done(std::move(reply));
-  });
   if (options.timeout_ms > 0) {
-    calls_.set_timeout(number, *context().io, options.timeout_ms, [self = self(), number, options] {
-      self->give_up(number, self->unreachable(fmt::format("no reply within {} ms", options.timeout_ms)),
-                    Outage::kNone);
+    call.timer = std::make_unique<boost::asio::steady_timer>(*context().io,
+                                                             std::chrono::milliseconds(options.timeout_ms));
+    call.timer->async_wait([self = self(), number, options](boost::system::error_code cancelled) {
+      if (!cancelled)
+        self->give_up(number, fmt::format("no reply within {} ms", options.timeout_ms), Outage::kNone);
     });
   }
-  calls_.find(number)->stays = options.relay.has_value();
-  send({.call = number, .charge = options.charge, .body = std::move(request)});
+  Frame frame{.call = number, .charge = options.charge, .body = std::move(request)};
+  if (peer().node != context().options.self.node) return send(std::move(frame));
+  serve_request(context(), peer(), std::move(frame), [weak = std::weak_ptr(self())](Frame reply) {
+    if (const auto self = weak.lock()) self->on_frame(std::move(reply));
+  });
 }
 
-std::optional<int64_t> DialedConnection::idle_since_ms() const {
-  return awaited_ == 0 ? std::optional(last_ended_ms_) : std::nullopt;
+void DialedConnection::end(Call& call) {
+  call.timer.reset();
+  const Network::Callback done = std::exchange(call.done, nullptr);
+  if (!done) return;
+  --awaited_;
+  last_ended_ms_ = steady_ms();
+  call.reply.round_trip_ms = round_trip_ms();
+  try {
+    done(std::move(call.reply));
+  } catch (const std::exception& error) {
+    log("callback_failed", "handling a reply failed: {}", error.what());
+  }
 }
 
-void DialedConnection::give_up(uint64_t call, const Error& error, Outage outage) {
-  calls_.give_up(call, error, outage);
-  if (outbox().withdraw(call)) calls_.forget(call);
+void DialedConnection::end(Call& call, const std::string& reason, Outage outage) {
+  const std::string place = address_.empty() ? "" : " at " + address_;
+  call.reply.error.emplace(Fault::kUnreachable,
+                           fmt::format("cannot reach node {}{}: {}", peer().node, place, reason));
+  call.reply.outage = outage;
+  end(call);
+}
+
+void DialedConnection::give_up(uint64_t number, const std::string& reason, Outage outage) {
+  if (calls_.contains(number)) end(calls_.at(number), reason, outage);
+  if (outbox().withdraw(number)) calls_.erase(number);
 }
 
 void DialedConnection::release_calls() {
   if (connected() && peer_is_heard(steady_ms())) return;
-  for (const uint64_t number : calls_.numbers()) {
-    const OpenCalls::Call* call = calls_.find(number);
-    if (call != nullptr && !(call->stays && established()))
-      give_up(number, unreachable("nothing gets through to it"), Outage::kSilence);
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, call] : calls_) {
+    if (!call.stays || !established()) numbers.push_back(number);
   }
+  for (const uint64_t number : numbers) give_up(number, "nothing gets through to it", Outage::kSilence);
 }
 
-void DialedConnection::dial() {
+void DialedConnection::dial() try {
   dialed_ms_ = steady_ms();
   enlist(kConnectLimitMs);
-  try {
-    address_ = context().options.address_of(peer().node);
-    const HostAndPort parts = split_address(address_);
-    boost::system::error_code not_numeric;
-    const auto host = boost::asio::ip::make_address(parts.host, not_numeric);
-    if (not_numeric) return resolve(parts);
-    connect({host, parts.port});
-  } catch (const std::exception& error) {
-    close(error.what());
-  }
-}
-
-// Asio looks names up on a thread of its own.
-void DialedConnection::resolve(const HostAndPort& address) {
+  address_ = context().options.address_of(peer().node);
+  const auto [host, port] = split_address(address_);
+  boost::system::error_code not_numeric;
+  const auto number = boost::asio::ip::make_address(host, not_numeric);
+  if (!not_numeric) return connect({number, port});
+  // Asio looks names up on a thread of its own.
   const auto resolver = std::make_shared<Resolver>(*context().io);
   resolver->async_resolve(
-      address.host, std::to_string(address.port), Resolver::numeric_service,
+      host, std::to_string(port), Resolver::numeric_service,
       [self = self(), resolver](boost::system::error_code error, const Resolver::results_type& results) {
         if (error) self->close(error.message());
         if (!self->closed()) self->connect(choose_endpoint(results));
       });
+} catch (const std::exception& error) {
+  close(error.what());
 }
 
 void DialedConnection::connect(const Endpoint& endpoint) {
@@ -97,20 +109,21 @@ void DialedConnection::connect(const Endpoint& endpoint) {
   });
 }
 
-// All nodes may wait for one, and the leader waits for all. Neither gets over a hundred keepalives a second.
-int64_t DialedConnection::keepalive_ms() {
-  const auto& node_count = context().options.node_count;
-  return 1000 * (1 + static_cast<int64_t>(node_count ? node_count() / 100 : 0));
-}
-
 void DialedConnection::watch(int64_t now_ms) {
   Connection::watch(now_ms);
   if (closed()) return;
   if (connected() && probing_often_ == calls_.empty()) {
     probing_often_ = !calls_.empty();
-    probe_path(socket(), probing_often_ ? keepalive_ms() : kIdleProbeGapMs);
+    // All nodes may wait for one, and the leader waits for all. Neither gets over a hundred keepalives a
+    // second.
+    const size_t nodes = context().options.node_count ? context().options.node_count() : 0;
+    probe_path(socket(), probing_often_ ? 1000 * static_cast<int64_t>(1 + (nodes / 100)) : kIdleProbeGapMs);
   }
   if (is_silent(now_ms)) context().on_silence(peer().node);
+}
+
+bool DialedConnection::is_quiet() const {
+  return steady_ms() - std::max(dialed_ms_, last_ended_ms_) > kQuietMs;
 }
 
 bool DialedConnection::heard_since(int64_t since_ms) {
@@ -131,32 +144,34 @@ bool DialedConnection::is_silent(int64_t now_ms) {
   return path.resends >= 4 || (std::max(path.resends, path.keepalives) >= 3 && !peer_is_heard(now_ms));
 }
 
-Error DialedConnection::unreachable(const std::string& reason) const {
-  const std::string place = address_.empty() ? "" : " at " + address_;
-  return {Fault::kUnreachable, fmt::format("cannot reach node {}{}: {}", peer().node, place, reason)};
-}
-
 Charge DialedConnection::charge_of(const Frame& header) {
-  const OpenCalls::Call* call = calls_.find(header.call);
-  if (call == nullptr) fail(Fault::kCorrupt, "a reply belongs to no call");
-  return call->charge;
+  const auto found = calls_.find(header.call);
+  if (found == calls_.end()) fail(Fault::kCorrupt, "a reply belongs to no call");
+  return found->second.charge;
 }
 
 void DialedConnection::on_frame(Frame frame) {
-  calls_.finish(frame.call, peer(), frame.fault, std::move(frame.body));
+  auto entry = calls_.extract(frame.call);
+  if (!entry) return;
+  Reply& reply = entry.mapped().reply;
+  reply.from = peer();
+  if (frame.fault != 0) reply.error.emplace(static_cast<Fault>(frame.fault), std::exchange(frame.body, {}));
+  reply.body = std::move(frame.body);
+  end(entry.mapped());
 }
 
-void DialedConnection::on_closed(const std::string& reason, Outage outage, bool damaged) {
-  if (damaged) log("connection_damaged", "closed the connection to {}: {}", address_, reason);
-  calls_.fail_all(unreachable(reason), outage);
+// A kernel that has been quiet, and answers a request's first packet with a reset, has never seen the
+// request.
+void DialedConnection::on_closed(const std::string& reason, Outage outage) {
+  const PathState path = outage == Outage::kBreak && established() ? path_state(socket()) : PathState();
+  const int64_t heard_ms = steady_ms() - path.silent_ms;
+  for (auto& [number, call] : std::exchange(calls_, {}))
+    end(call, reason, path.resends == 0 && call.made_ms - heard_ms > kQuietMs ? Outage::kForgotten : outage);
 }
 
-void DialedConnection::on_sent(uint64_t call, uint64_t bytes) {
-  if (OpenCalls::Call* open = calls_.find(call)) open->reply.request_wire_bytes += bytes;
-}
-
-void DialedConnection::on_received(uint64_t call, uint64_t bytes) {
-  if (OpenCalls::Call* open = calls_.find(call)) open->reply.reply_wire_bytes += bytes;
+Reply* DialedConnection::reply_to(uint64_t call) {
+  const auto found = calls_.find(call);
+  return found == calls_.end() ? nullptr : &found->second.reply;
 }
 
 }  // namespace prefixsort

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "net/connection.h"
-#include "net/open_calls.h"
 
 namespace prefixsort {
 
 // A connection that this end opened: it sends requests and matches replies to them. However late those are,
-// it stays until TCP gives it up.
+// it stays until TCP gives it up. One to the node itself hands its requests straight to the handler.
 class DialedConnection final : public Connection {
  public:
   // `charge` is that of the first call, which pays for the handshake.
@@ -16,7 +17,8 @@ class DialedConnection final : public Connection {
   // Starts to connect, after the first call was made.
   void dial();
   void watch(int64_t now_ms) override;
-  using Connection::connected;
+  // No reply has come for a while, so the peer may have forgotten this connection unnoticed.
+  bool is_quiet() const;
   // Whether the peer's kernel has left so much unanswered that another way is worth a try. A process that is
   // paused or slow is not silent, since its kernel still answers.
   bool is_silent(int64_t now_ms);
@@ -25,25 +27,35 @@ class DialedConnection final : public Connection {
   // if other connections show that the link is only crowded.
   void release_calls();
   // When its last call ended. Nothing while a caller waits for a reply.
-  std::optional<int64_t> idle_since_ms() const;
+  std::optional<int64_t> idle_since_ms() const {
+    return awaited_ == 0 ? std::optional(last_ended_ms_) : std::nullopt;
+  }
 
  private:
-  std::shared_ptr<DialedConnection> self();
-  void resolve(const HostAndPort& address);
+  struct Call {
+    Charge charge;
+    Network::Callback done;  // empty once it has run; the late reply must still be charged
+    bool stays = false;      // when its link falls silent
+    int64_t made_ms = 0;
+    Reply reply;
+    std::unique_ptr<boost::asio::steady_timer> timer;
+  };
+
+  auto self() { return std::static_pointer_cast<DialedConnection>(shared_from_this()); }
   void connect(const Endpoint& endpoint);
-  void give_up(uint64_t call, const Error& error, Outage outage);
-  int64_t keepalive_ms();
+  void end(Call& call);
+  void end(Call& call, const std::string& reason, Outage outage);
+  void give_up(uint64_t number, const std::string& reason, Outage outage);
   bool peer_is_heard(int64_t now_ms);
-  Error unreachable(const std::string& reason) const;
 
   Charge charge_of(const Frame& header) override;
   void on_frame(Frame frame) override;
-  void on_closed(const std::string& reason, Outage outage, bool damaged) override;
-  void on_sent(uint64_t call, uint64_t bytes) override;
-  void on_received(uint64_t call, uint64_t bytes) override;
+  void on_closed(const std::string& reason, Outage outage) override;
+  Reply* reply_to(uint64_t call) override;
 
   std::string address_;
-  OpenCalls calls_;
+  std::map<uint64_t, Call> calls_;  // by number
+  uint64_t next_number_ = kOpeningCall;
   size_t awaited_ = 0;  // calls that have neither ended nor timed out
   int64_t last_ended_ms_ = 0;
   bool probing_often_ = false;

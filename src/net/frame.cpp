@@ -19,7 +19,6 @@ namespace {
 
 constexpr size_t kHeaderCheckBytes = 2;
 constexpr size_t kChecksumBytes = 4;
-constexpr size_t kMaxHeaderBytes = (4 * kMaxVarintBytes) + kHeaderCheckBytes;
 
 std::string low_bytes(uint64_t value, size_t count) {
   std::string bytes;
@@ -38,76 +37,56 @@ bool fill_to(std::string& buffer, size_t size, std::string_view& input) {
 }
 
 Envelope make_envelope(const Frame& frame, FrameFormat format) {
-  Envelope envelope;
-  append_varint(envelope.header, frame.body.size());
-  append_varint(envelope.header, frame.call);
-  if (format.kind == FrameKind::kRequest) {
-    append_varint(envelope.header, frame.charge.tag());
-    append_varint(envelope.header, frame.charge.job);
-  } else {
-    append_varint(envelope.header, frame.fault);
-  }
-  if (format.checksums) {
-    const uint64_t header_checksum = checksum(envelope.header);
-    envelope.header += low_bytes(header_checksum, kHeaderCheckBytes);
-    envelope.trailer = low_bytes(checksum(frame.body, header_checksum), kChecksumBytes);
-  }
-  return envelope;
+  const bool is_request = format.kind == FrameKind::kRequest;
+  std::string header;
+  append_varint(header, frame.body.size());
+  append_varint(header, frame.call);
+  append_varint(header, is_request ? frame.charge.tag() : frame.fault);
+  if (is_request) append_varint(header, frame.charge.job);
+  if (!format.checksums) return {header};
+  const uint64_t header_checksum = checksum(header);
+  return {header + low_bytes(header_checksum, kHeaderCheckBytes),
+          low_bytes(checksum(frame.body, header_checksum), kChecksumBytes)};
 }
 
-void FrameParser::feed(std::string_view& input) {
-  if (stage_ == Stage::kHeader) feed_header(input);
-  if (stage_ == Stage::kBody && fill_to(frame_.body, body_bytes_, input))
-    stage_ = format_.checksums ? Stage::kTrailer : Stage::kComplete;
-  if (stage_ == Stage::kTrailer) feed_trailer(input);
+std::optional<Frame> FrameParser::feed(std::string_view& input) {
+  if (!frame_) feed_header(input);
+  if (!frame_ || !fill_to(frame_->body, rest_bytes_, input)) return std::nullopt;
+  if (format_.checksums) {
+    const std::string trailer = frame_->body.substr(rest_bytes_ - kChecksumBytes);
+    frame_->body.resize(rest_bytes_ - kChecksumBytes);
+    if (trailer != low_bytes(checksum(frame_->body, checksum(header_)), kChecksumBytes))
+      fail(Fault::kCorrupt, "a message was damaged on the way");
+  }
+  header_.clear();
+  return std::exchange(frame_, std::nullopt);
 }
 
 void FrameParser::feed_header(std::string_view& input) {
-  const size_t varints = format_.kind == FrameKind::kRequest ? 4 : 3;
-  const size_t check_bytes = format_.checksums ? kHeaderCheckBytes : 0;
-  while (varints_seen_ < varints || check_bytes_seen_ < check_bytes) {
-    if (edge_.size() == kMaxHeaderBytes) fail(Fault::kCorrupt, "a message's header is too long");
-    if (!fill_to(edge_, edge_.size() + 1, input)) return;
-    if (varints_seen_ == varints) {
-      ++check_bytes_seen_;
-    } else if (static_cast<uint8_t>(edge_.back()) < 0x80) {
-      ++varints_seen_;
-    }
+  const bool is_request = format_.kind == FrameKind::kRequest;
+  size_t size = 0;
+  for (int varints = is_request ? 4 : 3; varints > 0;) {
+    if (size == 4 * kMaxVarintBytes) fail(Fault::kCorrupt, "a message's header is too long");
+    if (!fill_to(header_, ++size, input)) return;
+    if (static_cast<uint8_t>(header_[size - 1]) < 0x80) --varints;
   }
-  parse_header();
-  edge_.clear();
-  frame_.body.reserve(body_bytes_);
-  stage_ = Stage::kBody;
-}
-
-void FrameParser::parse_header() {
-  const std::string_view fields(edge_.data(), edge_.size() - check_bytes_seen_);
   if (format_.checksums) {
-    header_checksum_ = checksum(fields);
-    if (!edge_.ends_with(low_bytes(header_checksum_, kHeaderCheckBytes)))
+    if (!fill_to(header_, size + kHeaderCheckBytes, input)) return;
+    if (!header_.ends_with(low_bytes(checksum({header_.data(), size}), kHeaderCheckBytes)))
       fail(Fault::kCorrupt, "a message's header was damaged on the way");
+    header_.resize(size);
   }
-  ByteReader reader(fields);
-  body_bytes_ = reader.varint();
-  if (body_bytes_ > kMaxMessageBytes)
-    fail(Fault::kCorrupt, "a message of {} bytes is over the limit of {}", body_bytes_, kMaxMessageBytes);
-  frame_.call = reader.varint();
+  ByteReader reader(header_);
+  const uint64_t body_bytes = reader.varint();
+  if (body_bytes > kMaxMessageBytes)
+    fail(Fault::kCorrupt, "a message of {} bytes is over the limit of {}", body_bytes, kMaxMessageBytes);
+  const uint64_t call = reader.varint();
   const uint64_t tag = reader.varint();
-  if (format_.kind == FrameKind::kRequest) {
-    frame_.charge = Charge::of_tag(reader.varint(), tag);
-  } else {
-    if (tag > UINT8_MAX) fail(Fault::kCorrupt, "a reply names the unknown fault {}", tag);
-    frame_.fault = static_cast<uint8_t>(tag);
-  }
+  if (tag > UINT8_MAX) fail(Fault::kCorrupt, "a message names the unknown counter or fault {}", tag);
+  frame_ = is_request ? Frame{call, Charge::of_tag(reader.varint(), tag)}
+                      : Frame{call, {}, static_cast<uint8_t>(tag)};
+  rest_bytes_ = body_bytes + (format_.checksums ? kChecksumBytes : 0);
+  frame_->body.reserve(rest_bytes_);
 }
-
-void FrameParser::feed_trailer(std::string_view& input) {
-  if (!fill_to(edge_, kChecksumBytes, input)) return;
-  if (edge_ != low_bytes(checksum(frame_.body, header_checksum_), kChecksumBytes))
-    fail(Fault::kCorrupt, "a message was damaged on the way");
-  stage_ = Stage::kComplete;
-}
-
-Frame FrameParser::take() { return std::exchange(*this, FrameParser(format_)).frame_; }
 
 }  // namespace prefixsort

@@ -36,33 +36,22 @@ class FrameParser {
  public:
   explicit FrameParser(FrameFormat format) : format_(format) {}
 
-  // Takes bytes off `input`, up to the end of the current frame. Throws kCorrupt.
-  void feed(std::string_view& input);
+  // Takes bytes off `input`, up to the end of the current frame, and returns that once it is whole. Throws
+  // kCorrupt.
+  std::optional<Frame> feed(std::string_view& input);
 
-  bool has_header() const { return stage_ != Stage::kHeader; }
-  bool complete() const { return stage_ == Stage::kComplete; }
-  // At least so many bytes of the frame are still to come.
-  size_t missing_bytes() const { return stage_ == Stage::kBody ? body_bytes_ - frame_.body.size() : 0; }
-  // Valid but for its body once the header is in.
-  const Frame& frame() const { return frame_; }
-  // Hands over the complete frame and starts on the next.
-  Frame take();
+  // The frame that is arriving, with what there is of its body. Null until its header is in.
+  const Frame* frame() const { return frame_ ? &*frame_ : nullptr; }
+  // At least so many bytes of it are still to come.
+  size_t missing_bytes() const { return frame_ ? rest_bytes_ - frame_->body.size() : 0; }
 
  private:
-  enum class Stage : uint8_t { kHeader, kBody, kTrailer, kComplete };
-
   void feed_header(std::string_view& input);
-  void parse_header();
-  void feed_trailer(std::string_view& input);
 
   FrameFormat format_;
-  Stage stage_ = Stage::kHeader;
-  uint8_t varints_seen_ = 0;
-  uint8_t check_bytes_seen_ = 0;
-  uint64_t body_bytes_ = 0;
-  uint64_t header_checksum_ = 0;
-  std::string edge_;  // the header or the trailer, so far
-  Frame frame_;
+  std::string header_;
+  size_t rest_bytes_ = 0;  // of body and trailer
+  std::optional<Frame> frame_;
 };
 
 // Moves bytes from `input` to `buffer` until that holds `size`, and says whether it does.

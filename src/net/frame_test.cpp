@@ -41,9 +41,8 @@ class FrameFuzz : public testing::Test {
       std::string_view piece = stream.substr(0, 1 + (random() % 40));
       stream.remove_prefix(piece.size());
       while (!piece.empty()) {
-        parser.feed(piece);
-        EXPECT_LE(parser.frame().body.capacity(), kMaxMessageBytes);
-        if (parser.complete()) frames += encode(parser.take(), format);
+        if (const std::optional<Frame> frame = parser.feed(piece)) frames += encode(*frame, format);
+        if (parser.frame() != nullptr) EXPECT_LE(parser.frame()->body.capacity(), kMaxMessageBytes);
       }
     }
     return frames;

@@ -27,11 +27,10 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kMagic = "ps";
-constexpr char kVersion = 5;  // of the messages too
+constexpr char kVersion = 6;  // of the messages too
 constexpr size_t kPreambleBytes = 4;
 constexpr size_t kWordBytes = 8;  // an incarnation, a nonce or a proof
 constexpr size_t kWelcomeBytes = 1 + (3 * kWordBytes);
-constexpr size_t kMaxHandshakeBytes = 2048;
 
 // Each use of the secret signs under a letter of its own, so that no proof can stand in for another.
 constexpr char kForHello = 'h';
@@ -79,47 +78,28 @@ std::string make_nonce() {
 
 }  // namespace
 
-Handshake::Handshake(const NetworkOptions& options) : options_(options), stage_(Stage::kAwaitHello) {}
-
-Handshake::Handshake(const NetworkOptions& options, NodeId target, Charge charge)
-    : options_(options),
-      secret_(options.secrets().front()),
-      stage_(Stage::kSendHello),
-      peer_{target},
-      charge_(charge) {}
-
 bool Handshake::advance(std::string_view& input, std::string& output) {
-  std::string_view allowed = input.substr(0, kMaxHandshakeBytes - received_bytes_);
-  const size_t allowed_bytes = allowed.size();
-  while (step(allowed, output)) {
-  }
-  input.remove_prefix(allowed_bytes - allowed.size());
-  received_bytes_ += allowed_bytes - allowed.size();
-  if (stage_ == Stage::kFinished) return true;
-  if (received_bytes_ == kMaxHandshakeBytes) fail(Fault::kCorrupt, "the handshake is too long");
-  return false;
+  if (!greeted_) greeted_ = role_ == Role::kDialer ? greet(input, output) : answer_hello(input, output);
+  if (!greeted_) return false;
+  if (tls_) return tls_->advance(input, output);
+  // A hello alone could be a replay. The dialer's proof covers the listener's nonce.
+  if (role_ == Role::kListener)
+    return await_proof(kForProof, hello_bytes_ + kWelcomeBytes + kWordBytes, input);
+  output += sign(kForProof, transcript_).substr(0, kWordBytes);
+  return true;
 }
 
-// Says whether it reached the next stage.
-bool Handshake::step(std::string_view& input, std::string& output) {
-  switch (stage_) {
-    case Stage::kSendHello:
-      return send_hello(output);
-    case Stage::kAwaitHello:
-      return await_hello(input, output);
-    case Stage::kAwaitWelcome:
-      return await_welcome(input, output);
-    case Stage::kAwaitProof:
-      return await_proof(input);
-    case Stage::kTls:
-      if (tls_ && tls_->advance(input, output)) stage_ = Stage::kFinished;
-      return false;
-    default:
-      return false;
-  }
+bool Handshake::greet(std::string_view& input, std::string& output) {
+  if (transcript_.empty()) send_hello(output);
+  if (!fill_to(transcript_, hello_bytes_ + 1, input)) return false;
+  const auto refusal = static_cast<Refusal>(transcript_[hello_bytes_]);
+  if (refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(refusal));
+  if (!await_proof(kForWelcome, hello_bytes_ + kWelcomeBytes, input)) return false;
+  peer_.incarnation = decode_word(std::string_view(transcript_).substr(hello_bytes_ + 1));
+  return true;
 }
 
-bool Handshake::send_hello(std::string& output) {
+void Handshake::send_hello(std::string& output) {
   std::string fields;
   append_varint(fields, options_.tls ? 1 : 0);
   append_varint(fields, static_cast<NodeId>(options_.self.node + 1));
@@ -129,39 +109,25 @@ bool Handshake::send_hello(std::string& output) {
   append_varint(fields, charge_.job);
   fields += make_nonce();
   transcript_ = std::string(kMagic) + kVersion + static_cast<char>(fields.size() + kWordBytes) + fields;
-  transcript_ += prove(kForHello, transcript_);
+  append_proof(kForHello);
   hello_bytes_ = transcript_.size();
   output += transcript_;
-  if (options_.tls) {
-    tls_.emplace(Role::kDialer, sign(kForTlsKey, transcript_));
-    std::string_view nothing;
-    tls_->advance(nothing, output);
-  }
-  stage_ = Stage::kAwaitWelcome;
-  return true;
+  std::string_view nothing;
+  if (options_.tls) tls_.emplace(role_, sign(kForTlsKey, transcript_)).advance(nothing, output);
 }
 
-bool Handshake::await_hello(std::string_view& input, std::string& output) {
+bool Handshake::answer_hello(std::string_view& input, std::string& output) {
   if (!fill_to(transcript_, kPreambleBytes, input)) return false;
   if (!transcript_.starts_with(kMagic)) fail(Fault::kCorrupt, "the other end is not prefixsort");
   if (transcript_[kMagic.size()] != kVersion) refuse(Refusal::kVersion, output);
   hello_bytes_ = kPreambleBytes + static_cast<uint8_t>(transcript_[kPreambleBytes - 1]);
   if (!fill_to(transcript_, hello_bytes_, input)) return false;
-  check_hello(output);
-  if (options_.tls) tls_.emplace(Role::kListener, sign(kForTlsKey, transcript_));
-  transcript_ += static_cast<char>(Refusal::kNone) + encode_word(options_.self.incarnation) + make_nonce();
-  transcript_ += prove(kForWelcome, transcript_);
-  output += transcript_.substr(hello_bytes_);
-  stage_ = options_.tls ? Stage::kTls : Stage::kAwaitProof;
-  return true;
-}
-
-void Handshake::check_hello(std::string& output) {
   const auto proves_hello = [&](const std::string& secret) {
     secret_ = secret;
-    return is_proven(kForHello, transcript_);
+    return hello_bytes_ >= kPreambleBytes + kWordBytes && is_proven(kForHello);
   };
   if (std::ranges::none_of(options_.secrets(), proves_hello)) refuse(Refusal::kSecret, output);
+
   ByteReader reader(std::string_view(transcript_).substr(kPreambleBytes));
   const bool tls = reader.varint() != 0;
   const Peer peer{static_cast<NodeId>(reader.varint() - 1), decode_word(reader.bytes(kWordBytes))};
@@ -171,25 +137,17 @@ void Handshake::check_hello(std::string& output) {
   peer_ = peer;
   if (tls != options_.tls) refuse(Refusal::kTls, output);
   if (target != options_.self.node) refuse(Refusal::kTarget, output);
-}
 
-bool Handshake::await_welcome(std::string_view& input, std::string& output) {
-  if (!fill_to(transcript_, hello_bytes_ + 1, input)) return false;
-  const auto refusal = static_cast<Refusal>(transcript_[hello_bytes_]);
-  if (refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(refusal));
-  if (!fill_to(transcript_, hello_bytes_ + kWelcomeBytes, input)) return false;
-  if (!is_proven(kForWelcome, transcript_)) throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
-  peer_.incarnation = decode_word(std::string_view(transcript_).substr(hello_bytes_ + 1));
-  if (!options_.tls) output += prove(kForProof, transcript_);
-  stage_ = options_.tls ? Stage::kTls : Stage::kFinished;
+  if (tls) tls_.emplace(role_, sign(kForTlsKey, transcript_));
+  transcript_ += static_cast<char>(Refusal::kNone) + encode_word(options_.self.incarnation) + make_nonce();
+  append_proof(kForWelcome);
+  output += transcript_.substr(hello_bytes_);
   return true;
 }
 
-// A hello alone could be a replay. This proof covers the listener's nonce.
-bool Handshake::await_proof(std::string_view& input) {
-  if (!fill_to(transcript_, hello_bytes_ + kWelcomeBytes + kWordBytes, input)) return false;
-  if (!is_proven(kForProof, transcript_)) throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
-  stage_ = Stage::kFinished;
+bool Handshake::await_proof(char purpose, size_t size, std::string_view& input) {
+  if (!fill_to(transcript_, size, input)) return false;
+  if (!is_proven(purpose)) throw Error(Fault::kUnreachable, describe(Refusal::kSecret));
   return true;
 }
 
@@ -197,16 +155,15 @@ std::string Handshake::sign(char purpose, std::string_view bytes) const {
   return hmac_sha256(secret_, purpose + std::string(bytes));
 }
 
-std::string Handshake::prove(char purpose, std::string_view bytes) const {
-  return sign(purpose, bytes).substr(0, kWordBytes);
+void Handshake::append_proof(char purpose) {
+  transcript_ += sign(purpose, transcript_).substr(0, kWordBytes);
 }
 
-// Whether `bytes` end in the proof of what is before it.
-bool Handshake::is_proven(char purpose, std::string_view bytes) const {
-  if (bytes.size() < kPreambleBytes + kWordBytes) return false;
-  const size_t signed_bytes = bytes.size() - kWordBytes;
-  const std::string proof = prove(purpose, bytes.substr(0, signed_bytes));
-  return CRYPTO_memcmp(proof.data(), bytes.data() + signed_bytes, kWordBytes) == 0;
+// Whether the transcript ends in the proof of what is before it.
+bool Handshake::is_proven(char purpose) const {
+  const size_t signed_bytes = transcript_.size() - kWordBytes;
+  const std::string proof = sign(purpose, {transcript_.data(), signed_bytes});
+  return CRYPTO_memcmp(proof.data(), &transcript_[signed_bytes], kWordBytes) == 0;
 }
 
 }  // namespace prefixsort

@@ -15,9 +15,14 @@ namespace prefixsort {
 class Handshake {
  public:
   // The listening end.
-  explicit Handshake(const NetworkOptions& options);
+  explicit Handshake(const NetworkOptions& options) : options_(options), role_(Role::kListener) {}
   // The dialling end. `charge` pays for the handshake, in both directions.
-  Handshake(const NetworkOptions& options, NodeId target, Charge charge);
+  Handshake(const NetworkOptions& options, NodeId target, Charge charge)
+      : options_(options),
+        secret_(options.secrets().front()),
+        role_(Role::kDialer),
+        peer_{target},
+        charge_(charge) {}
 
   // Takes the handshake's bytes off `input` and appends the answer to `output`; the dialer starts with
   // no input. True once finished. If it throws, `output` tells the peer why.
@@ -30,24 +35,21 @@ class Handshake {
   std::unique_ptr<TlsSession> make_session() const { return tls_ ? tls_->make_session() : nullptr; }
 
  private:
-  enum class Stage : uint8_t { kSendHello, kAwaitHello, kAwaitWelcome, kAwaitProof, kTls, kFinished };
-
-  bool step(std::string_view& input, std::string& output);
-  bool send_hello(std::string& output);
-  bool await_hello(std::string_view& input, std::string& output);
-  void check_hello(std::string& output);
-  bool await_welcome(std::string_view& input, std::string& output);
-  bool await_proof(std::string_view& input);
+  bool greet(std::string_view& input, std::string& output);
+  void send_hello(std::string& output);
+  bool answer_hello(std::string_view& input, std::string& output);
+  // Fills the transcript to that size, and throws unless it then ends in the proof.
+  bool await_proof(char purpose, size_t size, std::string_view& input);
   std::string sign(char purpose, std::string_view bytes) const;
-  std::string prove(char purpose, std::string_view bytes) const;
-  bool is_proven(char purpose, std::string_view bytes) const;
+  void append_proof(char purpose);
+  bool is_proven(char purpose) const;
 
   const NetworkOptions& options_;
   std::string secret_;
-  Stage stage_;
+  Role role_;
+  bool greeted_ = false;  // hello and welcome have passed
   Peer peer_;
   Charge charge_;
-  size_t received_bytes_ = 0;
   size_t hello_bytes_ = 0;
   std::string transcript_;  // hello, welcome and proof, so far
   std::optional<TlsHandshake> tls_;

@@ -5,13 +5,6 @@
 #include "base/error.h"
 
 namespace prefixsort {
-namespace {
-
-const unsigned char* unsigned_data(std::string_view bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-}  // namespace
 
 // OpenSSL would first set up all of its algorithms, which takes as long as the rest of a look-up.
 std::string hmac_sha256(std::string_view key, std::string_view message) {

@@ -5,6 +5,10 @@
 
 namespace prefixsort {
 
+inline const unsigned char* unsigned_data(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
 std::string hmac_sha256(std::string_view key, std::string_view message);
 
 }  // namespace prefixsort

@@ -16,6 +16,7 @@ namespace {
 
 constexpr auto kTick = std::chrono::milliseconds(200);
 constexpr int kAcceptsPerTurn = 16;
+constexpr const char* kShuttingDown = "this process is shutting down";
 
 }  // namespace
 
@@ -41,32 +42,26 @@ struct Network::State {
 
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
   std::shared_ptr<DialedConnection> connection_to(NodeId peer, Lane lane);
+  std::vector<std::shared_ptr<DialedConnection>> connections_to(NodeId peer);
   bool make_room(Lane lane);
   void dial(NodeId peer, Charge charge);
   void send(Call call);
   void send_waiting(Lane lane);
-  void call_self(std::string request, CallOptions options, Callback done);
-  void reject(const Error& error, Callback done);
-  void disconnect(NodeId peer);
   bool is_connected(NodeId peer, Lane lane);
-  std::shared_ptr<DialedConnection> open(NodeId peer, Lane lane, Charge charge);
-  std::vector<std::shared_ptr<DialedConnection>> silent(NodeId peer);
   bool silent_since(NodeId peer, int64_t since_ms);
   void release_calls(NodeId peer);
   bool works_again(NodeId peer, int64_t since_ms);
   void accept();
   void tick();
   void stop();
-  std::vector<std::shared_ptr<Connection>> connections() const {
-    return {context.connections.begin(), context.connections.end()};
-  }
 
   NetworkContext context;
   Socket listener{*context.io};
   boost::asio::steady_timer ticker{*context.io};
-  std::map<Lane, std::map<NodeId, std::weak_ptr<DialedConnection>>> dialed;
+  std::map<Lane, std::map<NodeId, std::shared_ptr<DialedConnection>>> dialed;  // the latest, perhaps closed
   std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
-  OpenCalls own_calls;
+  const std::shared_ptr<DialedConnection> to_self =
+      std::make_shared<DialedConnection>(context, context.options.self.node, Charge());
   Relays relays{context.options,
                 {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
                  std::bind_front(&State::silent_since, this), std::bind_front(&State::release_calls, this),
@@ -78,13 +73,12 @@ struct Network::State {
 };
 
 void Network::State::call(NodeId peer, std::string request, CallOptions options, Callback done) {
-  if (stopping) return reject({Fault::kUnreachable, "this process is shutting down"}, std::move(done));
+  if (stopping) return done({.error = Error(Fault::kUnreachable, kShuttingDown)});
   if (request.size() > kMaxMessageBytes) {
-    return reject({Fault::kFailed, fmt::format("a request of {} bytes is over the limit of {}",
-                                               request.size(), kMaxMessageBytes)},
-                  std::move(done));
+    return done({.error = Error(Fault::kFailed, fmt::format("a request of {} bytes is over the limit of {}",
+                                                            request.size(), kMaxMessageBytes))});
   }
-  if (peer == context.options.self.node) return call_self(std::move(request), options, std::move(done));
+  if (peer == context.options.self.node) return to_self->call(std::move(request), options, std::move(done));
   Call call{peer, std::move(request), options, std::move(done)};
   if (connection_to(peer, options.lane)) return send(std::move(call));
   waiting[options.lane].push_back(std::move(call));
@@ -93,22 +87,23 @@ void Network::State::call(NodeId peer, std::string request, CallOptions options,
 
 std::shared_ptr<DialedConnection> Network::State::connection_to(NodeId peer, Lane lane) {
   const auto found = dialed[lane].find(peer);
-  auto connection = found == dialed[lane].end() ? nullptr : found->second.lock();
-  return connection && !connection->closed() ? connection : nullptr;
+  return found == dialed[lane].end() || found->second->closed() ? nullptr : found->second;
+}
+
+std::vector<std::shared_ptr<DialedConnection>> Network::State::connections_to(NodeId peer) {
+  std::vector found = {connection_to(peer, Lane::kMain), connection_to(peer, Lane::kControl)};
+  std::erase(found, nullptr);
+  return found;
 }
 
 bool Network::State::make_room(Lane lane) {
   auto& peers = dialed[lane];
   if (peers.size() < context.options.max_dialed_per_lane) return true;
-  std::optional<std::pair<int64_t, NodeId>> idlest;
-  for (const auto& [peer, weak] : peers) {
-    const auto connection = connection_to(peer, lane);
-    const std::optional<int64_t> since_ms = connection ? connection->idle_since_ms() : INT64_MIN;
-    if (since_ms && (!idlest || *since_ms < idlest->first)) idlest = {*since_ms, peer};
-  }
-  if (!idlest) return false;
-  if (const auto connection = connection_to(idlest->second, lane)) connection->close("it was idle");
-  peers.erase(idlest->second);
+  const auto idlest = std::ranges::min_element(peers, {}, [](const auto& peer) {
+    return peer.second->closed() ? INT64_MIN : peer.second->idle_since_ms().value_or(INT64_MAX);
+  });
+  if (!idlest->second->closed() && !idlest->second->idle_since_ms()) return false;
+  peers.extract(idlest).mapped()->close("it was idle");
   return true;
 }
 
@@ -121,47 +116,29 @@ void Network::State::send_waiting(Lane lane) {
   }
 }
 
-std::shared_ptr<DialedConnection> Network::State::open(NodeId peer, Lane lane, Charge charge) {
-  // Not make_shared, whose memory the weak pointer would keep.
-  std::shared_ptr<DialedConnection> connection = std::make_unique<DialedConnection>(context, peer, charge);
-  dialed[lane][peer] = connection;
-  return connection;
-}
-
 void Network::State::dial(NodeId peer, Charge charge) {
-  if (!stopping && !connection_to(peer, Lane::kMain)) open(peer, Lane::kMain, charge)->dial();
+  if (stopping || connection_to(peer, Lane::kMain)) return;
+  (dialed[Lane::kMain][peer] = std::make_shared<DialedConnection>(context, peer, charge))->dial();
 }
 
 void Network::State::send(Call call) {
-  const Lane lane = call.options.lane;
-  auto connection = connection_to(call.peer, lane);
+  const CallOptions options = call.options;
+  auto connection = connection_to(call.peer, options.lane);
   const bool fresh = !connection;
-  if (fresh) connection = open(call.peer, lane, call.options.charge);
-  connection->call(std::move(call.request), call.options,
-                   [this, lane, done = std::move(call.done)](Reply reply) {
-                     if (!waiting[lane].empty()) post([this, lane] { send_waiting(lane); });
-                     done(std::move(reply));
-                   });
+  if (fresh)
+    connection = dialed[options.lane][call.peer] =
+        std::make_shared<DialedConnection>(context, call.peer, options.charge);
+  // Those who pay for each try from the byte bound make their own.
+  const bool repeats = !fresh && connection->is_quiet() && !options.relay &&
+                       (options.lane == Lane::kMain || options.charge.counter != Counter::kSort);
+  std::string request = repeats ? call.request : std::move(call.request);
+  connection->call(std::move(request), options, [this, repeats, call = std::move(call)](Reply reply) mutable {
+    if (!waiting[call.options.lane].empty()) post([this, lane = call.options.lane] { send_waiting(lane); });
+    if (!repeats || reply.outage != Outage::kForgotten) return call.done(std::move(reply));
+    call.options.charge.repeated = true;
+    this->call(call.peer, std::move(call.request), call.options, std::move(call.done));
+  });
   if (fresh) connection->dial();
-}
-
-void Network::State::call_self(std::string request, CallOptions options, Callback done) {
-  const uint64_t number = own_calls.add(options.charge, std::move(done));
-  if (options.timeout_ms > 0) {
-    own_calls.set_timeout(number, *context.io, options.timeout_ms, [this, number, options] {
-      own_calls.give_up(number,
-                        {Fault::kUnreachable,
-                         fmt::format("no reply from this node itself within {} ms", options.timeout_ms)});
-    });
-  }
-  serve_request(context, context.options.self,
-                {.call = number, .charge = options.charge, .body = std::move(request)}, [this](Frame reply) {
-                  own_calls.finish(reply.call, context.options.self, reply.fault, std::move(reply.body));
-                });
-}
-
-void Network::State::reject(const Error& error, Callback done) {
-  own_calls.finish(own_calls.add({}, std::move(done)), {}, static_cast<uint8_t>(error.fault()), error.what());
 }
 
 bool Network::State::is_connected(NodeId peer, Lane lane) {
@@ -169,41 +146,26 @@ bool Network::State::is_connected(NodeId peer, Lane lane) {
   return peer == context.options.self.node || (connection && connection->connected());
 }
 
-std::vector<std::shared_ptr<DialedConnection>> Network::State::silent(NodeId peer) {
-  std::vector<std::shared_ptr<DialedConnection>> found;
-  for (const Lane lane : {Lane::kMain, Lane::kControl}) {
-    auto connection = connection_to(peer, lane);
-    if (connection && connection->is_silent(steady_ms())) found.push_back(std::move(connection));
-  }
-  return found;
-}
-
 bool Network::State::silent_since(NodeId peer, int64_t since_ms) {
-  return std::ranges::any_of(silent(peer),
-                             [&](const auto& connection) { return !connection->heard_since(since_ms); });
+  return std::ranges::any_of(connections_to(peer), [&](const auto& connection) {
+    return connection->is_silent(steady_ms()) && !connection->heard_since(since_ms);
+  });
 }
 
 void Network::State::release_calls(NodeId peer) {
-  for (const auto& connection : silent(peer)) connection->release_calls();
+  for (const auto& connection : connections_to(peer)) {
+    if (connection->is_silent(steady_ms())) connection->release_calls();
+  }
 }
 
 // TCP goes on trying the pair's own connection, so nothing more is sent to find out. One that it has given up
 // is replaced.
 bool Network::State::works_again(NodeId peer, int64_t since_ms) {
-  if (!silent(peer).empty()) return false;
+  if (silent_since(peer, INT64_MAX)) return false;
   const auto control = connection_to(peer, Lane::kControl);
   if (control && control->heard_since(since_ms)) return true;
   dial(peer, {});
   return is_connected(peer, Lane::kMain);
-}
-
-void Network::State::disconnect(NodeId peer) {
-  relays.abandon(peer);
-  for (const Lane lane : {Lane::kMain, Lane::kControl}) {
-    const auto entry = dialed[lane].extract(peer);
-    if (!entry) continue;
-    if (const auto connection = entry.mapped().lock()) connection->close("this end gave up on it");
-  }
 }
 
 void Network::State::accept() {
@@ -225,7 +187,8 @@ void Network::State::accept() {
 void Network::State::tick() {
   if (stopping) return;
   const int64_t now_ms = steady_ms();
-  for (const auto& connection : connections()) connection->watch(now_ms);
+  for (const auto& connection : std::vector(context.connections.begin(), context.connections.end()))
+    connection->watch(now_ms);
   relays.tick(now_ms);
   context.connect_ms *= 0.87;  // so it halves each second without a new connection
   if (std::exchange(accept_paused, false)) accept();
@@ -238,12 +201,12 @@ void Network::State::stop() {
   stopping = true;
   ticker.cancel();
   close_socket(listener);
-  for (const auto& connection : connections()) connection->close("this process is shutting down");
+  while (!context.connections.empty()) (*context.connections.begin())->close(kShuttingDown);
+  to_self->close(kShuttingDown);
   for (auto& [lane, calls] : waiting) {
-    for (Call& call : std::exchange(calls, {}))
-      reject({Fault::kUnreachable, "this process is shutting down"}, std::move(call.done));
+    for (const Call& call : std::exchange(calls, {}))
+      call.done({.error = Error(Fault::kUnreachable, kShuttingDown)});
   }
-  own_calls.fail_all({Fault::kUnreachable, "this process is shutting down"});
   context.io->close();
 }
 
@@ -294,7 +257,10 @@ void Network::dial(NodeId peer, Charge charge) {
 }
 
 void Network::disconnect(NodeId peer) {
-  state_->post([state = state_.get(), peer] { state->disconnect(peer); });
+  state_->post([state = state_.get(), peer] {
+    state->relays.abandon(peer);
+    for (const auto& connection : state->connections_to(peer)) connection->close("this end gave up on it");
+  });
 }
 
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }

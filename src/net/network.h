@@ -34,8 +34,9 @@ enum class Lane : uint8_t { kMain, kControl };
 // How a connection failed, if a new one may well get through. A peer that refuses it is gone.
 enum class Outage : uint8_t {
   kNone,
-  kSilence,  // nothing came
-  kBreak,    // damaged bytes came, or the peer closed it
+  kSilence,    // nothing came
+  kBreak,      // damaged bytes came, or the peer closed it
+  kForgotten,  // the peer no longer knew it, as after a power cut, so the request has not arrived
 };
 
 struct Reply {
@@ -77,8 +78,8 @@ struct CallOptions {
 int64_t jittered(int64_t wait_ms);
 
 // Requests and replies between nodes, many at a time over one connection a peer and lane, on one
-// thread. Small messages overtake large ones, so order is not kept. Nothing is ever retried here. A call to
-// the node itself uses no socket and is not metered.
+// thread. Small messages overtake large ones, so order is not kept. No request that may have arrived is sent
+// again here. A call to the node itself uses no socket and is not metered.
 class Network {
  public:
   // Handlers and callbacks run on the network's thread, never inside `call`, and must not block.

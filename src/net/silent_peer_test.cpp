@@ -57,5 +57,43 @@ TEST_F(SilentPeerTest, SilenceOpensNoSecondConnectionAndFailsNoCall) {
   EXPECT_EQ(error, boost::asio::error::would_block);
 }
 
+// This process's socket that is connected to the port, if there is one.
+int socket_towards(uint16_t port) {
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    Endpoint remote;
+    auto size = static_cast<socklen_t>(remote.capacity());
+    if (getpeername(descriptor, remote.data(), &size) == 0 && remote == loopback(port)) return descriptor;
+  }
+  return -1;
+}
+
+// As in a power cut, the peer's end of a connection goes, and no word of that reaches the caller.
+TEST(ReturningPeer, TheFirstCallAfterAPowerCutGetsThroughOnce) {
+  std::optional<Network> peer(std::in_place, test_options(1, false));
+  peer->serve(echo);
+  const uint16_t port = peer->port();
+  Network caller(test_options(0, false, port));
+  caller.call(1, "before", {});
+  const int descriptor = socket_towards(port);
+  Endpoint local;
+  auto size = static_cast<socklen_t>(local.capacity());
+  ASSERT_EQ(getsockname(descriptor, local.data(), &size), 0);
+  const linger abruptly{1, 0};
+  ASSERT_EQ(setsockopt(socket_towards(local.port()), SOL_SOCKET, SO_LINGER, &abruptly, sizeof abruptly), 0);
+  drop_all_packets(descriptor);
+  peer.reset();
+  std::this_thread::sleep_for(2200ms);
+  const int unused = 0;
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused), 0);
+
+  NetworkOptions options = test_options(1, false);
+  options.listen = fmt::format("127.0.0.1:{}", port);
+  peer.emplace(options).serve(echo);
+  const Reply reply = start_call(caller, 1, "after", {{7, Counter::kMirror}}).get();
+  EXPECT_EQ(reply.body, "after");
+  EXPECT_EQ(peer->statistics().messages_sent, 1);
+  EXPECT_EQ(caller.meter().of_job(7).repeated, reply.request_wire_bytes);
+}
+
 }  // namespace
 }  // namespace prefixsort

@@ -22,6 +22,24 @@ uint64_t bytes_under_way(int socket) {
 
 }  // namespace
 
+void SendWindow::note(uint64_t acknowledged_bytes, uint64_t waiting_bytes, int64_t passed_ms,
+                      int64_t round_trip_ms) {
+  // Twice the wait, so that a burst which a shaper lets through is not taken for the link's speed.
+  constexpr int64_t kPeriodMs = 2 * kQueueMs;
+  constexpr uint64_t kLeastBytes = 8 << 10;
+  period_.ms += passed_ms;
+  period_.bytes += acknowledged_bytes;
+  // A late look may mean that this process stood still.
+  period_.waited_byte_ms += waiting_bytes * std::min(passed_ms, 2 * kLookEveryMs);
+  const uint64_t allowed_byte_ms = period_.bytes * (kQueueMs + (2 * round_trip_ms));
+  const uint64_t proven_bytes = allowed_byte_ms / std::max(period_.ms, kPeriodMs);
+  bytes_ = std::max(bytes_, proven_bytes);
+  if (period_.ms < kPeriodMs || (period_.bytes == 0 && waiting_bytes > 0)) return;
+  // Little's law gives the mean wait. A link that is merely idle keeps its window.
+  if (period_.waited_byte_ms > allowed_byte_ms) bytes_ = std::max(proven_bytes, kLeastBytes);
+  period_ = {};
+}
+
 size_t Throttle::room(int socket) const {
   const auto found = flights_.find(socket);
   return found != flights_.end() && found->second.stuck ? 0 : room_;
@@ -29,12 +47,11 @@ size_t Throttle::room(int socket) const {
 
 void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
   const int64_t now_ms = steady_ms();
-  if (flights_.empty() && waiting_.empty()) moved_ms_ = looked_ms_ = now_ms;
-  const Flight fresh{.delivery = {.round_trip_ms = round_trip_ms},
-                     .moved_ms = now_ms,
-                     .timed_ms = now_ms,
-                     .timed_bytes = bytes};
-  Flight& flight = flights_.try_emplace(socket, fresh).first->second;
+  if (flights_.empty() && waiting_.empty()) {
+    window_.note(0, 0, now_ms - looked_ms_, 0);
+    moved_ms_ = looked_ms_ = now_ms;
+  }
+  Flight& flight = flights_.try_emplace(socket, Flight{round_trip_ms, now_ms, now_ms, bytes}).first->second;
   flight.bytes += bytes;
   flight.written_ms = now_ms;
   room_ -= std::min(room_, bytes);
@@ -68,12 +85,7 @@ void Throttle::plan_look() {
 
 void Throttle::look() {
   const int64_t now_ms = steady_ms();
-  uint64_t moving_bytes = 0;
-  for (auto& [socket, flight] : flights_) {
-    follow(socket, flight, now_ms);
-    if (!flight.stuck) moving_bytes += flight.bytes;
-  }
-  std::erase_if(flights_, [](const auto& entry) { return entry.second.bytes == 0; });
+  const uint64_t moving_bytes = follow_flights(now_ms);
   looked_ms_ = now_ms;
   next_look_ms_ = INT64_MAX;
   // Crumbs of room would each cost a packet's headers.
@@ -88,26 +100,34 @@ void Throttle::look() {
 
 // A peer that is cut off, paused or slow must not hold up the others. It gets no more for now, and its bytes
 // take no room. Bytes that later ones have overtaken do not wait for this link, so they say nothing about it.
-void Throttle::follow(int socket, Flight& flight, int64_t now_ms) {
-  const uint64_t left_bytes = bytes_under_way(socket);
-  const bool overtaken =
-      passed_ms_ - flight.timed_ms > (SendWindow::kQueueMs / 2) + (2 * flight.delivery.round_trip_ms);
-  // A late look may mean that this process stood still.
-  flight.delivery.waited_byte_ms +=
-      left_bytes * static_cast<uint64_t>(std::min(now_ms - looked_ms_, 2 * kLookEveryMs));
-  if (left_bytes < flight.bytes) {
-    flight.delivery.bytes = flight.bytes - left_bytes;
-    if (!overtaken) window_.metadata(flight.delivery, now_ms);
-    flight.timed_bytes -= std::min(flight.timed_bytes, flight.delivery.bytes);
-    flight.delivery.waited_byte_ms = 0;
-    moved_ms_ = flight.moved_ms = now_ms;
+uint64_t Throttle::follow_flights(int64_t now_ms) {
+  uint64_t acknowledged_bytes = 0;
+  uint64_t waiting_bytes = 0;
+  uint64_t moving_bytes = 0;
+  // A connection that was made through a full queue takes that for distance.
+  constexpr int64_t kLongestRoundTripMs = 300;
+  int64_t round_trip_ms = flights_.empty() ? 0 : kLongestRoundTripMs;
+  for (auto& [socket, flight] : flights_) {
+    const uint64_t before = std::exchange(flight.bytes, bytes_under_way(socket));
+    const uint64_t arrived_bytes = before - std::min(before, flight.bytes);
+    const bool overtaken =
+        passed_ms_ - flight.timed_ms > (SendWindow::kQueueMs / 2) + (2 * flight.round_trip_ms);
+    if (arrived_bytes > 0) moved_ms_ = flight.moved_ms = now_ms;
+    flight.timed_bytes -= std::min(flight.timed_bytes, arrived_bytes);
+    if (flight.timed_bytes == 0) {
+      passed_ms_ = std::max(passed_ms_, std::exchange(flight.timed_ms, flight.written_ms));
+      flight.timed_bytes = flight.bytes;
+    }
+    flight.stuck = overtaken || now_ms - flight.moved_ms > 2 * SendWindow::kQueueMs;
+    round_trip_ms = std::min(round_trip_ms, flight.round_trip_ms);
+    if (overtaken) continue;
+    acknowledged_bytes += arrived_bytes;
+    waiting_bytes += flight.bytes;
+    moving_bytes += flight.stuck ? 0 : flight.bytes;
   }
-  flight.bytes = left_bytes;
-  if (flight.timed_bytes == 0) {
-    passed_ms_ = std::max(passed_ms_, std::exchange(flight.timed_ms, flight.written_ms));
-    flight.timed_bytes = left_bytes;
-  }
-  flight.stuck = overtaken || now_ms - flight.moved_ms > 2 * SendWindow::kQueueMs;
+  std::erase_if(flights_, [](const auto& entry) { return entry.second.bytes == 0; });
+  window_.note(acknowledged_bytes, waiting_bytes, now_ms - looked_ms_, round_trip_ms);
+  return moving_bytes;
 }
 
 }  // namespace prefixsort

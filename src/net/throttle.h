@@ -5,9 +5,28 @@
 #include <functional>
 #include <unordered_map>
 
-#include "net/send_window.h"
-
 namespace prefixsort {
+
+// How many bytes a process may have on their way, over all its connections: what its link delivers in half a
+// second. More would only wait in the link's queue, and leases and heartbeats behind them. Less would leave
+// it idle while acknowledgements wait behind what the node receives: see exchange/window_size.h. Processes
+// that share a link each take their own share's worth, so the wait does not grow with their number.
+class SendWindow {
+ public:
+  static constexpr int64_t kQueueMs = 500;
+
+  // So much has been acknowledged since the last look, and so much still waits for the link.
+  void note(uint64_t acknowledged_bytes, uint64_t waiting_bytes, int64_t passed_ms, int64_t round_trip_ms);
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  uint64_t bytes_ = 64 << 10;
+  struct {
+    int64_t ms = 0;
+    uint64_t bytes = 0;
+    uint64_t waited_byte_ms = 0;  // the bytes under way, summed over time
+  } period_;
+};
 
 // Holds large writes back while the SendWindow is full. The kernel does not announce acknowledgements, so
 // this looks at the sockets that have bytes under way. It runs on the network's thread.
@@ -28,19 +47,19 @@ class Throttle {
 
  private:
   struct Flight {
-    uint64_t bytes = 0;
-    SendWindow::Delivery delivery;  // so far
+    int64_t round_trip_ms = 0;
     int64_t moved_ms = 0;
-    int64_t written_ms = 0;  // of its latest write
     // One write at a time is timed: when it was made, and how much must still arrive.
     int64_t timed_ms = 0;
     uint64_t timed_bytes = 0;
+    int64_t written_ms = 0;  // of its latest write
+    uint64_t bytes = 0;
     bool stuck = false;
   };
 
   void plan_look();
   void look();
-  void follow(int socket, Flight& flight, int64_t now_ms);
+  uint64_t follow_flights(int64_t now_ms);
 
   SendWindow window_;
   uint64_t room_ = window_.bytes();

@@ -1,3 +1,5 @@
+#include "net/throttle.h"
+
 #include <gtest/gtest.h>
 
 #include "net/test_nodes.h"
@@ -6,6 +8,49 @@ namespace prefixsort {
 namespace {
 
 constexpr Charge kHeld{7, Counter::kSort};
+
+constexpr int64_t kStepMs = 10;
+
+// A sender that always fills its window.
+void send_for(int64_t duration_ms, SendWindow& window, uint64_t link_bytes_per_ms,
+              int64_t round_trip_ms = 0) {
+  for (; duration_ms > 0; duration_ms -= kStepMs) {
+    const uint64_t open_bytes = window.bytes();
+    const uint64_t bytes =
+        std::min(link_bytes_per_ms * kStepMs, open_bytes * kStepMs / std::max(round_trip_ms, kStepMs));
+    window.note(bytes, open_bytes, kStepMs, round_trip_ms);
+  }
+}
+
+TEST(SendWindow, FollowsTheLinkUpAndDown) {
+  SendWindow window;
+  for (const uint64_t bytes_per_ms : {125, 12'500, 1'250'000, 125}) {
+    send_for(3000, window, bytes_per_ms);
+    EXPECT_NEAR(static_cast<double>(window.bytes()) / static_cast<double>(bytes_per_ms), SendWindow::kQueueMs,
+                10);
+  }
+}
+
+TEST(SendWindow, FillsALongPath) {
+  SendWindow window;
+  send_for(5000, window, 12'500, 280);
+  EXPECT_GE(window.bytes(), 12'500 * 280);
+}
+
+TEST(SendWindow, ABurstIsNotTakenForTheLinksSpeed) {
+  SendWindow window;
+  const uint64_t before = window.bytes();
+  window.note(128 << 10, 0, 0, 0);
+  EXPECT_EQ(window.bytes(), before);
+}
+
+TEST(SendWindow, OutlastsAnIdleSpell) {
+  SendWindow window;
+  send_for(3000, window, 12'500);
+  const uint64_t before = window.bytes();
+  for (int second = 1; second < 100; ++second) window.note(2000, 0, 1000, 0);
+  EXPECT_GE(window.bytes(), before);
+}
 
 TEST(Throttle, APeerThatStopsReadingHoldsUpNoOther) {
   std::promise<void> stopped;

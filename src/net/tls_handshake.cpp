@@ -4,44 +4,23 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <boost/algorithm/hex.hpp>
 
 #include "base/error.h"
+#include "net/hmac.h"
 
 namespace prefixsort {
 
 // What OpenSSL calls back, and the settings that all sessions share.
 struct TlsHandshake::Hooks {
-  static TlsHandshake& owner(BIO* bio) { return *static_cast<TlsHandshake*>(BIO_get_data(bio)); }
-
-  static int read(BIO* bio, char* out, size_t size, size_t* done) {
-    std::string_view* input = owner(bio).input_;
-    BIO_clear_retry_flags(bio);
-    if (input->empty()) {
-      BIO_set_retry_read(bio);
-      return 0;
-    }
-    *done = input->copy(out, size);
-    input->remove_prefix(*done);
-    return 1;
-  }
-
-  static int write(BIO* bio, const char* bytes, size_t size, size_t* done) {
-    owner(bio).output_->append(bytes, size);
-    *done = size;
-    return 1;
-  }
-
-  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
-    return command == BIO_CTRL_FLUSH ? 1 : 0;
-  }
+  static TlsHandshake& owner(const SSL* ssl) { return *static_cast<TlsHandshake*>(SSL_get_app_data(ssl)); }
 
   static SSL_SESSION* make_keyed_session(SSL* ssl) {
     static constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
-    const std::string& key = owner(SSL_get_rbio(ssl)).key_;
+    const std::string& key = owner(ssl).key_;
     SSL_SESSION* session = SSL_SESSION_new();
     invariant(session != nullptr &&
-                  SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
-                                              key.size()) == 1 &&
+                  SSL_SESSION_set1_master_key(session, unsigned_data(key), key.size()) == 1 &&
                   SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
                   SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1,
               "OpenSSL takes a pre-shared key");
@@ -67,20 +46,9 @@ struct TlsHandshake::Hooks {
     const std::string_view line = text;
     const bool of_dialer = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
     if (!of_dialer && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-    TlsHandshake& self = owner(SSL_get_rbio(ssl));
-    TrafficSecret& secret = of_dialer == (self.role_ == Role::kDialer) ? self.sending_ : self.receiving_;
-    size_t size = 0;
-    OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, text + line.rfind(' ') + 1, '\0');
-    invariant(size == secret.size(), "a traffic secret is one SHA-256 digest");
-    ++self.secrets_known_;
-  }
-
-  static BIO_METHOD* make_method() {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "prefixsort");
-    BIO_meth_set_read_ex(method, read);
-    BIO_meth_set_write_ex(method, write);
-    BIO_meth_set_ctrl(method, control);
-    return method;
+    std::string& secret =
+        of_dialer == (SSL_is_server(ssl) == 0) ? owner(ssl).sending_ : owner(ssl).receiving_;
+    boost::algorithm::unhex(line.substr(line.rfind(' ') + 1), std::back_inserter(secret));
   }
 
   // One choice of everything, because each one offered is bytes in every handshake.
@@ -105,15 +73,12 @@ struct TlsHandshake::Hooks {
   }
 };
 
-TlsHandshake::TlsHandshake(Role role, std::string key) : role_(role), key_(std::move(key)) {
+TlsHandshake::TlsHandshake(Role role, std::string key) : key_(std::move(key)) {
   static SSL_CTX* const context = Hooks::make_context();
-  static const BIO_METHOD* const method = Hooks::make_method();
   ssl_ = SSL_new(context);
-  BIO* bio = BIO_new(method);
-  invariant(ssl_ != nullptr && bio != nullptr, "OpenSSL starts a session");
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_, bio, bio);
+  invariant(ssl_ != nullptr, "OpenSSL starts a session");
+  SSL_set_app_data(ssl_, this);
+  SSL_set_bio(ssl_, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   if (role == Role::kDialer) {
     // No authority is trusted, so a listener that shows a certificate instead of the key is refused.
     SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
@@ -126,9 +91,14 @@ TlsHandshake::TlsHandshake(Role role, std::string key) : role_(role), key_(std::
 TlsHandshake::~TlsHandshake() { SSL_free(ssl_); }
 
 bool TlsHandshake::advance(std::string_view& input, std::string& output) {
-  input_ = &input;
-  output_ = &output;
+  // It reads no further than its own last record, so what it leaves is the start of the frames.
+  SSL_set0_rbio(ssl_, BIO_new_mem_buf(input.empty() ? "" : input.data(), static_cast<int>(input.size())));
+  BIO_set_mem_eof_return(SSL_get_rbio(ssl_), -1);
   const int result = SSL_do_handshake(ssl_);
+  input.remove_prefix(input.size() - BIO_ctrl_pending(SSL_get_rbio(ssl_)));
+  std::string answer(BIO_ctrl_pending(SSL_get_wbio(ssl_)), '\0');
+  BIO_read(SSL_get_wbio(ssl_), answer.data(), static_cast<int>(answer.size()));
+  output += answer;
   if (result == 1) return true;
   if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return false;
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -137,7 +107,7 @@ bool TlsHandshake::advance(std::string_view& input, std::string& output) {
 }
 
 std::unique_ptr<TlsSession> TlsHandshake::make_session(uint64_t records_per_key) const {
-  invariant(secrets_known_ == 2, "a finished handshake has a secret for each direction");
+  invariant(!sending_.empty() && !receiving_.empty(), "a finished handshake has a secret for each direction");
   return std::make_unique<TlsSession>(sending_, receiving_, records_per_key);
 }
 

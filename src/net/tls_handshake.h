@@ -32,14 +32,10 @@ class TlsHandshake {
  private:
   struct Hooks;
 
-  Role role_;
   std::string key_;
   SSL* ssl_ = nullptr;
-  std::string_view* input_ = nullptr;
-  std::string* output_ = nullptr;
-  TrafficSecret sending_{};
-  TrafficSecret receiving_{};
-  int secrets_known_ = 0;
+  std::string sending_;  // the traffic secrets
+  std::string receiving_;
 };
 
 }  // namespace prefixsort

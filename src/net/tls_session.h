@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -10,8 +9,9 @@ namespace prefixsort {
 // The most plain text that one TLS record holds, and what the record adds to it.
 constexpr size_t kRecordBytes = 16384;
 constexpr size_t kRecordOverheadBytes = 22;
-
-using TrafficSecret = std::array<unsigned char, 32>;
+constexpr size_t sealed_bytes(size_t text_bytes) {
+  return text_bytes + ((text_bytes + kRecordBytes - 1) / kRecordBytes * kRecordOverheadBytes);
+}
 
 // TLS 1.3 records under AES-128-GCM, once the handshake is over. It takes the secrets over from OpenSSL, as
 // kernel TLS does, because OpenSSL keeps 14 KB for an idle connection and a node has thousands.
@@ -20,29 +20,35 @@ class TlsSession {
   // AES-GCM is safe for 2^24.5 full records under one key (RFC 8446, 5.5).
   static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
 
-  TlsSession(const TrafficSecret& sending, const TrafficSecret& receiving,
-             uint64_t records_per_key = kRecordsPerKey);
+  TlsSession(std::string sending_secret, std::string receiving_secret,
+             uint64_t records_per_key = kRecordsPerKey)
+      : sending_(std::move(sending_secret)),
+        receiving_(std::move(receiving_secret)),
+        records_per_key_(records_per_key) {}
 
-  // Appends one record of at most kRecordBytes.
-  void seal(std::string_view plain, std::string& output);
+  // Appends the records of a text that starts with `head`, which is short.
+  void seal(std::string_view head, std::string_view rest, std::string& output);
   // Takes bytes off `input`, up to the end of one record. Returns its text, or nothing if it is not whole
   // yet or holds none. The text lasts until this thread's next call. Throws kCorrupt.
   std::string_view open(std::string_view& input);
   // How many more bytes must arrive, at least, to end the record that has begun and to yield so much text.
   size_t missing_bytes(size_t text_bytes) const;
 
+ private:
   // The keys of one direction.
   struct Keys {
-    explicit Keys(const TrafficSecret& from);
+    explicit Keys(std::string from);
+    void update();
+    // Encrypts or decrypts the direction's next record into `out`, and writes or checks the tag.
+    bool crypt(std::string_view record, char* out, bool encrypts);
 
-    TrafficSecret secret;
-    std::array<unsigned char, 16> key{};
-    std::array<unsigned char, 12> base_nonce{};
+    std::string secret;
+    std::string key;
+    std::string base_nonce;
     uint64_t records = 0;
   };
 
- private:
-  std::string_view unpack(std::string_view record);
+  void seal_record(std::string_view head, std::string_view rest, char type, std::string& output);
 
   Keys sending_;
   Keys receiving_;

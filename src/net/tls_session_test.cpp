@@ -41,7 +41,7 @@ TEST(TlsSession, TalksToOpenSslsOwnRecords) {
                            static_cast<char>(round));
     const auto size = static_cast<int>(text.size());
     std::string wire;
-    session->seal(text, wire);
+    session->seal({}, text, wire);
     overhead_bytes += wire.size() - text.size();
     BIO_write(SSL_get_rbio(ssl), wire.data(), static_cast<int>(wire.size()));
     std::string read(text.size(), '\0');
@@ -66,15 +66,15 @@ TEST(TlsSession, AnotherKeyFailsTheHandshake) {
 
 // A reader that waited for more than will come would stall until its next tick.
 TEST(TlsSession, KnowsHowManyBytesAreMissingAtLeast) {
-  const TrafficSecret forth{1};
-  const TrafficSecret back{2};
+  const std::string forth(32, '1');
+  const std::string back(32, '2');
   for (const uint64_t records_per_key : {uint64_t{1}, TlsSession::kRecordsPerKey}) {
     TlsSession sender(forth, back, records_per_key);
     TlsSession receiver(back, forth);
     std::string wire;
     size_t text_bytes = 0;
     for (const size_t bytes : {kRecordBytes, kRecordBytes, size_t{100}}) {
-      sender.seal(std::string(bytes, 'x'), wire);
+      sender.seal({}, std::string(bytes, 'x'), wire);
       text_bytes += bytes;
     }
     for (size_t at = 0; at < wire.size(); ++at) {
@@ -87,10 +87,10 @@ TEST(TlsSession, KnowsHowManyBytesAreMissingAtLeast) {
 }
 
 TEST(TlsSession, DamagedAndRepeatedRecordsAreRefused) {
-  const TrafficSecret forth{1};
-  const TrafficSecret back{2};
+  const std::string forth(32, '1');
+  const std::string back(32, '2');
   std::string record;
-  TlsSession(forth, back).seal("some text", record);
+  TlsSession(forth, back).seal("some ", "text", record);
   for (size_t bit = 0; bit < record.size() * 8; ++bit) {
     // Enough follows for any damaged size to be reached.
     std::string wire = record + std::string(kRecordBytes + kRecordOverheadBytes, '\0');

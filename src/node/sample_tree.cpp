@@ -108,7 +108,8 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   }
   while (calls.in_flight() > 0) {
     const auto [child, reply] = calls.next();
-    if (reply.rerouted && !reply.relayed && reply.request_wire_bytes == 0) {
+    const bool never_left = reply.rerouted && reply.request_wire_bytes == 0;
+    if (!reply.relayed && (never_left || reply.outage == Outage::kForgotten)) {
       ask(child);
       continue;
     }
