@@ -97,7 +97,7 @@ void measure(const std::vector<SourceRuns>& sources, const Plan& plan, const Pat
     TimedChannel channel(sources, budget,
                          {bounds, plan.packing, sources.size() < 128 ? 64U << 10 : 256U << 10});
     const double start_s = cpu_seconds();
-    RangePull pull(channel, budget, plan.packing, sources.size(), range);
+    RangePull pull(channel, budget, plan.packing, sources.size());
     pull.settle_order(bounds);
     const double settled_s = cpu_seconds() - channel.seconds;
     RecoveryWriter recovery(File::create(folder / "recovery"), source_set, {0}, Codec::kLight);

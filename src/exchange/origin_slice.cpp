@@ -12,7 +12,7 @@ namespace {
 
 template <typename Text = Padded>
 [[gnu::always_inline]] inline void add_whole_key(PacketWriter& out, const Entry& entry, size_t known,
-                                                 bool fold_cdx = false) {
+                                                 bool fold_cdx) {
   out.add_number(known);
   out.add_piece(Text(entry.key), known, fold_cdx);
   end_with_count(out, entry.count);
@@ -20,10 +20,30 @@ template <typename Text = Padded>
 
 }  // namespace
 
-OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes)
+OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes, bool local)
     : packing_(std::move(packing)),
       packet_bytes_(std::min(packet_bytes, kMaxPacketBytes)),
-      scratch_(budget) {}
+      local_(local),
+      scratch_(budget) {
+  if (local) packing_.codec = Codec::kNone;
+}
+
+void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
+                       std::string_view secret) {
+  if (request.step() == pb::SliceRequest::HEADS) return open_heads(runs, bounds);
+  if (request.step() == pb::SliceRequest::FINGERPRINTS &&
+      fingerprinted_.emplace(scratch_).open({runs, bounds}, {secret, request.modulus(), request.most_keys()},
+                                            reply_)) {
+    reply_.seal();
+    reply_reader_.emplace(reply_);
+    return;
+  }
+  fingerprinted_.reset();
+  const bool rebuilds = request.step() == pb::SliceRequest::WHOLE;
+  if (rebuilds) packing_ = {packing_.codec};  // a rebuild may outlive the job's plan
+  // Its keys are no sorting bytes, and the owner of an update has paid beforehand.
+  try_whole_keys(runs, bounds, rebuilds ? std::string_view() : bounds.from, true);
+}
 
 PacketWriter OriginSlice::start_reply() {
   reply_.clear();
@@ -32,14 +52,15 @@ PacketWriter OriginSlice::start_reply() {
 }
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
-bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
+bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before,
+                                 bool is_paid) {
   PacketWriter out = start_reply();
   SliceBudget slice_budget;
-  if (packing_.codec == Codec::kNone && !local_ && !waived_)
+  if (packing_.codec == Codec::kNone && !is_paid)
     out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });
   SliceCursor cursor(runs, bounds);
   bool more = cursor.next();
-  for (size_t known = more ? common_prefix(cursor.entry().key, bounds.from) : 0; more;) {
+  for (size_t known = more ? common_prefix(cursor.entry().key, before) : 0; more;) {
     const Entry entry = cursor.entry();
     add_whole_key(out, entry, known, packing_.fold_cdx);
     more = cursor.next();
@@ -48,18 +69,14 @@ bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds) {
                                                               std::max<size_t>(entry.lcp, known)));
   }
   out.finish();
-  if (!local_ && !waived_ && !slice_budget.covers(out.cost_bytes())) return false;
-  spent_bytes_ += out.cost_bytes();
-  return true;
+  return whole_keys_ = last_step_ = is_paid || slice_budget.covers(out.cost_bytes());
 }
 
 void OriginSlice::open_heads(const SourceRuns& runs, const Bounds& bounds) {
-  whole_keys_ = last_step_ = packing_.whole_keys && try_whole_keys(runs, bounds);
-  if (whole_keys_) return;
+  if (packing_.whole_keys && try_whole_keys(runs, bounds, bounds.from, local_)) return;
   if (packing_.long_heads) {
     if (!local_) packing_.codec = Codec::kSmall;  // or they would not be paid for
     write_heads(runs, bounds, true);
-
     if (local_ || slice_budget_.covers(spent_bytes_)) return;
     slice_budget_ = {};
     unsent_.clear();
@@ -94,36 +111,11 @@ void OriginSlice::write_heads(const SourceRuns& runs, const Bounds& bounds, bool
     out.add_number(std::exchange(known, next_lcp));
     out.add_text(Padded(head));
     out.end_record(key.rest().empty());
-    unsent_.add_numbers(key);
+    key.write(unsent_.numbers);
   }
   unsent_.seal();
   out.finish();
   spent_bytes_ = out.cost_bytes();
-}
-
-void OriginSlice::open_whole(const SourceRuns& runs, const Bounds& bounds) {
-  packing_.model = nullptr;  // a rebuild may outlive the job's plan
-  PacketWriter out = start_reply();
-  for (SliceCursor cursor(runs, bounds); cursor.next();) {
-    add_whole_key(out, cursor.entry(), cursor.entry().lcp);
-  }
-  out.finish();
-  last_step_ = true;
-}
-
-void OriginSlice::open_keys(const SourceRuns& runs, const Bounds& bounds) {
-  waived_ = true;
-  whole_keys_ = last_step_ = try_whole_keys(runs, bounds);
-}
-
-void OriginSlice::open_fingerprints(const SourceRuns& runs, const Bounds& bounds,
-                                    const FingerprintedSlice::Terms& terms) {
-  if (!fingerprinted_.emplace(scratch_).open({runs, bounds}, terms, reply_)) {
-    fingerprinted_.reset();
-    return open_keys(runs, bounds);
-  }
-  reply_.seal();
-  reply_reader_.emplace(reply_);
 }
 
 void OriginSlice::answer_about_fingerprints() {
@@ -145,12 +137,11 @@ void OriginSlice::extend_heads() {
   uint64_t asks_left = 0;
   for (PacketReader asks(asks_, nullptr); asks.next();) ++asks_left;
   PacketWriter out = start_reply();
-  SpillBuffer grown(scratch_);
-  UnsentReader keys(unsent_, grown_);
+  SpillBuffer numbers(scratch_);
+  UnsentReader keys(unsent_);
   // Each ask is the number of keys to pass over before the one that is tied.
   for (PacketReader asks(asks_, nullptr); asks.next();) {
-    keys.skip(asks.number(), grown);
-    const uint64_t index = keys.index();
+    for (uint64_t left = asks.number(); left > 0 && keys.more(); --left) keys.next().write(numbers);
     const Unsent key = keys.more() ? keys.next() : Unsent{};
     if (key.rest().empty()) fail(Fault::kCorrupt, "an owner asked for more of a key that has no more");
     // A CDX line's timestamp settles nearly all ties, and a head that went on would spoil the folding.
@@ -161,11 +152,11 @@ void OriginSlice::extend_heads() {
                                                   asks_left--, spent_bytes_ + out.cost_bytes());
     out.add_text(key.rest().substr(0, growth));
     out.end_record(growth == key.rest().size());
-    Grown{index, key.sent + growth, key.sent + 1}.write(grown);
+    Unsent{key.count, key.sent + growth, key.sent + 1, key.start, key.text}.write(numbers);
   }
-  keys.keep_grown(UINT64_MAX, grown);
-  grown.seal();
-  grown_ = std::move(grown);
+  while (keys.more()) keys.next().write(numbers);
+  numbers.seal();
+  unsent_.numbers = std::move(numbers);
   asks_.clear();
   out.finish();
   spent_bytes_ += out.cost_bytes();
@@ -173,14 +164,13 @@ void OriginSlice::extend_heads() {
 
 void OriginSlice::send_tails() {
   PacketWriter out = start_reply();
-  for (UnsentReader keys(unsent_, grown_); keys.more();) {
+  for (UnsentReader keys(unsent_); keys.more();) {
     const Unsent key = keys.next();
     if (!key.rest().empty()) out.add_piece(Padded(key.text), key.sent - key.start, packing_.fold_cdx);
     end_with_count(out, key.count);
   }
   out.finish();
   unsent_.clear();
-  grown_.clear();
   last_step_ = true;
 }
 
@@ -208,7 +198,6 @@ pb::SliceReply OriginSlice::answer(const pb::SliceRequest& request) {
   if (!reply.more()) {
     reply_reader_.reset();
     reply_.clear();
-    finished_ = last_step_;
   }
   return reply;
 }

@@ -26,32 +26,23 @@ namespace prefixsort {
 // The first LCP in reply to HEADS is with the range's lower bound, which both ends know. Not thread-safe.
 class OriginSlice {
  public:
-  OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes);
+  // For an owner on this node, nothing crosses the network, so nothing is packed or paid for.
+  OriginSlice(SpillBudget& budget, Packing packing, size_t packet_bytes, bool local = false);
 
   // Changes how later replies are packed. Packets describe themselves, so the owner need not know.
   void set_codec(Codec codec) { packing_.codec = codec; }
   const Packing& packing() const { return packing_; }
 
-  // For an owner on this node. Nothing crosses the network, so nothing is packed or paid for.
-  void stay_local() {
-    packing_.codec = Codec::kNone;
-    local_ = true;
-  }
-
-  // Each prepares the reply to the request that opens the session.
-  void open_heads(const SourceRuns& runs, const Bounds& bounds);
-  void open_whole(const SourceRuns& runs, const Bounds& bounds);
-  // The owner of an update has paid for these beforehand, so the slice's own budget is not asked.
-  void open_keys(const SourceRuns& runs, const Bounds& bounds);
-  void open_fingerprints(const SourceRuns& runs, const Bounds& bounds,
-                         const FingerprintedSlice::Terms& terms);
-
+  // Prepares the reply to the request that opens the session. The `secret` is for fingerprints.
+  void open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
+            std::string_view secret);
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
-  bool finished() const { return finished_; }
+  bool finished() const { return last_step_ && !reply_reader_; }
 
  private:
-  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds);
+  void open_heads(const SourceRuns& runs, const Bounds& bounds);
+  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before, bool is_paid);
   void write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads);
   void extend_heads();
   void send_tails();
@@ -60,20 +51,17 @@ class OriginSlice {
 
   Packing packing_;
   size_t packet_bytes_;
+  bool local_;
   Scratch scratch_;
   UnsentKeys unsent_{scratch_};
-  SpillBuffer grown_{scratch_};  // for each head that has grown since: its index, length and proven prefix
   SpillBuffer asks_{scratch_};
   SpillBuffer reply_{scratch_};
   std::optional<SpillBuffer::Reader> reply_reader_;
   std::optional<FingerprintedSlice> fingerprinted_;
   SliceBudget slice_budget_;
   uint64_t spent_bytes_ = 0;
-  bool local_ = false;
-  bool waived_ = false;
   bool whole_keys_ = false;
   bool last_step_ = false;
-  bool finished_ = false;
 };
 
 }  // namespace prefixsort

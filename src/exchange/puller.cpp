@@ -50,17 +50,17 @@ uint64_t Puller::place_of(NodeId origin) const {
   return (checksum({}, (uint64_t{self_} << 32) | origin) << 32) | origin;
 }
 
-void Puller::ask(Pull& pull, size_t position, NodeId origin) {
+void Puller::ask(Pull& pull, size_t position, NodeId origin, int kind) {
   const int64_t now_ms = steady_ms();
   origins_.resize(std::max<size_t>(origins_.size(), origin + 1));
-  pull.queue_[{place_of(origin), position}] = origin;
+  pull.queue_[{place_of(origin), position}] = kind;
   if (origin == self_ && origins_[origin].due_ms <= now_ms) start(pull, position, origin, now_ms);
 }
 
 void Puller::leave(Pull& pull) {
   for (Call& call : calls_) {
     for (Call::Part& part : call.parts) {
-      if (part.pull == &pull) std::exchange(part.pull, nullptr)->settle(part.leg, {.lost = true});
+      if (part.pull == &pull) std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
     }
   }
   pulls_.remove(&pull);
@@ -79,12 +79,13 @@ void Puller::mark_late(int64_t now_ms) {
   for (Call& call : calls_) {
     if (now_ms - call.started_ms <= WindowSize::kLateMs) return;
     if (now_ms - call.started_ms > window_.lapse_ms()) free_room(call);
-    if (call.origin == self_ || call.overtaken) continue;
-    if (call.relay == kNoNode && !std::exchange(call.late, true)) ++origins_[call.origin].late_calls;
-    call.overtaken = call.late && network_.relay_for(call.origin) != kNoNode;
-    if (call.late) origins_[call.origin].detoured = call.overtaken;
-    for (const Call::Part& part : call.parts) {
-      if (call.overtaken && part.pull != nullptr) part.pull->overtake(part.leg);
+    if (call.origin == self_ || call.relay != kNoNode) continue;
+    Origin& origin = origins_[call.origin];
+    if (!std::exchange(call.late, true)) ++origin.late_calls;
+    origin.detoured = network_.relay_for(call.origin) != kNoNode;
+    for (Call::Part& part : call.parts) {
+      if (origin.detoured && part.pull != nullptr && part.pull->gives_up(part.position))
+        std::exchange(part.pull, nullptr)->settle(part.position, {.lost = true});
     }
   }
 }
@@ -102,7 +103,8 @@ bool Puller::start_next(int64_t now_ms) {
     next = UINT_MAX;
     for (Pull* pull : pulls_) {
       if (!pull->has_room() || is_held(*pull, now_ms)) continue;
-      for (const auto [key, origin] : pull->queue_) {
+      for (const auto [key, kind] : pull->queue_) {
+        const auto origin = static_cast<NodeId>(key.first);
         const Origin& state = origins_[origin];
         if (state.due_ms > now_ms || (state.late_calls > 0 && !state.detoured)) continue;
         if (state.prompt_calls > level) next = std::min(next, state.prompt_calls);
@@ -122,9 +124,11 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
   if (!relayed && state.late_calls > 0) return false;
 
   pb::Request request;
+  pb::SliceCall& slices = *request.mutable_slices();
   const Charge charge = first.charge_of(position);
   const auto add = [&](Pull& pull, size_t at) {
-    const int kind = pull.kind_of(at);
+    const auto queued = pull.queue_.find({place_of(origin), at});
+    const int kind = queued->second;
     const double expected_bytes = window_.expected_bytes(kind);
     const bool rides = !call.parts.empty();
     const Charge its = pull.charge_of(at);
@@ -133,20 +137,19 @@ bool Puller::start(Pull& first, size_t position, NodeId origin, int64_t now_ms) 
       return;
     const Way way{relayed, now_ms - state.relayed_since_ms < kBriefCutMs, rides,
                   static_cast<size_t>(expected_bytes), window_.piece_bytes()};
-    const std::optional<Leg> leg = pull.pay(at, way, *request.mutable_slices());
-    if (!leg) return;
-    call.parts.push_back({&pull, *leg, kind});
+    if (!pull.pay(at, way, slices)) return;
+    call.parts.push_back({&pull, at, kind, slices.slices().rbegin()->ByteSizeLong()});
     call.expected_bytes += expected_bytes;
-    withdraw(pull, at, origin);
+    pull.queue_.erase(queued);
   };
   add(first, position);
   if (call.parts.empty()) return false;
   for (Pull* pull : pulls_) {
     const auto next = pull->queue_.lower_bound({place_of(origin), 0});
-    if (!local && next != pull->queue_.end() && next->second == origin && pull->has_room())
+    if (!local && next != pull->queue_.end() && next->first.first == place_of(origin) && pull->has_room())
       add(*pull, next->first.second);
   }
-  if (call.parts.size() > 1) request.mutable_slices()->set_credit_bytes(static_cast<uint32_t>(credit_bytes_));
+  if (call.parts.size() > 1) slices.set_credit_bytes(static_cast<uint32_t>(credit_bytes_));
 
   if (call.prompt) {
     ++state.prompt_calls;
@@ -176,7 +179,7 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
   if (call->late) --origin.late_calls;
   bool failed = error.has_value();
 
-  // The first leg bears the call's framing.
+  // The first request bears the call's framing.
   uint64_t wire_bytes = reply.request_wire_bytes + reply.reply_wire_bytes;
   for (int at = static_cast<int>(call->parts.size()) - 1; at >= 0; --at) {
     const Call::Part& part = call->parts[at];
@@ -187,15 +190,15 @@ void Puller::finish(Calls::iterator call, const Reply& reply) {
                   .lost = reply.from.node == kNoNode && reply.request_wire_bytes > 0,
                   .fenced = replies.fenced()};
     const size_t reply_bytes = result.reply != nullptr ? result.reply->ByteSizeLong() : 0;
-    result.wire_bytes = at == 0 ? wire_bytes : std::min(wire_bytes, part.leg.request_bytes + reply_bytes);
+    result.wire_bytes = at == 0 ? wire_bytes : std::min(wire_bytes, part.request_bytes + reply_bytes);
     wire_bytes -= result.wire_bytes;
     if (result.reply != nullptr && result.reply->fault() != 0) {
       result.error.emplace(static_cast<Fault>(result.reply->fault()), result.reply->error());
       failed = true;
-    } else if (result.reply != nullptr && timed && part.leg.from_byte == 0) {
+    } else if (result.reply != nullptr && timed && !result.reply->again()) {
       window_.note_reply(part.kind, reply_bytes + result.reply->bytes_left());
     }
-    if (part.pull != nullptr) part.pull->settle(part.leg, result);
+    if (part.pull != nullptr) part.pull->settle(part.position, result);
   }
   origin.failures = failed ? origin.failures + 1 : 0;
   origin.due_ms = origin.failures > 1 ? now_ms + jittered(int64_t{25} << std::min(origin.failures, 6U)) : 0;

@@ -13,10 +13,9 @@ namespace prefixsort {
 // Makes all of a node's calls for slices, over all its ranges. Thread-safe, and must outlive its calls.
 //
 // - One window limits the bytes that it has asked for. Left to TCP, a dozen origins answer at once, overflow
-// the
-//   queue in front of the link, and a third of all bytes is sent twice.
-// - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the link
-// nothing.
+//   the queue in front of the link, and a third of all bytes is sent twice.
+// - The oldest range goes first, and later ones fill what it leaves. So a range that waits costs the
+//   link nothing.
 // - An origin that is late gets no further call until it has answered, and one that fails gets a rest.
 // - Small requests to one origin share a call, whichever ranges they are for. An update's requests are all
 //   small, so they wait for those of the other updates while these keep the cores busy.
@@ -30,16 +29,6 @@ class Puller {
     size_t expected_bytes = 0;
     size_t most_bytes = 0;
   };
-  // One request's part in one call.
-  struct Leg {
-    size_t position = 0;
-    uint32_t turn = 0;
-    uint32_t from_byte = 0;
-    AttemptBudget::Ticket ticket;
-    uint64_t request_bytes = 0;
-    bool repeat = false;
-    unsigned resumptions = 0;  // of its task, when the call went
-  };
   // With neither a reply nor an error, the origin has left it for later.
   struct Result {
     pb::SliceReply* reply = nullptr;
@@ -51,23 +40,23 @@ class Puller {
     uint64_t wire_bytes = 0;
   };
 
-  // One attempt's requests. The puller's mutex is held in all of these.
+  // One attempt's requests, at most one for each position at a time. The puller's mutex is held in all of
+  // these.
   class Pull {
    public:
     virtual ~Pull() = default;
     virtual bool has_room() const = 0;  // for more replies
     virtual Charge charge_of(size_t position) const = 0;
-    virtual int kind_of(size_t position) const = 0;  // as for WindowSize
     // Pays for the request and adds it to the call, unless it must wait.
-    virtual std::optional<Leg> pay(size_t position, const Way& way, pb::SliceCall& call) = 0;
-    virtual void settle(const Leg& leg, const Result& result) = 0;
-    // The leg's link is dead, but another way is open.
-    virtual void overtake(const Leg& leg) = 0;
+    virtual bool pay(size_t position, const Way& way, pb::SliceCall& call) = 0;
+    virtual void settle(size_t position, const Result& result) = 0;
+    // The request's link is dead, but another way is open. Whether to settle it as lost.
+    virtual bool gives_up(size_t position) = 0;
 
    private:
     friend class Puller;
-    std::map<std::pair<uint64_t, size_t>, NodeId> queue_;  // by the origin's place in the order, and position
-    int64_t held_until_ms_ = 0;                            // before that, its requests go only with others
+    std::map<std::pair<uint64_t, size_t>, int> queue_;  // the kinds, by the origin's place and the position
+    int64_t held_until_ms_ = 0;                         // before that, its requests go only with others
   };
 
   // An update of a range, which by turns computes and waits for replies. At first it computes.
@@ -97,11 +86,8 @@ class Puller {
 
   // These need the lock.
   void join(Pull& pull) { pulls_.push_back(&pull); }
-  void leave(Pull& pull);  // its open legs are settled as lost
-  void ask(Pull& pull, size_t position, NodeId origin);
-  void withdraw(Pull& pull, size_t position, NodeId origin) {
-    pull.queue_.erase({place_of(origin), position});
-  }
+  void leave(Pull& pull);                                          // its open requests are settled as lost
+  void ask(Pull& pull, size_t position, NodeId origin, int kind);  // the kind is as for WindowSize
   // Starts what there is room for. Call it now and then while waiting, since calls become late with time.
   void pump();
   bool has_room() const;
@@ -118,9 +104,10 @@ class Puller {
   };
   struct Call {
     struct Part {
-      Pull* pull;  // null once it has left
-      Leg leg;
+      Pull* pull;  // null once it is settled
+      size_t position;
       int kind;
+      size_t request_bytes;
     };
     NodeId origin = kNoNode;
     NodeId relay = kNoNode;
@@ -128,12 +115,11 @@ class Puller {
     double expected_bytes = 0;
     bool prompt = false;  // so it takes room in the window
     bool late = false;
-    bool overtaken = false;
     std::vector<Part> parts;
   };
   using Calls = std::list<Call>;
 
-  uint64_t place_of(NodeId origin) const;
+  uint64_t place_of(NodeId origin) const;  // ends in the origin
   void mark_late(int64_t now_ms);
   void free_room(Call& call);
   bool start_next(int64_t now_ms);

@@ -21,21 +21,20 @@ class OneStep : public Puller::Pull {
 
   bool has_room() const override { return true; }
   Charge charge_of(size_t /*position*/) const override { return {1, Counter::kSort}; }
-  int kind_of(size_t /*position*/) const override { return 0; }
-  std::optional<Puller::Leg> pay(size_t position, const Puller::Way& /*way*/, pb::SliceCall& call) override {
+  bool pay(size_t /*position*/, const Puller::Way& /*way*/, pb::SliceCall& call) override {
     call.add_slices()->set_range(range_);
-    return Puller::Leg{.position = position};
+    return true;
   }
-  void settle(const Puller::Leg& leg, const Puller::Result& result) override {
+  void settle(size_t position, const Puller::Result& result) override {
     wire_bytes += result.wire_bytes;
     if (result.reply != nullptr) {
       EXPECT_EQ(result.reply->packet(), std::to_string(range_));
       ++answers;
     } else if (!result.lost) {
-      puller_.ask(*this, leg.position, static_cast<NodeId>(leg.position));
+      puller_.ask(*this, position, static_cast<NodeId>(position), 0);
     }
   }
-  void overtake(const Puller::Leg& /*leg*/) override {}
+  bool gives_up(size_t /*position*/) override { return false; }
 
   std::atomic<int> answers = 0;
   std::atomic<uint64_t> wire_bytes = 0;
@@ -95,7 +94,7 @@ class PullerTest : public testing::Test {
     const auto lock = puller_->lock();
     for (int left = count; left > 0; --left) {
       OneStep& pull = pulls_.emplace_back(*puller_, pulls_.size());
-      for (const NodeId origin : origins) puller_->ask(pull, origin, origin);
+      for (const NodeId origin : origins) puller_->ask(pull, origin, origin, 0);
     }
     puller_->pump();
   }
@@ -104,7 +103,7 @@ class PullerTest : public testing::Test {
     const auto lock = puller_->lock();
     OneStep& pull = pulls_.emplace_back(*puller_, pulls_.size());
     update.hold_back(pull);
-    for (const NodeId origin : {1, 2}) puller_->ask(pull, origin, origin);
+    for (const NodeId origin : {1, 2}) puller_->ask(pull, origin, origin, 0);
     puller_->pump();
     update.wait();
   }

@@ -1,8 +1,6 @@
 #include "exchange/range_pull.h"
 
-#include <algorithm>
 #include <numeric>
-#include <random>
 #include <utility>
 
 #include "exchange/spill_merge.h"
@@ -10,7 +8,7 @@
 namespace prefixsort {
 
 RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
-                     uint64_t shuffle_seed, std::function<MemoryLoan()> borrow)
+                     std::function<MemoryLoan()> borrow)
     : channel_(channel),
       scratch_(budget, Scratch::Habit::kFrugal),
       borrow_(std::move(borrow)),
@@ -18,7 +16,6 @@ RangePull::RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing
       positions_(sources) {
   for (size_t position = 0; position < sources; ++position) slices_.emplace_back(scratch_);
   std::iota(positions_.begin(), positions_.end(), 0);
-  std::shuffle(positions_.begin(), positions_.end(), std::mt19937_64(shuffle_seed));
 }
 
 void RangePull::settle_order(const Bounds& bounds) {
@@ -81,15 +78,11 @@ void RangePull::merge_open_heads() {
   order.seal();
 }
 
-std::vector<const SpillBuffer*> RangePull::key_buffers() const {
-  std::vector<const SpillBuffer*> buffers;
-  for (const OwnerSlice& slice : slices_) buffers.push_back(&slice.keys());
-  return buffers;
-}
-
 void RangePull::merge(SegmentWriter& out) {
   if (positions_.empty()) {
-    for (SpillMerge tree(key_buffers(), scratch_); tree.next();) {
+    std::vector<const SpillBuffer*> keys;
+    for (const OwnerSlice& slice : slices_) keys.push_back(&slice.keys());
+    for (SpillMerge tree(keys, scratch_); tree.next();) {
       out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
     }
     return;

@@ -16,10 +16,9 @@ namespace prefixsort {
 // be of any size.
 class RangePull {
  public:
-  // Owners that start at different positions do not all call on the same origin at once.
   // `borrow` is called at most once, if the range would crowd the budget and waits for no origin any more.
   RangePull(SliceChannel& channel, SpillBudget& budget, Packing packing, size_t sources,
-            uint64_t shuffle_seed, std::function<MemoryLoan()> borrow = {});
+            std::function<MemoryLoan()> borrow = {});
 
   // Fetches heads, and more of the tied ones, until the order is final.
   void settle_order(const Bounds& bounds);
@@ -30,7 +29,6 @@ class RangePull {
 
  private:
   void merge_open_heads();
-  std::vector<const SpillBuffer*> key_buffers() const;
 
   SliceChannel& channel_;
   Scratch scratch_;

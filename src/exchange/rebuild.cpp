@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <random>
 
 #include "exchange/owner_slice.h"
 
@@ -37,8 +36,7 @@ void rebuild_range(const std::vector<const KeyFile*>& recovery_files, SliceChann
     fetched[at] = std::ranges::none_of(covered, [&](const auto& positions) { return positions[at]; });
     if (fetched[at]) step.positions.push_back(at);
   }
-  std::shuffle(step.positions.begin(), step.positions.end(), std::mt19937_64(metadata.range()));
-  step.take = [&](size_t at, const SpillBuffer& reply) { slices[at].take_whole({reply, nullptr}); };
+  step.take_whole = [&](size_t at, const SpillBuffer& reply) { slices[at].take_whole({reply, nullptr}); };
   run_step(channel, scratch, step);
 
   std::vector<SuffixRecordCursor> slice_keys;

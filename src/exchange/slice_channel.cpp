@@ -42,9 +42,9 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
   const auto take = [&](size_t position) {
     const auto ended = open.extract(position);
     const Conversation& conversation = ended.mapped();
-    if (conversation.whole && !step.take_whole)
-      fail(Fault::kCorrupt, "an origin sent whole keys out of turn");
-    (conversation.whole ? step.take_whole : step.take)(position, conversation.reply);
+    const auto& taker = conversation.whole ? step.take_whole : step.take;
+    if (!taker) fail(Fault::kCorrupt, "an origin's reply is not of the form that was asked for");
+    taker(position, conversation.reply);
   };
   uint64_t received_bytes = 0;
   bool all_whole = true;

@@ -40,17 +40,12 @@ class TestChannel : public SliceChannel {
     const auto [entry, fresh] =
         origins_.try_emplace(call.position, budget_, options_.packing, options_.packet_bytes);
     OriginSlice& origin = entry->second;
-    if (fresh && call.request.step() == pb::SliceRequest::WHOLE) {
-      origin.open_whole(sources_[call.position], options_.bounds);
-    } else if (fresh && call.request.step() == pb::SliceRequest::ALL_KEYS) {
-      origin.open_keys(sources_[call.position], options_.bounds);
-    } else if (fresh && call.request.step() == pb::SliceRequest::FINGERPRINTS) {
-      const pb::SliceRequest& terms = options_.opening;
-      origin.open_fingerprints(sources_[call.position],
-                               terms.has_bounds() ? Bounds::of_message(terms.bounds()) : options_.bounds,
-                               {options_.secret, terms.modulus(), terms.most_keys()});
-    } else if (fresh) {
-      origin.open_heads(sources_[call.position], options_.bounds);
+    if (fresh) {
+      pb::SliceRequest opening = options_.opening;
+      opening.set_step(call.request.step());
+      origin.open(opening, sources_[call.position],
+                  opening.has_bounds() ? Bounds::of_message(opening.bounds()) : options_.bounds,
+                  options_.secret);
     }
     pb::SliceReply reply = origin.answer(call.request);
     if (change_reply) change_reply(call, reply);

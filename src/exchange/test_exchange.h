@@ -94,7 +94,7 @@ class TestExchange {
 
   // `settled` is called once the order is final.
   Pulled pull(TestChannel& channel, const Ids& covers = {}, const std::function<void()>& settled = [] {}) {
-    RangePull range(channel, budget, options.packing, sources.size(), random_());
+    RangePull range(channel, budget, options.packing, sources.size());
     range.settle_order(options.bounds);
     settled();
     const Path segment = folder.new_path();

@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "exchange/range_pull.h"
 #include "exchange/slice_budget.h"
-#include "node/base_slices.h"
 #include "node/remote_slices.h"
 #include "node/repairing.h"
 #include "node/updating.h"
@@ -35,25 +34,33 @@ MemoryLoan borrow_from_sort(NodeContext& node) {
   return loan;
 }
 
+pb::SliceRequest opening_of(const pb::RunRange& command) {
+  pb::SliceRequest opening;
+  opening.set_range(command.range());
+  opening.set_plan_epoch(command.plan_epoch());
+  opening.set_has_removals(!command.listed().chunks().empty());
+  return opening;
+}
+
 // Notes in `outcome` what it has made, and whom it had trouble with.
-void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRange& command, const Task& task,
+void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, const Task& task,
                AttemptBudget& budget, pb::RangeOutcome& outcome) {
-  const auto loaded = node.plan(job, epoch);
+  const auto loaded = node.plan(job, command.plan_epoch());
   const Packing& packing = loaded->plan.packing;
   const Bounds bounds = Bounds::of_range(loaded->plan.splitters, command.range());
   const Ids source_set = to_ids(command.source_set());
-  pb::SliceRequest opening;
-  opening.set_range(command.range());
-  opening.set_plan_epoch(epoch);
 
   const Draft segment(node.store.draft_path());
   const Draft recovery(node.store.draft_path());
   std::optional<pb::Parcel> parcel;
   {
-    RemoteSlices channel(node, task, job, source_set, opening,
+    RemoteSlices channel(node, task, job, source_set, opening_of(command),
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
-    BaseSlices with_base(command, channel);
-    RangePull pull(with_base, node.buffers, packing, source_set.size(), command.attempt(),
+    if (command.has_base_slice()) {
+      *channel.last_opening().mutable_base() = command.base_slice();
+      channel.last_opening().set_has_removals(command.has_removals());
+    }
+    RangePull pull(channel, node.buffers, packing, source_set.size(),
                    std::bind_front(borrow_from_sort, std::ref(node)));
     const int64_t started_ms = steady_ms();
     pull.settle_order(bounds);
@@ -75,14 +82,14 @@ void own_range(NodeContext& node, uint64_t job, uint64_t epoch, const pb::RunRan
     pb::SegmentMetadata metadata;
     metadata.set_range(command.range());
     if (!command.uses_base()) *metadata.mutable_source_set() = command.source_set();
-    if (command.uses_base()) *metadata.mutable_change() = with_base.removed();
+    if (command.uses_base()) *metadata.mutable_change() = channel.removed();
     *metadata.mutable_input() = command.input();
     metadata.set_sort_bytes(budget.spending().sort_bytes());
     metadata.set_tie_rounds(pull.tie_rounds());
     writer.finish(metadata);
     if (packing.model && !writer.has_long_keys() &&
         node.effort.next_codec(steady_ms(), packing) == Codec::kSmall)
-      parcel.emplace().set_plan_epoch(epoch);
+      parcel.emplace().set_plan_epoch(command.plan_epoch());
     log("range_done",
         "range {}: ordered in {} ms and {} tie rounds, written in {} ms; {} of {} slices came whole{}",
         command.range(), settled_ms - started_ms, pull.tie_rounds(), steady_ms() - settled_ms,
@@ -142,7 +149,7 @@ pb::RangeOutcome run_range(NodeContext& node, uint64_t job, const pb::RunRange& 
     if (command.has_update() && !command.update().by_heads()) {
       update_range(node, job, command, task, budget, outcome);
     } else {
-      own_range(node, job, command.plan_epoch(), command, task, budget, outcome);
+      own_range(node, job, command, task, budget, outcome);
     }
   } catch (const std::exception& error) {
     outcome.set_error(outcome.has_culprit() ? error.what() : fmt::format("{}: {}", node.name, error.what()));

@@ -34,7 +34,7 @@ RemoteSlices::RemoteSlices(NodeContext& node, const Task& task, uint64_t job, Id
 
 RemoteSlices::~RemoteSlices() {
   const auto lock = node_.puller.lock();
-  turns_.clear();
+  stop({Fault::kCancelled, "the attempt has ended"});
   node_.puller.leave(*this);
   for (size_t position = 0; position < slices_.size(); ++position) close(position);
   if (waiting_) --node_.waiting_ranges;
@@ -58,7 +58,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   const auto lock = node_.puller.lock();
   Slice& slice = slices_[position];
   if (slice.turns == 0) {
-    request.MergeFrom(opening_);
+    request.MergeFrom(position + 1 == slices_.size() ? last_opening_ : opening_);
     request.set_source(source_set_[position]);
   }
   request.set_session(first_session_ + position);
@@ -71,8 +71,7 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
                        .repeat = slice.reopened && !copies,
                        .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
   if (update_ != nullptr) update_->hold_back(*this);
-  node_.puller.ask(*this, position, peer(position));
-  node_.puller.pump();
+  ask(position);
 }
 
 // Replies that the attempt's thread has yet to take are in no budget.
@@ -83,19 +82,13 @@ Charge RemoteSlices::charge_of(size_t position) const {
   return {job_, need.counter, false, need.repeat || budget_.repeats(need.counter)};
 }
 
-std::optional<Puller::Leg> RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& call) {
+bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& call) {
   Turn& turn = turns_.at(position);
-  Puller::Leg leg{.position = position,
-                  .turn = turn.request.turn(),
-                  .from_byte = turn.request.from_byte(),
-                  .repeat = turn.need.repeat,
-                  .resumptions = task_.resumptions()};
   if (!local(position)) {
-    if (task_.suspended() && !turn.copies) return std::nullopt;
     // Keys pay for their own requests only once, and a tight budget is not spent on what waiting may cure.
-    if (!turn.copies && way.rides && !budget_.prepaid()) return std::nullopt;
-    if (!turn.copies && way.relayed && (way.may_heal || turn.legs > 0) && !budget_.ample())
-      return std::nullopt;
+    if (!turn.copies && (task_.suspended() || (way.rides && !budget_.prepaid()) ||
+                         (way.relayed && way.may_heal && !budget_.ample())))
+      return false;
     const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
     turn.need.request_bytes =
         turn.request.asks().size() + turn.request.bounds().ByteSizeLong() + (kMaxVarintBytes * closes);
@@ -106,61 +99,53 @@ std::optional<Puller::Leg> RemoteSlices::pay(size_t position, const Puller::Way&
     turn.need.relayed = way.relayed;
     const std::optional<AttemptBudget::Ticket> ticket = budget_.draw(turn.need);
     unpaid_ |= !ticket;
-    if (!ticket) return std::nullopt;
-    leg.ticket = *ticket;
+    if (!ticket) return false;
+    turn.ticket = *ticket;
     turn.need.fee_bytes = 0;
     turn.request.set_most_bytes(static_cast<uint32_t>(ticket->most_reply_bytes));
     for (size_t left = closes; left > 0; --left)
       call.add_closes(unclosed_->value.extract(peer(position)).mapped());
   }
   *call.add_slices() = turn.request;
-  leg.request_bytes = turn.request.ByteSizeLong();
-  slices_[position].open = true;
-  ++turn.legs;
-  return leg;
+  turn.resumptions = task_.resumptions();
+  turn.moving = slices_[position].open = true;
+  return true;
 }
 
-// Null if another leg has been quicker.
-RemoteSlices::Turn* RemoteSlices::turn_of(const Puller::Leg& leg) {
-  const auto found = turns_.find(leg.position);
-  return found != turns_.end() && found->second.request.turn() == leg.turn ? &found->second : nullptr;
+// Where bytes are short the call stays open, so that a cut discards nothing.
+bool RemoteSlices::gives_up(size_t position) {
+  Turn& turn = turns_.at(position);
+  turn.moving = false;
+  return turn.copies || budget_.ample();
 }
 
-// The first leg stays open, so nothing is lost if the second cannot be paid for.
-void RemoteSlices::overtake(const Puller::Leg& leg) {
-  Turn* turn = turn_of(leg);
-  if (turn == nullptr) return;
-  turn->need.repeat = true;
-  turn->dead_legs = turn->legs;
-  node_.puller.ask(*this, leg.position, peer(leg.position));
-}
-
-void RemoteSlices::settle(const Puller::Leg& leg, const Puller::Result& result) {
-  const uint64_t most_bytes = leg.ticket.most_reply_bytes;
+void RemoteSlices::settle(size_t position, const Puller::Result& result) {
+  Turn& turn = turns_.at(position);
+  const uint64_t most_bytes = turn.ticket.most_reply_bytes;
   const uint64_t worst_bytes =
       most_bytes == 0 ? longest_reply_bytes_ : std::min(most_bytes, longest_reply_bytes_);
-  const uint64_t unseen_bytes = worst_bytes + (result.wire_bytes == 0 ? leg.request_bytes : 0);
-  if (!local(leg.position))
-    budget_.settle(leg.ticket, result.wire_bytes, result.lost ? call_cost_bytes(unseen_bytes) : 0);
-  unpaid_ = false;
-  Turn* turn = turn_of(leg);
-  if (turn == nullptr) return;
-  turn->dead_legs = std::min(turn->dead_legs, --turn->legs);
+  const uint64_t unseen_bytes = worst_bytes + (result.wire_bytes == 0 ? turn.request.ByteSizeLong() : 0);
+  if (!local(position))
+    budget_.settle(turn.ticket, result.wire_bytes, result.lost ? call_cost_bytes(unseen_bytes) : 0);
+  unpaid_ = turn.moving = false;
+  // A request that never left has cost nothing, and goes again as if for the first time.
+  if (result.lost && !std::exchange(turn.need.repeat, true) && !turn.copies) turn.guessed_bytes = worst_bytes;
   if (result.error) {
-    if (result.lost && !leg.repeat && !turn->copies) turn->guessed_bytes = worst_bytes;
-    if (turn->legs == 0) take_failure(leg, result, *turn);
+    take_failure(position, result);
   } else if (result.fenced) {
     if (!patient_) stop({Fault::kCancelled, "the leader counts this node as down"});
     // Unless a leader has taken the attempt on again since the call went.
-    if (leg.resumptions == task_.resumptions()) task_.suspend();
-  } else if (result.reply != nullptr && take_piece(leg, *result.reply, *turn)) {
-    node_.puller.withdraw(*this, leg.position, peer(leg.position));
-    turns_.erase(leg.position);
+    if (turn.resumptions == task_.resumptions()) task_.suspend();
+  } else if (result.reply != nullptr && take_piece(position, *result.reply)) {
+    const bool goes_on = result.reply->more() || turn.request.step() == pb::SliceRequest::ASKS;
+    turns_.erase(position);
     answer_bytes_ += result.reply->packet().size();
-    answers_.push_back({leg.position, std::move(*result.reply)});
-    return changed_.notify_one();
+    answers_.push_back({position, std::move(*result.reply)});
+    // Other answers keep until the thread next wakes, which saves two switches for each.
+    if (goes_on || turns_.empty() || answer_bytes_ > 2 * longest_reply_bytes_) changed_.notify_one();
+    return;
   }
-  if (!error_ && (turn->legs == 0 || leg.repeat)) node_.puller.ask(*this, leg.position, peer(leg.position));
+  if (!error_) ask(position);
 }
 
 void RemoteSlices::stop(const Error& error) {
@@ -168,14 +153,15 @@ void RemoteSlices::stop(const Error& error) {
   changed_.notify_one();
 }
 
-void RemoteSlices::take_failure(const Puller::Leg& leg, const Puller::Result& result, Turn& turn) {
-  const NodeId origin = peer(leg.position);
+void RemoteSlices::take_failure(size_t position, const Puller::Result& result) {
+  Turn& turn = turns_.at(position);
+  const NodeId origin = peer(position);
   const Error error = result.error.value_or(Error(Fault::kFailed, ""));
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
   // An origin that could not fetch the plan has opened nothing. Any other error of its own is final.
   constexpr unsigned kMostRefusals = 8;
-  const bool passing = leg.turn == 0 && turn.failures < kMostRefusals &&
+  const bool passing = turn.request.turn() == 0 && turn.failures < kMostRefusals &&
                        (error.fault() == Fault::kUnreachable || error.fault() == Fault::kStale);
   // A firewall refuses connections too, so that proves no more than silence does.
   const bool hopeless = result.outage == Outage::kNone ||
@@ -185,43 +171,40 @@ void RemoteSlices::take_failure(const Puller::Leg& leg, const Puller::Result& re
     return stop(error);
   }
   if (std::ranges::count(outcome_.troubled(), origin) == 0) outcome_.add_troubled(origin);
-  // A request that never left has cost nothing, and goes again as if for the first time.
   if (!result.lost) return;
-  turn.need.repeat = true;
   turn.need.fee_bytes = kHandshakeBytes;  // whichever call opens the next connection
   budget_.count(kHandshakeBytes);
-  slices_[leg.position].fragile |= result.outage == Outage::kBreak;
+  slices_[position].fragile |= result.outage == Outage::kBreak;
 }
 
 // Returns true once `piece` has all of the packet.
-bool RemoteSlices::take_piece(const Puller::Leg& leg, pb::SliceReply& piece, Turn& turn) {
-  Slice& slice = slices_[leg.position];
-  const bool entire = leg.from_byte == 0 && piece.bytes_left() == 0;
-  if (!entire && leg.from_byte != turn.packet.size()) return false;
+bool RemoteSlices::take_piece(size_t position, pb::SliceReply& piece) {
+  Slice& slice = slices_[position];
+  Turn& turn = turns_.at(position);
   slice.open = piece.kept();
   turn.failures = 0;
   // An origin keeps no slice that fits one reply, so that one may have been sent in another form.
-  const bool anew = leg.repeat && leg.turn == 0 && !piece.again();
+  const bool anew = turn.need.repeat && turn.request.turn() == 0 && !piece.again();
   slice.reopened |= anew && !piece.whole();
   if (const uint64_t guessed_bytes = std::exchange(turn.guessed_bytes, 0); !anew)
     budget_.uncount(guessed_bytes -
                     std::min<uint64_t>(guessed_bytes, piece.packet().size() + piece.bytes_left()));
 
-  if (!entire) turn.packet += piece.packet();
+  if (!turn.packet.empty()) piece.set_packet(std::move(turn.packet.append(piece.packet())));
   turn.left_bytes = piece.bytes_left();
   if (turn.left_bytes > 0) {
+    turn.packet = std::move(*piece.mutable_packet());
     pb::SliceRequest rest;
     rest.set_session(turn.request.session());
-    rest.set_turn(leg.turn);
+    rest.set_turn(turn.request.turn());
     rest.set_from_byte(static_cast<uint32_t>(turn.packet.size()));
     turn.request = std::move(rest);
     // A budget pays for one call a packet.
     if (slice.fragile && !turn.need.repeat && !turn.copies) turn.need.fee_bytes = call_cost_bytes(0);
     return false;
   }
-  if (!entire) piece.set_packet(std::move(turn.packet));
   slice.finished = !piece.kept() || ((turn.copies || piece.whole()) && !piece.more());
-  if (slice.finished) close(leg.position);
+  if (slice.finished) close(position);
   return true;
 }
 
@@ -233,17 +216,25 @@ SliceChannel::Answer RemoteSlices::next() {
       watch(watched_ms_ = now_ms);
       find_funds(now_ms);
     }
-    if (answers_.empty()) {
-      node_.puller.pump();
-      continue;
-    }
+    node_.puller.pump();
+    if (answers_.empty()) continue;
     Answer answer = std::move(answers_.front());
     answers_.pop_front();
     answer_bytes_ -= answer.reply.packet().size();
     answered_ms_ = steady_ms();
-    node_.puller.pump();
+    if (answer.reply.has_left_out()) note_removed(answer.reply);
     return answer;
   }
+}
+
+void RemoteSlices::note_removed(const pb::SliceReply& reply) {
+  Totals left_out = to_totals(removed_.left_out());
+  *removed_.mutable_left_out() = to_message(left_out += to_totals(reply.left_out()));
+  pb::Matches& all = *removed_.mutable_matches();
+  const uint64_t earlier_keys = all.keys();
+  all.MergeFrom(reply.matches());
+  all.set_keys(earlier_keys + reply.matches().keys());
+  if (earlier_keys > 0 && reply.matches().keys() > 0) all.set_repeats(true);
 }
 
 void RemoteSlices::begin_merging() {
@@ -271,8 +262,8 @@ void RemoteSlices::find_funds(int64_t now_ms) {
     }
     asked_bytes_ = 0;
   }
-  // A leg that is under way gives back what it does not need.
-  const auto is_moving = [](const auto& turn) { return turn.second.legs > turn.second.dead_legs; };
+  // A call that is under way gives back what it does not need.
+  const auto is_moving = [](const auto& turn) { return turn.second.moving; };
   if (!unpaid_ || task_.suspended() || std::ranges::any_of(turns_, is_moving)) {
     starved_since_ms_ = 0;
     return;
@@ -290,10 +281,8 @@ void RemoteSlices::find_funds(int64_t now_ms) {
 // Ends the attempt if the leader wants that, and tells the leader what it waits for.
 void RemoteSlices::watch(int64_t now_ms) {
   task_.check();
-  for (const NodeId abandoned : task_.abandoned_peers(patient_)) {
-    for (size_t at = 0; at < source_set_.size(); ++at) {
-      if (peer(at) == abandoned && !slices_[at].finished) task_.check(abandoned);
-    }
+  for (size_t at = 0; at < slices_.size(); ++at) {
+    if (!slices_[at].finished) task_.check(peer(at), patient_);
   }
   if (turns_.size() > 1 + (slices_.size() / 8) || Puller::is_held(*this, now_ms)) busy_ms_ = now_ms;
   for (const auto& [position, turn] : turns_) {

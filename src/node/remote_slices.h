@@ -36,6 +36,10 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   Answer next() override;
   void begin_merging() override;
 
+  // In a merge that sorts a range anew, the last source is the base's segment, and has an opening of its own.
+  pb::SliceRequest& last_opening() { return last_opening_; }
+  const pb::Change& removed() const { return removed_; }  // what the job's removals did to the slices
+
  private:
   struct Slice {
     uint32_t turns = 0;
@@ -50,28 +54,31 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
     pb::SliceRequest request;
     bool copies = false;
     AttemptBudget::Need need;
+    AttemptBudget::Ticket ticket;  // of its latest call
+    unsigned resumptions = 0;      // of the task, when that went
+    bool moving = false;           // it is open, and not on a dead link
     std::string packet;
     uint64_t left_bytes = 0;  // of that packet
     // The reply to the first call is counted at its worst if it was lost, until its size is known.
     uint64_t guessed_bytes = 0;
-    unsigned legs = 0;       // two while a relay overtakes a dead link
-    unsigned dead_legs = 0;  // of those, the ones on such a link
-    unsigned failures = 0;   // since anything last came
+    unsigned failures = 0;  // since anything last came
     int64_t failing_since_ms = 0;
   };
 
   bool has_room() const override;
   Charge charge_of(size_t position) const override;
-  int kind_of(size_t position) const override { return turns_.at(position).request.step(); }
-  std::optional<Puller::Leg> pay(size_t position, const Puller::Way& way, pb::SliceCall& call) override;
-  void settle(const Puller::Leg& leg, const Puller::Result& result) override;
-  void overtake(const Puller::Leg& leg) override;
+  bool pay(size_t position, const Puller::Way& way, pb::SliceCall& call) override;
+  void settle(size_t position, const Puller::Result& result) override;
+  bool gives_up(size_t position) override;
 
   NodeId peer(size_t position) const { return origin_of(source_set_[position]); }
   bool local(size_t position) const { return peer(position) == node_.self.node; }
-  Turn* turn_of(const Puller::Leg& leg);
-  void take_failure(const Puller::Leg& leg, const Puller::Result& result, Turn& turn);
-  bool take_piece(const Puller::Leg& leg, pb::SliceReply& piece, Turn& turn);
+  void ask(size_t position) {
+    node_.puller.ask(*this, position, peer(position), turns_.at(position).request.step());
+  }
+  void take_failure(size_t position, const Puller::Result& result);
+  bool take_piece(size_t position, pb::SliceReply& piece);
+  void note_removed(const pb::SliceReply& reply);
   void stop(const Error& error);
   void close(size_t position);
   void find_funds(int64_t now_ms);
@@ -83,6 +90,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   const uint64_t job_;
   const Ids source_set_;
   const pb::SliceRequest opening_;
+  pb::SliceRequest last_opening_ = opening_;
   const uint64_t longest_reply_bytes_;
   const Counter copy_counter_;
   const bool patient_;
@@ -111,6 +119,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   int64_t watched_ms_ = 0;
   int64_t busy_ms_ = steady_ms();  // when it last had requests for more than a few origins
   int64_t answered_ms_ = busy_ms_;
+  pb::Change removed_;
   std::optional<Workers::Waiting> waiting_;
   std::shared_ptr<void> core_;
 };

@@ -1,8 +1,27 @@
 #include "node/slice_server.h"
 
-#include "node/base_slices.h"
+#include "node/removal_lists.h"
+#include "sorter/runs.h"
 
 namespace prefixsort {
+namespace {
+
+// When a merge sorts a range anew, the base's segment takes part as a slice like any other. Removals leave a
+// slice before it is served, since it must pay for itself with prefixes that count towards D. The `reply`
+// says what they did.
+std::shared_ptr<const SourceRuns> filtered_runs(auto keys, NodeContext& node, const Removals* removals,
+                                                const Bounds& bounds, pb::SliceReply& reply) {
+  const Draft run(node.store.draft_path());
+  KeyFileWriter out(File::create(run.path()), kSourceRunOptions);
+  const FilteredRun left = write_filtered_run(keys, removals, bounds.from, out);
+  *reply.mutable_left_out() = to_message(left.left_out);
+  *reply.mutable_matches() = left.matches;
+  auto runs = std::make_shared<SourceRuns>();
+  runs->push_back(std::make_unique<KeyFile>(File::open(run.path())));
+  return runs;
+}
+
+}  // namespace
 
 std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& source) {
   node_.store.info(source);  // throws if it has been set aside since it was opened
@@ -15,63 +34,52 @@ std::shared_ptr<const SourceRuns> SliceServer::runs_of(const pb::FileName& sourc
   return open_runs_[to_key(source)] = std::move(runs);
 }
 
-void SliceServer::choose_codec(Session& session) {
-  if (session.adapts)
-    session.slice->set_codec(node_.effort.next_codec(steady_ms(), session.slice->packing()));
-}
-
-void SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
+// Returns the fields of the first reply that the slice itself does not know.
+pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& request, bool local) {
   const bool whole = request.step() == pb::SliceRequest::WHOLE;
   const auto loaded = whole ? nullptr : node_.plan(session.job, request.plan_epoch());
   const Bounds bounds = whole || request.has_bounds()
                             ? Bounds::of_message(request.bounds())
                             : Bounds::of_range(loaded->plan.splitters, request.range());
-  Packing packing = whole ? Packing() : loaded->plan.packing;
-  const size_t packet_bytes = node_.limits.packet_bytes_for(packing);
-  session.adapts = !local;
-  OriginSlice& slice = session.slice.emplace(node_.buffers, std::move(packing), packet_bytes);
+  const Packing packing = whole ? Packing() : loaded->plan.packing;
+  const auto removals = request.has_removals() ? fetch_removals(node_, session.job, [] {}) : nullptr;
+  OriginSlice& slice =
+      session.slice.emplace(node_.buffers, packing, node_.limits.packet_bytes_for(packing), local);
+  if (!local) slice.set_codec(node_.effort.next_codec(steady_ms(), packing));
 
-  if (local) slice.stay_local();
-  choose_codec(session);
-  const auto open_slice = [&](std::shared_ptr<const SourceRuns> opened) {
-    const SourceRuns& runs = *(session.runs = std::move(opened));
-    switch (request.step()) {
-      case pb::SliceRequest::WHOLE:
-        return slice.open_whole(runs, bounds);
-      case pb::SliceRequest::ALL_KEYS:
-        return slice.open_keys(runs, bounds);
-      case pb::SliceRequest::FINGERPRINTS:
-        return slice.open_fingerprints(runs, bounds,
-                                       {loaded->plan.secret, request.modulus(), request.most_keys()});
-      default:
-        return slice.open_heads(runs, bounds);
-    }
-  };
-  if (request.has_base())
-    return open_slice(std::make_shared<const SourceRuns>(
-        base_as_source(node_, session.job, request, bounds, session.removed)));
-  const pb::FileName source = file_name(session.job, pb::KIND_SOURCE, request.source());
-  node_.store.check_on_failure(source, [&] { open_slice(runs_of(source)); });
+  pb::SliceReply reply;
+  const pb::FileName file =
+      request.has_base() ? request.base() : file_name(session.job, pb::KIND_SOURCE, request.source());
+  node_.store.check_on_failure(file, [&] {
+    session.runs = request.has_base() ? filtered_runs(SegmentCursor(node_.store.open_segment(file), bounds),
+                                                      node_, removals.get(), bounds, reply)
+                                      : runs_of(file);
+    if (!request.has_base() && removals)
+      session.runs = filtered_runs(SliceCursor(*session.runs, bounds), node_, removals.get(), bounds, reply);
+    slice.open(request, *session.runs, bounds, whole ? std::string_view() : loaded->plan.secret);
+  });
+  return reply;
 }
 
+// A new session is not listed until it proves to be needed.
 std::shared_ptr<SliceServer::Session> SliceServer::find(const Name& name, const pb::SliceRequest& request,
                                                         uint64_t job) {
   const std::lock_guard lock(mutex_);
   const auto found = sessions_.find(name);
   if (found != sessions_.end() && found->second->job == job) return found->second;
-  constexpr std::array kOpenings = {pb::SliceRequest::HEADS, pb::SliceRequest::WHOLE,
-                                    pb::SliceRequest::ALL_KEYS, pb::SliceRequest::FINGERPRINTS};
-  if (std::ranges::count(kOpenings, request.step()) == 0)
+  if (request.turn() != 0 || request.from_byte() != 0)
     fail(Fault::kUnreachable, "the origin has restarted or given the slice up");
   if (request.step() != pb::SliceRequest::WHOLE) {
     std::vector<NodeId>& owners = owners_[job];
     owners.resize(std::max<size_t>(owners.size(), request.range() + 1), kNoNode);
     owners[request.range()] = name.first.node;
   }
-  return sessions_[name] = std::make_shared<Session>(job, node_.buffers);
+  return std::make_shared<Session>(job, node_.buffers);
 }
 
 pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& request, bool local) {
+  const std::lock_guard lock(session.mutex);
+  session.used_ms = steady_ms();
   if (request.turn() + 1 == session.turns) {
     pb::SliceReply reply = session.reply;
     if (SpillBuffer::Reader packet(session.packet); packet.more())
@@ -79,26 +87,27 @@ pb::SliceReply SliceServer::take_turn(Session& session, const pb::SliceRequest& 
     reply.set_again(true);
     return reply;
   }
+  // A request from a connection that has failed since may come after those that followed it.
   if (request.turn() != session.turns || request.from_byte() != 0)
-    fail(Fault::kCorrupt, "an owner asked out of turn");
-  if (!session.slice) open(session, request, local);
-  if (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS)
-    choose_codec(session);
+    fail(Fault::kStale, "an owner asked out of turn");
+  session.turns = UINT32_MAX;  // if this one fails, no other may follow
+  const pb::SliceReply opening = session.slice ? pb::SliceReply() : open(session, request, local);
+  if (!local && (request.step() == pb::SliceRequest::MORE || request.step() == pb::SliceRequest::TAILS))
+    session.slice->set_codec(node_.effort.next_codec(steady_ms(), session.slice->packing()));
   session.packet.clear();
   pb::SliceReply reply = session.slice->answer(request);
-  reply.MergeFrom(std::exchange(session.removed, {}));
+  reply.MergeFrom(opening);
   // A slice that fits one reply can be made anew, which saves its owner the call to close it.
   const bool cut = request.most_bytes() != 0 && reply.packet().size() > request.most_bytes();
-  session.kept = !session.slice->finished() || (!local && (session.turns > 0 || cut));
-  if (!session.kept) return reply;
-  ++session.turns;
-  if (local) return reply;
-  std::string packet = std::move(*reply.mutable_packet());
-  session.packet.add_text(packet);
-  session.packet.seal();
-  reply.clear_packet();
-  session.reply = reply;
-  reply.set_packet(std::move(packet));
+  reply.set_kept(!session.slice->finished() || (!local && (request.turn() > 0 || cut)));
+  if (reply.kept() && !local) {
+    std::string packet = std::exchange(*reply.mutable_packet(), {});
+    session.packet.add_text(packet);
+    session.packet.seal();
+    session.reply = reply;
+    reply.set_packet(std::move(packet));
+  }
+  session.turns = request.turn() + 1;
   return reply;
 }
 
@@ -128,31 +137,15 @@ pb::SliceReplies SliceServer::answer(const pb::SliceCall& call, Charge charge, P
 
 pb::SliceReply SliceServer::answer(const pb::SliceRequest& request, uint64_t job, Peer owner) {
   const Name name(owner, request.session());
-  const auto close = [&] {
-    const std::lock_guard lock(mutex_);
-    sessions_.erase(name);
-  };
-  std::shared_ptr<Session> session = find(name, request, job);
-  std::unique_lock session_lock(session->mutex);
-  // The same request, from a connection that has failed since, was ahead of this one and ended the session.
-  while (session->slice && !session->kept) {
-    session_lock.unlock();
-    session = find(name, request, job);
-    session_lock = std::unique_lock(session->mutex);
-  }
-  // So may an earlier one be behind it.
-  if (request.turn() + 1 < session->turns) fail(Fault::kStale, "the request has been answered");
-  session->used_ms = steady_ms();
-  pb::SliceReply reply;
-  try {
-    reply = take_turn(*session, request, owner.node == node_.self.node);
-  } catch (const std::exception&) {
-    session->kept = false;
-    close();
-    throw;
-  }
-  if (!session->kept) close();
-  reply.set_kept(session->kept);
+  const std::shared_ptr<Session> session = find(name, request, job);
+  pb::SliceReply reply = take_turn(*session, request, owner.node == node_.self.node);
+  std::unique_lock lock(mutex_);
+  if (!reply.kept() && request.turn() > 0) sessions_.erase(name);
+  const std::shared_ptr<Session> listed =
+      reply.kept() ? sessions_.try_emplace(name, session).first->second : session;
+  lock.unlock();
+  // If the same request came twice at once, all pieces must be of one of the two replies.
+  if (listed != session) reply = take_turn(*listed, request, false);
   std::string& packet = *reply.mutable_packet();
   packet.erase(0, request.from_byte());
   if (request.most_bytes() != 0 && packet.size() > request.most_bytes()) {

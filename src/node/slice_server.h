@@ -33,23 +33,18 @@ class SliceServer {
     const uint64_t job;
     std::atomic<int64_t> used_ms = steady_ms();
     std::mutex mutex;
-    bool adapts = false;                     // its codec to the cores that are free
     std::shared_ptr<const SourceRuns> runs;  // which the slice may read again
     std::optional<OriginSlice> slice;
-    pb::SliceReply removed;  // from a base's slice, until the first reply has said so
     uint32_t turns = 0;
-    bool kept = false;     // until its owner closes it
     pb::SliceReply reply;  // the latest, without its packet
     Scratch scratch;
     SpillBuffer packet{scratch};
   };
 
   std::shared_ptr<Session> find(const Name& name, const pb::SliceRequest& request, uint64_t job);
-  void open(Session& session, const pb::SliceRequest& request, bool local);
   pb::SliceReply take_turn(Session& session, const pb::SliceRequest& request, bool local);
+  pb::SliceReply open(Session& session, const pb::SliceRequest& request, bool local);
   std::shared_ptr<const SourceRuns> runs_of(const pb::FileName& source);
-
-  void choose_codec(Session& session);
 
   NodeContext& node_;
   std::mutex mutex_;

@@ -10,17 +10,12 @@ void Task::check() const {
   if (cancelled_) fail(Fault::kCancelled, "the leader called the task off");
 }
 
-void Task::check(NodeId peer) const {
+void Task::check(NodeId peer, bool patient) const {
   check();
-  if (std::ranges::count(abandoned_peers(false), peer) > 0)
-    fail(Fault::kCancelled, "the leader gave up on a node of the task");
-}
-
-std::vector<NodeId> Task::abandoned_peers(bool patient) const {
   const std::lock_guard lock(mutex_);
-  std::vector<NodeId> peers = abandoned_;
-  if (!patient) peers.insert(peers.end(), down_.begin(), down_.end());
-  return peers;
+  if (std::ranges::count(orders_.needing(), peer) > 0 ||
+      (!patient && std::ranges::count(orders_.down(), peer) > 0))
+    fail(Fault::kCancelled, "the leader gave up on a node of the task");
 }
 
 std::shared_ptr<Task> Tasks::add(uint64_t job, uint64_t id) {
@@ -46,8 +41,7 @@ void Tasks::cancel(uint64_t job, const pb::Cancel& order) {
     if (task->job_ != job) continue;
     if (std::ranges::count(order.tasks(), task->id_) > 0) task->cancelled_ = true;
     const std::lock_guard lock(task->mutex_);
-    task->abandoned_.insert(task->abandoned_.end(), order.needing().begin(), order.needing().end());
-    task->down_.insert(task->down_.end(), order.down().begin(), order.down().end());
+    task->orders_.MergeFrom(order);
   }
 }
 

@@ -19,10 +19,8 @@ class Task {
 
   // Throws kCancelled if it has been called off.
   void check() const;
-  // Also throws if the leader has given up on `peer`.
-  void check(NodeId peer) const;
-  // Those that the leader has given up on. Unless `patient`, also those that it has only seen go down.
-  std::vector<NodeId> abandoned_peers(bool patient) const;
+  // Also throws if the leader has given up on `peer` or, unless `patient`, has seen it go down.
+  void check(NodeId peer, bool patient = false) const;
 
   // A suspended attempt sends nothing for sorting, since no leader has that in its budget.
   bool suspended() const { return suspended_; }
@@ -40,8 +38,7 @@ class Task {
   uint64_t id_;
   std::atomic<bool> cancelled_ = false;
   mutable std::mutex mutex_;
-  std::vector<NodeId> abandoned_;
-  std::vector<NodeId> down_;
+  pb::Cancel orders_;  // all so far
   mutable std::atomic<bool> suspended_ = false;
   std::atomic<unsigned> resumptions_ = 0;
 };
