@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "exchange/key_list.h"
-#include "job/sourcing.h"
+#include "job/source_set.h"
 
 namespace prefixsort {
 
@@ -16,23 +16,16 @@ class Coverage {
 
   // The source set of one range's attempts. It may leave out sources that have no keys there.
   pb::IdSet sources_to_ask(uint32_t range) const;
-  // How many are asked, over all ranges.
+  // Those of a range that has few. Otherwise none.
+  Ids listed(uint32_t range) const { return few_.contains(range) ? few_.at(range) : Ids(); }
+  // How many are asked.
+  uint32_t slices(uint32_t range) const { return few_.contains(range) ? few_.at(range).size() : sources_; }
   uint64_t slices() const { return slices_; }
-  std::vector<uint32_t> slices_by_range() const;
-  // An estimate of the share of a range's bytes that the source at `position` has.
-  double share(size_t position, uint32_t range) const;
 
  private:
-  struct RangeSpan {
-    size_t first_range = 0;
-    size_t last_range = 0;
-    double bytes_per_range = 0;
-  };
-
   pb::IdSet all_;
-  std::vector<RangeSpan> stretches_;  // by position
-  std::vector<double> bytes_;         // by range
-  std::map<size_t, Ids> few_;         // the sources of each range that has few
+  size_t sources_;
+  std::map<size_t, Ids> few_;  // the sources of each range that has few
   uint64_t slices_ = 0;
 };
 

@@ -21,7 +21,6 @@ class JobBudget {
   JobBudget(uint64_t nodes, bool inherited);
 
   void set_plan(const pb::Plan& plan);
-  bool has_plan() const { return !ranges_.empty(); }
   // `slices` has, for each range, how many of the sources it asks. It is empty while some are missing.
   void set_sources(const SourceSet& source_set, ClusterShape cluster, const std::vector<uint32_t>& slices);
   // A segment shows the range's part of D. It is income once the range has no self-funded attempt open.

@@ -18,6 +18,7 @@ void JobMachine::resume(const OwnedAttempt& found) {
 
 void JobMachine::advance() {
   const int64_t now_ms = job_.now_ms();
+  if (job_.plan && !scheduler_) scheduler_.emplace(job_, *job_.plan);
   job_.picker.update();
   job_.picker.distrust_absent_nodes();
   const bool look =
@@ -145,7 +146,7 @@ void JobMachine::watch_patience() {
 
 bool JobMachine::can_commit() const {
   if (!scheduler_ || !scheduler_->all_safe() || !job_.failure.empty()) return false;
-  if (job_.may_use_base) return true;
+  if (job_.may_use_base()) return true;
   // A source on a node that is down is no copy in any case: recovery files stand in for it.
   return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
     return source.second.durable() || !job_.world.up(origin_of(source.first));

@@ -14,18 +14,13 @@ class JobMachine {
  public:
   explicit JobMachine(JobSetting& job) : job_(job) {}
 
-  void set_plan(const pb::Plan& stored_plan) {
-    job_.may_use_base = stored_plan.uses_base();
-    scheduler_.emplace(job_, stored_plan);
-  }
   // For an owner that asks for more allowance.
   bool extend(uint64_t attempt, uint64_t bytes) { return scheduler_ && scheduler_->extend(attempt, bytes); }
   void advance();
 
   // What the machine wants of its driver, as of the last `advance`.
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && job_.budget.audited() && source_set() &&
-           (!scheduler_ || scheduler_->needs_source_set());
+    return job_.plan_epoch == 0 && job_.budget.audited() && (!scheduler_ || scheduler_->needs_source_set());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;

@@ -45,7 +45,7 @@ struct JobSetting {
 
   pb::JobInput input;  // as far as it is fixed; listings are in the order of their nodes
   std::optional<Base> base;
-  bool may_use_base = base.has_value();  // if it does, the runs are no copy, and so are not synced
+  std::optional<pb::Plan> plan;  // once it is stored
   NodePicker picker{world};
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
   std::vector<NodeCommand> commands;  // to be sent
@@ -65,6 +65,8 @@ struct JobSetting {
   int64_t now_ms() const { return world.now_ms; }
   size_t nodes() const { return world.nodes.size(); }  // with those that were added since it began
   ClusterShape shape() const { return {record.nodes(), keepers, memory_bytes}; }
+  // If it does, the runs are no copy, and so are not synced.
+  bool may_use_base() const { return plan ? plan->uses_base() : base.has_value(); }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
   bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
   // The keys that reused files stand for have had the same removals already, or none.
@@ -74,12 +76,6 @@ struct JobSetting {
     const std::string& removals = record.spec().removals_digest();
     return (!removals.empty() && (record.spec().merge() || removals != earlier.spec().removals_digest())) ||
            !std::ranges::includes(to_ids(earlier.takedowns()), to_ids(record.takedowns()));
-  }
-  // For work that must be done.
-  bool pay(uint64_t bytes) {
-    const bool paid = budget.pay(bytes);
-    short_of_bytes |= !paid;
-    return paid;
   }
   bool out_of_patience(int64_t since_ms) const {
     return static_cast<uint64_t>(now_ms() - since_ms) > record.spec().patience_ms();

@@ -114,29 +114,21 @@ class Planner {
                                [&](const auto& file) { return planned_.contains(file.second); });
   }
 
-  bool fits(const Family& family, NodeId node) const {
-    return world_.keeps(node) && !resting_.contains(node) &&
-           std::ranges::all_of(family.others,
-                               [&](NodeId other) { return world_.copy_sets.apart(other, node); });
-  }
-
-  // The emptiest that is `wanted` of the partners of the node that keeps its copy.
-  template <typename Wanted>
-  NodeId partner_for(const Family& family, const Wanted& wanted) const {
+  // The emptiest node that is `wanted`, among the partners of the node that keeps its copy, or else among
+  // all. A stranger makes one more pair of machines that must not fail together.
+  NodeId target_for(const Family& family, bool strangers, const std::function<bool(NodeId)>& wanted) const {
     NodeId best = kNoNode;
-    for (const NodeId node : world_.copy_sets.partners(*family.others.begin())) {
-      if (fits(family, node) && wanted(node) && (best == kNoNode || bytes_[node] < bytes_[best])) best = node;
-    }
+    const auto consider = [&](NodeId node) {
+      if ((best == kNoNode || bytes_[node] < bytes_[best]) && world_.keeps(node) &&
+          !resting_.contains(node) && wanted(node) && std::ranges::all_of(family.others, [&](NodeId other) {
+            return world_.copy_sets.apart(other, node);
+          }))
+        best = node;
+    };
+    std::ranges::for_each(world_.copy_sets.partners(*family.others.begin()), consider);
+    if (strangers && best == kNoNode)
+      std::ranges::for_each(by_bytes_ | std::views::take(kMostStrangers) | std::views::values, consider);
     return best;
-  }
-
-  // Likewise of any node, which makes one more pair of machines that must not fail together.
-  template <typename Wanted>
-  NodeId stranger_for(const Family& family, const Wanted& wanted) const {
-    for (const auto& [bytes, node] : by_bytes_ | std::views::take(kMostStrangers)) {
-      if (fits(family, node) && wanted(node)) return node;
-    }
-    return kNoNode;
   }
 
   void add_bytes(NodeId node, double bytes) {
@@ -161,9 +153,7 @@ class Planner {
         return !world_.copy_sets.apart(node, other) && (other < node || bytes_[node] >= bytes_[other]);
       };
       if (is_planned(family) || std::ranges::none_of(family.others, yields_to)) continue;
-      const auto any = [&](NodeId to) { return to != node; };
-      NodeId to = partner_for(family, any);
-      if (to == kNoNode) to = stranger_for(family, any);
+      const NodeId to = target_for(family, true, [&](NodeId other) { return other != node; });
       if (to != kNoNode) add_move(family, node, to);
     }
   }
@@ -177,7 +167,7 @@ class Planner {
                  (is_above(bytes_[node], 1 + kEndWithin) || is_below(bytes_[to], 1 - kEndWithin));
         };
         if (family.bytes == 0 || !gains(by_bytes_.begin()->second) || is_planned(family)) continue;
-        const NodeId to = strangers ? stranger_for(family, gains) : partner_for(family, gains);
+        const NodeId to = target_for(family, strangers, gains);
         if (to == kNoNode) continue;
         add_move(family, node, to);
         return true;

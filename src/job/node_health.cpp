@@ -110,18 +110,14 @@ void NodeHealth::note_start(NodeId node, uint64_t weight) {
   owner.open_weight += weight;
 }
 
-void NodeHealth::note_end(NodeId node, uint64_t weight) {
+void NodeHealth::note_end(NodeId node, uint64_t weight, bool finished) {
   Owner& owner = owners_.at(node);
-  if (owner.open_weight == weight)
-    owner.worked_ms += job_.now_ms() - std::exchange(owner.progress_ms, job_.now_ms());
   owner.open_weight -= weight;
-}
-
-void NodeHealth::note_finish(NodeId node, uint64_t weight) {
+  if (finished || owner.open_weight == 0)
+    owner.worked_ms += job_.now_ms() - std::exchange(owner.progress_ms, job_.now_ms());
+  if (!finished) return;
   if (!measured()) next_survey_ms_ = 0;
-  Owner& owner = owners_[node];
-  owner.worked_ms += stalled_ms(owner);
-  owner.progress_ms = finished_ms_ = job_.now_ms();
+  finished_ms_ = job_.now_ms();
   owner.finished_weight += weight;
   finished_weight_ += weight;
   ++finished_ranges_;

@@ -20,8 +20,7 @@ class NodeHealth {
   // Call before the rest, each time that ranges are to be handed out.
   void update();
   void note_start(NodeId node, uint64_t weight);
-  void note_end(NodeId node, uint64_t weight);
-  void note_finish(NodeId node, uint64_t weight);
+  void note_end(NodeId node, uint64_t weight, bool finished);
   // Time spent waiting for an absent node says nothing about an owner.
   void forgive_delays();
 

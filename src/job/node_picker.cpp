@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/timing.h"
+
 namespace prefixsort {
 
 void NodePicker::update() {
@@ -35,11 +37,11 @@ void NodePicker::note_failure(NodeId node) {
 }
 
 void NodePicker::note_cut(NodeId from, NodeId to) {
-  constexpr int64_t kFirstShunMs = 15'000;
   if (std::max(from, to) >= standing_.size() || from == to || !reaches_all(from)) return;
   Standing& standing = standing_[from];
   standing.cut_from = to;
-  standing.cut_until_ms = world_.now_ms + (kFirstShunMs << std::min(standing.cuts++, 6U));
+  standing.cut_until_ms =
+      world_.now_ms + (link_patience_ms(standing_.size()) << std::min(++standing.cuts, 7U));
 }
 
 // A node that is down or slow is in no source set, if the job can help it.

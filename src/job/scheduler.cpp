@@ -22,14 +22,13 @@ pb::Spending everything() {
 
 Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
     : job_(job),
+      plan_(plan),
       judge_(job.world, job.files),
       splitters_(plan.splitters()),
       total_weight_(std::reduce(plan.weights().begin(), plan.weights().end(), uint64_t{0})),
       mirror_first_(job.record.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || plan.uses_base()),
       ranges_(splitters_.size() + 1),
-      queue_(ranges_.size()),
-      changes_fit_(plan.changes_fit()),
-      changed_bytes_(plan.changed_bytes()) {
+      queue_(ranges_.size()) {
   for (int number = 0; number < std::ssize(ranges_); ++number)
     ranges_[number].weight = plan.weights().at(number);
   if (plan.uses_base()) {
@@ -50,6 +49,14 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
   for (uint32_t turn = 0; turn < queue_.size(); ++turn) ranges_[queue_[turn]].turn = turn;
 }
 
+void Scheduler::set_sources(const SourceSet& source_set) {
+  if (std::exchange(sources_, source_set.sources) == source_set.sources) return;
+  coverage_ = Coverage(source_set, splitters_);
+  std::vector<uint32_t> slices(ranges_.size(), job_.extends_base() ? 1 : 0);
+  for (uint32_t number = 0; number < slices.size(); ++number) slices[number] += coverage_.slices(number);
+  job_.budget.set_sources(source_set, job_.shape(), slices);
+}
+
 Ids Scheduler::winners() const {
   Ids attempts;
   for (const Range& range : ranges_) attempts.push_back(range.winner);
@@ -64,11 +71,12 @@ uint32_t Scheduler::kept_ranges() const {
 
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.nodes());
+  received_.resize(job_.nodes());
   health_.update();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   const std::tuple versions(job_.world.version, job_.files.sources_removed,
-                            job_.may_use_base ? job_.base->version.files_version() : 0, awaits_input_);
+                            job_.may_use_base() ? job_.base->version.files_version() : 0, awaits_input_);
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
@@ -79,9 +87,9 @@ void Scheduler::advance(const SourceSet* source_set) {
       if (job_.world.up(found.owner) && job_.budget.regain(found.attempt)) resume(found);
       return job_.world.up(found.owner);
     });
-    for (uint32_t number = 0; number < ranges_.size(); ++number) review(number, true);
+    for (uint32_t number = 0; number < ranges_.size(); ++number) review(number);
   } else {
-    for (const uint32_t number : numbers) review(number, false);
+    for (const uint32_t number : numbers) review(number);
   }
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
@@ -99,7 +107,7 @@ void Scheduler::resume(const OwnedAttempt& found) {
   to_review_.insert(found.range);
 }
 
-void Scheduler::review(uint32_t number, bool new_world) {
+void Scheduler::review(uint32_t number) {
   Range& range = ranges_.at(number);
   uint64_t best = 0;
   Assessment state;
@@ -122,10 +130,8 @@ void Scheduler::review(uint32_t number, bool new_world) {
   pending_updates_.erase(range.turn);
   rebuildable_.erase(number);
   for (Work* work : range.work) {
-    // A node that is back can make a recovery file needless.
-    const bool needless =
-        (work->attempt != best && (safe || work->is_attempt)) || (safe && new_world && work->protects);
-    if (needless && state.safety <= Safety::kExposed) call_off(*work);
+    if (state.safety <= Safety::kExposed && work->attempt != best && (safe || work->is_attempt))
+      call_off(*work);
   }
   if (safe || !range.work.empty()) return;
   // A range that will not rebuild can still be done afresh.
@@ -204,7 +210,6 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
   if (is_attempt) {
     ++load_[work->node];
     health_.note_start(work->node, ranges_[number].weight);
-    command.returned = [=, this] { free_slot(*work); };
   }
   command.settled = [=, this](const Outcome& outcome) {
     settle(*work, outcome);
@@ -215,7 +220,6 @@ Scheduler::Work& Scheduler::start(NodeCommand command, uint32_t number, uint64_t
 }
 
 bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set) {
-  const uint64_t weight = ranges_[number].weight;
   const bool race = !ranges_[number].work.empty();
   const std::optional<Base::Overlap>& base = ranges_[number].base;
   const bool update = ranges_[number].updates;
@@ -240,15 +244,15 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   if (race) ranges_[number].moved = everything();
   *funds->mutable_earlier() = ranges_[number].moved;
   funds->set_ample(job_.budget.can_spare(job_.budget.usual_bytes(number)));
-  NodeCommand command{.node = owner,
-                      .target = mirror_first_ ? kNoNode : intake_.recovery_target(owner, number, weight)};
+  NodeCommand command{.node = owner};
   if (update) command.target = base_partner(number, owner);
-  if (!update) intake_.add(owner, command.target, number, weight);
+  if (!update) received_[owner] += ranges_[number].weight;
+  if (!mirror_first_) command.target = choose_recovery_target(number, owner);
   pb::RunRange& run = *command.request.mutable_run_range();
   run.set_attempt(attempt);
   run.set_range(number);
   run.set_plan_epoch(job_.plan_epoch);
-  *run.mutable_source_set() = intake_.spread().sources_to_ask(number);
+  *run.mutable_source_set() = coverage_.sources_to_ask(number);
   *run.mutable_input() = source_set.input;
   *run.mutable_layout() = job_.record.spec().layout();
   if (command.target != kNoNode) run.set_recovery_target(command.target);
@@ -257,9 +261,24 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   if (job_.record.listed_bytes() != 0)
     *run.mutable_listed() =
         place_removals(job_.chunks, job_.files, job_.world, Bounds::of_range(splitters_, number));
-  if (job_.may_use_base) add_base(number, owner, run);
+  if (job_.may_use_base()) add_base(number, owner, run);
   start(std::move(command), number, attempt).updates = whole_keys;
   return true;
+}
+
+// The keys on the owner's own machine go there instead. With sorted input, that can be all of a range's.
+NodeId Scheduler::choose_recovery_target(uint32_t number, NodeId owner) {
+  const Ids sources = coverage_.listed(number);
+  const uint64_t local = std::ranges::count(sources, job_.world.machine(owner), [&](uint64_t source) {
+    return job_.world.machine(origin_of(source));
+  });
+  if (local == 0) return job_.picker.recovery_target(owner);
+  const NodeId target =
+      job_.picker.recovery_target(owner, [&](NodeId node) { return static_cast<double>(received_[node]); });
+  const uint64_t weight = ranges_[number].weight * local / sources.size();
+  received_[owner] -= weight;
+  if (target != kNoNode) received_[target] += weight;
+  return target;
 }
 
 // The leader is an origin too, and every range needs every origin. Among many nodes, leading is work enough.
@@ -307,13 +326,28 @@ void Scheduler::hand_out(const SourceSet& source_set) {
   const uint64_t range_bytes = 1 + (source_set.front_coded_bytes / ranges_.size());
   const uint64_t slots =
       std::min<uint64_t>(job_.range_slots, std::max(kLeastSlots, job_.memory_bytes / 8 / range_bytes));
+  // A faster node gets more ranges, but only up to a limit, which keeps the disks and the mirror even. The
+  // goal is 1.5 times the mean, and weights are estimates, whose errors even out only over many ranges.
+  uint64_t all_received = 0;
+  uint64_t usable = 0;
+  for (NodeId node = 0; node < load_.size(); ++node) {
+    all_received += job_.picker.usable(node) ? received_[node] : 0;
+    usable += job_.picker.usable(node) ? 1 : 0;
+  }
+  const uint64_t most_weight = total_weight_ * (ranges_.size() < 8 * load_.size() ? 12 : 13) / 10;
+  // Work that is redone after a fault is beyond any share, and nodes with room may be stuck.
+  const auto is_limited = [&] {
+    return !job_.disturbed && job_.now_ms() - within_share_ms_ <= silence_limit_ms(load_.size()) / 4;
+  };
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
       if (next == pending_.end()) return;
-      const uint64_t weight = ranges_[queue_[*next]].weight;
+      const bool has_room = usable * (received_[node] + ranges_[queue_[*next]].weight) <= most_weight ||
+                            usable * received_[node] <= all_received;
       const unsigned taken = slots_taken(node);
-      if (taken > level || !intake_.may_own(node, weight) || !health_.may_own(node, taken)) continue;
+      if (taken > level || (!has_room && is_limited()) || !health_.may_own(node, taken)) continue;
       const bool paid = start_attempt(queue_[*next], node, source_set);
+      if (paid && has_room) within_share_ms_ = job_.now_ms();
       next = paid ? pending_.erase(next) : std::next(next);
     }
   }
@@ -352,17 +386,14 @@ std::string Scheduler::obstacle() const {
   return reason;
 }
 
-void Scheduler::free_slot(Work& work) {
-  work.holds_slot = false;
-  --load_[work.node];
-  health_.note_end(work.node, ranges_[work.range].weight);
-}
-
 void Scheduler::settle(const Work& work, const Outcome& outcome) {
   Range& range = ranges_[work.range];
   std::erase(range.work, &work);
   to_review_.insert(work.range);
   if (work.is_attempt) {
+    --load_[work.node];
+    health_.note_end(work.node, range.weight, !outcome.error);
+    if (!outcome.error) quickest_ms_ = std::min(quickest_ms_, job_.now_ms() - work.started_ms);
     job_.budget.settle(work.attempt, outcome.spending);
     if (!outcome.spending && !job_.world.up(work.node))
       unheard_.push_back({work.node, work.attempt, work.range});
@@ -374,8 +405,6 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
-    if (work.is_attempt) health_.note_finish(work.node, range.weight);
-    if (work.is_attempt) quickest_ms_ = std::min(quickest_ms_, job_.now_ms() - work.started_ms);
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && job_.world.up(outcome.culprit))

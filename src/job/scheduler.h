@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "job/intake.h"
+#include "job/coverage.h"
 #include "job/node_health.h"
 #include "job/safety.h"
 
@@ -17,7 +17,7 @@ class Scheduler {
   Scheduler(JobSetting& job, const pb::Plan& plan);
 
   // Prices the ranges by these sources. Attempts that a new leader takes over need that too.
-  void set_sources(const SourceSet& source_set) { intake_.update(source_set); }
+  void set_sources(const SourceSet& source_set);
   // Without a source set, only what is finished already is seen to.
   void advance(const SourceSet* source_set);
   // Waits for an attempt that an earlier command has started.
@@ -50,11 +50,10 @@ class Scheduler {
     uint64_t attempt = 0;
     NodeId node = kNoNode;
     int64_t started_ms = 0;
-    bool holds_slot = false;
+    bool is_attempt = false;  // so it holds a slot
     bool called_off = false;
     bool protects = false;
     bool updates = false;
-    bool is_attempt = holds_slot;
     bool starved = false;  // it waits for more allowance
   };
   struct Range {
@@ -73,15 +72,15 @@ class Scheduler {
     pb::Spending moved;  // the furthest that any of its attempts is known or likely to have got
   };
 
-  void review(uint32_t number, bool new_world);
+  void review(uint32_t number);
   void recover(bool has_source_set);
   bool secure(uint32_t number, uint64_t attempt, const Assessment& state);
   void call_off(Work& work);
   Work& start(NodeCommand command, uint32_t number, uint64_t attempt);
-  void free_slot(Work& work);
   void settle(const Work& work, const Outcome& outcome);
   // Returns false if the budget cannot pay.
   bool start_attempt(uint32_t number, NodeId owner, const SourceSet& source_set);
+  NodeId choose_recovery_target(uint32_t number, NodeId owner);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
   unsigned update_slots() const;
@@ -102,15 +101,18 @@ class Scheduler {
   void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
 
   JobSetting& job_;
+  const pb::Plan& plan_;
   SafetyJudge judge_;
   KeyList splitters_;
   uint64_t total_weight_;
-  Intake intake_{job_, splitters_, total_weight_};
+  std::optional<Ids> sources_;
+  Coverage coverage_{{}, splitters_};  // by those
   NodeHealth health_{job_};
   bool mirror_first_;
   std::vector<Range> ranges_;
   bool unpaid_ = false;                 // a pending range has had to wait for the budget in this turn
   std::vector<uint32_t> queue_;         // ranges, largest first
+  int64_t within_share_ms_ = 0;         // when a range last went to a node that had room for it
   std::set<uint32_t> pending_;          // places in the queue
   std::set<uint32_t> pending_updates_;  // likewise
   struct Held {
@@ -120,14 +122,13 @@ class Scheduler {
   std::vector<Held> held_;  // by node
   int64_t next_listing_ms_ = 0;
   uint64_t base_keys_ = 0;
-  bool changes_fit_;
-  uint64_t changed_bytes_;
   unsigned stalls_ = 0;        // of updates, for want of bytes
   bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::list<Work> work_;                                             // the oldest first
   std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
+  std::vector<uint64_t> received_;                                   // by node, in weights
   std::vector<unsigned> load_;                                       // by node
   std::tuple<uint64_t, uint64_t, uint64_t, bool> reviewed_versions_;
   bool awaits_input_ = false;  // so the job cannot end before a node returns

@@ -18,13 +18,13 @@ std::vector<std::pair<double, uint32_t>> Scheduler::last_ranges() const {
   std::vector<uint64_t> weight_ahead(load_.size());  // an owner works on its oldest range first
   for (const Work& work : work_) {
     const Range& range = ranges_[work.range];
-    if (work.holds_slot) weight_ahead[work.node] += range.weight;
+    if (work.is_attempt) weight_ahead[work.node] += range.weight;
     // A racer would wait on the same origin, and add to its load. But a few owners may just have bad links.
     const bool held_up = !quiet && health_.holdup() != kNoNode && health_.holdup() != work.node;
     if (range.winner != 0 || &work != range.work.back() || range.races == kMostRaces || held_up) continue;
     // Copies wait their turn at their node, so while most nodes have some, a long wait means nothing.
     double left_ms = quiet ? static_cast<double>(job_.now_ms() - work.started_ms) / job_.range_slots : 0;
-    if (work.holds_slot) left_ms = health_.busy_for_ms(work.node, weight_ahead[work.node]);
+    if (work.is_attempt) left_ms = health_.busy_for_ms(work.node, weight_ahead[work.node]);
     found.emplace_back(job_.picker.slow(work.node) ? INFINITY : left_ms, work.range);
   }
   std::ranges::sort(found, std::greater());
@@ -47,9 +47,9 @@ void Scheduler::race(const SourceSet& source_set) {
              (!range.updates || std::ranges::count(base_holders(number), node) > 0);
     });
     if (racer == racers.end()) continue;
-    // However idle it is, a racer waits for the same origins as every owner did.
-    const double race_ms =
-        std::max(health_.range_ms(*racer, range.weight), static_cast<double>(quickest_ms_));
+    // An update mostly waits for the origins, and so would its racer, however idle it is.
+    const double race_ms = std::max(health_.range_ms(*racer, range.weight),
+                                    range.updates ? static_cast<double>(quickest_ms_) : 0);
     if (left_ms < kLeastGainMs + race_ms) return;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;

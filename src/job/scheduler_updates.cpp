@@ -118,7 +118,7 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
 
 // Unless the changes are known to fit the bound, updates leave enough to sort every open range anew.
 bool Scheduler::may_spend_on_update(uint64_t bytes) const {
-  return changes_fit_ || job_.budget.can_stake(bytes);
+  return plan_.changes_fit() || job_.budget.can_stake(bytes);
 }
 
 // A tight allowance makes for small replies and calls to the leader, so a rich job gives more than is likely
@@ -133,14 +133,15 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
   const uint64_t slices = job_.budget.slices(number);
   const uint64_t likely_bytes =
       (slices * kSliceBytes) +
-      static_cast<uint64_t>(share * static_cast<double>(changed_bytes_ + (fingerprints * kFingerprintBytes)));
+      static_cast<uint64_t>(share *
+                            static_cast<double>(plan_.changed_bytes() + (fingerprints * kFingerprintBytes)));
   const auto fair_bytes = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.spendable_bytes())) /
                           (2 * load_.size() * update_slots());
   uint64_t bytes = std::clamp(fair_bytes, likely_bytes, (8 * likely_bytes) + (slices * kAmpleSliceBytes));
   // What is set aside for updates that are open must not be what a range needs to be sorted anew.
   const auto surplus_share = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.surplus_bytes())) /
                              (load_.size() * update_slots());
-  if (!changes_fit_) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
+  if (!plan_.changes_fit()) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
   return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kFewSources = 24;
 
 uint64_t samples_and_models_bytes(const PlanBudget& budget, const Sizing& sizing, uint64_t sources) {
-  return (sizing.sampling.max_bytes() * sources) + (sizing.model_bytes * (budget.plan_copies() + 1));
+  return (sizing.sampling.max_bytes() * sources) + (sizing.training.max_bytes() * (budget.plan_copies() + 1));
 }
 
 }  // namespace
@@ -73,11 +73,14 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   // A job for a fast network needs one only if it is wrong about that, so it waits for little training.
   const uint64_t most_bytes = optimize_cpu ? 16 << 10 : 512 << 10;
   const uint64_t model_bytes = std::min({affordable_bytes, useful_bytes, most_bytes});
-  sizing.model_bytes = model_bytes < kLeastModelBytes ? 0 : model_bytes;
+  sizing.training.set_max_bytes(model_bytes < kLeastModelBytes ? 0 : model_bytes);
+  const auto largest = std::ranges::max_element(source_set.extents, {}, &SourceSet::Extent::bytes);
+  if (largest != source_set.extents.end())
+    sizing.training.set_source(source_set.sources[largest - source_set.extents.begin()]);
 
   // Whole keys take less CPU and fewer bytes in all, and have no rounds that wait for the slowest origin.
   // Heads leave more of the bound to pay for faults, which a small job needs more.
-  sizing.whole_keys = sources > kFewSources || optimize_cpu || node_bytes > 32 << 20;
+  sizing.training.set_wants_whole_keys(sources > kFewSources || optimize_cpu || node_bytes > 32 << 20);
 
   constexpr uint64_t kSamplesPerRange = 48;
   *sizing.sampling.mutable_sources() = source_set.set;
@@ -93,6 +96,42 @@ Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize
   constexpr uint64_t kMergedBytesPerMs = 200'000;
   if (tight) sizing.sampling.set_proof_ms(1000 + (bytes / sources / kMergedBytesPerMs));
   return sizing;
+}
+
+pb::TrainModels size_change_model(SourceSet source_set, ClusterShape cluster, bool only_changes) {
+  // A few percent change, and the model packs them twice.
+  constexpr uint64_t kInputPerChangedByte = 16;
+  if (!only_changes) source_set.front_coded_bytes /= kInputPerChangedByte;
+  pb::TrainModels training = size_job(source_set, cluster).training;
+  training.set_wants_whole_keys(true);
+  training.set_for_changes(true);
+  return training;
+}
+
+std::optional<pb::TrainModels> guess_model(uint64_t source, const pb::SourceMetadata& metadata,
+                                           ClusterShape cluster, bool optimize_cpu) {
+  SourceSet like{.sources = Ids(cluster.nodes, source), .extents = {{}}};
+  like.input.mutable_totals()->set_keys(cluster.nodes * metadata.input().totals().keys());
+  // A little low, since a model that is larger than the job allows cannot be used.
+  like.front_coded_bytes = cluster.nodes * metadata.front_coded_bytes() / 10 * 9;
+  like.prefix_credit = cluster.nodes * metadata.prefix_credit() / 10 * 9;
+  pb::TrainModels guess = size_job(like, cluster, optimize_cpu).training;
+  if (guess.max_bytes() == 0 ||
+      metadata.prefix_credit() / 8 < 4 * (guess.max_bytes() + PlanBudget::kTaskBytes))
+    return std::nullopt;
+  return guess;
+}
+
+bool serves_as(const pb::TrainModels& guess, const pb::TrainModels& wanted, const SourceSet& source_set) {
+  const auto bytes_of = [&](uint64_t source) {
+    const auto found = std::ranges::find(source_set.sources, source);
+    return found == source_set.sources.end() ? 0
+                                             : source_set.extents[found - source_set.sources.begin()].bytes;
+  };
+  return guess.for_changes() == wanted.for_changes() &&
+         guess.wants_whole_keys() == wanted.wants_whole_keys() && guess.max_bytes() <= wanted.max_bytes() &&
+         2 * guess.max_bytes() >= wanted.max_bytes() &&
+         2 * bytes_of(guess.source()) >= bytes_of(wanted.source());
 }
 
 uint64_t planning_bytes(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "exchange/key_list.h"
 #include "job/plan_budget.h"
 
@@ -9,12 +11,21 @@ namespace prefixsort {
 struct Sizing {
   uint64_t ranges = 1;  // if they can be paid for
   uint64_t splitter_bytes = 0;
-  uint64_t model_bytes = 0;  // of the text model; 0 for none
-  bool whole_keys = false;   // wanted, where the bound allows
+  pb::TrainModels training;  // asks the largest source how keys should travel, and for a text model
   pb::TakeSample sampling;
 };
 
 Sizing size_job(const SourceSet& source_set, ClusterShape cluster, bool optimize_cpu = false);
+
+// For a job with a base, whose changes go as whole keys.
+pb::TrainModels size_change_model(SourceSet source_set, ClusterShape cluster, bool only_changes);
+
+// An origin that finishes its sort before the others can train while it waits. This is the request for a job
+// whose nodes all turn out like that one. Nothing unless the source's own credit could pay for a wrong guess.
+std::optional<pb::TrainModels> guess_model(uint64_t source, const pb::SourceMetadata& metadata,
+                                           ClusterShape cluster, bool optimize_cpu);
+// Whether the answer to that will do for `wanted`, and fits what the plan sets aside for it.
+bool serves_as(const pb::TrainModels& guess, const pb::TrainModels& wanted, const SourceSet& source_set);
 
 // How many ranges suit so many front-coded bytes, if they can be paid for.
 uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, ClusterShape cluster, bool optimize_cpu = false);

@@ -58,7 +58,7 @@ TEST(Sizing, AllPartsOfAPlanFitItsBudget) {
       const Sizing sizing = size_job(source_set, cluster);
       const pb::Plan plan = make_plan(source_set, cluster, sizing, even_sample());
       const Coverage spread(source_set, KeyList(plan.splitters()));
-      uint64_t bytes = (nodes * sizing.sampling.max_bytes()) + (2 * nodes * sizing.model_bytes) +
+      uint64_t bytes = (nodes * sizing.sampling.max_bytes()) + (2 * nodes * sizing.training.max_bytes()) +
                        (2 * nodes * plan.splitters().size());
       for (int range = 0; range < plan.weights_size(); ++range)
         bytes += 1000 + (to_ids(spread.sources_to_ask(range)).size() * kSliceCostBytes);
@@ -99,6 +99,11 @@ TEST(Sizing, AQuarterGibibyteHasRoomForTheLongestSharedPrefix) {
 }
 
 // Every number is as long as it can be, in clusters of up to 2^21 ranges, each of up to 2^49 bytes.
+TEST(Sizing, TheLargestSourceTrains) {
+  const SourceSet source_set{.sources = {7, 8, 9}, .extents = {{.bytes = 2}, {.bytes = 3}, {.bytes = 1}}};
+  EXPECT_EQ(size_job(source_set, {.nodes = 3, .memory_bytes = 1 << 30}).training.source(), 8U);
+}
+
 TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   constexpr uint64_t kSize = (uint64_t{1} << 49) - 1;
   constexpr uint32_t kNumber = (1 << 21) - 1;

@@ -10,7 +10,6 @@ namespace {
 
 // The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
 constexpr uint64_t kFreeGenerations = 3;
-constexpr uint64_t kMetadataBytes = 2000;  // a task's calls, and a source's metadata but for its splits
 
 }  // namespace
 
@@ -89,7 +88,7 @@ void Sourcing::adopt(Ids sources) {
 // A node that stands in for a lost one has two sources, and each costs a slice of every range. If the job
 // could then not afford its base's ranges, such nodes sort their splits again as one. Returns true meanwhile.
 bool Sourcing::join_sources(const Ids& sources) {
-  if (!job_.base || job_.extends_base() || job_.budget.has_plan()) return false;
+  if (!job_.base || job_.extends_base() || job_.plan) return false;
   if (first_joined_source_ == 0) {
     const SourceSet found = line_up(sources);
     if (plan_cost_bytes(found, job_.shape(), job_.base->plan) <=
@@ -152,9 +151,12 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   for (const auto& [node, splits] : shares) {
     // Nodes that report in one by one get their first sorts late.
     if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) continue;
-    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * kMetadataBytes);
+    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
   }
-  if (!job_.pay(price_bytes)) return;
+  if (!job_.budget.pay(price_bytes)) {
+    job_.short_of_bytes = true;
+    return;
+  }
   ++generation_;
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
@@ -215,7 +217,7 @@ std::set<NodeId> Sourcing::sorters(bool late) const {
 }
 
 void Sourcing::sync_sources() {
-  if (job_.may_use_base) return;
+  if (job_.may_use_base()) return;
   for (const auto& [source, metadata] : job_.files.sources) {
     const NodeId origin = origin_of(source);
     if (metadata.durable() || !job_.world.up(origin) || !syncing_.insert(source).second) continue;
@@ -224,7 +226,8 @@ void Sourcing::sync_sources() {
     command.settled = [=, this](const Outcome& outcome) {
       syncing_.erase(source);
       job_.note_failure(outcome, origin, failures_[splits_.count() + origin]);
-      if (outcome.error) job_.budget.charge(kMetadataBytes);  // the failures are few before the job fails
+      if (outcome.error)
+        job_.budget.charge(PlanBudget::kTaskBytes);  // the failures are few before the job fails
     };
   }
 }

@@ -52,7 +52,7 @@ pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   command.set_input_kind(kind_);
   command.set_has_removals(job_.has_removals());
   command.set_listed_bytes(job_.record.listed_bytes());
-  command.set_later_night(job_.may_use_base);
+  command.set_later_night(job_.may_use_base());
   if (shared() || local()) {
     command.set_split_count(static_cast<uint32_t>(count_));
     for (const std::string& pattern : inputs_of(job_.record.spec())) command.add_patterns(pattern);

@@ -61,8 +61,7 @@ struct NodeCommand {
   Counter counter = Counter::kSort;
   NodeId target = kNoNode;  // another node that gets a file from it
   bool repeated = false;    // it sends what has been sent before
-  // Called as the node answers, and then once the files of the nodes involved have been listed anew.
-  std::function<void()> returned = [] {};
+  // Called once the files of the nodes involved have been listed anew.
   std::function<void(const Outcome&)> settled = [](const Outcome&) {};
 };
 

@@ -11,7 +11,8 @@ namespace prefixsort {
 struct LeaderContext {
   LeaderEnv& host;
   Records records;
-  NodeRegistry registry;
+  std::shared_ptr<Mailbox> mailbox;
+  NodeRegistry registry{host, mailbox, records.term().epoch()};
   const World& world = registry.world();
   NodeCalls& calls = registry.calls();
   Inventories& inventories = registry.inventories();

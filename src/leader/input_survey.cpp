@@ -84,13 +84,13 @@ void InputSurvey::advance() {
 }
 
 void InputSurvey::ask(NodeId node) {
-  constexpr uint64_t kReplyBytes = 1500;
   pb::Request request;
   pb::ListInput& list = *request.mutable_list_input();
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
   if (matcher_) matcher_->prepare(list);
-  if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + kReplyBytes)) return;
+  if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + PlanBudget::kTaskBytes))
+    return;
   ++open_calls_;
   job_.call(node, request, 0, std::bind_front(&InputSurvey::take, this, node));
 }

@@ -11,8 +11,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kBatchJobs = 32;
-constexpr uint64_t kBatchBytes = 160 + (16 * kBatchJobs);
-constexpr int64_t kRecallEveryMs = 2'000;
 
 uint64_t hash_of_request(const pb::JobSpec& spec) {
   return checksum(spec.request_id(), checksum(spec.table()));
@@ -80,11 +78,8 @@ void JobHistory::visit_forgotten(const std::function<void(const pb::ForgottenJob
     visit(records_.get<pb::ForgottenJobs>("forgotten", number).value_or(pb::ForgottenJobs()));
 }
 
-void JobHistory::advance(int64_t now_ms, const std::function<std::set<uint64_t>()>& in_use) {
-  if (now_ms >= next_recall_ms_) {
-    next_recall_ms_ = now_ms + kRecallEveryMs;
-    recall_jobs_with_files();
-  }
+void JobHistory::advance(const std::function<std::set<uint64_t>()>& in_use) {
+  if (std::exchange(recalled_version_, files_.version()) != files_.version()) recall_jobs_with_files();
   if (records_.jobs().size() < weighed_jobs_ + kBatchJobs) return;
   const std::vector<const pb::JobRecord*> jobs = surplus(in_use());
   weighed_jobs_ = jobs.size() < kBatchJobs ? records_.jobs().size() : 0;
@@ -149,7 +144,8 @@ void JobHistory::forget(std::span<const pb::JobRecord* const> jobs) {
   Ids numbers = records_.jobs_with("forgotten");
   std::ranges::sort(numbers);
   change.put("forgotten", numbers.empty() ? 0 : numbers.back() + 1, batch);
-  if (numbers.size() * kBatchBytes > memory_bytes_ / 16) change.drop("forgotten", numbers.front());
+  if (numbers.size() * Records::memory_bytes_of("forgotten/", 16 * kBatchJobs) > memory_bytes_ / 16)
+    change.drop("forgotten", numbers.front());
   records_.write(change, {});
 }
 

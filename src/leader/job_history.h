@@ -22,7 +22,7 @@ class JobHistory {
   uint64_t find_request(const pb::JobSpec& spec, std::vector<std::string> nodes) const;
 
   // `in_use` is asked for the jobs that must stay, beside those that have files or other records.
-  void advance(int64_t now_ms, const std::function<std::set<uint64_t>()>& in_use);
+  void advance(const std::function<std::set<uint64_t>()>& in_use);
 
  private:
   bool is_undone(const pb::JobRecord& job) const;
@@ -34,9 +34,9 @@ class JobHistory {
   Records& records_;
   const FileIndex& files_;
   uint64_t memory_bytes_;
-  size_t weighed_jobs_ = 0;  // how many there were when none had to go
-  int64_t next_recall_ms_ = 0;
-  std::set<uint64_t> strangers_;  // have files, but were never heard of
+  size_t weighed_jobs_ = 0;        // how many there were when none had to go
+  uint64_t recalled_version_ = 0;  // of the files
+  std::set<uint64_t> strangers_;   // have files, but were never heard of
 };
 
 }  // namespace prefixsort

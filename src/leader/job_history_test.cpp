@@ -32,7 +32,7 @@ class JobHistoryTest : public testing::Test {
     }
   }
   void advance() {
-    history_.advance(now_ms_ += 10'000, [] { return std::set<uint64_t>{2}; });
+    history_.advance([] { return std::set<uint64_t>{2}; });
   }
   void add_file(uint64_t job) {
     pb::FileInfo info;
@@ -46,7 +46,6 @@ class JobHistoryTest : public testing::Test {
   FileIndex files_;
   JobHistory history_{records_, files_, kMemoryBytes};
   uint64_t last_job_ = 0;
-  int64_t now_ms_ = 0;
 };
 
 TEST_F(JobHistoryTest, MemoryStaysBoundedAndWhatIsNeededStays) {

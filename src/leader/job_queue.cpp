@@ -193,7 +193,7 @@ void JobQueue::advance(int64_t now_ms) {
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
   std::erase_if(loaders_, [&](const auto& loader) { return !loading_.contains(loader.first); });
-  history_.advance(now_ms, [&] {
+  history_.advance([&] {
     TableManager::Jobs jobs = jobs_in_use();
     jobs.read.merge(jobs.open);
     for (const Watcher& watcher : watchers_) jobs.read.insert(watcher.request.job());

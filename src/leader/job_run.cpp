@@ -9,15 +9,6 @@
 #include "protocol/timing.h"
 
 namespace prefixsort {
-namespace {
-
-pb::MirrorState mirror_state_at_commit(const pb::JobRecord& record) {
-  const pb::JobSpec& spec = record.spec();
-  if (spec.mirror() == pb::MIRROR_BEFORE_COMMIT || record.base_job() != 0) return pb::MIRROR_STATE_DONE;
-  return spec.mirror() == pb::MIRROR_NEVER ? pb::MIRROR_STATE_OFF : pb::MIRROR_STATE_RUNNING;
-}
-
-}  // namespace
 
 JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord& record, bool inherited)
     : context_(context), job_(context, tables, record, inherited), cpu_at_start_ms_(thread_cpu_ms()) {
@@ -46,6 +37,8 @@ void JobRun::go_on() {
     return paid;
   });
   machine_.advance();
+  if (const auto& source_set = machine_.source_set(); source_set && machine_.wants_plan())
+    planner_.begin(*source_set);
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
   record_crashes();
   for (NodeCommand& command : std::exchange(job_.commands, {}))
@@ -67,10 +60,8 @@ void JobRun::ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> ca
 
 // Before the bound is passed, since a later leader could not tell that a node had been silent for so long.
 void JobRun::record_crashes() {
-  if (!report_.crashed().empty()) return;
-  const std::set<NodeId> crashed = machine_.crashed(false);
-  if (crashed.empty()) return;
-  report_.mutable_crashed()->Assign(crashed.begin(), crashed.end());
+  if (!report_.crashed().empty() || job_.crashed.empty()) return;
+  report_.mutable_crashed()->Assign(job_.crashed.begin(), job_.crashed.end());
   context_.records.write(Records::Change().put_report(record_.id(), report_), job_.charge());
 }
 
@@ -169,8 +160,7 @@ void JobRun::commit(const Scheduler& scheduler) {
     if (!files->removals_digest().empty()) *files->mutable_matches() = matches.sum();
     change.put("files", record_.id(), *files);
   }
-  record_.set_version(
-      job_.tables.add_version(record_.spec(), record_.id(), mirror_state_at_commit(record_), change));
+  record_.set_version(job_.tables.add_version(record_, change));
   end(pb::JOB_COMMITTED, "", std::move(change));
 }
 

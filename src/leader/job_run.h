@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "job/job_machine.h"
 #include "leader/file_list_builder.h"
 #include "leader/input_survey.h"
 #include "leader/planner.h"
@@ -21,7 +22,7 @@ class JobRun {
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const { return machine_.waiting(); }
-  bool uses_base() const { return machine_.scheduler() && job_.may_use_base; }
+  bool uses_base() const { return job_.plan && job_.plan->uses_base(); }
   void describe_progress(pb::JobView& view) const;
   const JobMachine& machine() const { return machine_; }
   const pb::Report& report() const { return report_; }
@@ -52,7 +53,7 @@ class JobRun {
   pb::Report& report_ = job_.report;
   InputSurvey survey_{job_};
   JobMachine machine_{job_};
-  Planner planner_{job_, machine_};
+  Planner planner_{job_};
   FileListBuilder file_list_{job_};
   std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;

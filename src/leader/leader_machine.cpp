@@ -5,19 +5,11 @@
 #include "leader/takedowns.h"
 
 namespace prefixsort {
-namespace {
-
-LeaderContext open_context(LeaderEnv& env, std::unique_ptr<Catalog::Term> term,
-                           std::shared_ptr<Mailbox> mailbox, std::mutex& state_mutex) {
-  const uint64_t epoch = term->epoch();
-  env.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
-  return {env, Records(std::move(term), state_mutex), NodeRegistry(env, std::move(mailbox), epoch)};
-}
-
-}  // namespace
 
 LeaderMachine::LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term)
-    : context_(open_context(env, std::move(term), mailbox_, state_mutex_)), tables_(context_) {}
+    : context_{env, Records(std::move(term), state_mutex_), mailbox_}, tables_(context_) {
+  env.meter().forget_bookkeeping();  // what it saw as a follower, the last leader has counted
+}
 
 void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
   if (request.has_heartbeat()) {

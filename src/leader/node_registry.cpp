@@ -184,11 +184,10 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
     dependents_[serial] = {node, charge, needs_any ? kNoNode : command.target};
   for (const NodeId changed : {node, command.target}) inventories_.expect_changes(changed, 1);
   command.request.set_serial(serial);
-  const auto answered = [=, this, target = command.target, returned = scope.bind(std::move(command.returned)),
+  const auto answered = [=, this, target = command.target,
                          settled = scope.bind(std::move(command.settled))](const Reply& reply) {
     dependents_.erase(serial);
     for (const NodeId changed : {node, target}) inventories_.expect_changes(changed, -1);
-    returned();
     Outcome outcome{reply.error, is_range || !reply.error ? kNoNode : target};
     if (is_audit) outcome.audit = parse<pb::AuditReply>(reply.body);
     std::set<NodeId> changed = {node, target};

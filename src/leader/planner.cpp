@@ -6,17 +6,12 @@
 
 namespace prefixsort {
 
-Planner::Planner(RunningJob& job, JobMachine& machine) : job_(job), machine_(machine) {
-  const auto stored = job.context.records.get<pb::Plan>("plan", job.record.id());
-  if (!stored) return;
-  adopt(*stored);
+Planner::Planner(RunningJob& job) : job_(job) {
+  job.plan = job.context.records.get<pb::Plan>("plan", job.record.id());
+  if (!job.plan) return;
+  job.context.memory.reserve(job.record.id(), job.context.memory.job_bytes(job.plan->weights_size()));
   // The nodes may still have the last leader's text model, and then none need be trained and sent anew.
   job.plan_epoch = job.context.host.held_plan_epoch(job.record.id());
-}
-
-void Planner::adopt(const pb::Plan& plan) {
-  job_.context.memory.reserve(job_.record.id(), job_.context.memory.job_bytes(plan.weights_size()));
-  machine_.set_plan(plan_.emplace(plan));
 }
 
 ClusterShape Planner::shape() const {
@@ -28,89 +23,60 @@ uint64_t Planner::most_ranges() const {
   return std::max<uint64_t>(job_.record.nodes(), job_.context.memory.most_ranges());
 }
 
-bool Planner::advance() {
-  if (const auto& source_set = machine_.source_set(); !draft_ && source_set && machine_.wants_plan())
-    begin(draft_.emplace(*source_set, job_.may_use_base));
-  if (!draft_ && !plan_ && !training_) guess_model();
-  if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
-  Draft& draft = *draft_;
-  if (!plan_ && !draft.plan && draft.with_base && job_.base) try_base(draft, *job_.base);
-  if (is_training()) return false;
-  pb::SharedPlan shared;
-  *shared.mutable_models() = training_ ? training_->models.value_or(pb::Models()) : pb::Models();
-  draft.sizing.model_bytes = shared.models().text_model().size();  // the ranges get what it leaves over
-  if (!plan_) store(draft);
-  if (!plan_) return false;
-
-  shared.set_splitters(plan_->splitters());
-  if (plan_->uses_base()) shared.set_secret(KeyedHash::new_secret());
-  shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
-  job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *plan_));
-  draft_.reset();
-  job_.plan_epoch = job_.epoch;
-  job_.context.host.share_plan(job_.record.id(), job_.epoch, shared.SerializeAsString());
-  job_.report.set_planned_ms(job_.age_ms());
-  return true;
-}
-
-// An origin that has finished its sort can train while it waits for the others.
-void Planner::guess_model() {
-  if (job_.base || !job_.budget.audited() || job_.files.sources.empty()) return;
+void Planner::guess() {
+  if (job_.plan || job_.base || training_ || !job_.budget.audited() || job_.files.sources.empty()) return;
   const auto& [source, metadata] = *job_.files.sources.begin();
-  const auto request = early_model_request(source, metadata, shape(), job_.record.spec().optimize_cpu());
+  const auto request = guess_model(source, metadata, shape(), job_.record.spec().optimize_cpu());
   if (request && job_.world.up(origin_of(source))) train(*request);
 }
 
-void Planner::train(const ModelRequest& request) {
+void Planner::train(const pb::TrainModels& request) {
   pb::Request message;
-  *message.mutable_train_models() = request.command;
-  training_ = std::make_shared<Training>(request);
-  job_.call(origin_of(request.command.source()), message, silence_limit_ms(job_.record.nodes()),
-            [this, training = training_](const Reply& reply) {
+  *message.mutable_train_models() = request;
+  Training& training = training_.emplace(request);
+  job_.call(origin_of(request.source()), message, silence_limit_ms(job_.record.nodes()),
+            training.scope.bind([this, &training](const Reply& reply) {
               if (reply.error) job_.context.host.log("planning_degraded", "{}", reply.error->what());
-              training->failed = reply.error.has_value();
-              training->models = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
-            });
+              training.failed = reply.error.has_value();
+              training.models = reply.error ? pb::Models() : parse<pb::Models>(reply.body);
+            }));
 }
 
-void Planner::begin(Draft& draft) {
+void Planner::begin(const SourceSet& source_set) {
+  if (draft_) return;
+  Draft& draft = draft_.emplace(source_set, job_.may_use_base());
   job_.report.set_sorted_ms(job_.age_ms());
-  *job_.report.mutable_input() = draft.source_set.input;
+  *job_.report.mutable_input() = source_set.input;
   if (job_.base && job_.extends_base() && !job_.removes_from_base())
     draft.source_set.prefix_credit += job_.base->prefix_sum;
   draft.source_set.prefix_credit += job_.record.base_credit();
   size_and_train(draft);
-  draft.sampling = !plan_ && (draft.sizing.ranges > 1 || (job_.base && !draft.source_set.sources.empty()));
-  if (!draft.sampling) return;
+  if (job_.plan || source_set.sources.empty() || (draft.sizing.ranges == 1 && !job_.base)) return;
   pb::Request request;
   *request.mutable_take_sample() = draft.sizing.sampling;
   request.mutable_take_sample()->set_optimize_cpu(job_.record.spec().optimize_cpu());
+  draft.sampling = true;
   job_.call(job_.leader, request, 0, [this, &draft](const Reply& reply) { take_sample(draft, reply); });
 }
 
 void Planner::size_and_train(Draft& draft) {
-  const SourceSet& source_set = draft.source_set;
-  const auto wanted = [&] {
-    draft.sizing = size_job(source_set, shape(), job_.record.spec().optimize_cpu());
-    if (!draft.with_base) return model_request(source_set, draft.sizing);
+  draft.sizing = size_job(draft.source_set, shape(), job_.record.spec().optimize_cpu());
+  pb::TrainModels& training = draft.sizing.training;
+  if (draft.with_base && job_.base) {
     // The base's ranges come first, since the job can do without a model but not without them.
     ClusterShape left = shape();
-    if (job_.base && !job_.extends_base())
-      left.spent_bytes += plan_cost_bytes(source_set, left, job_.base->plan);
-    auto request = change_model_request(source_set, left, job_.extends_base());
-    draft.sizing.model_bytes = request ? request->command.max_bytes() : 0;
-    return request;
-  };
-  std::optional<ModelRequest> request = wanted();
-  if (training_) {
-    if (request && training_->request.serves_as(*request) && !training_->failed &&
-        std::ranges::binary_search(source_set.sources, training_->request.command.source()))
-      return;
-    // A wrong guess leaves less for the plan.
-    job_.budget.charge(std::exchange(training_, nullptr)->request.cost_bytes());
-    request = wanted();
+    if (!job_.extends_base()) left.spent_bytes += plan_cost_bytes(draft.source_set, left, job_.base->plan);
+    training = size_change_model(draft.source_set, left, job_.extends_base());
   }
-  if (request) train(*request);
+  if (training_) {
+    if (!training_->failed && serves_as(training_->request, training, draft.source_set)) return;
+    // A wrong guess leaves less for the plan.
+    job_.budget.charge(training_->request.max_bytes());
+    training_.reset();
+    return size_and_train(draft);
+  }
+  if (!draft.source_set.sources.empty() && (training.max_bytes() > 0 || training.wants_whole_keys()))
+    train(training);
 }
 
 void Planner::take_sample(Draft& draft, const Reply& reply) {
@@ -124,6 +90,30 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
   if (job_.base && !job_.extends_base() && free_bytes >= 2 * BaseProbe::kLeastBytes)
     draft.probe.emplace(job_, *job_.base, draft.source_set, draft.sample,
                         std::max(BaseProbe::kLeastBytes, free_bytes / 8));
+}
+
+bool Planner::advance() {
+  if (!draft_) guess();
+  if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
+  Draft& draft = *draft_;
+  if (!job_.plan && !draft.plan && draft.with_base && job_.base) try_base(draft, *job_.base);
+  const std::optional<pb::Models> models = training_ ? training_->models : pb::Models();
+  if (!models) return false;
+  draft.sizing.training.set_max_bytes(models->text_model().size());  // the ranges get what it leaves over
+  if (!job_.plan) store(draft);
+  if (!job_.plan) return false;
+
+  pb::SharedPlan shared;
+  *shared.mutable_models() = *models;
+  shared.set_splitters(job_.plan->splitters());
+  if (job_.plan->uses_base()) shared.set_secret(KeyedHash::new_secret());
+  shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
+  job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
+  draft_.reset();
+  job_.plan_epoch = job_.epoch;
+  job_.context.host.share_plan(job_.record.id(), job_.epoch, shared.SerializeAsString());
+  job_.report.set_planned_ms(job_.age_ms());
+  return true;
 }
 
 // If that does not serve, the job becomes a first night.
@@ -145,7 +135,7 @@ void Planner::try_base(Draft& draft, const Base& base) {
 
 // Before any range starts, so every segment on any disk belongs to this plan. It may have to wait for memory.
 void Planner::store(Draft& draft) {
-  const MemoryBudget& memory = job_.context.memory;
+  MemoryBudget& memory = job_.context.memory;
   draft.sizing.ranges = std::min(draft.sizing.ranges, most_ranges());
   if (!draft.plan)
     draft.plan = job_.context.host.planner(draft.source_set, shape(), draft.sizing, draft.sample);
@@ -154,7 +144,8 @@ void Planner::store(Draft& draft) {
   if (!memory.fits_now(bytes)) return;
   job_.report.set_etcd_bytes(job_.context.records.write(
       Records::Change().put("plan", job_.record.id(), *draft.plan), job_.charge()));
-  adopt(*draft.plan);
+  memory.reserve(job_.record.id(), bytes);
+  job_.plan = std::move(draft.plan);
 }
 
 }  // namespace prefixsort

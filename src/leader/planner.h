@@ -1,7 +1,6 @@
 #pragma once
 
-#include "job/job_machine.h"
-#include "job/model_request.h"
+#include "job/sizing.h"
 #include "leader/base_probe.h"
 
 namespace prefixsort {
@@ -10,45 +9,44 @@ namespace prefixsort {
 // the nodes. A failed call costs only balance or bytes, so the plan is made from whatever comes back.
 class Planner {
  public:
-  Planner(RunningJob& job, JobMachine& machine);
+  explicit Planner(RunningJob& job);
 
+  // Does nothing if it has begun already.
+  void begin(const SourceSet& source_set);
   // Returns true if it has just shared the plan. Throws if the leader has no memory for it.
   bool advance();
-  bool waits_for_memory() const { return draft_ && draft_->plan && !is_training(); }
+  bool waits_for_memory() const { return draft_ && draft_->plan && (!training_ || training_->models); }
 
  private:
   struct Draft {
     SourceSet source_set;
     bool with_base = false;  // as far as is known
     Sizing sizing;
-    KeyList sample;
     bool sampling = false;
+    KeyList sample;
     std::optional<BaseProbe> probe;
     std::optional<pb::Plan> plan;  // until it is stored
   };
+
   struct Training {
-    ModelRequest request;
+    pb::TrainModels request;
     std::optional<pb::Models> models;  // once the call has ended
     bool failed = false;
+    Scope scope;
   };
 
-  bool is_training() const { return training_ && !training_->models; }
-  void guess_model();
-  void train(const ModelRequest& request);
-  void begin(Draft& draft);
+  void guess();
+  void train(const pb::TrainModels& request);
   void size_and_train(Draft& draft);
   void take_sample(Draft& draft, const Reply& reply);
   void try_base(Draft& draft, const Base& base);
   void store(Draft& draft);
-  void adopt(const pb::Plan& plan);
   ClusterShape shape() const;
   uint64_t most_ranges() const;
 
   RunningJob& job_;
-  JobMachine& machine_;
-  std::optional<pb::Plan> plan_;  // once it is stored
   std::optional<Draft> draft_;
-  std::shared_ptr<Training> training_;
+  std::optional<Training> training_;
 };
 
 }  // namespace prefixsort

@@ -15,6 +15,11 @@ constexpr size_t kReportsKept = 256;
 
 using RepairLevel = ReplicaRepairer::RepairLevel;
 
+pb::MirrorState mirror_state_at_commit(const pb::JobRecord& job) {
+  if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT || job.base_job() != 0) return pb::MIRROR_STATE_DONE;
+  return job.spec().mirror() == pb::MIRROR_NEVER ? pb::MIRROR_STATE_OFF : pb::MIRROR_STATE_RUNNING;
+}
+
 // Its size does not grow with the cluster, so it can be kept for good.
 pb::Report abridged(pb::Report report) {
   pb::NodeCounts all;
@@ -190,12 +195,12 @@ void TableManager::drop_old_versions() {
   }
 }
 
-uint64_t TableManager::add_version(const pb::JobSpec& spec, uint64_t job, pb::MirrorState state,
-                                   Records::Change& change) {
+uint64_t TableManager::add_version(const pb::JobRecord& job, Records::Change& change) {
+  const pb::JobSpec& spec = job.spec();
   pb::Table table = context_.records.table_or_empty(spec.table());
-  prefixsort::add_version(table, job, spec.keep());
+  prefixsort::add_version(table, job.id(), spec.keep());
   prefixsort::drop_old_versions(table, [&](uint64_t other) {
-    return other == job ? state : mirror_state(context_.records.job(other));
+    return other == job.id() ? mirror_state_at_commit(job) : mirror_state(context_.records.job(other));
   });
   change.put_table(spec.table(), table);
   return table.last_number();
@@ -297,9 +302,7 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
 
 pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
   if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
-  if (job.base_job() != 0) return pb::MIRROR_STATE_DONE;
-  if (job.spec().mirror() == pb::MIRROR_NEVER) return pb::MIRROR_STATE_OFF;
-  if (job.spec().mirror() == pb::MIRROR_BEFORE_COMMIT) return pb::MIRROR_STATE_DONE;
+  if (mirror_state_at_commit(job) != pb::MIRROR_STATE_RUNNING) return mirror_state_at_commit(job);
   const pb::Table table = context_.records.table_or_empty(job.spec().table());
   if (std::ranges::count(table.versions(), job.id(), &pb::Table::Version::job) > 0) {
     return kept(job.id()).mirror_recorded ? pb::MIRROR_STATE_DONE : pb::MIRROR_STATE_RUNNING;

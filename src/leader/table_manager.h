@@ -43,7 +43,7 @@ class TableManager {
   // The files that the dataset of this name holds, if a new load may add to it. Pins it.
   pb::BaseFiles offer_dataset(const std::string& name);
   // Adds to `change` that the job's output becomes its table's current version, and returns the number.
-  uint64_t add_version(const pb::JobSpec& spec, uint64_t job, pb::MirrorState state, Records::Change& change);
+  uint64_t add_version(const pb::JobRecord& job, Records::Change& change);
   // Of the table's current version; 0 if there is none.
   uint64_t keys_of(const pb::Table& table);
   // Brings the report's mirror bytes up to date, then calls `done`.

@@ -79,14 +79,13 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
   view.set_unreadable(safety == Safety::kLost);
   view.set_at_risk(safety >= Safety::kExposed);
   const auto& attempts = context.files.of_job(view.segment().job()).attempts;
-  if (const auto found = attempts.find(range.attempt()); found != attempts.end()) {
-    const World& world = context.world;
-    for (const NodeId node : found->second.copies) {
-      if (world.up(node)) view.add_holders(node);
-    }
-    for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
-      if (world.up(recovery.node)) view.add_recovery_holders(recovery.node);
-    }
+  const auto found = attempts.find(range.attempt());
+  if (found == attempts.end()) return view;
+  for (const NodeId node : found->second.copies) {
+    if (context.world.up(node)) view.add_holders(node);
+  }
+  for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
+    if (context.world.up(recovery.node)) view.add_recovery_holders(recovery.node);
   }
   return view;
 }
@@ -180,7 +179,6 @@ pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, 
   const StoredVersion& table = tables.repairer(request.job()).subject();
   if (range_of(table, request.range()).job() != 0) fail(Fault::kMissing, "that range has no spread copy");
   const uint64_t attempt = table.range(request.range()).attempt();
-  const World& world = context.world;
   const JobFiles& files = context.files.of_job(request.job());
   const auto found = files.attempts.find(attempt);
   if (found == files.attempts.end() || found->second.recovery_files.empty())
@@ -190,19 +188,19 @@ pb::SpreadView locate_spread_copy(LeaderContext& context, TableManager& tables, 
   Ids sources = to_ids(found->second.metadata.source_set());
   for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
     const auto is_beside = [&](NodeId holder) {
-      return world.machine(holder) == world.machine(recovery.node);
+      return context.world.machine(holder) == context.world.machine(recovery.node);
     };
     const auto is_covered = [&](uint64_t source) {
       return std::ranges::binary_search(recovery.covers, source);
     };
-    if (!world.up(recovery.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
+    if (!context.world.up(recovery.node) || std::ranges::any_of(found->second.copies, is_beside)) continue;
     if (std::erase_if(sources, is_covered) == 0) continue;
     pb::TableView::Placed& placed = *view.add_recovery_files();
     placed.set_node(recovery.node);
     *placed.mutable_name() = file_name(request.job(), pb::KIND_RECOVERY, attempt, recovery.serial);
   }
   for (const uint64_t source : sources) {
-    if (!world.up(origin_of(source)) || !files.sources.contains(source))
+    if (!context.world.up(origin_of(source)) || !files.sources.contains(source))
       fail(Fault::kMissing, "some of that range's runs are away");
   }
   *view.mutable_sources() = to_id_set(sources);
