@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace prefixsort {
@@ -27,14 +28,22 @@ Workers::~Workers() {
   ::sem_destroy(&wake_);
 }
 
-void Workers::post(std::function<void()> work, Urgency urgency) {
+void Workers::post(std::function<void()> work, Urgency urgency, std::string group) {
   {
     const std::lock_guard lock(mutex_);
     if (stopping_) return;
-    queue_.insert(urgency == Urgency::kUrgent ? queue_.begin() + urgent_++ : queue_.end(), std::move(work));
+    queue_.insert(urgency == Urgency::kUrgent ? queue_.begin() + urgent_++ : queue_.end(),
+                  Work{std::move(work), std::move(group)});
     start_thread_if_needed();
   }
   ::sem_post(&wake_);
+}
+
+std::deque<Workers::Work>::iterator Workers::next_work() {
+  if (running_ >= max_threads_) return queue_.end();
+  return std::ranges::find_if(queue_, [&](const Work& work) {
+    return work.group.empty() || running_groups_.count(work.group) < std::max(1U, max_threads_ - 1);
+  });
 }
 
 void Workers::start_thread_if_needed() {
@@ -61,20 +70,23 @@ void Workers::run() {
                 ::getpriority(PRIO_PROCESS, static_cast<id_t>(::getpid())) + niceness_);
   for (std::unique_lock lock(mutex_);; --running_) {
     ++idle_;
-    while (!stopping_ && (queue_.empty() || running_ >= max_threads_)) {
+    while (!stopping_ && next_work() == queue_.end()) {
       lock.unlock();
       ::sem_wait(&wake_);
       lock.lock();
     }
     --idle_;
     if (stopping_) return;
+    const auto next = next_work();
     ++running_;
-    std::function<void()> work = std::move(queue_.front());
-    queue_.pop_front();
-    if (urgent_ > 0) --urgent_;
+    std::function<void()> work = std::move(next->run);
+    const auto group = running_groups_.insert(std::move(next->group));
+    if (next - queue_.begin() < urgent_) --urgent_;
+    queue_.erase(next);
     lock.unlock();
     std::exchange(work, nullptr)();
     lock.lock();
+    running_groups_.erase(group);
   }
 }
 

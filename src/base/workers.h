@@ -6,6 +6,8 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <set>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -22,9 +24,10 @@ class Workers {
   explicit Workers(unsigned max_threads, int niceness = 0);
   ~Workers();  // drops what has not started, and waits for the rest
 
-  // Urgent work starts before all other work that has not started.
+  // Urgent work starts before all other work that has not started. Work of one `group` never takes all of
+  // several threads.
   enum class Urgency : uint8_t { kOrdinary, kUrgent };
-  void post(std::function<void()> work, Urgency urgency = Urgency::kOrdinary);
+  void post(std::function<void()> work, Urgency urgency = Urgency::kOrdinary, std::string group = {});
 
   // While one exists, the work on its thread does not count toward its pool's limit. It is for a long wait,
   // which other work should not share.
@@ -40,6 +43,12 @@ class Workers {
   };
 
  private:
+  struct Work {
+    std::function<void()> run;
+    std::string group;
+  };
+
+  std::deque<Work>::iterator next_work();
   void start_thread_if_needed();
   void run();
 
@@ -49,7 +58,8 @@ class Workers {
   // Not a condition variable: in glibc, signalling one can block until a thread that was woken earlier has
   // run, which takes long at a low priority.
   sem_t wake_{};
-  std::deque<std::function<void()>> queue_;
+  std::deque<Work> queue_;
+  std::multiset<std::string> running_groups_;
   std::ptrdiff_t urgent_ = 0;  // at the queue's front
   size_t idle_ = 0;
   unsigned running_ = 0;

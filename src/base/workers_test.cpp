@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <future>
 
 #include "base/workers.h"
@@ -38,6 +39,19 @@ TEST(Workers, UrgentWorkStartsFirstAndInItsOwnOrder) {
   all_posted.set_value();
   ended.get_future().wait();
   EXPECT_EQ(order, "BDac");
+}
+
+TEST(Workers, OneGroupLeavesAThreadForOtherWork) {
+  std::promise<void> other_ran;
+  const std::shared_future<void> other = other_ran.get_future();
+  std::array<std::promise<std::future_status>, 3> saw;
+  Workers pool(2);
+  for (auto& one : saw) {
+    pool.post([&] { one.set_value(other.wait_for(std::chrono::seconds(20))); }, Workers::Urgency::kUrgent,
+              "hung");
+  }
+  pool.post([&] { other_ran.set_value(); }, Workers::Urgency::kOrdinary, "sound");
+  for (auto& one : saw) EXPECT_EQ(one.get_future().get(), std::future_status::ready);
 }
 
 }  // namespace
