@@ -1,6 +1,8 @@
 """Later nights: merges and rebuilds that send only what changed, with and without faults."""
 
 import contextlib
+import functools
+import re
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -204,31 +206,69 @@ def hostile(shape: str, size: int = SIZE) -> Scenario:
     return play
 
 
+def ranges_by_heads(chain: Chain) -> set[str]:
+    """Those of the latest night that are finished."""
+    logs = "".join(map(chain.client.bed.log, chain.client.bed.nodes))
+    return set(re.findall(rf"job {chain.job}: by heads: range (\d+)", logs))
+
+
+def strike_between_ranges(chain: Chain, fault: Fault, start: Callable[[], object]) -> set[str]:
+    """Strikes a holder as it syncs a range, once another range is finished. Returns all that were."""
+    bed = chain.client.bed
+    holder = follower(bed)
+
+    def has_its_share() -> bool:
+        parts = chain.client.ls("t")["json"]["parts"]
+        return 4 * sum(holder.name in part["nodes"] for part in parts) >= len(parts)
+
+    await_true(has_its_share, "a holder that was emptied to be filled again")
+    with contextlib.ExitStack() as active:
+        for machine in bed.machines:
+            bed.network.cap(machine, 2)
+        start()
+        await_true(lambda: ranges_by_heads(chain), "a range to be finished", 0.005)
+        with held([holder], "/scratch/"):
+            await_true(holder.disk.sprung, "the holder to sync a range", 0.005)
+            active.enter_context(strike(bed, fault, holder, Random(0)))
+            finished = ranges_by_heads(chain)
+        for machine in bed.machines:
+            bed.network.cap(machine, LINK_MBIT)
+        time.sleep(2)
+    return finished
+
+
+def bulky_nights(client: Client) -> tuple[Chain, list[tuple[str, Callable[[], Event]]]]:
+    """A table, and three later nights with what starts each. The first two have a `--remove` list."""
+    chain = Chain(client, "local", "--keep", 3, shape="bulky")
+    keys = Random(0).sample(make_keys(chain.recipe), 20)
+    chain.changes += ("appended",) * 15
+    nights = (("appended", (), keys), ("tailed", (), keys), ("tailed", ("-u",), keys[:0]))
+    return chain, [
+        (change, functools.partial(chain.start, change, "--detach", *options, removed=removed))
+        for change, options, removed in nights
+    ]
+
+
 def by_heads(fault: Fault | None) -> Scenario:
     """The new keys outweigh the bound, so the holders sort their ranges by heads, and store differences."""
 
     def play(bed: Testbed, client: Client) -> None:
-        chain = Chain(client, "local", "--keep", 3, shape="bulky")
-        keys = Random(0).sample(make_keys(chain.recipe), 20)
-        chain.changes += ("appended",) * 15
-        nights = (("appended", (), keys), ("tailed", (), keys), ("tailed", ("-u",), keys[:0]))
-        for change, options, removed in nights:
-            holder = follower(bed)
-            with contextlib.ExitStack() as active:
-                with held([holder] if fault else [], "/scratch/"):
-                    chain.start(change, "--detach", *options, removed=removed)
-                    if fault:
-                        await_true(holder.disk.sprung, "the night to be under way", 0.01)
-                        active.enter_context(strike(bed, fault, holder, Random(0)))
-                time.sleep(2 if fault else 0)
+        chain, nights = bulky_nights(client)
+        for change, start in nights:
+            if fault:
+                finished = strike_between_ranges(chain, fault, start)
+            else:
+                start()
             client.await_everyone()
             chain.expect_it_used_the_base()
             expect_table(client, "t", chain.job)
-            if not fault:
+            done = ranges_by_heads(chain)
+            expect(done, f"{change}: no range went by heads")
+            if fault:
+                expect(finished < done, f"{change}: the fault came after the exchange")
+            else:
                 share = chain.bytes_in_all() / chain.first_bytes
                 chain.expect_saving(share < (0.5 if change == "appended" else 1.2), f"{change} sent {share}")
-                done = sum(bed.log(node).count(f"job {chain.job}: by heads") for node in bed.nodes)
-                expect(done, f"{change}: no range went by heads")
         client.rollback("t")
         chain.start("unchanged")
         lose_power_and_machine(bed, client, 1, Random(0))
