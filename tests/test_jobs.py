@@ -259,7 +259,8 @@ def test_a_load_goes_round_a_paused_node_and_a_dead_one(make_cluster):
     _, messages = client.communicate(as_lines(keys), timeout=120)
     assert client.returncode == 0, messages
     assert read(cluster, "t") == sorted(keys)
-    done = cluster.run("load", "d", "--local", cluster.inputs / "*", check=False)
+    (cluster.inputs / "keys").write_bytes(b"key\n")
+    done = cluster.run("load", "d", "--local", cluster.inputs / "*", "--patience=1s", check=False)
     assert done.returncode == 1 and b"is down" in done.stderr
 
 

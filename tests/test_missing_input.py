@@ -58,7 +58,7 @@ def test_a_drained_node_still_holds_input(cluster):
     assert read(cluster, "t") == sorted(KEYS)
     cluster.pause(node)
     assert node in failure(cluster, "submit", "t", "--local", pattern, "--patience=2s")
-    assert node in failure(cluster, "load", "d", "--local", pattern)
+    assert node in failure(cluster, "load", "d", "--local", pattern, "--patience=2s")
     cluster.resume(node)
     assert read(cluster, "t") == sorted(KEYS)
 

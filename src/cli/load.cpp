@@ -16,17 +16,21 @@ struct LoadOptions {
   std::vector<std::string> files;
   std::vector<std::string> local;
   std::string nodes;
+  std::string patience = JobRequest().patience;
 };
 
 void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& options) {
   check_name("dataset", options.name);
   check_patterns(options.local, true);
+  const int64_t patience_ms = parse_patience_ms(options.patience);
   const int64_t start_ms = steady_ms();
   ClientFiles files(options.files);
   ClusterClient client(load_cluster());
   Upload upload(client, options.name);
   if (!options.local.empty()) {
-    upload.store_local(options.local, options.nodes);
+    upload.store_local(options.local, options.nodes, patience_ms, [](const std::string& node) {
+      tell("waiting: node {} does not answer, and only it can read its files", node);
+    });
   } else {
     files.store(upload);
   }
@@ -54,6 +58,10 @@ void define_load(CLI::App& program) {
       .add_option("--nodes", options->nodes,
                   "The nodes that hold --local input, as n0,n3 or ^n2; default: all")
       ->type_name("LIST")
+      ->needs(local);
+  command.add_option("--patience", options->patience, "How long to wait for such a node")
+      ->type_name("DURATION")
+      ->capture_default_str()
       ->needs(local);
   command.callback([options, load_cluster = add_cluster_option(command)] { load(load_cluster, *options); });
 }

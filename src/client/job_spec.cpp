@@ -101,8 +101,12 @@ pb::JobSpec JobRequest::to_spec() const {
   spec.set_mirror(parse_mirror_mode(mirror));
   spec.set_skip_cdx_header(skip_cdx_header);
   spec.set_optimize_cpu(optimize == "cpu");
-  spec.set_patience_ms(parse_positive("--patience", patience, parse_duration_ms));
+  spec.set_patience_ms(parse_patience_ms(patience));
   return spec;
+}
+
+int64_t parse_patience_ms(const std::string& text) {
+  return parse_positive("--patience", text, parse_duration_ms);
 }
 
 void check_patterns(const std::vector<std::string>& patterns, bool local) {

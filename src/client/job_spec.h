@@ -34,6 +34,7 @@ struct JobRequest {
 
 // Throws kUsage unless they may be sent to every node.
 void check_patterns(const std::vector<std::string>& patterns, bool local);
+int64_t parse_patience_ms(const std::string& text);
 std::string mirror_mode_name(pb::MirrorMode mode);
 std::string absolute_pattern(const std::string& pattern);
 

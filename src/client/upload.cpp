@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/duration.h"
 #include "catalog/copy_sets.h"
 #include "client/jobs.h"
 #include "client/known_files.h"
@@ -12,6 +13,7 @@
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
 #include "protocol/names.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -210,7 +212,10 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
   });
 }
 
-void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes) {
+void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes,
+                         int64_t patience_ms, std::function<void(const std::string&)> waiting) {
+  patience_ms_ = patience_ms;
+  waiting_ = std::move(waiting);
   std::vector<std::string> names;
   for (const NodeConfig& node : client_.cluster().nodes) names.push_back(node.name);
   run_or_fail([&] {
@@ -218,18 +223,48 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
   });
 }
 
-void Upload::call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take) {
+// A call stays open while its node is silent. One that breaks is made again once the node answers.
+void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply& take) {
   const auto nodes = std::views::keys(requests);
   StallWatch stalls(client_.network(), {nodes.begin(), nodes.end()});
+  std::map<NodeId, int64_t> told_ms;
+  stalls.on_silence = [&](NodeId node, const Error& error) {
+    const int64_t heard_ms = stalls.heard_ms(node);
+    if (steady_ms() - heard_ms >= patience_ms_) {
+      fail(Fault::kFailed,
+           "node {} is down, and did not return within {} ({}); start it, or name the nodes that hold input "
+           "with --nodes",
+           client_.node_name(node), format_duration(patience_ms_), error.what());
+    }
+    if (std::exchange(told_ms[node], heard_ms) != heard_ms) waiting_(client_.node_name(node));
+  };
   Calls calls(client_.network(), [&] {
     check();
     stalls.check();
   });
-  for (const auto& [node, request] : requests) calls.start(node, node, request, {{job_, Counter::kLoad}});
-  while (calls.in_flight() > 0) {
-    const auto [tag, reply] = calls.next_success();
-    take(static_cast<NodeId>(tag), reply.body);
-    stalls.release(static_cast<NodeId>(tag));
+  std::map<NodeId, int64_t> broken_ms;  // of the calls that are not open
+  std::map<NodeId, uint8_t> breaks;
+  for (const NodeId node : nodes) broken_ms[node] = 0;
+  while (!requests.empty()) {
+    std::erase_if(broken_ms, [&](const auto& entry) {
+      const NodeId node = entry.first;
+      if (stalls.heard_ms(node) <= entry.second) return false;
+      if (requests[node].has_load_local())
+        requests[node].mutable_load_local()->set_earlier_tries(breaks[node]);
+      calls.start(node, node, requests[node], {{job_, Counter::kLoad, false, breaks[node] > 0}});
+      return true;
+    });
+    const std::optional<Calls::Finished> finished = calls.next_within(kLeaderTickMs);
+    if (!finished) continue;
+    const auto node = static_cast<NodeId>(finished->tag);
+    if (const std::optional<Error>& error = finished->reply.error) {
+      if (error->fault() != Fault::kUnreachable || ++breaks[node] == UINT8_MAX) throw Error(*error);
+      broken_ms[node] = steady_ms();
+      continue;
+    }
+    take(node, finished->reply.body);
+    stalls.release(node);
+    requests.erase(node);
   }
 }
 
@@ -257,13 +292,6 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
     fail(Fault::kFailed, "{} lacks some of the nodes; fetch the current cluster file", cluster.path.string());
   }
   const std::vector<NodeId> nodes(origins.begin(), origins.end());
-  for (const NodeId node : nodes) {
-    if (is_up(status_, node)) continue;
-    fail(Fault::kFailed,
-         "node {} is down, so its files cannot be loaded; start it, or name the nodes that hold input with "
-         "--nodes",
-         cluster.nodes[node].name);
-  }
   fetch_base();
   const uint64_t most = most_files(cluster);
   FileMatcher matcher(base_.files(), most);

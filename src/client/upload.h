@@ -40,7 +40,9 @@ class Upload {
   void store(InputPieces pieces, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<Path>& paths, UploadOptions options);
-  void store_local(const std::vector<std::string>& patterns, std::string_view nodes);
+  // Waits up to `patience_ms` for a node that is away, and tells `waiting` so.
+  void store_local(const std::vector<std::string>& patterns, std::string_view nodes, int64_t patience_ms,
+                   std::function<void(const std::string& node)> waiting);
 
   // And then one of these two.
   void commit();
@@ -54,7 +56,7 @@ class Upload {
   const std::string& choose_lineage();
   void list_files(const pb::FileDigests& digests);
   using TakeReply = std::function<void(NodeId, const std::string& body)>;
-  void call_nodes(const std::map<NodeId, pb::Request>& requests, const TakeReply& take);
+  void call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply& take);
   void leave_out_known(FileMatcher& matcher, pb::SortSplits files, Listings& listings);
   void gather_local(const std::vector<std::string>& patterns, const Ids& origins);
 
@@ -69,6 +71,8 @@ class Upload {
   pb::Submit submit_;  // its chunks, and its files
   Totals streamed_;    // the lines given to `store`
   std::string dataset_;
+  int64_t patience_ms_ = 0;
+  std::function<void(const std::string&)> waiting_;
   pb::BaseFiles base_;
   std::optional<Pin> base_pin_;
 };

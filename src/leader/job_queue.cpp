@@ -168,10 +168,8 @@ void JobQueue::hear_loader(uint64_t job, const Call& call) {
 bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
   constexpr int64_t kRedialMs = 2'000;
   if (!tables_.pinned(load)) return true;
-  const auto loader = loaders_.find(load);
-  if (loader == loaders_.end() || !loader->second.connection.expired() ||
-      now_ms - loader->second.heard_ms < kPinRenewalMs + kRedialMs)
-    return false;
+  const Loader& loader = loaders_.at(load);
+  if (!loader.connection.expired() || now_ms - loader.heard_ms < kPinRenewalMs + kRedialMs) return false;
   return std::ranges::any_of(open_, [&](const Open& open) {
     return !open.run && job_ahead_of(context_.records.job(open.job)) == load;
   });
@@ -189,6 +187,7 @@ void JobQueue::advance(int64_t now_ms) {
   }
   inform_registry();
   for (const uint64_t job : std::set(loading_)) {
+    loaders_.try_emplace(job, Loader{{}, now_ms});  // an earlier leader's connection is as good as closed
     if (is_abandoned(job, now_ms))
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }

@@ -75,7 +75,7 @@ class JobQueue {
   JobHistory history_{context_.records, context_.registry.file_index(), context_.memory.limit_bytes()};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
-  std::map<uint64_t, Loader> loaders_;  // of those, the ones that this leader has heard from
+  std::map<uint64_t, Loader> loaders_;  // their clients
   std::list<Watcher> watchers_;
   uint64_t last_sequence_ = 0;
 };

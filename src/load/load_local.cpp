@@ -23,6 +23,7 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
   ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, reading});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
+  placement.follow(static_cast<uint8_t>(request.earlier_tries()));
   pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});
   loaded.mutable_chunks()->Swap(dataset.mutable_chunks());
   *loaded.mutable_digests() = digests.finish();

@@ -6,6 +6,7 @@
 #include "input/test_support.h"
 #include "load/chunk_cutter.h"
 #include "load/placement.h"
+#include "load/transfers.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
@@ -138,6 +139,72 @@ TEST(PlacementTest, FailedNodesAreUsedOnlyIfNoOtherIsLeft) {
   for (int chunk = 0; chunk < 4; ++chunk) EXPECT_EQ(placement.next_partner(0, 10), 5);
   placement.report_failure(5, 10);
   EXPECT_EQ(placement.next_partner(0, 11), 2);
+}
+
+TEST(PlacementTest, ANodeThatCanOnlySendIsNotClearedBySending) {
+  Placement placement = on_three_machines();
+  placement.report_failure(2, 0);
+  placement.report_copy(2, 4);
+  for (int chunk = 0; chunk < 4; ++chunk) EXPECT_GE(placement.next_partner(0, 1), 4U);
+}
+
+constexpr uint64_t kBytes = 10 << 20;
+
+TEST(TransfersTest, OneThatIsFarSlowerThanTheOthersIsGivenUpInSecondsAndItsNextTryLater) {
+  Transfers transfers;
+  const auto slow = transfers.begin(0, 1, kBytes, 0, 0);
+  const auto again = transfers.begin(0, 2, kBytes, 1, 0);
+  transfers.end(*transfers.begin(2, 3, kBytes, 0, 0), true, 100);
+  EXPECT_FALSE(transfers.is_outrun(*slow, kStallMs));
+  EXPECT_TRUE(transfers.is_outrun(*slow, kStallMs + 500));
+  EXPECT_FALSE(transfers.is_outrun(*again, 2 * kStallMs));
+}
+
+TEST(TransfersTest, AFailedCopyIsBlamedOnTheEndThatHasTroubleWithOthersToo) {
+  Transfers transfers;
+  const auto failed = transfers.begin(0, 1, kBytes, 0, 0);
+  transfers.end(*failed, false, kStallMs);
+  EXPECT_FALSE(transfers.is_sender_at_fault(*failed));
+  transfers.begin(0, 2, kBytes, 0, 0);
+  EXPECT_TRUE(transfers.is_sender_at_fault(*failed));
+  transfers.begin(3, 1, kBytes, 0, 0);
+  EXPECT_FALSE(transfers.is_sender_at_fault(*failed));
+  transfers.end(*transfers.begin(2, 1, kBytes, 0, 0), true, 100);
+  EXPECT_TRUE(transfers.is_sender_at_fault(*failed));
+}
+
+TEST(TransfersTest, NoneIsGivenUpWhileAllAreSlowEvenIfAFirstOneWasQuick) {
+  Transfers transfers;
+  transfers.end(*transfers.begin(kNoNode, 0, kBytes, 0, 0), true, 1);
+  std::vector<std::shared_ptr<Transfers::Transfer>> open;
+  for (NodeId node = 0; node < 4; ++node) open.push_back(transfers.begin(kNoNode, node, kBytes, 0, 0));
+  for (const auto& transfer : open) EXPECT_FALSE(transfers.is_outrun(*transfer, 3'600'000));
+}
+
+TEST(TransfersTest, ATargetThatLagsRestsForAFewTimesAsLongAsItTook) {
+  Transfers transfers;
+  const auto late = transfers.begin(0, 1, kBytes, 0, 0);
+  transfers.end(*late, true, 3000);
+  EXPECT_EQ(transfers.rest_ms(*late, 3000), 0);
+  const auto quick = transfers.begin(0, 2, kBytes, 0, 0);
+  transfers.end(*quick, true, 100);
+  EXPECT_EQ(transfers.rest_ms(*late, 3000), 12'000);
+  EXPECT_EQ(transfers.rest_ms(*quick, 100), 0);
+}
+
+TEST(TransfersTest, ALoneOneHasTheTimeThatAThinLinkNeeds) {
+  Transfers transfers;
+  const auto lone = transfers.begin(0, 1, kBytes, 0, 0);
+  EXPECT_FALSE(transfers.is_outrun(*lone, 600'000));
+  EXPECT_TRUE(transfers.is_outrun(*lone, 3'600'000));
+}
+
+TEST(TransfersTest, LaterChunksGetThePatienceThatASecondTryNeeded) {
+  Transfers transfers;
+  transfers.end(*transfers.begin(0, 1, kBytes, 1, 0), true, 100);
+  EXPECT_EQ(transfers.begin(0, 1, kBytes, 0, 0)->patience_ms, kStallMs);
+  transfers.end(*transfers.begin(0, 1, kBytes, 1, 0), true, kStallMs + 1000);
+  EXPECT_EQ(transfers.begin(0, 1, kBytes, 0, 0)->patience_ms, 2 * kStallMs);
 }
 
 }  // namespace

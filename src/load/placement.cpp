@@ -6,8 +6,6 @@
 
 namespace prefixsort {
 
-constexpr int64_t kAvoidMs = 60'000;
-
 Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart,
                      uint64_t seed, AreApart are_far_apart)
     : holders_(std::move(holders)),
@@ -23,7 +21,7 @@ Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, 
 Placement::Slot Placement::next_slot(int64_t now_ms, std::span<const NodeId> wanted) {
   const std::lock_guard lock(mutex_);
   const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms, wanted);
-  return {holder, (uint64_t{holder} << 32) | chunk_counts_[holder]++};
+  return {holder, (uint64_t{holder} << 32) | (first_chunk_ + chunk_counts_[holder]++)};
 }
 
 NodeId Placement::next_partner(NodeId holder, int64_t now_ms, std::span<const NodeId> wanted) {
@@ -44,23 +42,26 @@ NodeId Placement::next_partner(NodeId holder, int64_t now_ms, std::span<const No
   return choose(partners_, partner_turns_[holder], is_apart, now_ms, wanted);
 }
 
-void Placement::report_failure(NodeId node, int64_t now_ms) {
+void Placement::report_failure(NodeId node, int64_t now_ms, int64_t avoid_ms) {
   const std::lock_guard lock(mutex_);
-  avoid_until_ms_[node] = now_ms + kAvoidMs;
+  avoid_until_ms_[node] = std::max(avoid_until_ms_[node], now_ms + avoid_ms);
+  blamed_for_sending_.erase(node);
 }
 
 void Placement::report_cut_off(NodeId holder, int64_t now_ms) {
   const std::lock_guard lock(mutex_);
   for (const NodeId node : holders_) {
+    if (node != holder && are_apart_(holder, node)) continue;
     // Later than the partner that has just been blamed, so that that one is tried first.
-    if (node == holder || !are_apart_(holder, node)) avoid_until_ms_[node] = now_ms + kAvoidMs + 1;
+    avoid_until_ms_[node] = now_ms + kAvoidMs + 1;
+    blamed_for_sending_.insert(node);
   }
 }
 
 void Placement::report_copy(NodeId holder, NodeId partner) {
   const std::lock_guard lock(mutex_);
-  avoid_until_ms_.erase(holder);
-  avoid_until_ms_.erase(partner);
+  if (blamed_for_sending_.erase(holder) > 0) avoid_until_ms_.erase(holder);
+  if (!blamed_for_sending_.contains(partner)) avoid_until_ms_.erase(partner);
 }
 
 NodeId Placement::choose(const std::vector<NodeId>& nodes, uint64_t& turn,

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "base/clock.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -9,18 +11,25 @@ namespace prefixsort {
 // Tells a slow call from a stalled one, by asking the nodes that work on it for a sign of life.
 class StallWatch {
  public:
-  StallWatch(Network& network, std::vector<NodeId> nodes, Charge charge = {});
+  StallWatch(Network& network, const std::vector<NodeId>& nodes, Charge charge = {});
 
-  // Call this often while waiting. Throws kUnreachable once a node has been silent for some seconds.
+  // Is told each time that a node is gone, or has been silent for some seconds.
+  std::function<void(NodeId, const Error&)> on_silence = [](NodeId, const Error& error) {
+    throw Error(error);
+  };
+
+  // Call this often while waiting.
   void check();
   // The node has done its share, so it may go silent.
-  void release(NodeId node) { std::erase(nodes_, node); }
+  void release(NodeId node) { heard_ms_.erase(node); }
+  // It was alive at this time or later, unless that is when the watch began.
+  int64_t heard_ms(NodeId node) const { return heard_ms_.at(node); }
 
  private:
   Calls probes_;
-  std::vector<NodeId> nodes_;
+  std::map<NodeId, int64_t> heard_ms_;
   Charge charge_;
-  int64_t next_probe_ms_;
+  int64_t probed_ms_ = steady_ms();
 };
 
 }  // namespace prefixsort

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "load/stall_watch.h"
+#include "load/transfers.h"
 #include "protocol/ids.h"
 #include "protocol/send_file.h"
 #include "sorter/crew.h"
@@ -16,16 +17,15 @@ namespace {
 constexpr int64_t kRetryForMs = 20'000;
 constexpr int kLeastTries = 6;
 constexpr int kPartnersPerHolder = 2;
-// For a node that still answers while its disk hangs: a minute, and 50 KB a second.
-constexpr int64_t transfer_limit_ms(uint64_t bytes) { return 60'000 + static_cast<int64_t>(bytes / 50); }
 
 // One chunk on its way to two machines. Copies left by failed tries are in no dataset, so they get deleted.
 class Delivery {
  public:
-  Delivery(Network& network, Placement& placement, uint64_t job, uint64_t bytes,
+  Delivery(Network& network, Placement& placement, Transfers& transfers, uint64_t job, uint64_t bytes,
            const std::function<void()>& check, std::span<const NodeId> wanted = {})
       : network_(network),
         placement_(placement),
+        transfers_(transfers),
         charge_{job, Counter::kLoad},
         bytes_(bytes),
         check_(check),
@@ -36,19 +36,19 @@ class Delivery {
     for (;;) {
       const Placement::Slot slot = placement_.next_slot(steady_ms(), wanted_);
       const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
-      if (!send(file, name, slot.holder)) continue;
-      if (add_copy(name, slot.holder)) return slot.chunk_id;
-      placement_.report_cut_off(slot.holder, steady_ms());
+      if (send(file, name, slot.holder) && add_copy(name, slot.holder)) return slot.chunk_id;
     }
   }
 
   bool add_copy(const pb::FileName& name, NodeId holder) {
     for (int tried = 0; tried < kPartnersPerHolder; ++tried) {
       const NodeId partner = placement_.next_partner(holder, steady_ms(), wanted_);
-      if (!copy(name, holder, partner)) continue;
-      placement_.report_copy(holder, partner);
-      return true;
+      // The second partner only shows which end is at fault, so it gets no more time than the first.
+      if (copy(name, holder, partner, failures_ - tried)) return true;
+      if (transfers_.is_sender_at_fault(*last_)) break;
+      placement_.report_failure(partner, steady_ms());
     }
+    placement_.report_cut_off(holder, steady_ms());
     return false;
   }
 
@@ -64,39 +64,59 @@ class Delivery {
 
   bool send(const File& file, const pb::FileName& name, NodeId holder) {
     const Charge charge = next_charge(sent_);
-    return succeeds({holder},
-                    [&](const Check& check) { send_file(network_, file, holder, name, charge, check); });
+    const bool arrived = succeeds(kNoNode, holder, failures_, [&](const Check& check, uint32_t patience_ms) {
+      OutgoingFile upload(network_, holder, charge, check, patience_ms);
+      upload.append_file(file);
+      upload.seal(name);
+    });
+    if (!arrived) placement_.report_failure(holder, steady_ms());
+    return arrived;
   }
 
-  bool copy(const pb::FileName& name, NodeId holder, NodeId partner) {
-    pb::Request request;
-    *request.mutable_copy_file()->mutable_name() = name;
-    request.mutable_copy_file()->set_target(partner);
+  bool copy(const pb::FileName& name, NodeId holder, NodeId partner, int doublings) {
     const Charge charge = next_charge(copied_);
-    return succeeds({holder, partner}, [&](const Check& check) {
+    return succeeds(holder, partner, doublings, [&](const Check& check, uint32_t patience_ms) {
+      pb::Request request;
+      *request.mutable_copy_file()->mutable_name() = name;
+      request.mutable_copy_file()->set_target(partner);
+      request.mutable_copy_file()->set_patience_ms(patience_ms);
       Calls calls(network_, check);
       calls.start(0, holder, request, {charge});
-      calls.next_success();
+      try {
+        calls.next_success();
+      } catch (const Error&) {
+        // Or the copy would go on taking the holder's link and a worker.
+        request.mutable_cancel()->add_tasks(name.id());
+        if (calls.in_flight() > 0) calls.start(0, holder, request, {charge_});
+        throw;
+      }
     });
   }
 
-  // A failure is blamed on the last of the nodes, which is the one that receives.
-  bool succeeds(const std::vector<NodeId>& nodes, const std::function<void(const Check&)>& transfer) {
-    StallWatch stalls(network_, nodes, charge_);
-    const int64_t deadline_ms = steady_ms() + transfer_limit_ms(bytes_);
-    try {
-      transfer([&] {
-        check_();
-        stalls.check();
-        if (steady_ms() > deadline_ms) fail(Fault::kUnreachable, "node {} is too slow", nodes.back());
-      });
-      return true;
-    } catch (const Error& error) {
+  bool succeeds(NodeId from, NodeId to, int doublings,
+                const std::function<void(const Check&, uint32_t patience_ms)>& transfer) {
+    StallWatch stalls(network_, from == kNoNode ? std::vector{to} : std::vector{from, to}, charge_);
+    last_ = transfers_.begin(from, to, bytes_, doublings, steady_ms());
+    const Check check = [&] {
       check_();
-      placement_.report_failure(nodes.back(), steady_ms());
+      stalls.check();
+      if (transfers_.is_outrun(*last_, steady_ms())) fail(Fault::kUnreachable, "node {} is too slow", to);
+    };
+    try {
+      transfer(check, static_cast<uint32_t>(last_->patience_ms));
+    } catch (const Error& error) {
+      transfers_.end(*last_, false, steady_ms());
+      check_();
       pause_or_give_up(error);
       return false;
     }
+    transfers_.end(*last_, true, steady_ms());
+    if (const int64_t rest_ms = transfers_.rest_ms(*last_, steady_ms()); rest_ms > 0) {
+      placement_.report_failure(to, steady_ms(), rest_ms);
+    } else if (from != kNoNode) {
+      placement_.report_copy(from, to);
+    }
+    return true;
   }
 
   void pause_or_give_up(const Error& error) {
@@ -111,10 +131,12 @@ class Delivery {
 
   Network& network_;
   Placement& placement_;
+  Transfers& transfers_;
   Charge charge_;
   uint64_t bytes_;
   const Check& check_;
   std::span<const NodeId> wanted_;
+  std::shared_ptr<Transfers::Transfer> last_;
   bool sent_ = false;
   bool copied_ = false;
   int failures_ = 0;
@@ -130,13 +152,14 @@ pb::Dataset store_chunks(Network& network, const ChunkSource& next, Placement& p
     options.check();
     if (crew.has_failed()) fail(Fault::kCancelled, "the load has failed");
   };
+  Transfers transfers;
   std::mutex mutex;
   pb::Dataset dataset;
   crew.run(options.threads, [&] {
     while (std::optional<NewChunk> chunk = next(check)) {
       const ChunkFile& file = chunk->file;
       chunk->description.set_id(
-          Delivery(network, placement, options.job, file.file().size(), check, chunk->wanted)
+          Delivery(network, placement, transfers, options.job, file.file().size(), check, chunk->wanted)
               .run(file.file()));
       *chunk->description.mutable_totals() = to_message(file.totals());
       options.stored(file.totals().bytes);
@@ -170,9 +193,10 @@ pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& place
 
 void copy_again(Network& network, const pb::Shortfall& shortfall, Placement& placement,
                 const StoreOptions& options) {
+  Transfers transfers;
   Crew().share(shortfall.singles().size(), options.threads, [&](size_t at) {
     const pb::Shortfall::Single& single = shortfall.singles(static_cast<int>(at));
-    Delivery(network, placement, options.job, kMostChunkBytes, options.check)
+    Delivery(network, placement, transfers, options.job, kMostChunkBytes, options.check)
         .add_copy(file_name(single.job(), pb::KIND_CHUNK, single.chunk()), single.holder());
   });
 }

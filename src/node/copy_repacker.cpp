@@ -11,6 +11,7 @@ namespace prefixsort {
 pb::CopyTerms offer_copy(const CopyOrder& order, uint64_t upload, const pb::OpenCopy& details,
                          const TextModel* model) {
   pb::Request request;
+  request.set_patience_ms(order.command.patience_ms());
   pb::OpenCopy& open = *request.mutable_open_copy() = details;
   open.set_upload(upload);
   *open.mutable_name() = order.command.name();

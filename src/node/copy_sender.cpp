@@ -79,7 +79,8 @@ bool send_tight(const CopyOrder& order, OutgoingFile& upload) {
 pb::Receipt send_copy(const CopyOrder& order) {
   NodeContext& node = order.node;
   const pb::FileName& name = order.command.name();
-  OutgoingFile upload(node.network, order.command.target(), order.charge, order.check);
+  OutgoingFile upload(node.network, order.command.target(), order.charge, order.check,
+                      order.command.patience_ms());
   // The time to the first page goes on training, and says nothing of the link.
   upload.on_sent = [&, last_us = int64_t{0}](uint64_t bytes, int64_t waited_us) mutable {
     const int64_t now_us = steady_us();

@@ -54,7 +54,12 @@ void Node::run() {
   using namespace std::chrono_literals;
   log("started", "{} is serving", context_.name);
   const auto tick = std::chrono::milliseconds(tick_ms(context_.cluster.get()->nodes.size()));
-  const std::jthread heartbeats([&] { repeat(tick, [&] { membership_.send_heartbeat(); }); });
+  const std::jthread heartbeats([&] {
+    repeat(tick, [&] {
+      backlog_.age(tick.count());
+      membership_.send_heartbeat();
+    });
+  });
   const std::jthread elections([&] {
     repeat(tick, [&] {
       context_.cluster.poll();
@@ -134,10 +139,13 @@ void Node::answer(const Call& call, const Work& work) {
   answer_or_refuse(*call, work, error_prefix_);
 }
 
+// Work that sends to a `target` leaves a worker for other machines, in case that one hangs.
 template <typename Work>
-void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repair) {
+void Node::answer_on(Workers& workers, const Call& call, Work work, bool is_repair, NodeId target) {
+  const auto cluster = context_.cluster.get();
   workers.post([this, call, work = std::move(work)] { answer(call, work); },
-               is_repair ? Workers::Urgency::kUrgent : Workers::Urgency::kOrdinary);
+               is_repair ? Workers::Urgency::kUrgent : Workers::Urgency::kOrdinary,
+               target < cluster->nodes.size() ? cluster->nodes[target].machine : "");
 }
 
 void Node::receive(Call call) {
@@ -163,6 +171,12 @@ void Node::check_epoch(uint64_t epoch, NodeId sender) {
   context_.commander = sender;
 }
 
+void Node::note_backlog(const Call& call, const pb::Request& request, bool may_refuse) {
+  const int64_t patience_ms = request.patience_ms() != 0 ? request.patience_ms() : kCopyStallMs;
+  if (may_refuse) backlog_.check(patience_ms);
+  backlog_.add(call, patience_ms);
+}
+
 bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
@@ -175,13 +189,16 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
       });
       return true;
     case pb::Request::kOpenCopy:
+      note_backlog(call, *request, true);
       answer_on(files_, call, [=, this] { return context_.restorer.open(request->open_copy()); });
       return true;
     case pb::Request::kWriteFile:
+      note_backlog(call, *request, !request->write_file().data().empty());
       uploads_.note_page(request->write_file().upload(), *call);
       answer_on(files_, call, [=, this] { return write_upload(context_, request->write_file()); });
       return true;
     case pb::Request::kSealFile:
+      note_backlog(call, *request, false);  // its bytes are here, so a disk that is only slow will store them
       uploads_.forget(request->seal_file().upload());
       answer_on(syncing_, call, [=, this] { return seal_upload(context_, request->seal_file()); });
       return true;
@@ -247,7 +264,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           [=, this, task = context_.tasks.add(job, request->protect().attempt())] {
             return protect_range(context_, charge, request->protect(), *task);
           },
-          true);
+          true, request->protect().target());
       return true;
     case pb::Request::kCopyFile:
       answer_on(
@@ -255,7 +272,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           [=, this, task = context_.tasks.add(job, request->copy_file().name().id())] {
             return copy_stored_file(context_, charge, request->copy_file(), *task);
           },
-          request->copy_file().is_repair());
+          request->copy_file().is_repair(), request->copy_file().target());
       return true;
     case pb::Request::kRebuild:
       answer_on(

@@ -2,6 +2,7 @@
 
 #include "base/workers.h"
 #include "client/shared_export.h"
+#include "node/backlog.h"
 #include "node/command_log.h"
 #include "node/config_sync.h"
 #include "node/exporter.h"
@@ -28,6 +29,7 @@ class Node {
   void give_back_memory();
   void receive(Call call);
   void check_epoch(uint64_t epoch, NodeId sender);
+  void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   // Starting, stopping and counting attempts.
@@ -36,7 +38,8 @@ class Node {
   template <typename Work>
   void answer(const Call& call, const Work& work);
   template <typename Work>
-  void answer_on(Workers& workers, const Call& call, Work work, bool is_repair = false);
+  void answer_on(Workers& workers, const Call& call, Work work, bool is_repair = false,
+                 NodeId target = kNoNode);
 
   NodeContext context_;
   const std::string error_prefix_ = context_.name + ": ";
@@ -46,6 +49,7 @@ class Node {
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
+  Backlog backlog_{context_.name};
   Exporter exporter_{context_};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back

@@ -55,6 +55,7 @@ pb::Receipt OutgoingFile::seal(const pb::FileName& name, const pb::Parcel* parce
   while (!open_.empty()) take_reply();
   is_whole_ = true;
   pb::Request request;
+  request.set_patience_ms(patience_ms_);
   pb::SealFile& seal = *request.mutable_seal_file();
   seal.set_upload(id_);
   *seal.mutable_name() = name;
@@ -75,6 +76,7 @@ void OutgoingFile::send(uint64_t offset, std::string data, std::function<std::st
   while (open_.size() >= 2 && open_bytes_ + bytes > window_bytes()) take_reply();
   if (on_sent) on_sent(bytes, steady_us() - ready_us);
   pb::Request request;
+  request.set_patience_ms(patience_ms_);
   pb::WriteFile& page = *request.mutable_write_file();
   page.set_upload(id_);
   page.set_offset(offset);

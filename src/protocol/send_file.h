@@ -29,9 +29,10 @@ class Repacker {
 // Sends a file to a node, from its first byte on. It is given up unless it is sealed.
 class OutgoingFile {
  public:
-  // `check` is called often, and may throw to stop.
-  OutgoingFile(Network& network, NodeId target, Charge charge, const std::function<void()>& check)
-      : target_(target), charge_(charge), calls_(network, check) {}
+  // `check` is called often, and may throw to stop. For `patience_ms` see pb::Request.
+  OutgoingFile(Network& network, NodeId target, Charge charge, const std::function<void()>& check,
+               uint32_t patience_ms = 0)
+      : target_(target), charge_(charge), patience_ms_(patience_ms), calls_(network, check) {}
   OutgoingFile(const OutgoingFile&) = delete;
   OutgoingFile& operator=(const OutgoingFile&) = delete;
   ~OutgoingFile();
@@ -63,6 +64,7 @@ class OutgoingFile {
   const int64_t started_ms_ = steady_ms();
   NodeId target_;
   Charge charge_;
+  uint32_t patience_ms_;
   Calls calls_;
   std::map<uint64_t, Page> open_;  // by offset
   uint64_t size_ = 0;

@@ -55,6 +55,11 @@ constexpr int64_t kPinMs = 30'000;
 // A longer gap between two turns of the leader is a stall, in which it could not have heard anyone.
 constexpr int64_t kLeaderStallMs = 500;
 
+// How long an upload first waits for a node that is silent, or whose disk hangs, before it goes to another.
+constexpr int64_t kStallMs = 5'000;
+// The same wait for a disk, in the copies that the leader orders. They are larger, and nobody watches them.
+constexpr int64_t kCopyStallMs = 20'000;
+
 // A node that is only restarting is not worth a round of copies.
 constexpr int64_t kRepairDelayMs = 1500;
 // Mirrors and moves yield to jobs, but not for ever.

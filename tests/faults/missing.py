@@ -115,7 +115,7 @@ def drained_and_paused(bed: Testbed, client: Client) -> None:
     with strike(bed, pause_node, node, Random(0)):
         await_true(lambda: client.state_of(node) == "down", "the pause to be noticed")
         expect_refusal(client.submit("t", SECOND, "local", "--patience", "3s", must_succeed=False), node.name)
-        expect_refusal(client.load(SECOND, True, must_succeed=False), node.name)
+        expect_refusal(client.load(SECOND, True, "--patience", "3s", must_succeed=False), node.name)
         expect_table(client, "t", good)
     client.await_everyone()
     expect_table(client, "t", client.submit("t", SECOND, "local")["job"])
