@@ -15,6 +15,8 @@ constexpr unsigned kMovesPerNode = 2;
 
 void Rebalancer::advance(bool may_start) {
   if (!at_rest()) next_plan_ms_ = world_.now_ms + kMoveDelayMs;
+  // Not as each outcome comes: no copy is given up before the leader has read all news of lost nodes.
+  for (const auto& next_step : std::exchange(next_steps_, {})) next_step();
   if (!may_start || planned_world_ != world_.version) waiting_.clear();
   if (may_start && world_.now_ms >= next_plan_ms_) plan();
   if (std::exchange(has_room_, false)) waiting_.remove_if([&](const Move& move) { return start(move); });
@@ -65,7 +67,8 @@ void Rebalancer::step(const Move& move, size_t copied, bool failed) {
       Rest& rest = rests_[move.to];
       rest.until_ms = world_.now_ms + (kMoveRetryMs << std::min(rest.failures++, 10U));
       if (!outcome.error) rests_.erase(move.to);
-      step(move, copied + 1, outcome.error.has_value());
+      next_steps_.emplace_back(
+          std::bind_front(&Rebalancer::step, this, move, copied + 1, outcome.error.has_value()));
     };
     return tables_.run(move.job, std::move(command));
   }

@@ -43,7 +43,8 @@ class Rebalancer {
   const FileIndex& index_;
   Tables tables_;
   std::list<Move> waiting_;
-  std::map<NodeId, unsigned> moves_;  // under way, to or from each node
+  std::vector<std::function<void()>> next_steps_;  // of the moves whose copies have ended
+  std::map<NodeId, unsigned> moves_;               // under way, to or from each node
   std::set<FileKey> in_transit_;
   std::map<NodeId, Rest> rests_;  // of nodes that a copy has failed to reach
   uint64_t planned_world_ = 0;    // the versions that the last plan rests on

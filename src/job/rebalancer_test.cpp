@@ -204,7 +204,7 @@ TEST_F(RebalancerTest, AJobThatNeedsTheTableFindsItsCopiesWhereTheyWere) {
 TEST_F(RebalancerTest, TheOldCopyStaysIfTheOtherHolderIsLostMeanwhile) {
   set_nodes(8, 4);
   add_range(0, 1, kMiB);
-  for (; copies_.empty(); world_.now_ms += 100) rebalancer_.advance(true);
+  while (moved_bytes_ == 0) step();
   world_.nodes[1].up = false;
   ++world_.version;
   pass_minutes(1);
