@@ -464,6 +464,7 @@ components:
         changed: {type: object, required: [added, removed], additionalProperties: {type: integer}}
         files_reused: {type: integer}
         files_unused: {type: string, description: "Why it read the files of its base again, if it did"}
+        hashes_unused: {type: string, description: "Why it then sorted all keys and not only the new ones, if it did"}
         base_unused: {type: string, description: "Why the job chose to start from scratch, if it did"}
         bytes: {$ref: "#/components/schemas/Bytes"}
         total_bytes: {type: integer}

@@ -61,6 +61,8 @@ void print_summary(const Json& report) {
   }
   if (const std::string why = report["files_unused"]; !why.empty())
     tell("  the files of the version before were read again: {}", why);
+  if (const std::string why = report["hashes_unused"]; !why.empty())
+    tell("  all keys were sorted again: {}", why);
   if (const std::string why = report["base_unused"]; !why.empty())
     tell("  the version before was not reused: {}", why);
   if (report["keys"] != report["input_keys"]) {

@@ -104,6 +104,7 @@ Json keys_json(const pb::JobView& job) {
           {"files_reused", report.files_reused()},
           {"base_unused", report.base_unused()},
           {"files_unused", report.files_unused()},
+          {"hashes_unused", report.hashes_unused()},
           {"parts", report.parts()},
           {"nodes", job.record().nodes()},
           {"distinguishing_prefix_sum", if_merged(report.prefix_sum())},

@@ -9,6 +9,43 @@
 #include "exchange/spill_merge.h"
 
 namespace prefixsort {
+namespace {
+
+// Reads what `BaseMatcher::write_changes` has written, if anything.
+class ChangedCounts {
+ public:
+  explicit ChangedCounts(const std::optional<SpillBuffer>& changes) {
+    if (changes) changes_.emplace(*changes);
+    find_next();
+  }
+
+  // Takes the base's count of each of its keys in turn, and returns tonight's.
+  [[gnu::always_inline]] uint64_t of_next(uint64_t count) {
+    if (index_++ != changed_index_) [[likely]]
+      return count;
+    count = changes_->fields().varint();
+    find_next();
+    return count;
+  }
+
+ private:
+  void find_next() {
+    changed_index_ = changes_ && changes_->more() ? changes_->fields().varint() : UINT64_MAX;
+  }
+
+  std::optional<SpillBuffer::Reader> changes_;
+  uint64_t changed_index_ = 0;
+  uint64_t index_ = 0;
+};
+
+uint64_t less_dropped(uint64_t count, const auto& /*base*/) { return count; }
+uint64_t less_dropped(uint64_t count, const DroppedKeysCursor& base) {
+  if (base.dropped() > count) [[unlikely]]
+    fail(Fault::kCorrupt, "the origins have dropped more copies of a key than the table has");
+  return count - base.dropped();
+}
+
+}  // namespace
 
 RangeUpdate::RangeUpdate(const Segment& base, SpillBudget& budget, Options options)
     : base_(base), options_(std::move(options)), scratch_(budget), positions_(options_.sources) {
@@ -16,17 +53,49 @@ RangeUpdate::RangeUpdate(const Segment& base, SpillBudget& budget, Options optio
   std::shuffle(positions_.begin(), positions_.end(), std::mt19937_64(options_.shuffle_seed));
 }
 
-void RangeUpdate::fetch_additions() {
+void RangeUpdate::fetch_new_keys(SpillBuffer* dropped) {
   const Packing& packing = options_.packing;
   SliceStep step{.step = pb::SliceRequest::ALL_KEYS, .positions = positions_};
   step.take = [](size_t, const SpillBuffer&) { fail(Fault::kCorrupt, "an origin did not send whole keys"); };
   step.take_whole = [&](size_t, const SpillBuffer& reply) {
-    fetched_.emplace_back(scratch_).take_whole({reply, packing.model.get()}, options_.bounds.from,
-                                               packing.fold_cdx);
+    PacketReader records(reply, packing.model.get());
+    if (dropped != nullptr) receive_dropped(records, *dropped);
+    fetched_.emplace_back(scratch_).take_whole(std::move(records), options_.bounds.from, packing.fold_cdx);
   };
-  channel_ = options_.connect({});
+  pb::SliceRequest opening;
+  opening.set_with_dropped(dropped != nullptr);
+  channel_ = options_.connect(opening);
   run_step(*channel_, scratch_, step);
   join_fetched();
+}
+
+void RangeUpdate::fetch_changes(std::string_view secret, uint64_t memory_bytes) {
+  SpillBuffer hashes(scratch_);
+  fetch_new_keys(&hashes);
+  hashes.seal();
+  hasher_.emplace(secret);
+  const uint64_t room = 1 + (memory_bytes / DroppedKeysCursor::kBytesPerHash);
+  dropped_.reserve(room);
+  for (SpillBuffer::Reader reader(hashes); reader.more();) {
+    if (dropped_.size() == room) resolve_dropped();
+    dropped_.push_back(take_record<CountedHash>(reader.fields()));
+  }
+}
+
+// Each memoryful but the last takes a pass of its own over the base.
+void RangeUpdate::resolve_dropped() {
+  options_.check();
+  SegmentCursor keys(base_, options_.bounds);
+  SpillBuffer counts(scratch_);
+  ChangedCounts earlier(counts_);
+  DroppedKeysCursor base(keys, dropped_, *hasher_);
+  for (uint64_t index = 0; base.next(); ++index) {
+    const uint64_t count = less_dropped(earlier.of_next(base.entry().count), base);
+    if (count != base.entry().count) counts.add_numbers(index, count);
+  }
+  counts.seal();
+  counts_.emplace(std::move(counts));
+  dropped_.clear();
 }
 
 // The base is matched in windows of the key space, each as large as memory allows.
@@ -91,7 +160,7 @@ void RangeUpdate::join_fetched() {
 // The base's figures are those of its input, so they hold only if -u dropped nothing, and drops nothing now.
 bool RangeUpdate::leaves_base_as_it_is() const {
   const pb::SegmentMetadata& base = base_.metadata();
-  return !counts_ && added_.empty() && base.read().keys() == base.kept().keys() &&
+  return !counts_ && dropped_.empty() && added_.empty() && base.read().keys() == base.kept().keys() &&
          (!options_.layout.unique() || base.distinct_keys() == base.kept().keys());
 }
 
@@ -111,6 +180,9 @@ void RangeUpdate::write(File out, const Removals* removals, bool same_shape, pb:
     metadata.set_parts(base.parts());
     delta.keep_all();
     delta.copy_parts(base_.top());
+  } else if (unread && hasher_ && !dropped_.empty()) {
+    DroppedKeysCursor base(*unread, dropped_, *hasher_);
+    apply(base, delta, removals, same_shape, metadata);
   } else if (unread) {
     apply(*unread, delta, removals, same_shape, metadata);
   } else if (base_keys_) {
@@ -126,11 +198,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   constexpr uint64_t kKeysPerCheck = 1 << 14;
   const Bounds& bounds = options_.bounds;
   KeyRecordCursor added(added_);
-  std::optional<SpillBuffer::Reader> counts;
-  if (counts_) counts.emplace(*counts_);
-  const auto next_change = [&] { return counts && counts->more() ? counts->fields().varint() : UINT64_MAX; };
-  uint64_t changed_index = next_change();
-  uint64_t index = 0;
+  ChangedCounts counts(counts_);
   // Where all of the base is in the range, only the keys that change need a checksum.
   uint64_t read_digest = same_shape ? base_.metadata().kept().digest() : 0;
   uint64_t kept_digest = read_digest;
@@ -144,11 +212,7 @@ void RangeUpdate::apply(Cursor& base, DeltaWriter& delta, const Removals* remova
   for (uint64_t step = 0; merge.next(base, added); ++step) {
     if (step % kKeysPerCheck == 0) options_.check();
     const uint64_t held = merge.in_left() ? base.entry().count : 0;
-    uint64_t count = held;
-    if (held > 0 && index++ == changed_index) {
-      count = counts->fields().varint();
-      changed_index = next_change();
-    }
+    uint64_t count = held > 0 ? less_dropped(counts.of_next(held), base) : 0;
     if (merge.in_right()) count += added.entry().count;
     if (filter && filter->removes(merge.key())) left_out.add(merge.key(), std::exchange(count, 0));
     summary_lcp.pass(merge.lcp());

@@ -4,6 +4,7 @@
 
 #include "base/keyed_hash.h"
 #include "delta/delta_writer.h"
+#include "delta/dropped_keys.h"
 #include "delta/removals.h"
 #include "exchange/owner_slice.h"
 #include "exchange/slice_channel.h"
@@ -27,8 +28,10 @@ class RangeUpdate {
   };
   RangeUpdate(const Segment& base, SpillBudget& budget, Options options);
 
-  // Call one of these two. In the first the sources have only keys to add, and in the second all keys.
-  void fetch_additions();
+  // Call one of these three. The sources have only keys to add; or those and the hashes of keys to drop; or
+  // all keys.
+  void fetch_additions() { fetch_new_keys(nullptr); }
+  void fetch_changes(std::string_view secret, uint64_t memory_bytes);
   void compare(std::string_view secret, uint64_t memory_bytes);
 
   // Writes the delta, and completes `metadata`, which must name the parent. Removals apply to the base's
@@ -37,6 +40,8 @@ class RangeUpdate {
   void write(File out, const Removals* removals, bool same_shape, pb::SegmentMetadata& metadata);
 
  private:
+  void fetch_new_keys(SpillBuffer* dropped);
+  void resolve_dropped();
   bool leaves_base_as_it_is() const;
   template <typename Cursor>
   void apply(Cursor& base, DeltaWriter& delta, const Removals* removals, bool same_shape,
@@ -54,6 +59,9 @@ class RangeUpdate {
   std::optional<SpillBuffer> base_keys_;
   uint64_t first_ordinal_ = 0;
   std::optional<SpillBuffer> counts_;
+  // After `fetch_changes`: the dropped keys that are not in `counts_`.
+  std::vector<CountedHash> dropped_;
+  std::optional<KeyHasher> hasher_;
   KeyBuffer last_added_;
   std::unique_ptr<SliceChannel> channel_;  // after its last step, it still holds the core to merge on
 };

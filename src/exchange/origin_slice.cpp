@@ -29,7 +29,7 @@ OriginSlice::OriginSlice(SpillBudget& budget, Packing packing, size_t packet_byt
 }
 
 void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
-                       std::string_view secret) {
+                       std::string_view secret, const Preface& preface) {
   if (request.step() == pb::SliceRequest::HEADS) return open_heads(runs, bounds);
   if (request.step() == pb::SliceRequest::FINGERPRINTS &&
       fingerprinted_.emplace(scratch_).open({runs, bounds}, {secret, request.modulus(), request.most_keys()},
@@ -42,7 +42,7 @@ void OriginSlice::open(const pb::SliceRequest& request, const SourceRuns& runs, 
   const bool rebuilds = request.step() == pb::SliceRequest::WHOLE;
   if (rebuilds) packing_ = {packing_.codec};  // a rebuild may outlive the job's plan
   // Its keys are no sorting bytes, and the owner of an update has paid beforehand.
-  try_whole_keys(runs, bounds, rebuilds ? std::string_view() : bounds.from, true);
+  try_whole_keys(runs, bounds, rebuilds ? std::string_view() : bounds.from, true, preface);
 }
 
 PacketWriter OriginSlice::start_reply() {
@@ -53,8 +53,9 @@ PacketWriter OriginSlice::start_reply() {
 
 // What the keys cost is known only once they are packed, so this packs them and then looks at the budget.
 bool OriginSlice::try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before,
-                                 bool is_paid) {
+                                 bool is_paid, const Preface& preface) {
   PacketWriter out = start_reply();
+  if (preface) preface(out);
   SliceBudget slice_budget;
   if (packing_.codec == Codec::kNone && !is_paid)
     out.pack_only_to_pay([&](uint64_t cost_bytes) { return slice_budget.covers(cost_bytes); });

@@ -33,16 +33,19 @@ class OriginSlice {
   void set_codec(Codec codec) { packing_.codec = codec; }
   const Packing& packing() const { return packing_; }
 
-  // Prepares the reply to the request that opens the session. The `secret` is for fingerprints.
+  // Prepares the reply to the request that opens the session. The `secret` is for fingerprints. `preface`
+  // may write records before those of ALL_KEYS.
+  using Preface = std::function<void(PacketWriter&)>;
   void open(const pb::SliceRequest& request, const SourceRuns& runs, const Bounds& bounds,
-            std::string_view secret);
+            std::string_view secret, const Preface& preface = {});
   // Takes the step, and answers with the first or next packet of its reply.
   pb::SliceReply answer(const pb::SliceRequest& request);
   bool finished() const { return last_step_ && !reply_reader_; }
 
  private:
   void open_heads(const SourceRuns& runs, const Bounds& bounds);
-  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before, bool is_paid);
+  bool try_whole_keys(const SourceRuns& runs, const Bounds& bounds, std::string_view before, bool is_paid,
+                      const Preface& preface = {});
   void write_heads(const SourceRuns& runs, const Bounds& bounds, bool long_heads);
   void extend_heads();
   void send_tails();

@@ -232,10 +232,14 @@ double LineReader::expansion() const {
 
 size_t LineReader::read(char* out, size_t capacity) {
   invariant(capacity > kMaxKeyBytes, "the buffer holds the longest key");
-  Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};
-  while (buffer.filled_bytes < capacity && state_->append(buffer)) continue;
-  state_->unfinished = buffer.unfinished();
-  return buffer.whole_bytes;
+  const auto& filter = state_->shared->options().filter;
+  for (;;) {
+    Buffer buffer{out, capacity, 0, state_->unfinished.copy(out, capacity)};
+    while (buffer.filled_bytes < capacity && state_->append(buffer)) continue;
+    state_->unfinished = buffer.unfinished();
+    if (!filter || buffer.whole_bytes == 0) return buffer.whole_bytes;
+    if (const size_t kept_bytes = filter({out, buffer.whole_bytes}); kept_bytes > 0) return kept_bytes;
+  }
 }
 
 }  // namespace prefixsort

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,9 @@ struct LineReaderOptions {
   // If set, each piece's digest under the secret comes here once it is read. All must be regular files.
   std::function<void(const PieceDigest&)> take_digest;
   std::string secret;
+  // If set, it moves the lines to keep to the start of those read, and returns their size. Siblings call it
+  // at the same time.
+  std::function<size_t(std::span<char>)> filter;
 };
 
 // Reads pieces as one stream of whole lines. A damaged file, one of another format, or a key over the limit

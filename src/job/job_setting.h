@@ -61,6 +61,7 @@ struct JobSetting {
   bool short_of_bytes = false;      // work that must be done waits for the budget
   bool disturbed = inherited;       // a fault has had work done again, which no plan allows for
   bool lost_a_node = inherited;
+  bool needs_all_keys = false;  // so sifted sources will not do
 
   int64_t now_ms() const { return world.now_ms; }
   size_t nodes() const { return world.nodes.size(); }  // with those that were added since it began

@@ -227,9 +227,13 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     base_is_away_ = true;
     return false;
   }
+  const bool whole_keys = update && !ranges_[number].by_heads;
+  if (source_set.is_sifted() && !whole_keys) {
+    job_.needs_all_keys = true;
+    return false;
+  }
   const uint64_t attempt = attempt_id(job_.epoch, ++last_attempt_);
   std::optional<pb::Funds> funds;
-  const bool whole_keys = update && !ranges_[number].by_heads;
   if (whole_keys) {
     funds = reserve_update(attempt, number, source_set);
   } else {
@@ -262,6 +266,10 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     *run.mutable_listed() =
         place_removals(job_.chunks, job_.files, job_.world, Bounds::of_range(splitters_, number));
   if (job_.may_use_base()) add_base(number, owner, run);
+  if (source_set.is_sifted()) {
+    run.mutable_update()->set_extends_base(true);
+    run.mutable_update()->set_sieve_secret(source_set.sieve_secret);
+  }
   start(std::move(command), number, attempt).updates = whole_keys;
   return true;
 }

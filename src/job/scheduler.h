@@ -83,7 +83,7 @@ class Scheduler {
   NodeId choose_recovery_target(uint32_t number, NodeId owner);
   void hand_out(const SourceSet& source_set);
   std::vector<NodeId> owners(unsigned slots) const;
-  unsigned update_slots() const;
+  unsigned update_slots(const SourceSet& source_set) const;
   std::vector<std::pair<double, uint32_t>> last_ranges() const;
   void race(const SourceSet& source_set);
   bool may_own(NodeId node) const;

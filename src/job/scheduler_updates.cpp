@@ -7,6 +7,7 @@
 
 #include "delta/base_matcher.h"
 #include "job/scheduler.h"
+#include "job/sifting.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -73,11 +74,11 @@ void Scheduler::list_updates() {
 
 // A holder's open updates share their calls, which among many origins cost more than the keys do. Among few,
 // it is better to keep ranges back for whichever holder is free.
-unsigned Scheduler::update_slots() const {
+unsigned Scheduler::update_slots(const SourceSet& source_set) const {
   const uint64_t usual = job_.range_slots;
   const uint64_t most =
       std::max(usual, std::min<uint64_t>(load_.size() / 4, most_open_ranges(job_.memory_bytes)));
-  if (job_.extends_base()) return static_cast<unsigned>(most);
+  if (has_only_changes(job_, source_set)) return static_cast<unsigned>(most);
   // Small tables fit the workers' own memory. Large ones borrow the sort's, and so do most among many nodes.
   const uint64_t table_bytes = BaseMatcher::kBytesPerKey * base_keys_ / ranges_.size();
   if (table_bytes <= job_.memory_bytes / 8 / usual && load_.size() / 8 <= usual) return job_.range_slots;
@@ -100,7 +101,7 @@ void Scheduler::hand_out_updates(const SourceSet& source_set) {
     }
     return std::nullopt;
   };
-  const unsigned slots = update_slots();
+  const unsigned slots = update_slots(source_set);
   const std::vector<NodeId> nodes = owners(slots);
   for (unsigned level = 0; level < slots; ++level) {
     for (const NodeId node : nodes) {
@@ -128,7 +129,7 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
   constexpr uint64_t kFingerprintBytes = 3;
   constexpr uint64_t kSliceBytes = 1500;
   constexpr uint64_t kAmpleSliceBytes = 64 << 10;
-  const uint64_t fingerprints = job_.extends_base() ? 0 : source_set.input.totals().keys();
+  const uint64_t fingerprints = has_only_changes(job_, source_set) ? 0 : source_set.input.totals().keys();
   const double share = static_cast<double>(ranges_[number].weight) / static_cast<double>(total_weight_);
   const uint64_t slices = job_.budget.slices(number);
   const uint64_t likely_bytes =
@@ -136,11 +137,11 @@ std::optional<pb::Funds> Scheduler::reserve_update(uint64_t attempt, uint32_t nu
       static_cast<uint64_t>(share *
                             static_cast<double>(plan_.changed_bytes() + (fingerprints * kFingerprintBytes)));
   const auto fair_bytes = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.spendable_bytes())) /
-                          (2 * load_.size() * update_slots());
+                          (2 * load_.size() * update_slots(source_set));
   uint64_t bytes = std::clamp(fair_bytes, likely_bytes, (8 * likely_bytes) + (slices * kAmpleSliceBytes));
   // What is set aside for updates that are open must not be what a range needs to be sorted anew.
   const auto surplus_share = static_cast<uint64_t>(std::max<int64_t>(0, job_.budget.surplus_bytes())) /
-                             (load_.size() * update_slots());
+                             (load_.size() * update_slots(source_set));
   if (!plan_.changes_fit()) bytes = std::max(likely_bytes, std::min(bytes, surplus_share));
   return may_spend_on_update(bytes) ? job_.budget.reserve_prepaid(attempt, number, bytes) : std::nullopt;
 }

@@ -22,6 +22,10 @@ struct SourceSet {
   uint64_t front_coded_bytes = 0;
   uint64_t prefix_credit = 0;
   uint64_t split_list_bytes = 0;  // in the sources' metadata
+  // See sifting.h.
+  bool is_sifted() const { return !sieve_secret.empty(); }
+  std::string sieve_secret;
+  uint64_t dropped_list_bytes = 0;
 };
 
 }  // namespace prefixsort

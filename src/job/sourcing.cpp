@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/sifting.h"
 #include "job/sizing.h"
 #include "protocol/timing.h"
 
@@ -15,7 +16,7 @@ constexpr uint64_t kFreeGenerations = 3;
 
 bool Sourcing::readable(uint64_t source) const {
   const auto found = job_.files.sources.find(source);
-  if (found == job_.files.sources.end()) return false;
+  if (found == job_.files.sources.end() || (found->second.has_sifted() && job_.needs_all_keys)) return false;
   if (found->second.input().totals().keys() == 0) return true;  // nobody will ever ask for it
   const NodeId origin = origin_of(source);
   return job_.world.up(origin) && (!job_.picker.slow(origin) || !splits_to_replace(origin));
@@ -80,6 +81,11 @@ SourceSet Sourcing::line_up(Ids sources) const {
 
 void Sourcing::adopt(Ids sources) {
   source_set_ = line_up(sources);
+  if (!accept_sifted(job_, *source_set_)) {
+    job_.needs_all_keys = true;
+    source_set_.reset();
+    return look_again();
+  }
   members_ = std::move(sources);
   for (const auto& [source, sort] : sorts_) job_.call_off(origin_of(source), source);
   sorts_.clear();
@@ -158,11 +164,13 @@ void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
     return;
   }
   ++generation_;
+  const bool sifts = can_sift(job_);
   for (auto& [node, splits] : shares) {
     sorters_.insert(node);
     const uint64_t source = source_id(job_.epoch, generation_, node);
     NodeCommand& command = job_.commands.emplace_back(node);
     *command.request.mutable_sort_splits() = splits_.sort_command(source, splits);
+    if (sifts) command.request.mutable_sort_splits()->set_sift_by_job(job_.record.base_job());
     command.settled = std::bind_front(&Sourcing::settle_sort, this, source);
     Sort& sort = sorts_[source] = {.splits = std::move(splits), .started_ms = job_.now_ms()};
     for (const uint64_t split : sort.splits) sort.weight += static_cast<double>(splits_.weight(split));

@@ -188,13 +188,15 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
   if (!affordable && !night.extends_base) return {.why_not = kTooSmall};
 
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
-  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)));
+  plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)) +
+                         night.source_set.dropped_list_bytes);
   // A merge's removals leave the base's prefixes unproven. Only a job whose ranges could never fund
   // themselves counts on those.
   const uint64_t credit = night.source_set.prefix_credit;
   const uint64_t base_credit = affordable ? std::min(credit, night.base.prefix_sum) : night.base.prefix_sum;
-  plan.set_changes_fit(night.extends_base && input_bytes < credit / 2 + base_credit);
-  plan.set_by_heads(night.extends_base && !plan.changes_fit() && outweighs);
+  const bool only_adds = night.extends_base && !night.source_set.is_sifted();
+  plan.set_changes_fit(only_adds && input_bytes < credit / 2 + base_credit);
+  plan.set_by_heads(only_adds && !plan.changes_fit() && outweighs);
   plan.set_lightest_first(plan.changes_fit() && input_bytes >= credit / 2 * 3);
   plan.set_prefix_credit(credit);
   return {plan};

@@ -144,6 +144,7 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
   pb::GetCounts& get = *request.mutable_get_counts();
   get.set_job(job.id());
   get.set_job_over(job_over);
+  get.set_committed(job.state() == pb::JOB_COMMITTED);
   *get.mutable_lost_nodes() =
       to_id_set(context.registry.lost_within(context.host.unix_ms() - job.submitted_unix_ms()));
   context.inventories.after_deletions(job.id(), [=, &context, done = std::move(done)] {

@@ -1,6 +1,7 @@
 #include "leader/input_survey.h"
 
 #include "base/keyed_hash.h"
+#include "job/sifting.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -89,6 +90,10 @@ void InputSurvey::ask(NodeId node) {
   for (const std::string& pattern : inputs_of(record_.spec())) list.add_patterns(pattern);
   list.set_local(local());
   if (matcher_) matcher_->prepare(list);
+  if (record_.base_job() != 0 && keeps_hashes_for(record_) != 0) {
+    list.set_table(keeps_hashes_for(record_));
+    list.set_base_job(record_.base_job());
+  }
   if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + PlanBudget::kTaskBytes))
     return;
   ++open_calls_;

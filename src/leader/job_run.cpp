@@ -2,6 +2,7 @@
 
 #include "base/usage.h"
 #include "job/matches.h"
+#include "job/sifting.h"
 #include "job/tally.h"
 #include "job/versions.h"
 #include "leader/counting.h"
@@ -152,6 +153,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
     report_.set_files_unused(file_list_.why_unused());
+    report_.set_hashes_unused(why_not_sifted(job_));
   } else {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();

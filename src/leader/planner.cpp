@@ -1,6 +1,7 @@
 #include "leader/planner.h"
 
 #include "base/keyed_hash.h"
+#include "job/sifting.h"
 #include "job/update_plan.h"
 #include "protocol/timing.h"
 
@@ -66,7 +67,7 @@ void Planner::size_and_train(Draft& draft) {
     // The base's ranges come first, since the job can do without a model but not without them.
     ClusterShape left = shape();
     if (!job_.extends_base()) left.spent_bytes += plan_cost_bytes(draft.source_set, left, job_.base->plan);
-    training = size_change_model(draft.source_set, left, job_.extends_base());
+    training = size_change_model(draft.source_set, left, has_only_changes(job_, draft.source_set));
   }
   if (training_) {
     if (!training_->failed && serves_as(training_->request, training, draft.source_set)) return;
@@ -87,7 +88,7 @@ void Planner::take_sample(Draft& draft, const Reply& reply) {
   if (job_.record.listed_bytes() == 0) draft.source_set.prefix_credit += sample.added_credit();
   // A job that cannot pay to find out what is new is too small to gain.
   const uint64_t free_bytes = bytes_for_ranges(draft.source_set, shape(), draft.sizing);
-  if (job_.base && !job_.extends_base() && free_bytes >= 2 * BaseProbe::kLeastBytes)
+  if (job_.base && !has_only_changes(job_, draft.source_set) && free_bytes >= 2 * BaseProbe::kLeastBytes)
     draft.probe.emplace(job_, *job_.base, draft.source_set, draft.sample,
                         std::max(BaseProbe::kLeastBytes, free_bytes / 8));
 }
@@ -106,7 +107,8 @@ bool Planner::advance() {
   pb::SharedPlan shared;
   *shared.mutable_models() = *models;
   shared.set_splitters(job_.plan->splitters());
-  if (job_.plan->uses_base()) shared.set_secret(KeyedHash::new_secret());
+  if (job_.plan->uses_base() || keeps_hashes_for(job_.record) != 0)
+    shared.set_secret(KeyedHash::new_secret());
   shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
   job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
   draft_.reset();
@@ -118,7 +120,8 @@ bool Planner::advance() {
 
 // If that does not serve, the job becomes a first night.
 void Planner::try_base(Draft& draft, const Base& base) {
-  Night night{base, draft.source_set, draft.sample, job_.extends_base(), std::nullopt, most_ranges()};
+  Night night{base,         draft.source_set, draft.sample, has_only_changes(job_, draft.source_set),
+              std::nullopt, most_ranges()};
   if (draft.probe) {
     night.new_share = draft.probe->new_share();
     job_.context.host.log("base_probed", "the base has about {:.0f}% of the keys",

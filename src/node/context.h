@@ -6,6 +6,7 @@
 #include "base/slots.h"
 #include "base/spill_buffer.h"
 #include "catalog/cluster_watch.h"
+#include "delta/hash_keeper.h"
 #include "delta/removals.h"
 #include "exchange/puller.h"
 #include "exchange/segment_writer.h"
@@ -43,8 +44,9 @@ struct NodeContext {
   }
 
   // For a key file that will be synced, and not read soon.
-  File create_cold(const Draft& draft) const {
-    return File::create(draft.path()).bypassing_cache(limits.may_bypass_cache && store.is_cache_crowded());
+  File create_cold(const Draft& draft) const { return create_cold(draft.path()); }
+  File create_cold(const Path& path) const {
+    return File::create(path).bypassing_cache(limits.may_bypass_cache && store.is_cache_crowded());
   }
 
   pb::Receipt receipt(const pb::FileName& file) const;
@@ -74,6 +76,8 @@ struct NodeContext {
   Plans plans{network};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
+  HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", limits.sieve_bytes, buffers,
+                          [this](const Path& path) { return create_cold(path); }}};
   PerJob<std::shared_ptr<const Removals>> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<HeldInput> input_files;

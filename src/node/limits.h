@@ -21,6 +21,7 @@ struct Limits {
     const uint64_t shared_bytes = cluster.memory_bytes - kFixedBytes;
     const uint64_t per_peer_bytes = cluster.memory_bytes / cluster.nodes.size();
     sort_bytes = std::max<uint64_t>(16 << 20, shared_bytes / 2);
+    sieve_bytes = sort_bytes - std::max<uint64_t>(14 << 20, sort_bytes / 16);
     // The smallest nodes' sort takes more than its half, and their readers of long keys need room too.
     constexpr uint64_t kReadersBytes = 4 << 20;
     spill_bytes = std::min(shared_bytes / 4, shared_bytes - sort_bytes - (shared_bytes / 8) - kReadersBytes);
@@ -55,6 +56,7 @@ struct Limits {
   size_t copy_models;     // of other nodes
   bool may_bypass_cache;  // which takes a few MiB of buffers a thread
   uint64_t sort_bytes;
+  uint64_t sieve_bytes;  // of those; the rest sorts the new keys
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input
   uint64_t training_bytes;  // the sample for a text model, if training can borrow the sort's memory

@@ -75,6 +75,7 @@ void Node::run() {
     slices_.close_idle();
     context_.restorer.close_idle();
     uploads_.sweep();
+    context_.kept_hashes.sweep([&](uint64_t job) { return context_.store.has_any(job); });
     context_.accounts.save_all();
     give_back_memory();
     compactor.step();
@@ -82,8 +83,10 @@ void Node::run() {
   });
 }
 
-void Node::end_job(uint64_t job) {
+void Node::end_job(uint64_t job, bool committed) {
   context_.tasks.cancel_job(job);
+  const uint64_t epoch = context_.plans.latest_epoch(job);
+  context_.kept_hashes.end_job(job, committed, epoch == 0 ? nullptr : &context_.plan(job, epoch)->plan);
   context_.attempts.forget(job);
   context_.plans.forget(job);
   context_.removals.forget(job);
@@ -101,6 +104,7 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.attempts.detach_all();
   context_.tasks.cancel_all(open_jobs);
   context_.plans.forget_all_but(open_jobs);
+  context_.kept_hashes.forget_all_but(open_jobs);
   context_.removals.forget_all_but(open_jobs);
   context_.unclosed_sessions.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
@@ -329,7 +333,7 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
     case pb::Request::kGetCounts:
       answer(call, [&] {
         const pb::GetCounts& get = request->get_counts();
-        if (get.job_over()) end_job(get.job());
+        if (get.job_over()) end_job(get.job(), get.committed());
         pb::Counts counts = context_.accounts.counts(get);
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));

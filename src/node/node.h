@@ -23,7 +23,7 @@ class Node {
 
  private:
   using Call = std::shared_ptr<Incoming>;
-  void end_job(uint64_t job);
+  void end_job(uint64_t job, bool committed);
   pb::Inventory take_inventory(const pb::GetInventory& request, NodeId leader);
   pb::AuditReply audit(uint64_t job, const pb::Audit& request);
   void give_back_memory();

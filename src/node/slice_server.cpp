@@ -1,5 +1,6 @@
 #include "node/slice_server.h"
 
+#include "delta/dropped_keys.h"
 #include "node/removal_lists.h"
 #include "sorter/runs.h"
 
@@ -56,7 +57,10 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
                                       : runs_of(file);
     if (!request.has_base() && removals)
       session.runs = filtered_runs(SliceCursor(*session.runs, bounds), node_, removals.get(), bounds, reply);
-    slice.open(request, *session.runs, bounds, whole ? std::string_view() : loaded->plan.secret);
+    slice.open(request, *session.runs, bounds, whole ? std::string_view() : loaded->plan.secret,
+               [&](PacketWriter& out) {
+                 if (request.with_dropped()) send_dropped(*session.runs->back(), bounds, out);
+               });
   });
   return reply;
 }

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "base/block_cache.h"
+#include "base/log.h"
+#include "delta/sieve.h"
 #include "input/read_ahead.h"
 #include "node/input_files.h"
 #include "node/removal_lists.h"
@@ -54,7 +56,7 @@ Runs remove_keys(const Runs& runs, const Removals& removals, File file, const Ke
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
-                 const std::function<void(const Totals&)>& vouch) {
+                 const std::function<void(const Totals&)>& vouch, const KeptHashes* kept = nullptr) {
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
   reading.max_window_bytes = node.limits.window_bytes;
@@ -69,6 +71,17 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
   std::unique_lock memory(node.sort_memory);
   trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
+  std::optional<Sieve> sieve;
+  uint64_t memory_bytes = node.limits.sort_bytes;
+  if (kept != nullptr) {
+    sieve.emplace(*kept, [&] { task.check(); });
+    memory_bytes -= Sieve::memory_bytes(kept->header().entries());
+    reading.filter = [&](std::span<char> lines) {
+      const size_t unknown_bytes = sieve->sift(lines);
+      node.input_bytes += lines.size() - unknown_bytes;
+      return unknown_bytes;
+    };
+  }
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
   std::mutex mutex;
   Store::WriteBacks write_backs;
@@ -84,7 +97,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const auto bytes_are_cheap = [&](bool bypasses_cache) {
     return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
   };
-  Runs runs = write_runs(input, {.memory_bytes = node.limits.sort_bytes,
+  Runs runs = write_runs(input, {.memory_bytes = memory_bytes,
                                  .threads = node.limits.threads,
                                  .expected_bytes = expected_bytes,
                                  .cursors_bytes = node.limits.merge_bytes,
@@ -100,6 +113,13 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                                  .bytes_are_cheap = bytes_are_cheap});
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
+  const Draft dropped(node.store.draft_path());
+  if (sieve && sieve->known().keys > 0) {
+    *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
+    runs.paths.push_back(dropped.path());
+    runs.totals += sieve->known();
+  }
+  sieve.reset();
   memory.unlock();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0) {
@@ -118,9 +138,13 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   *summary.mutable_totals() = to_message(runs.totals);
   metadata.set_prefix_credit(runs.prefix_credit);
   metadata.set_front_coded_bytes(runs.front_coded_bytes);
-  note_extent(runs.paths, metadata);
-  node.store.add_source(file_name(job, pb::KIND_SOURCE, command.source()), metadata, runs.paths,
-                        std::move(write_backs));
+  if (!metadata.has_sifted()) note_extent(runs.paths, metadata);
+  const pb::FileName name = file_name(job, pb::KIND_SOURCE, command.source());
+  node.store.add_source(name, metadata, runs.paths, std::move(write_backs));
+  if (command.keep_for() == 0) return;
+  node.kept_hashes.hold(
+      job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
+            runs.totals, command.extends_job() != 0, node.store.open_runs(name)});
 }
 
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
@@ -132,8 +156,23 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
   const ListedPieces pieces = files.pieces(shares, count);
   while (const std::optional<ListedPiece> piece = pieces())
     metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
-  sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
-              metadata, [&](const Totals&) { files.check_unchanged(shares, count); });
+  const auto sort = [&](const KeptHashes* kept) {
+    sort_pieces(
+        node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
+        metadata, [&](const Totals&) { files.check_unchanged(shares, count); }, kept);
+  };
+  if (const auto kept = command.sift_by_job()
+                            ? node.kept_hashes.find(command.keep_for(), command.sift_by_job())
+                            : nullptr) {
+    try {
+      return sort(kept.get());
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+      log("hashes_not_used", "{}", error.what());
+      node.kept_hashes.discard(command.keep_for());
+    }
+  }
+  sort(nullptr);
 }
 
 void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {

@@ -370,6 +370,12 @@ std::vector<pb::FileInfo> Store::layers_of(const pb::FileName& name) const {
   return layers;
 }
 
+bool Store::has_any(uint64_t job) const {
+  const std::lock_guard lock(mutex_);
+  return files_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0}) !=
+         files_.lower_bound({job + 1, pb::KIND_UNKNOWN, 0, 0});
+}
+
 std::vector<pb::FileName> Store::names() const {
   const std::lock_guard lock(mutex_);
   std::vector<pb::FileName> names;

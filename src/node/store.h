@@ -71,6 +71,7 @@ class Store {
   // The file itself, and then each parent of a delta, under the name that it has here.
   std::vector<pb::FileInfo> layers_of(const pb::FileName& name) const;
 
+  bool has_any(uint64_t job) const;
   std::vector<pb::FileName> names() const;
   std::vector<pb::FileName> names(uint64_t job, pb::Kind kind, uint64_t id) const;
   std::vector<pb::FileInfo> infos(uint64_t job, pb::Kind kind) const;

@@ -65,7 +65,9 @@ pb::SegmentMetadata write_delta(NodeContext& node, uint64_t job, const pb::RunRa
                      {Bounds::of_range(plan.splitters, command.range()), command.layout(), plan.packing,
                       sources.size(), command.attempt(), connect, check, !room.loan});
   const int64_t started_ms = steady_ms();
-  if (command.update().extends_base()) {
+  if (!command.update().sieve_secret().empty()) {
+    update.fetch_changes(command.update().sieve_secret(), room.table_bytes);
+  } else if (command.update().extends_base()) {
     update.fetch_additions();
   } else {
     update.compare(plan.secret, room.table_bytes);

@@ -46,6 +46,7 @@ struct Totals {
     digest += other.digest;
     return *this;
   }
+  Totals& operator-=(const Totals& other) { return *this += {-other.keys, -other.bytes, -other.digest}; }
   bool operator==(const Totals&) const = default;
 };
 

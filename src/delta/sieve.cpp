@@ -1,0 +1,152 @@
+#include "delta/sieve.h"
+
+#include <set>
+
+#include "base/cpu.h"
+#include "sorter/line_scan.h"
+
+namespace prefixsort {
+namespace {
+
+[[gnu::always_inline]] inline void add_all(HashCounts& table, std::span<const CountedHash> keys) {
+  constexpr size_t kAhead = 32;
+  for (size_t at = 0; at < keys.size() + kAhead; ++at) {
+    if (at < keys.size()) table.prefetch(keys[at].hash);
+    if (at >= kAhead) table.add(keys[at - kAhead].hash, keys[at - kAhead].count);
+  }
+}
+
+// Returns the sum of those that it has found.
+[[gnu::always_inline]] inline Hash128 take_all(HashCounts& table, std::span<const Hash128> hashes,
+                                               std::span<const KeyRef> keys, std::vector<KeyRef>& unknown) {
+  Hash128 sum = 0;
+  for (size_t at = 0; at < keys.size(); ++at) {
+    if (table.take(hashes[at], 1) == 1) [[likely]] {
+      sum += hashes[at];
+    } else {
+      unknown.push_back(keys[at]);
+    }
+  }
+  return sum;
+}
+
+// Calls `take(lines)` on a few hundred at a time, while their text is in the cache.
+template <typename Take>
+void for_each_batch(std::string_view text, Take take) {
+  constexpr size_t kStepBytes = 32 << 10;
+  std::vector<uint16_t> ends(kStepBytes + kScanStepBytes);
+  std::vector<KeyRef> lines;
+  for (size_t at = 0, start = 0; at < text.size(); at += kStepBytes) {
+    lines.resize(find_line_ends(text.substr(at, kStepBytes), ends.data()));
+    for (size_t line = 0; line < lines.size(); ++line) {
+      lines[line] = {static_cast<uint32_t>(start), static_cast<uint32_t>(at + ends[line] - start)};
+      start = at + ends[line] + 1;
+    }
+    take(std::span(lines));
+  }
+}
+
+}  // namespace
+
+Sieve::Sieve(const KeptHashes& kept, std::function<void()> check)
+    : kept_(kept), check_(std::move(check)), sample_(kept.sample()) {}
+
+void Sieve::load() {
+  sample_ = std::vector<uint64_t>();
+  HashCounts& table = table_.emplace(kept_.header().entries());
+  std::vector<CountedHash> keys;
+  for (uint64_t record = 0; record < kept_.records(); ++record) {
+    check_();
+    kept_.read(record, keys);
+    run_fastest<add_all>(table, keys);
+  }
+}
+
+bool Sieve::is_worth_loading(std::span<const Hash128> hashes) {
+  std::set<uint64_t> seen;  // a key that repeats says no more
+  for (const Hash128 hash : hashes) {
+    if (!kept_.is_sampled(hash) || !seen.insert(static_cast<uint64_t>(hash)).second) continue;
+    ++tried_;
+    found_ += std::ranges::binary_search(sample_, static_cast<uint64_t>(hash)) ? 1 : 0;
+  }
+  if (tried_ > std::min<size_t>(32, sample_.size() / 2)) {
+    if (!has_given_up_ && 10 * found_ >= 9 * tried_) return true;
+    tried_ = found_ = 0;
+  }
+  passed_keys_ += hashes.size();
+  has_given_up_ = passed_keys_ > kept_.header().totals().keys() / 16;
+  return false;
+}
+
+size_t Sieve::sift(std::span<char> lines) {
+  check_();
+  if (has_given_up_) return lines.size();
+  const std::string_view text(lines.data(), lines.size());
+  KeyHasher hasher(kept_.header().secret());
+  const auto hash_all = [&](std::span<const KeyRef> keys) {
+    for (const KeyRef& key : keys) hasher.add({lines.data() + key.offset, key.length});
+  };
+  if (const std::lock_guard lock(mutex_); !table_) {
+    for_each_batch(text.substr(0, 2 << 20), hash_all);
+    if (!is_worth_loading(hasher.take())) return lines.size();
+    load();
+  }
+  size_t unknown_bytes = 0;
+  std::vector<KeyRef> unknown;
+  for_each_batch(text, [&](std::span<const KeyRef> keys) {
+    hash_all(keys);
+    const std::span<const Hash128> hashes = hasher.take();
+    // Every look at the table misses the cache, so its lines arrive while the keys are added up.
+    constexpr size_t kAtOnce = 8;
+    Totals known;
+    for (size_t at = 0; at < keys.size(); at += kAtOnce) {
+      const size_t count = std::min(kAtOnce, keys.size() - at);
+      for (const Hash128 hash : hashes.subspan(at, count)) table_->prefetch(hash);
+      known += add_up(lines.data(), keys.subspan(at, count));
+    }
+    unknown.clear();
+    const std::lock_guard lock(mutex_);
+    known_sum_ += run_fastest<take_all>(*table_, hashes, keys, unknown);
+    known_ += known -= add_up(lines.data(), unknown);
+    for (const KeyRef& key : unknown) {
+      std::memmove(&lines[unknown_bytes], &lines[key.offset], key.length + 1);
+      unknown_bytes += key.length + 1;
+    }
+  });
+  return unknown_bytes;
+}
+
+pb::Sifted Sieve::finish(File dropped) {
+  invariant(table_.has_value(), "only a sieve that has found keys lists the others");
+  HashCounts& table = *table_;
+  const HashCounts::Filter left(table);
+  KeyFileWriter out(std::move(dropped), {});
+  Hash128 sum = known_sum_;
+  std::vector<CountedHash> keys;
+  for (uint64_t record = 0; record < kept_.records(); ++record) {
+    check_();
+    const uint64_t bucket = kept_.read(record, keys);
+    std::erase_if(keys, [&](const CountedHash& key) {
+      return key.count <= HashCounts::kMostCount && !left.may_have(key.hash);
+    });
+    for (const CountedHash& key : keys) table.prefetch(key.hash);
+    for (CountedHash& key : keys) {
+      // Copies that the table could not count have gone through as new.
+      const uint64_t counted = std::min(key.count, HashCounts::kMostCount);
+      key.count -= counted - table.take(key.hash, counted);
+      sum += key.hash * key.count;
+    }
+    std::erase_if(keys, [](const CountedHash& key) { return key.count == 0; });
+    if (!keys.empty()) write_dropped(Bounds::of_range(kept_.splitters(), bucket), record, keys, out);
+  }
+  out.finish();
+  if (to_bytes(sum) != kept_.header().sum()) fail(Fault::kCorrupt, "a new key was taken for an old one");
+  pb::Sifted sifted;
+  Totals totals = to_totals(kept_.header().totals());
+  sifted.set_secret(kept_.header().secret());
+  sifted.set_kept_keys(totals.keys);
+  *sifted.mutable_dropped() = to_message(totals -= known_);
+  return sifted;
+}
+
+}  // namespace prefixsort

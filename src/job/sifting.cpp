@@ -1,0 +1,68 @@
+#include "job/sifting.h"
+
+#include "job/sizing.h"
+
+namespace prefixsort {
+namespace {
+
+bool has_all_hashes(const JobSetting& job, const Base& base) {
+  uint64_t keys = 0;
+  for (const pb::FileListing& listing : job.input.listings()) keys += listing.kept_keys();
+  return keys > 0 && keys == base.version.totals().keys;
+}
+
+// If new keys flooded a range last night, they are likely to again.
+bool was_flooded(const Base& base) {
+  return base.plan.uses_base() && std::ssize(to_ids(base.plan.updates())) < base.plan.weights_size();
+}
+
+}  // namespace
+
+uint64_t keeps_hashes_for(const pb::JobRecord& record) {
+  const pb::JobSpec& spec = record.spec();
+  const bool drops_keys = spec.layout().unique() || !spec.removals_digest().empty() || record.has_takedowns();
+  if (spec.input_kind() != pb::INPUT_LOCAL || drops_keys || spec.mirror() == pb::MIRROR_NEVER) return 0;
+  return checksum(spec.table()) | 1;
+}
+
+bool can_sift(const JobSetting& job) {
+  if (!job.base || !job.may_use_base() || job.extends_base() || job.needs_all_keys) return false;
+  return has_all_hashes(job, *job.base) && !was_flooded(*job.base);
+}
+
+bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
+  const auto is_sifted = [&](uint64_t source) { return job.files.sources.at(source).has_sifted(); };
+  if (std::ranges::none_of(source_set.sources, is_sifted)) return true;
+  uint64_t kept_keys = 0;
+  Totals dropped;
+  for (const uint64_t source : source_set.sources) {
+    const pb::Sifted& sifted = job.files.sources.at(source).sifted();
+    if (source == source_set.sources.front()) source_set.sieve_secret = sifted.secret();
+    if (sifted.secret().empty() || sifted.secret() != source_set.sieve_secret) return false;
+    kept_keys += sifted.kept_keys();
+    dropped += to_totals(sifted.dropped());
+  }
+  // A key that has moved costs as much as 16 fingerprints and more.
+  if (!job.base || kept_keys != job.base->version.totals().keys || dropped.keys > kept_keys / 16)
+    return false;
+  // A key's loss takes its own prefix from D, and at most its length from each neighbour's.
+  source_set.prefix_credit += job.base->prefix_sum - std::min(job.base->prefix_sum, 3 * dropped.bytes);
+  source_set.dropped_list_bytes = dropped.keys * (sizeof(Hash128) + 4);
+  const ClusterShape shape = job.shape();
+  return source_set.front_coded_bytes + source_set.dropped_list_bytes <= source_set.prefix_credit &&
+         plan_cost_bytes(source_set, shape, job.base->plan) <=
+             bytes_for_ranges(source_set, shape, size_job(source_set, shape));
+}
+
+std::string why_not_sifted(const JobSetting& job) {
+  if (!job.base || job.extends_base()) return {};
+  if (keeps_hashes_for(job.record) == 0)
+    return "nodes keep hashes only of --local input, with no -u, removals, takedowns or --mirror never";
+  if (!has_all_hashes(job, *job.base)) return "not every node had the hashes of the version before";
+  if (was_flooded(*job.base)) return "the version before had ranges of mostly new keys";
+  const auto is_sifted = [](const auto& source) { return source.second.has_sifted(); };
+  if (!job.needs_all_keys && std::ranges::any_of(job.files.sources, is_sifted)) return {};
+  return "too many keys had changed or moved, or a node's hashes or a range's base could not be used";
+}
+
+}  // namespace prefixsort

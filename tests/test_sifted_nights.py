@@ -1,0 +1,146 @@
+"""Rewritten nights whose keys stay on their nodes, so that only the new ones are sorted."""
+
+import random
+import shutil
+import zlib
+
+import pytest
+from cluster_fixture import wait_until
+from sorted_keys import as_lines
+from test_later_nights import Nights, share_sent
+
+NO_HASHES = "not every node had the hashes"
+TOO_MANY = "too many keys had changed or moved"
+
+
+def links(count, seed=1, host=None):
+    rng = random.Random(seed)
+    return [
+        b"org,example,host%d)/archive/pages/%s" % (host or rng.randrange(50), rng.randbytes(12).hex().encode())
+        for _ in range(count)
+    ]
+
+
+class StayingNights(Nights):
+    """A key's node depends only on the key, and on `salt`."""
+
+    salt = b""
+
+    def write(self, stem, keys, pack=False):
+        shares = [[] for _ in range(self.cluster.nodes)]
+        for key in keys:
+            shares[zlib.adler32(key + self.salt) % len(shares)].append(key)
+        for node, share in enumerate(shares):
+            random.Random(len(keys)).shuffle(share)
+            (self.folder / f"n{node}.{stem}").write_bytes(as_lines(share))
+
+    def changed(self, seed):
+        """The table's keys, less 1%, with some new ones and some more copies."""
+        rng = random.Random(seed)
+        kept = [key for key in self.keys if rng.random() > 0.01]
+        return kept + links(len(kept) // 50, seed) + rng.sample(kept, 20)
+
+    def expect(self, why_sorted, keys, *options):
+        report = self.rewrite(keys, *options)
+        assert report["base_version"] and not report["files_reused"]
+        assert why_sorted in report["hashes_unused"] and bool(why_sorted) == bool(report["hashes_unused"])
+        return report
+
+    def hashes(self, node):
+        """The file of a cluster with one table, once it is written."""
+        folder = self.cluster.dir(node) / "hashes"
+        wait_until(lambda: [path.name != "draft" for path in folder.glob("*")] == [True], "kept hashes")
+        return next(folder.glob("*"))
+
+
+def start(cluster, name):
+    nights = StayingNights(cluster, name)
+    nights.rewrite(links(40_000))
+    return nights
+
+
+@pytest.fixture
+def nights(shared_cluster, tmp_path):
+    return start(shared_cluster, tmp_path.name)
+
+
+def test_night_after_night_only_changes_are_sent(nights):
+    sifted = nights.expect("", nights.changed(2))
+    assert sifted["changed"]["removed"] > 300
+    # Appended files and a local merge add to the hashes.
+    added, merged = links(1000, seed=3), links(1000, seed=4)
+    nights.write("more", added)
+    assert nights.submit(nights.keys + added)["files_reused"] == 4
+    nights.write("merged", merged)
+    nights.run("merge", nights.words("local", "merged"), nights.keys + merged)
+    for path in nights.folder.glob("*.m*"):
+        path.unlink()
+    nights.expect("", nights.changed(5), "--part-size", "100000")
+    nights.expect("", nights.keys[1:])
+    nights.salt = b"a"
+    moved = nights.expect(TOO_MANY, nights.changed(6))
+    assert share_sent(sifted, "sort") < 0.8 * share_sent(moved, "sort")
+    nights.expect("", nights.changed(7))
+
+
+def test_whole_ranges_may_go(nights):
+    nights.expect("", [key for key in nights.keys if b",host7)" not in key and b",host8)" not in key])
+    nights.expect("", nights.changed(2))
+
+
+def test_too_many_dropped_keys_are_compared(nights):
+    nights.expect(TOO_MANY, nights.keys[::2])
+    nights.expect("", nights.changed(2))
+
+
+def test_new_keys_that_flood_a_range_are_spread(nights):
+    rng = random.Random(2)
+    flood = [key + rng.randbytes(100).hex().encode() for key in links(2000, seed=2, host=99)]
+    nights.expect(TOO_MANY, nights.keys + flood)
+    nights.expect("ranges of mostly new keys", nights.changed(3))
+    nights.expect("", nights.changed(4))
+
+
+def test_hashes_of_another_version_are_not_used(nights):
+    first = nights.keys
+    nights.expect("", nights.changed(2))
+    nights.cluster.run("rollback", nights.name)
+    nights.keys = first
+    nights.expect(NO_HASHES, nights.changed(3))
+    nights.merge(links(100, seed=4))
+    nights.expect(NO_HASHES, nights.changed(5))
+    # With -u, the table lacks copies that the origins had.
+    nights.expect("no -u", nights.changed(6), "-u")
+    nights.expect(NO_HASHES, nights.changed(7))
+    nights.expect("", nights.changed(8))
+
+
+def test_hashes_go_with_their_table(cluster):
+    nights = StayingNights(cluster, "t")
+    nights.write("keys", links(40_000))
+    cluster.run("submit", "t", *nights.words("local"))  # a read would pin it
+    paths = [nights.hashes(f"n{node}") for node in range(4)]
+    cluster.run("rm", "t")
+    wait_until(lambda: not any(path.exists() for path in paths), "the hashes to be deleted")
+
+
+def test_hashes_outlive_a_restart(cluster):
+    nights = start(cluster, "t")
+    nights.hashes("n1")
+    cluster.restart("n1")
+    nights.expect("", nights.changed(2))
+
+
+def test_missing_old_or_damaged_hashes_cost_only_time(cluster, tmp_path):
+    nights = start(cluster, "t")
+    old = shutil.copy(nights.hashes("n2"), tmp_path)
+    nights.hashes("n1").unlink()
+    nights.expect(NO_HASHES, nights.changed(2))
+    shutil.copy(old, nights.hashes("n2"))
+    nights.expect(NO_HASHES, nights.changed(3))
+    with nights.hashes("n3").open("r+b") as file:
+        file.seek(1000)
+        file.write(b"rot")
+    nights.expect(TOO_MANY, nights.changed(4))
+    assert "hashes_not_used" in cluster.log("n3")
+    nights.expect("", nights.changed(5))
