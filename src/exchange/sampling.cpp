@@ -26,56 +26,32 @@ uint64_t weight_of_rest(uint64_t stored_bytes, bool wire_is_packed) {
   return std::max(stored_bytes, std::clamp(2 * stored_bytes, least_bytes, kFullBlockBytes));
 }
 
-class BlockWeights {
- public:
-  BlockWeights(const KeyFile& run, bool wire_is_packed) : run_(&run), wire_is_packed_(wire_is_packed) {}
-
-  bool next() {
-    if (blocks_ == run_->blocks()) return false;
-    if (blocks_ == first_ + sizes_.size()) sizes_ = run_->block_sizes(first_ = blocks_);
-    ++blocks_;
-    return true;
-  }
-  uint64_t block() const { return blocks_ - 1; }
-  uint64_t rest_weight() const { return weight_of_rest(size().rest_bytes, wire_is_packed_); }
-  // A first key is stored plain, so its size counts only if it fills much of its block.
-  uint64_t first_key_weight() const {
-    return size().first_key_bytes > kFullBlockBytes / 2 ? size().first_key_bytes : 0;
-  }
-  // Keys of other runs may share much more with it than its signpost has.
-  bool has_long_first_key() const { return size().first_key_bytes > kFullBlockBytes / 8; }
-
- private:
-  BlockSize size() const { return sizes_[block() - first_]; }
-
-  const KeyFile* run_;
-  bool wire_is_packed_;
-  std::vector<BlockSize> sizes_;
-  uint64_t first_ = 0;  // the block that `sizes_` starts at
-  uint64_t blocks_ = 0;
-};
-
 // A cursor over the first keys of the blocks at each multiple of `stride` in weight.
 class BlockSampler {
  public:
   BlockSampler(const KeyFile& run, bool wire_is_packed, uint64_t stride, double phase)
       : run_(&run),
-        blocks_(run, wire_is_packed),
+        wire_is_packed_(wire_is_packed),
         stride_(stride),
         passed_(static_cast<uint64_t>(phase * static_cast<double>(stride))) {}
 
   bool next() {
-    while (blocks_.next()) {
-      // A first key stands for half of the block on each side, or all weight would shift to smaller keys.
-      const uint64_t weight = blocks_.rest_weight();
-      const bool last = blocks_.block() + 1 == run_->blocks();
-      passed_ += blocks_.first_key_weight() + std::exchange(half_, weight / 2) +
-                 (last ? weight : weight - (weight / 2));
+    while (blocks_ < run_->blocks()) {
+      if (blocks_ == first_ + sizes_.size()) sizes_ = run_->block_sizes(first_ = blocks_);
+      const uint64_t block = blocks_++;
+      const BlockSize size = sizes_[block - first_];
+      // A first key is stored plain, so its size counts only if it fills much of its block.
+      if (size.first_key_bytes > kFullBlockBytes / 2) passed_ += size.first_key_bytes;
+      // It stands for half of the block on each side, or all weight would shift to smaller keys.
+      const uint64_t weight = weight_of_rest(size.rest_bytes, wire_is_packed_);
+      passed_ +=
+          std::exchange(half_, weight / 2) + (blocks_ == run_->blocks() ? weight : weight - (weight / 2));
       entry_.count = passed_ - (passed_ % stride_);
       passed_ -= entry_.count;
       if (entry_.count == 0) continue;
+      // Keys of other runs may share much more with a long first key than its signpost has.
       const std::string key =
-          blocks_.has_long_first_key() ? run_->first_key(blocks_.block()) : run_->signpost(blocks_.block());
+          size.first_key_bytes > kFullBlockBytes / 8 ? run_->first_key(block) : run_->signpost(block);
       entry_.lcp = static_cast<uint32_t>(common_prefix(key, key_.view()));
       key_.advance(0, key);
       entry_.key = key_.view();
@@ -84,13 +60,17 @@ class BlockSampler {
     return false;
   }
   const Entry& entry() const { return entry_; }
+  uint64_t passed_weight() const { return passed_; }  // since the last key
 
  private:
   const KeyFile* run_;
-  BlockWeights blocks_;
+  bool wire_is_packed_;
   uint64_t stride_;
   uint64_t passed_;
   uint64_t half_ = 0;
+  std::vector<BlockSize> sizes_;
+  uint64_t first_ = 0;  // the block that `sizes_` starts at
+  uint64_t blocks_ = 0;
   KeyBuffer key_;
   Entry entry_;
 };
@@ -197,8 +177,9 @@ std::optional<pb::Plan> try_splitters(const KeyList& sample, const std::vector<u
 KeyList sample_runs(const SourceRuns& runs, bool wire_is_packed, SampleLimits limits) {
   uint64_t weight = 0;
   for (const auto& run : runs) {
-    for (BlockWeights blocks(*run, wire_is_packed); blocks.next();)
-      weight += blocks.first_key_weight() + blocks.rest_weight();
+    BlockSampler all(*run, wire_is_packed, UINT64_MAX, 0);
+    all.next();
+    weight += all.passed_weight();
   }
   const auto make_cursors = [&](uint64_t stride) {
     std::vector<BlockSampler> cursors;

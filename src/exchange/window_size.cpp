@@ -15,14 +15,14 @@ constexpr double kLongestQueueMs = 400;
 double WindowSize::bytes() const {
   // About what a small switch queues for one port. A thinner link has a shorter queue.
   constexpr double kMostQueueBytes = 300 << 10;
-  constexpr double kLeastQueueBytes = 60 << 10;
   constexpr double kQueueMs = 80;
   // Origins' links are busy by chance, so with only a few large replies on their way this one often idles.
   constexpr double kEnoughReplies = 16;
   constexpr double kFewReplies = 3.5;
   const double queue_bytes = std::max(
       {std::min(peak_bytes_per_ms_ * kQueueMs, std::max(kMostQueueBytes, kEnoughReplies * call_bytes_.value)),
-       std::min(peak_bytes_per_ms_ * kLongestQueueMs, kFewReplies * call_bytes_.value), kLeastQueueBytes});
+       std::min(peak_bytes_per_ms_ * kLongestQueueMs, kFewReplies * call_bytes_.value),
+       2.0 * kLeastPieceBytes});
   // A call that waits at a busy origin is no burden to the link, so more calls make up for that time.
   const double travelling_share =
       std::clamp((took_ms_.value - held_ms_.value + 1) / (took_ms_.value + 1), 1.0 / 16, 1.0);
@@ -46,9 +46,8 @@ bool WindowSize::links_are_busy() const {
 }
 
 double WindowSize::expected_bytes(int kind) const {
-  constexpr double kFirstGuessBytes = 24 << 10;
   const auto found = reply_bytes_.find(kind);
-  return std::min(found == reply_bytes_.end() ? kFirstGuessBytes : found->second.value,
+  return std::min(found == reply_bytes_.end() ? kLeastPieceBytes : found->second.value,
                   static_cast<double>(piece_bytes()));
 }
 

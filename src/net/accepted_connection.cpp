@@ -5,39 +5,21 @@ namespace {
 
 class ServedRequest final : public Incoming {
  public:
-  ServedRequest(NetworkContext& context, Peer sender, Frame request, std::function<void(Frame)> deliver)
-      : io_(context.io), reply_{request.call, request.charge}, deliver_(std::move(deliver)) {
-    from = sender;
-    charge = request.charge;
-    body = std::move(request.body);
-  }
-  ServedRequest(const ServedRequest&) = delete;
-  ServedRequest& operator=(const ServedRequest&) = delete;
+  explicit ServedRequest(Network::Callback respond) : respond_(std::move(respond)) {}
   ~ServedRequest() override {
-    if (!answered_) reply(static_cast<uint8_t>(Fault::kFailed), "the node dropped the request unanswered");
+    if (!answered_) refuse({Fault::kFailed, "the node dropped the request unanswered"});
   }
 
   void answer(std::string text) override {
-    if (text.size() <= kMaxMessageBytes) return reply(0, std::move(text));
-    refuse({Fault::kFailed,
-            fmt::format("a reply of {} bytes is over the limit of {}", text.size(), kMaxMessageBytes)});
+    if (text.size() > kMaxMessageBytes) return refuse(oversized(text.size()));
+    if (!answered_.exchange(true)) respond_({.body = std::move(text)});
   }
-
-  void refuse(const Error& error) override { reply(static_cast<uint8_t>(error.fault()), error.what()); }
+  void refuse(const Error& error) override {
+    if (!answered_.exchange(true)) respond_({.error = error});
+  }
 
  private:
-  void reply(uint8_t fault, std::string text) {
-    if (answered_.exchange(true)) return;
-    reply_.fault = fault;
-    reply_.body = std::move(text);
-    // Once the Network is gone nothing runs this, and it is freed with `io_`.
-    io_->submit(
-        [deliver = std::move(deliver_), frame = std::move(reply_)]() mutable { deliver(std::move(frame)); });
-  }
-
-  std::shared_ptr<EventLoop> io_;
-  Frame reply_;
-  std::function<void(Frame)> deliver_;
+  Network::Callback respond_;
   std::atomic<bool> answered_ = false;
 };
 
@@ -71,18 +53,32 @@ void serve_connection(NetworkContext& context, Socket socket) {
   std::make_shared<AcceptedConnection>(context, std::move(socket))->start();
 }
 
+std::shared_ptr<Incoming> make_incoming(Peer from, Charge charge, std::weak_ptr<const void> connection,
+                                        Network::Callback respond) {
+  const auto incoming = std::make_shared<ServedRequest>(std::move(respond));
+  incoming->from = from;
+  incoming->charge = charge;
+  incoming->connection = std::move(connection);
+  return incoming;
+}
+
 void serve_request(NetworkContext& context, Peer from, Frame request, std::function<void(Frame)> deliver,
                    std::weak_ptr<const void> connection) {
-  const auto incoming =
-      std::make_shared<ServedRequest>(context, from, std::move(request), std::move(deliver));
-  incoming->connection = std::move(connection);
+  auto respond = [io = context.io, deliver = std::move(deliver), call = request.call,
+                  charge = request.charge](Reply reply) {
+    Frame frame = reply.error
+                      ? Frame{call, charge, static_cast<uint8_t>(reply.error->fault()), reply.error->what()}
+                      : Frame{call, charge, 0, std::move(reply.body)};
+    // Once the Network is gone nothing runs this, and it is freed with `io`.
+    io->submit([deliver, frame = std::move(frame)]() mutable { deliver(std::move(frame)); });
+  };
+  const auto incoming = make_incoming(from, request.charge, std::move(connection), std::move(respond));
+  incoming->body = std::move(request.body);
   try {
     if (!context.handler) fail(Fault::kUnreachable, "the node is not serving yet");
     context.handler(incoming);
-  } catch (const Error& error) {
-    incoming->refuse(error);
   } catch (const std::exception& error) {
-    incoming->refuse({Fault::kFailed, error.what()});
+    incoming->refuse({fault_of(error), error.what()});
   }
 }
 

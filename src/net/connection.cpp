@@ -11,8 +11,6 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kReadBytes = size_t{256} << 10;
-// One busy connection gives way to the others after this many writes.
-constexpr int kWritesPerTurn = 8;
 
 FrameFormat format_from(Role writer, const NetworkOptions& options) {
   return {writer == Role::kDialer ? FrameKind::kRequest : FrameKind::kReply, !options.tls};
@@ -173,21 +171,22 @@ void Connection::schedule_write() {
   boost::asio::post(*context_.io, [self = shared_from_this()] { self->guarded(&Connection::write); });
 }
 
+// After each write, a busy connection gives way to the others.
 void Connection::write() {
+  write_scheduled_ = false;
+  const std::string_view bytes = outbox_.next();
+  if (bytes.empty()) return;
+  const bool small = bytes.size() <= Throttle::kSmallBytes;
+  const std::string_view offered =
+      small ? bytes : bytes.substr(0, context_.throttle.room(socket_.native_handle()));
+  const size_t taken_bytes = offered.empty() ? 0 : write_once(offered);
+  if (!small && taken_bytes > 0)
+    context_.throttle.note_written(socket_.native_handle(), taken_bytes, round_trip_ms_);
+  if (taken_bytes == bytes.size()) return outbox_.has_frames() ? schedule_write() : void();
+  write_scheduled_ = true;
   const auto resume = [self = shared_from_this()](auto...) { self->guarded(&Connection::write); };
-  const int descriptor = socket_.native_handle();
-  for (int turn = 0; turn < kWritesPerTurn; ++turn) {
-    const std::string_view bytes = outbox_.next();
-    write_scheduled_ = !bytes.empty();
-    if (bytes.empty()) return;
-    const bool small = bytes.size() <= Throttle::kSmallBytes;
-    const std::string_view offered = small ? bytes : bytes.substr(0, context_.throttle.room(descriptor));
-    if (offered.empty()) return context_.throttle.wait(resume);
-    const size_t taken_bytes = write_once(offered);
-    if (!small) context_.throttle.note_written(descriptor, taken_bytes, round_trip_ms_);
-    if (taken_bytes < offered.size()) return socket_.async_wait(Socket::wait_write, resume);
-  }
-  boost::asio::post(*context_.io, resume);
+  taken_bytes < offered.size() ? socket_.async_wait(Socket::wait_write, resume)
+                               : context_.throttle.wait(resume);
 }
 
 size_t Connection::write_once(std::string_view bytes) {

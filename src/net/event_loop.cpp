@@ -7,18 +7,13 @@
 #include "base/error.h"
 
 namespace prefixsort {
-namespace {
 
-int open_eventfd() {
+EventLoop::EventLoop() : io_context(1), wake_(*this) {
   const int descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  if (descriptor < 0)
-    fail(Fault::kFailed, "cannot open an eventfd: {}", std::system_category().message(errno));
-  return descriptor;
+  if (descriptor < 0) fail(Fault::kFailed, "cannot open an eventfd: {}", describe_errno(errno));
+  wake_.assign(descriptor);
+  await_tasks();
 }
-
-}  // namespace
-
-EventLoop::EventLoop() : io_context(1), wake_(*this, open_eventfd()) { await_tasks(); }
 
 void EventLoop::submit(std::function<void()> task) {
   if (get_executor().running_in_this_thread()) {

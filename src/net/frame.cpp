@@ -28,6 +28,11 @@ std::string low_bytes(uint64_t value, size_t count) {
 
 }  // namespace
 
+Error oversized(size_t message_bytes) {
+  return {Fault::kFailed,
+          fmt::format("a message of {} bytes is over the limit of {}", message_bytes, kMaxMessageBytes)};
+}
+
 bool fill_to(std::string& buffer, size_t size, std::string_view& input) {
   if (buffer.size() >= size) return true;
   const std::string_view piece = input.substr(0, size - buffer.size());
@@ -78,8 +83,7 @@ void FrameParser::feed_header(std::string_view& input) {
   }
   ByteReader reader(header_);
   const uint64_t body_bytes = reader.varint();
-  if (body_bytes > kMaxMessageBytes)
-    fail(Fault::kCorrupt, "a message of {} bytes is over the limit of {}", body_bytes, kMaxMessageBytes);
+  if (body_bytes > kMaxMessageBytes) throw Error(Fault::kCorrupt, oversized(body_bytes).what());
   const uint64_t call = reader.varint();
   const uint64_t tag = reader.varint();
   if (tag > UINT8_MAX) fail(Fault::kCorrupt, "a message names the unknown counter or fault {}", tag);

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
 #include "net/meter.h"
 
 namespace prefixsort {
@@ -53,6 +54,8 @@ class FrameParser {
   size_t rest_bytes_ = 0;  // of body and trailer
   std::optional<Frame> frame_;
 };
+
+Error oversized(size_t message_bytes);
 
 // Moves bytes from `input` to `buffer` until that holds `size`, and says whether it does.
 bool fill_to(std::string& buffer, size_t size, std::string_view& input);

@@ -12,34 +12,28 @@ Charge Charge::of_tag(uint64_t job, uint64_t tag) {
   return {job, static_cast<Counter>(tag % kCounters), (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0};
 }
 
-Traffic& Meter::bookkeeping_with(uint64_t job, NodeId peer) {
+Traffic& Meter::traffic_of(Charge charge, NodeId peer) {
+  if (!charge.bookkeeping) return jobs_[charge.job];
   constexpr size_t kJobsKept = 256;
-  if (!bookkeeping_.contains(job)) bookkept_jobs_.push_back(job);
-  for (; bookkept_jobs_.size() > kJobsKept; bookkept_jobs_.pop_front()) {
+  if (!bookkeeping_.contains(charge.job)) bookkept_jobs_.push_back(charge.job);
+  for (; bookkept_jobs_.size() > kJobsKept; bookkept_jobs_.pop_front())
     bookkeeping_.erase(bookkept_jobs_.front());
-  }
-  return bookkeeping_[job][peer];
+  return bookkeeping_[charge.job][peer];
 }
 
 void Meter::count_sent(Charge charge, uint64_t bytes, NodeId to) {
   const auto lock = hold();
-  const auto counter = static_cast<size_t>(charge.counter);
-  total_.sent[counter] += bytes;
-  (charge.bookkeeping ? bookkeeping_with(charge.job, to) : jobs_[charge.job].traffic).sent[counter] += bytes;
-  if (charge.repeated && !charge.bookkeeping) jobs_[charge.job].traffic.repeated += bytes;
+  total_.sent[index_of(charge.counter)] += bytes;
+  Traffic& traffic = traffic_of(charge, to);
+  traffic.sent[index_of(charge.counter)] += bytes;
+  if (charge.repeated) traffic.repeated += bytes;
 }
 
 void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {
   const auto lock = hold();
-  const auto counter = static_cast<size_t>(charge.counter);
-  total_.received[counter] += bytes;
-  if (charge.bookkeeping) {
-    bookkeeping_with(charge.job, from.node).received[counter] += bytes;
-    return;
-  }
-  Job& job = jobs_[charge.job];
-  job.traffic.received[counter] += bytes;
-  job.senders[from][counter] += bytes;
+  total_.received[index_of(charge.counter)] += bytes;
+  traffic_of(charge, from.node).received[index_of(charge.counter)] += bytes;
+  if (!charge.bookkeeping) senders_[charge.job][from][index_of(charge.counter)] += bytes;
 }
 
 Traffic Meter::total() const {
@@ -47,30 +41,22 @@ Traffic Meter::total() const {
   return total_;
 }
 
-Traffic Meter::of_job(uint64_t job) const {
+template <typename Value>
+Value Meter::copy_of(const std::map<uint64_t, Value>& by_job, uint64_t job) const {
   const auto lock = hold();
-  const auto found = jobs_.find(job);
-  return found == jobs_.end() ? Traffic{} : found->second.traffic;
+  return by_job.contains(job) ? by_job.at(job) : Value();
 }
 
-void Meter::for_each_sender(uint64_t job, const std::function<void(Peer, const ByteCounts&)>& visit) const {
-  auto lock = hold();
-  const auto found = jobs_.find(job);
-  if (found == jobs_.end()) return;
-  const auto senders = found->second.senders;
-  lock.unlock();
-  for (const auto& [peer, counts] : senders) visit(peer, counts);
-}
+Traffic Meter::of_job(uint64_t job) const { return copy_of(jobs_, job); }
+
+Meter::Senders Meter::senders(uint64_t job) const { return copy_of(senders_, job); }
+
+std::map<NodeId, Traffic> Meter::bookkeeping(uint64_t job) const { return copy_of(bookkeeping_, job); }
 
 void Meter::forget(uint64_t job) {
   const auto lock = hold();
   jobs_.erase(job);
-}
-
-std::map<NodeId, Traffic> Meter::bookkeeping(uint64_t job) const {
-  const auto lock = hold();
-  const auto found = bookkeeping_.find(job);
-  return found == bookkeeping_.end() ? std::map<NodeId, Traffic>() : found->second;
+  senders_.erase(job);
 }
 
 std::map<NodeId, Traffic> Meter::take_bookkeeping(uint64_t job) {

@@ -4,7 +4,6 @@
 #include <boost/container/flat_map.hpp>
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <map>
 #include <mutex>
 
@@ -16,6 +15,7 @@ namespace prefixsort {
 enum class Counter : uint8_t { kSort, kReplication, kMirror, kUpkeep, kLoad };
 constexpr size_t kCounters = 5;
 using ByteCounts = std::array<uint64_t, kCounters>;
+constexpr size_t index_of(Counter counter) { return static_cast<size_t>(counter); }
 
 // Who pays for a request and its reply. Job 0 is the cluster itself.
 struct Charge {
@@ -28,7 +28,7 @@ struct Charge {
   // On the wire, the counter and the flags are one number.
   uint64_t tag() const {
     const uint64_t flags = (bookkeeping ? 1 : 0) | (repeated ? 2 : 0) | (enveloped ? 4 : 0);
-    return static_cast<uint64_t>(counter) + (flags * kCounters);
+    return index_of(counter) + (flags * kCounters);
   }
   static Charge of_tag(uint64_t job, uint64_t tag);  // throws kCorrupt
 };
@@ -56,7 +56,9 @@ class Meter {
   Traffic total() const;  // since the node started
   Traffic of_job(uint64_t job) const;
   // What this node has received for a job from each peer, so that a dead sender's bytes are known.
-  void for_each_sender(uint64_t job, const std::function<void(Peer, const ByteCounts&)>& visit) const;
+  using Senders =
+      boost::container::flat_map<Peer, ByteCounts>;  // at the leader, every node for dozens of jobs
+  Senders senders(uint64_t job) const;
   void forget(uint64_t job);
   // A recent job's bookkeeping, by peer. It is in the total but not in the job's figures above.
   std::map<NodeId, Traffic> bookkeeping(uint64_t job) const;
@@ -68,16 +70,14 @@ class Meter {
   [[nodiscard]] std::unique_lock<std::recursive_mutex> hold() const { return std::unique_lock(mutex_); }
 
  private:
-  struct Job {
-    Traffic traffic;
-    boost::container::flat_map<Peer, ByteCounts> senders;  // at the leader, every node for dozens of jobs
-  };
-
-  Traffic& bookkeeping_with(uint64_t job, NodeId peer);
+  Traffic& traffic_of(Charge charge, NodeId peer);
+  template <typename Value>
+  Value copy_of(const std::map<uint64_t, Value>& by_job, uint64_t job) const;
 
   mutable std::recursive_mutex mutex_;
   Traffic total_;
-  std::map<uint64_t, Job> jobs_;
+  std::map<uint64_t, Traffic> jobs_;
+  std::map<uint64_t, Senders> senders_;
   std::map<uint64_t, std::map<NodeId, Traffic>> bookkeeping_;
   std::deque<uint64_t> bookkept_jobs_;  // oldest first
 };

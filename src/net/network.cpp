@@ -15,7 +15,6 @@ namespace prefixsort {
 namespace {
 
 constexpr auto kTick = std::chrono::milliseconds(200);
-constexpr int kAcceptsPerTurn = 16;
 constexpr const char* kShuttingDown = "this process is shutting down";
 
 }  // namespace
@@ -74,10 +73,7 @@ struct Network::State {
 
 void Network::State::call(NodeId peer, std::string request, CallOptions options, Callback done) {
   if (stopping) return done({.error = Error(Fault::kUnreachable, kShuttingDown)});
-  if (request.size() > kMaxMessageBytes) {
-    return done({.error = Error(Fault::kFailed, fmt::format("a request of {} bytes is over the limit of {}",
-                                                            request.size(), kMaxMessageBytes))});
-  }
+  if (request.size() > kMaxMessageBytes) return done({.error = oversized(request.size())});
   if (peer == context.options.self.node) return to_self->call(std::move(request), options, std::move(done));
   Call call{peer, std::move(request), options, std::move(done)};
   if (connection_to(peer, options.lane)) return send(std::move(call));
@@ -168,20 +164,17 @@ bool Network::State::works_again(NodeId peer, int64_t since_ms) {
   return is_connected(peer, Lane::kMain);
 }
 
-void Network::State::accept() {
+// One at a time, so that a flood of connections gives way to those that are open.
+void Network::State::accept() try {
   if (stopping) return;
-  try {
-    for (int turn = 0; turn < kAcceptsPerTurn; ++turn) {
-      std::optional<Socket> socket = accept_from(listener);
-      if (!socket) break;
-      serve_connection(context, std::move(*socket));
-    }
-  } catch (const std::exception& error) {
-    log("accept_failed", "{}; raise the limit on open files if this goes on", error.what());
-    accept_paused = true;
-    return;
-  }
-  listener.async_wait(Socket::wait_read, [this](boost::system::error_code /*error*/) { accept(); });
+  const auto resume = [this](auto...) { accept(); };
+  std::optional<Socket> socket = accept_from(listener);
+  if (!socket) return listener.async_wait(Socket::wait_read, resume);
+  serve_connection(context, std::move(*socket));
+  boost::asio::post(*context.io, resume);
+} catch (const std::exception& error) {
+  log("accept_failed", "{}; raise the limit on open files if this goes on", error.what());
+  accept_paused = true;
 }
 
 void Network::State::tick() {

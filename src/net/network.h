@@ -58,12 +58,17 @@ class Incoming {
   virtual ~Incoming() = default;
   virtual void answer(std::string body) = 0;
   virtual void refuse(const Error& error) = 0;
+  void pass_on(Reply reply) { reply.error ? refuse(*reply.error) : answer(std::move(reply.body)); }
 
   Peer from;
   Charge charge;
   std::string body;
   std::weak_ptr<const void> connection;  // expires when it closes; none in a call to the node itself
 };
+
+// A request whose one answer goes to `respond`, on the thread that gives it.
+std::shared_ptr<Incoming> make_incoming(Peer from, Charge charge, std::weak_ptr<const void> connection,
+                                        std::function<void(Reply)> respond);
 
 struct CallOptions {
   Charge charge;

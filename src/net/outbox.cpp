@@ -25,17 +25,15 @@ bool Outbox::withdraw(uint64_t call) {
 }
 
 std::string_view Outbox::next() {
-  // Staged frames share a system call, but can no longer be overtaken.
-  constexpr size_t kEnoughBytes = size_t{64} << 10;
-  for (auto* frames : {&small_frames_, &large_frames_}) {
-    for (; format_ && written_bytes_ == 0 && !frames->empty() && staged_.size() < kEnoughBytes;
-         frames->pop_front())
-      stage(frames->front(), *format_);
+  if (format_ && written_bytes_ == 0 && staged_.size() <= kRecordBytes) {
+    while (!small_frames_.empty()) stage_first(small_frames_, *format_);
+    if (!large_frames_.empty()) stage_first(large_frames_, *format_);
   }
   return std::string_view(staged_).substr(written_bytes_);
 }
 
-void Outbox::stage(const Frame& frame, FrameFormat format) {
+void Outbox::stage_first(std::list<Frame>& frames, FrameFormat format) {
+  const Frame& frame = frames.front();
   const auto [header, trailer] = make_envelope(frame, format);
   const size_t text_bytes = header.size() + frame.body.size();
   staged_.reserve(staged_.size() + sealed_bytes(text_bytes));
@@ -45,6 +43,7 @@ void Outbox::stage(const Frame& frame, FrameFormat format) {
     staged_.append(header).append(frame.body).append(trailer);
   }
   shares_.push_back({staged_.size(), frame.call, frame.charge});
+  frames.pop_front();
 }
 
 void Outbox::consume(size_t bytes, const std::function<void(uint64_t, Charge, uint64_t)>& written) {

@@ -19,7 +19,8 @@ class Outbox {
   // Drops the call's frame, unless it is on its way already.
   bool withdraw(uint64_t call);
 
-  // The bytes to write next. Once those before have all gone, it encodes the next few frames.
+  bool has_frames() const { return !small_frames_.empty() || !large_frames_.empty(); }
+  // The bytes to write next. Once those before have all gone, it encodes all small frames and a large one.
   std::string_view next();
   // The socket has taken so many of them. Reports whose they were.
   void consume(size_t bytes, const std::function<void(uint64_t call, Charge, uint64_t bytes)>& written);
@@ -31,7 +32,7 @@ class Outbox {
     Charge charge;
   };
 
-  void stage(const Frame& frame, FrameFormat format);
+  void stage_first(std::list<Frame>& frames, FrameFormat format);
 
   std::optional<FrameFormat> format_;
   TlsSession* session_ = nullptr;

@@ -22,9 +22,9 @@ namespace {
 enum class Kind : uint8_t { kForward, kDeliver, kPing };
 
 // Where thousands of first packets are held up at once, pings would add to the jam. So a node earns one
-// search a second, and gets one back for each link that then stays dead.
+// search a second, saves them up for the longest wait at most, and gets one back for each link that then
+// stays dead.
 constexpr int64_t kSearchPriceMs = 1000;
-constexpr int64_t kSearchCreditMs = 12 * kSearchPriceMs;
 // The waits between searches for one peer, and before its link is used again, double up to the longest.
 constexpr int64_t kFirstWaitMs = 400;
 constexpr int64_t kLongestWaitMs = 32 * kFirstWaitMs;
@@ -154,7 +154,7 @@ void Relays::search(NodeId peer, bool failed) {
   Route& route = route_to(peer);
   route.failed = failed;
   if (!route.relays.empty() || now_ms_ < route.next_search_ms) return;
-  if (!failed && searches_paid_ms_ > now_ms_ + kSearchCreditMs) return;
+  if (!failed && searches_paid_ms_ > now_ms_ + kLongestWaitMs) return;
   searches_paid_ms_ = std::max(searches_paid_ms_, now_ms_) + (failed ? 0 : kSearchPriceMs);
   // Most often the peer itself is gone, and every node is searching.
   if (now_ms_ > route.next_search_ms + kLongestWaitMs) route.search_gap_ms = 0;

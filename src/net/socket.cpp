@@ -11,7 +11,6 @@
 namespace prefixsort {
 namespace {
 
-constexpr int kBacklog = 65535;  // the kernel lowers it to net.core.somaxconn
 // What the kernel has taken can no longer be overtaken by a small message.
 constexpr int kUnsentBytes = 128 << 10;
 
@@ -73,7 +72,7 @@ void listen_on(Socket& listener, const std::string& address) {
   open_socket(listener, endpoint);
   if (endpoint.address().is_v6()) set_option(listener, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (bind(listener.native_handle(), endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0 ||
-      listen(listener.native_handle(), kBacklog) != 0) {
+      listen(listener.native_handle(), INT_MAX) != 0) {  // the kernel lowers that to net.core.somaxconn
     const int number = errno;
     close_socket(listener);
     fail(Fault::kFailed, "cannot listen on {}: {}; check that the address is this machine's, and free",

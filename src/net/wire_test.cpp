@@ -71,10 +71,7 @@ TEST_P(WireTest, TheMeterEqualsTheWireAndEachChargeItsCalls) {
     EXPECT_EQ(link.caller->meter().of_job(job).sent, expected[job].sent);
     EXPECT_EQ(link.caller->meter().of_job(job).received, expected[job].received);
     EXPECT_EQ(link.server.meter().of_job(job).sent, expected[job].received);
-    std::map<Peer, ByteCounts> senders;
-    link.server.meter().for_each_sender(job,
-                                        [&](Peer peer, const ByteCounts& bytes) { senders[peer] = bytes; });
-    EXPECT_EQ(senders, (std::map<Peer, ByteCounts>{{{0, 1000}, expected[job].sent}}));
+    EXPECT_EQ(link.server.meter().senders(job), (Meter::Senders{{{0, 1000}, expected[job].sent}}));
   }
 }
 

@@ -4,13 +4,9 @@
 
 #include "base/log.h"
 #include "base/usage.h"
-#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
-
-constexpr size_t kEndedJobsKept = 32;
-constexpr auto kUpkeep = static_cast<size_t>(Counter::kUpkeep);
 
 pb::NodeCounts counts_of(Peer peer, const ByteCounts& sent) {
   pb::NodeCounts counts;
@@ -24,8 +20,8 @@ pb::NodeCounts counts_of(Peer peer, const ByteCounts& sent) {
 
 Accounts::Gauges Accounts::read_gauges() {
   const Traffic total = network_.meter().total();
-  return {total.sent[kUpkeep], total.received[kUpkeep], process_cpu_ms(),
-          network_.statistics().messages_sent};
+  return {total.sent[index_of(Counter::kUpkeep)], total.received[index_of(Counter::kUpkeep)],
+          process_cpu_ms(), network_.statistics().messages_sent};
 }
 
 void Accounts::open(uint64_t job) {
@@ -40,11 +36,10 @@ void Accounts::count_samples(uint64_t job, uint64_t bytes) {
 }
 
 uint64_t Accounts::sort_bytes(uint64_t job, const Ids& senders) {
-  constexpr auto kSort = static_cast<size_t>(Counter::kSort);
-  uint64_t bytes = network_.meter().of_job(job).sent[kSort];
-  network_.meter().for_each_sender(job, [&](Peer peer, const ByteCounts& received) {
-    if (std::ranges::binary_search(senders, peer.node)) bytes += received[kSort];
-  });
+  uint64_t bytes = network_.meter().of_job(job).sent[index_of(Counter::kSort)];
+  for (const auto& [peer, received] : network_.meter().senders(job)) {
+    if (std::ranges::binary_search(senders, peer.node)) bytes += received[index_of(Counter::kSort)];
+  }
   return bytes;
 }
 
@@ -52,8 +47,8 @@ pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
                                  const std::function<bool(NodeId)>& lists_sender) {
   const Gauges end = account.end.value_or(read_gauges());
   Traffic traffic = network_.meter().of_job(job);
-  traffic.sent[kUpkeep] = end.upkeep_sent - account.start.upkeep_sent;
-  traffic.received[kUpkeep] = end.upkeep_received - account.start.upkeep_received;
+  traffic.sent[index_of(Counter::kUpkeep)] = end.upkeep_sent - account.start.upkeep_sent;
+  traffic.received[index_of(Counter::kUpkeep)] = end.upkeep_received - account.start.upkeep_received;
 
   pb::Counts counts;
   pb::NodeCounts& own = *counts.mutable_own() = counts_of(self_, traffic.sent);
@@ -63,9 +58,9 @@ pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
   own.set_messages(end.messages - account.start.messages);
   own.set_repeated_bytes(traffic.repeated);
   own.set_sample_bytes(account.sample_bytes);
-  network_.meter().for_each_sender(job, [&](Peer peer, const ByteCounts& bytes) {
+  for (const auto& [peer, bytes] : network_.meter().senders(job)) {
     if (lists_sender(peer.node)) *counts.add_senders() = counts_of(peer, bytes);
-  });
+  }
   return counts;
 }
 
@@ -113,7 +108,7 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
     account.end = read_gauges();
     ended_.push_back(request.job());
   }
-  for (; ended_.size() > kEndedJobsKept; ended_.pop_front()) {
+  for (; ended_.size() > SavedCounts::kJobsKept; ended_.pop_front()) {
     accounts_.erase(ended_.front());
     network_.meter().forget(ended_.front());
   }

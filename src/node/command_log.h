@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "protocol/rpc.h"
 
@@ -20,15 +19,12 @@ class CommandLog {
   std::shared_ptr<Incoming> admit(const pb::Request& request, const std::shared_ptr<Incoming>& call);
 
  private:
-  class Running;
   using Number = std::pair<uint64_t, uint64_t>;  // the epoch, and the serial within it
   struct Order {
     std::shared_ptr<Incoming> call;  // the latest; null once it has ended
-    std::string body;
-    std::optional<Error> error;
+    Reply reply;
   };
-  static void reply(const Order& order, Incoming& call);
-  void end(Number number, std::string body, std::optional<Error> error);
+  void end(Number number, Reply reply);
 
   Peer self_;
   std::mutex mutex_;

@@ -1,6 +1,5 @@
 #include "node/plans.h"
 
-#include <algorithm>
 #include <bit>
 
 namespace prefixsort {
@@ -10,36 +9,37 @@ std::shared_ptr<const Plans::Loaded> load(const std::string& stored) {
   return std::make_shared<const Plans::Loaded>(stored, Plan(parse<pb::SharedPlan>(stored)));
 }
 
+bool is_ready(const auto& slot) {
+  return slot.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
 }  // namespace
 
 void Plans::put(uint64_t job, uint64_t epoch, const std::string& stored) {
   std::promise<std::shared_ptr<const Loaded>> promise;
   promise.set_value(load(stored));
-  const std::lock_guard lock(mutex_);
-  slots_[{job, epoch}] = std::make_shared<const Slot>(promise.get_future());
+  const auto held = slots_.of(job);
+  const std::lock_guard lock(held->mutex);
+  held->value[epoch] = promise.get_future();
 }
 
 std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, Tree tree) {
-  const std::pair key(job, epoch);
-  std::unique_lock lock(mutex_);
-  while (slots_.contains(key)) {
-    const Slot slot = *slots_.at(key);
+  const auto held = slots_.of(job);
+  std::unique_lock lock(held->mutex);
+  for (Slot slot; slot = held->value[epoch], slot.valid() && (!is_ready(slot) || slot.get()); lock.lock()) {
     lock.unlock();
     if (slot.get()) return slot.get();
-    lock.lock();
   }
   std::promise<std::shared_ptr<const Loaded>> promise;
-  const auto slot = slots_[key] = std::make_shared<const Slot>(promise.get_future());
+  const Slot slot = held->value[epoch] = promise.get_future();
   lock.unlock();
   try {
     promise.set_value(load(fetch(job, epoch, tree)));
   } catch (...) {
-    lock.lock();
-    std::erase_if(slots_, [&](const auto& entry) { return entry.second == slot; });
     promise.set_value(nullptr);
     throw;
   }
-  return slot->get();
+  return slot.get();
 }
 
 std::string Plans::fetch(uint64_t job, uint64_t epoch, Tree tree) {
@@ -61,25 +61,13 @@ std::string Plans::fetch(uint64_t job, uint64_t epoch, Tree tree) {
   return ask(tree.leader, kLeaderTimeoutMs);
 }
 
-void Plans::forget(uint64_t job) {
-  const std::lock_guard lock(mutex_);
-  slots_.erase(slots_.lower_bound({job, 0}), slots_.upper_bound({job, UINT64_MAX}));
-}
-
-void Plans::forget_all_but(std::span<const uint64_t> jobs) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(slots_, [&](const auto& slot) { return std::ranges::count(jobs, slot.first.first) == 0; });
-}
-
 uint64_t Plans::latest_epoch(uint64_t job) {
-  const std::lock_guard lock(mutex_);
-  uint64_t epoch = 0;
-  for (const auto& [key, slot] : slots_) {
-    if (key.first != job) continue;
-    // One that is not ready is being fetched, perhaps from a leader that is gone.
-    if (slot->wait_for(std::chrono::seconds(0)) == std::future_status::ready) epoch = key.second;
-  }
-  return epoch;
+  const auto held = slots_.of(job);
+  const std::lock_guard lock(held->mutex);
+  uint64_t latest = 0;
+  // One that is not ready is being fetched, perhaps from a leader that is gone.
+  for (const auto& [epoch, slot] : held->value) latest = is_ready(slot) && slot.get() ? epoch : latest;
+  return latest;
 }
 
 }  // namespace prefixsort

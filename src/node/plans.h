@@ -3,10 +3,9 @@
 #include <future>
 #include <map>
 #include <memory>
-#include <mutex>
-#include <span>
 
 #include "exchange/plan.h"
+#include "node/per_job.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {
@@ -30,20 +29,19 @@ class Plans {
   void put(uint64_t job, uint64_t epoch, const std::string& stored);
   // Waits for the network if need be.
   std::shared_ptr<const Loaded> get(uint64_t job, uint64_t epoch, Tree tree);
-  void forget(uint64_t job);
-  void forget_all_but(std::span<const uint64_t> jobs);
+  void forget(uint64_t job) { slots_.forget(job); }
+  void forget_all_but(std::span<const uint64_t> jobs) { slots_.forget_all_but(jobs); }
   // The epoch of the latest plan that is here for the job, or 0.
   uint64_t latest_epoch(uint64_t job);
 
  private:
   // All who wait for a plan wake at once. Behind a lock, threads of low priority would hold up the rest.
-  // It is null if the fetch failed, and has then left `slots_`.
+  // It is null if the fetch failed.
   using Slot = std::shared_future<std::shared_ptr<const Loaded>>;
   std::string fetch(uint64_t job, uint64_t epoch, Tree tree);
 
   Network& network_;
-  std::mutex mutex_;
-  std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<const Slot>> slots_;
+  PerJob<std::map<uint64_t, Slot>> slots_;  // by epoch
 };
 
 }  // namespace prefixsort

@@ -159,14 +159,12 @@ void RemoteSlices::take_failure(size_t position, const Puller::Result& result) {
   const Error error = result.error.value_or(Error(Fault::kFailed, ""));
   const int64_t now_ms = steady_ms();
   if (turn.failures++ == 0) turn.failing_since_ms = now_ms;
+  const bool lasts = now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
   // An origin that could not fetch the plan has opened nothing. Any other error of its own is final.
-  constexpr unsigned kMostRefusals = 8;
-  const bool passing = turn.request.turn() == 0 && turn.failures < kMostRefusals &&
+  const bool passing = turn.request.turn() == 0 && !lasts &&
                        (error.fault() == Fault::kUnreachable || error.fault() == Fault::kStale);
   // A firewall refuses connections too, so that proves no more than silence does.
-  const bool hopeless = result.outage == Outage::kNone ||
-                        now_ms - turn.failing_since_ms > link_patience_ms(node_.cluster.get()->nodes.size());
-  if (result.answered ? !passing : !patient_ && hopeless) {
+  if (result.answered ? !passing : !patient_ && (lasts || result.outage == Outage::kNone)) {
     if (!error_) outcome_.set_culprit(origin);
     return stop(error);
   }

@@ -9,60 +9,49 @@
 namespace prefixsort {
 namespace {
 
-constexpr int64_t kReplyTimeoutMs = 30'000;
+using Check = std::function<void()>;
 
-class ChunkFetcher {
- public:
-  ChunkFetcher(NodeContext& node, uint64_t job, std::function<void()> check)
-      : node_(node), job_(job), calls_(node.network, std::move(check)) {}
+std::string ask(NodeContext& node, uint64_t job, NodeId peer, const pb::Request& request,
+                const Check& check) {
+  constexpr int64_t kReplyTimeoutMs = 30'000;
+  Calls calls(node.network, check);
+  calls.start(0, peer, request, {{job, Counter::kLoad}, kReplyTimeoutMs});
+  return calls.next_success().reply.body;
+}
 
-  pb::RemovalChunks locate(bool with_chunks) {
-    pb::Request request;
-    request.set_locate_removals(with_chunks);
-    return parse<pb::RemovalChunks>(call(node_.commander, request));
-  }
+pb::RemovalChunks locate(NodeContext& node, uint64_t job, bool with_chunks, const Check& check) {
+  pb::Request request;
+  request.set_locate_removals(with_chunks);
+  return parse<pb::RemovalChunks>(ask(node, job, node.commander, request, check));
+}
 
-  // From this node if it can, and else from any holder that answers.
-  File fetch(const pb::RemovalChunks::Placed& placed) {
-    std::vector<NodeId> holders(placed.holders().begin(), placed.holders().end());
-    std::ranges::sort(holders, {}, [&](NodeId holder) { return holder ^ node_.self.node; });
-    std::string trouble = "no node that has them is up";
-    for (const NodeId holder : holders) {
-      try {
-        return fetch_from(holder, file_name(job_, pb::KIND_CHUNK, placed.chunk().id()));
-      } catch (const Error& error) {
-        if (error.fault() == Fault::kCancelled) throw;
-        trouble = error.what();
+// From this node if it can, and else from any holder that answers.
+File fetch_chunk(NodeContext& node, uint64_t job, const pb::RemovalChunks::Placed& placed,
+                 const Check& check) {
+  std::vector<NodeId> holders(placed.holders().begin(), placed.holders().end());
+  std::ranges::sort(holders, {}, [&](NodeId holder) { return holder ^ node.self.node; });
+  std::string trouble = "no node that has them is up";
+  for (const NodeId holder : holders) {
+    try {
+      File copy = File::temporary(node.store.scratch());
+      pb::Request request;
+      pb::ReadFile& read = *request.mutable_read_file();
+      *read.mutable_name() = file_name(job, pb::KIND_CHUNK, placed.chunk().id());
+      for (std::string page; !(page = ask(node, job, holder, request, check)).empty();) {
+        copy.write_at(read.offset(), page);
+        read.set_offset(read.offset() + page.size());
       }
+      return copy;
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kCancelled) throw;
+      trouble = error.what();
     }
-    fail(Fault::kUnreachable, "cannot fetch the keys to remove: {}", trouble);
   }
+  fail(Fault::kUnreachable, "cannot fetch the keys to remove: {}", trouble);
+}
 
- private:
-  std::string call(NodeId peer, const pb::Request& request) {
-    calls_.start(0, peer, request, {{job_, Counter::kLoad}, kReplyTimeoutMs});
-    return calls_.next_success().reply.body;
-  }
-
-  File fetch_from(NodeId holder, const pb::FileName& name) {
-    File copy = File::temporary(node_.store.scratch());
-    pb::Request request;
-    pb::ReadFile& read = *request.mutable_read_file();
-    *read.mutable_name() = name;
-    for (std::string page = call(holder, request); !page.empty(); page = call(holder, request)) {
-      copy.write_at(read.offset(), page);
-      read.set_offset(read.offset() + page.size());
-    }
-    return copy;
-  }
-
-  NodeContext& node_;
-  uint64_t job_;
-  Calls calls_;
-};
-
-SourceRuns sort_chunks(NodeContext& node, ChunkFetcher& fetcher, const pb::RemovalChunks& chunks,
-                       pb::Chunk::Role role, const std::function<void()>& check) {
+SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks& chunks, pb::Chunk::Role role,
+                       const Check& check) {
   std::vector<const pb::RemovalChunks::Placed*> left;
   Totals expected;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks()) {
@@ -75,7 +64,7 @@ SourceRuns sort_chunks(NodeContext& node, ChunkFetcher& fetcher, const pb::Remov
   std::shuffle(left.begin(), left.end(), std::mt19937_64(node.self.node));
   LineReader lines([&]() -> std::optional<InputPiece> {
     if (left.empty()) return std::nullopt;
-    InputPiece piece{.file = fetcher.fetch(*left.back()), .is_chunk = true};
+    InputPiece piece{.file = fetch_chunk(node, job, *left.back(), check), .is_chunk = true};
     left.pop_back();
     return piece;
   });
@@ -94,15 +83,14 @@ SourceRuns sort_chunks(NodeContext& node, ChunkFetcher& fetcher, const pb::Remov
 
 std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
                                               const pb::RemovalChunks& chunks, bool hashes_matches,
-                                              const std::function<void()>& check) {
-  ChunkFetcher fetcher(node, job, check);
+                                              const Check& check) {
   std::unique_lock memory(node.sort_memory, std::defer_lock);
   if (!chunks.chunks().empty()) memory.lock();
   try {
     return std::make_shared<const Removals>(
-        sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_KEYS, check),
-        sort_chunks(node, fetcher, chunks, pb::Chunk::REMOVED_PREFIXES, check),
-        HiddenKeys(chunks.taken_down()), hashes_matches);
+        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_KEYS, check),
+        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, check), HiddenKeys(chunks.taken_down()),
+        hashes_matches);
   } catch (const Error& error) {
     // Chunks are our own files, so this is damage, and the next try may fare better.
     throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
@@ -111,26 +99,23 @@ std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
 
 }  // namespace
 
-std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
-                                               const std::function<void()>& check) {
+std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job, const Check& check) {
   const auto held = node.removals.of(job);
   const std::lock_guard lock(held->mutex);
   if (held->value) return held->value;
-  const pb::RemovalChunks chunks = ChunkFetcher(node, job, check).locate(true);
+  const pb::RemovalChunks chunks = locate(node, job, true, check);
   uint64_t listed_keys = 0;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks())
     listed_keys += placed.chunk().role() == pb::Chunk::REMOVED_KEYS ? placed.chunk().totals().keys() : 0;
   return held->value = sort_removals(node, job, chunks, listed_keys <= kMostHashedKeys, check);
 }
 
-std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job,
-                                                const std::function<void()>& check) {
-  return sort_removals(node, job, ChunkFetcher(node, job, check).locate(false), false, check);
+std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job, const Check& check) {
+  return sort_removals(node, job, locate(node, job, false, check), false, check);
 }
 
 std::shared_ptr<const Removals> fetch_listed_keys(NodeContext& node, uint64_t job,
-                                                  const pb::RemovalChunks& chunks,
-                                                  const std::function<void()>& check) {
+                                                  const pb::RemovalChunks& chunks, const Check& check) {
   return chunks.chunks().empty() ? nullptr : sort_removals(node, job, chunks, false, check);
 }
 

@@ -14,55 +14,31 @@ constexpr size_t kChildren = 8;
 // A parent waits longer than its children do.
 int64_t timeout_ms(size_t sources) { return 3000 + (1000 * static_cast<int64_t>(std::bit_width(sources))); }
 
-// The samples that one node has gathered, merged whenever they outgrow its memory for them.
-class Gathered {
- public:
-  Gathered(const pb::TakeSample& request, uint64_t memory_bytes)
-      : request_(request), memory_bytes_(memory_bytes) {}
+SampleLimits limits_for(const pb::TakeSample& request, uint64_t memory_bytes, uint64_t weight,
+                        uint64_t least_keys = 0) {
+  const uint64_t keys = std::max(least_keys, 16 + (weight / std::max<uint64_t>(1, request.bytes_per_key())));
+  const uint64_t scale = request.root() ? 4 : 1;  // the root's result is never sent
+  return {std::min(keys, (request.root() ? kChildren : 1) * request.max_keys()),
+          std::min(scale * request.max_bytes(), memory_bytes / 2), random_id(), request.max_bytes()};
+}
 
-  SampleLimits limits_for(uint64_t weight, uint64_t least_keys = 0) const {
-    const uint64_t keys =
-        std::max(least_keys, 16 + (weight / std::max<uint64_t>(1, request_.bytes_per_key())));
-    const uint64_t scale = request_.root() ? 4 : 1;  // the root's result is never sent
-    return {std::min(keys, (request_.root() ? kChildren : 1) * request_.max_keys()),
-            std::min(scale * request_.max_bytes(), memory_bytes_ / 2), random_id(), request_.max_bytes()};
-  }
-
-  void add(KeyList sample, uint64_t added_credit) {
-    added_credit_ += added_credit;
-    samples_.push_back(std::move(sample));
+// Merges the samples that a node has gathered into one, if they have outgrown its memory or are its last.
+void condense(std::vector<KeyList>& samples, const pb::TakeSample& request, uint64_t memory_bytes,
+              bool last) {
+  uint64_t weight = 0;
+  uint64_t keys = 0;
+  uint64_t held_bytes = 0;
+  for (const KeyList& sample : samples) {
+    weight += sample.total_count();
+    keys += sample.size();
     // Each list holds its last key whole, and so does its cursor.
-    uint64_t held_bytes = 0;
-    for (const KeyList& held : samples_) held_bytes += held.bytes() + (2 * held.longest_key_bytes());
-    if (held_bytes > memory_bytes_) merge();
+    held_bytes += sample.bytes() + (2 * sample.longest_key_bytes());
   }
-
-  pb::Sample finish() {
-    if (samples_.size() != 1) merge();
-    pb::Sample result;
-    result.set_keys(samples_[0].stored());
-    result.set_added_credit(added_credit_);
-    return result;
-  }
-
- private:
-  void merge() {
-    uint64_t weight = 0;
-    uint64_t keys = 0;
-    for (const KeyList& sample : samples_) {
-      weight += sample.total_count();
-      keys += sample.size();
-    }
-    KeyList merged = merge_samples(samples_, limits_for(weight, keys));
-    samples_.clear();
-    samples_.push_back(std::move(merged));
-  }
-
-  const pb::TakeSample& request_;
-  uint64_t memory_bytes_;
-  std::vector<KeyList> samples_;
-  uint64_t added_credit_ = 0;
-};
+  if (last ? samples.size() == 1 : held_bytes <= memory_bytes) return;
+  KeyList merged = merge_samples(samples, limits_for(request, memory_bytes, weight, keys));
+  samples.clear();
+  samples.push_back(std::move(merged));
+}
 
 }  // namespace
 
@@ -93,7 +69,14 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
   };
   for (size_t child = 0; child < children; ++child) ask(child);
 
-  Gathered gathered(request, node.limits.sample_bytes);
+  const uint64_t memory_bytes = node.limits.sample_bytes;
+  std::vector<KeyList> samples;
+  pb::Sample result;
+  const auto add = [&](KeyList sample, uint64_t added_credit) {
+    result.set_added_credit(result.added_credit() + added_credit);
+    samples.push_back(std::move(sample));
+    condense(samples, request, memory_bytes, false);
+  };
   for (const uint64_t source : own) {
     const pb::FileName name = file_name(job, pb::KIND_SOURCE, source);
     node.store.check_on_failure(name, [&] {
@@ -101,8 +84,8 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
       const SourceRuns runs = node.store.open_runs(name);
       const bool merges = proof_ms > 0 && runs.size() > 1;
       const uint64_t credit = merges ? prove_credit(runs, [&] { return steady_ms() < deadline_ms; }) : 0;
-      gathered.add(
-          sample_runs(runs, !request.optimize_cpu(), gathered.limits_for(metadata.front_coded_bytes())),
+      add(sample_runs(runs, !request.optimize_cpu(),
+                      limits_for(request, memory_bytes, metadata.front_coded_bytes())),
           credit - std::min(credit, metadata.prefix_credit()));
     });
   }
@@ -119,9 +102,11 @@ pb::Sample take_sample(NodeContext& node, uint64_t job, const pb::TakeSample& re
     }
     node.accounts.count_samples(job, reply.body.size());
     const auto sample = parse<pb::Sample>(reply.body);
-    gathered.add(KeyList(sample.keys()), sample.added_credit());
+    add(KeyList(sample.keys()), sample.added_credit());
   }
-  return gathered.finish();
+  condense(samples, request, memory_bytes, true);
+  result.set_keys(samples[0].stored());
+  return result;
 }
 
 }  // namespace prefixsort

@@ -58,7 +58,6 @@ void SavedCounts::save(uint64_t job, const pb::Counts& counts) {
   append_varint(bytes, body.size());
   bytes += body;
 
-  const std::lock_guard lock(mutex_);
   unsigned& saves = saves_[job];
   if (saves == 0) {
     make_folder(folder_);
@@ -72,14 +71,13 @@ void SavedCounts::save(uint64_t job, const pb::Counts& counts) {
   ++saves;
 }
 
-// A job's report has its counts soon after it ends.
+// Each job has room for two lives.
 void SavedCounts::remove_oldest() const {
-  constexpr size_t kFilesKept = 128;
   std::error_code ignored;
   std::multimap<std::filesystem::file_time_type, Path> files;
   for (const auto& entry : std::filesystem::directory_iterator(folder_, ignored))
     files.emplace(entry.last_write_time(ignored), entry.path());
-  for (; files.size() > kFilesKept; files.erase(files.begin()))
+  for (; files.size() > 4 * kJobsKept; files.erase(files.begin()))
     std::filesystem::remove(files.begin()->second, ignored);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <vector>
 
 #include "base/file.h"
@@ -11,9 +10,11 @@ namespace prefixsort {
 
 // The counts of recent jobs on a node's disk, so that they survive its process. Each life of the node has two
 // files a job, JOB-INCARNATION-0 and -1, and writes them in turn, so a power cut leaves one whole. A file is
-// a checksum and a size, as varints, and a Counts message. Thread-safe.
+// a checksum and a size, as varints, and a Counts message. Saves must not overlap.
 class SavedCounts {
  public:
+  static constexpr size_t kJobsKept = 32;  // once they have ended; their reports have the counts by then
+
   explicit SavedCounts(Path folder);
 
   // Of the node's earlier lives.
@@ -26,8 +27,7 @@ class SavedCounts {
 
   Path folder_;
   std::map<uint64_t, std::map<uint64_t, pb::Counts>> earlier_;  // by job and incarnation
-  std::mutex mutex_;
-  std::map<uint64_t, unsigned> saves_;  // by job
+  std::map<uint64_t, unsigned> saves_;                          // by job
 };
 
 }  // namespace prefixsort
