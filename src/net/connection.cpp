@@ -8,17 +8,6 @@
 #include "base/log.h"
 
 namespace prefixsort {
-namespace {
-
-constexpr size_t kReadBytes = size_t{256} << 10;
-
-FrameFormat format_from(Role writer, const NetworkOptions& options) {
-  return {writer == Role::kDialer ? FrameKind::kRequest : FrameKind::kReply, !options.tls};
-}
-
-Role opposite(Role role) { return role == Role::kDialer ? Role::kListener : Role::kDialer; }
-
-}  // namespace
 
 Connection::Connection(NetworkContext& context, Socket socket, Role role,
                        std::unique_ptr<Handshake> handshake)
@@ -26,8 +15,7 @@ Connection::Connection(NetworkContext& context, Socket socket, Role role,
       socket_(std::move(socket)),
       role_(role),
       peer_(context.options.self),
-      handshake_(std::move(handshake)),
-      parser_(format_from(opposite(role), context.options)) {}
+      handshake_(std::move(handshake)) {}
 
 void Connection::enlist(int64_t connect_limit_ms) {
   deadline_ms_ = steady_ms() + connect_limit_ms;
@@ -77,7 +65,7 @@ void Connection::close(const std::string& reason, Outage outage) {
   on_closed(reason, outage);
   context_.throttle.forget(socket_.native_handle());
   close_socket(socket_);
-  outbox_ = {};
+  outbox_ = Outbox(role_);
 }
 
 bool Connection::metered() const { return context_.options.self.node != kNoNode && peer().node != kNoNode; }
@@ -91,6 +79,7 @@ void Connection::await_input() {
 }
 
 void Connection::read() {
+  constexpr size_t kReadBytes = size_t{256} << 10;
   // Not zeroed, so that a short-lived client touches only the pages that it needs.
   thread_local const auto buffer = std::make_unique_for_overwrite<std::array<char, kReadBytes>>();
   const ssize_t result = recv(socket_.native_handle(), buffer->data(), buffer->size(), 0);
@@ -105,9 +94,7 @@ void Connection::read() {
   deadline_ms_ = (context_.heard_ms[peer_.node] = steady_ms()) + kSilenceLimitMs;
 
   // Waking for each packet costs more than its bytes do: on one core it is two thread switches.
-  const size_t text_bytes = parser_.missing_bytes();
-  const size_t missing_bytes = session_ ? session_->missing_bytes(text_bytes) : text_bytes;
-  const size_t bytes = std::clamp<size_t>(missing_bytes, 1, kReadBytes / 2);
+  const size_t bytes = std::clamp<size_t>(records_.missing_bytes(parser_.missing_bytes()), 1, kReadBytes / 2);
   if (!closed_ && std::exchange(wake_bytes_, bytes) != bytes) wake_for_bytes(socket_, bytes);
 }
 
@@ -129,17 +116,15 @@ void Connection::shake_hands(std::string_view& input) {
   if (!finished) return;
   peer_ = handshake_->peer();
   const Charge charge = handshake_->charge();
-  session_ = handshake_->make_session();
+  records_ = handshake_->make_records();
   handshake_.reset();
-  outbox_.open(format_from(role_, context_.options), session_.get());
+  outbox_.open(records_);
   count_received(kOpeningCall, charge, uncounted_bytes_ - input.size());
 }
 
 void Connection::take_frames(std::string_view input) {
   while (!input.empty()) {
-    std::string_view record = session_ ? session_->open(input) : std::string_view();
-    std::optional<Frame> whole = parser_.feed(session_ ? record : input);
-    if (!record.empty()) fail(Fault::kCorrupt, "a TLS record holds parts of two messages");
+    std::optional<Frame> whole = parser_.feed(records_.open(input));
     inside_frame_ = !whole;
     const Frame* frame = whole ? &*whole : parser_.frame();
     if (frame == nullptr) continue;

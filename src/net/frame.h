@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,13 +9,9 @@
 
 namespace prefixsort {
 
-// Requests flow from the end that dialled and replies flow back, so a frame need not say which it is.
-enum class FrameKind : uint8_t { kRequest, kReply };
-
-struct FrameFormat {
-  FrameKind kind = FrameKind::kRequest;
-  bool checksums = true;  // off under TLS, whose own tags find damage
-};
+// Which end of a connection this is. Requests flow from the dialer and replies flow back, so a frame need not
+// say which it is.
+enum class Role : uint8_t { kDialer, kListener };
 
 struct Frame {
   uint64_t call = 0;
@@ -25,39 +20,27 @@ struct Frame {
   std::string body;
 };
 
-// What goes before and after a frame's body.
-struct Envelope {
-  std::string header;
-  std::string trailer;
-};
-Envelope make_envelope(const Frame& frame, FrameFormat format);
+// What goes before the body.
+std::string header_of(const Frame& frame, Role writer);
 
-// Finds frames in a stream that arrives in pieces. Holds no memory between frames.
+// Joins the texts of records into frames. Holds no memory between frames.
 class FrameParser {
  public:
-  explicit FrameParser(FrameFormat format) : format_(format) {}
+  explicit FrameParser(Role reader) : reader_(reader) {}
 
-  // Takes bytes off `input`, up to the end of the current frame, and returns that once it is whole. Throws
-  // kCorrupt.
-  std::optional<Frame> feed(std::string_view& input);
+  // Returns the frame once it is whole. Throws kCorrupt.
+  std::optional<Frame> feed(std::string_view text);
 
-  // The frame that is arriving, with what there is of its body. Null until its header is in.
+  // The frame that is arriving, with what there is of its body, or null.
   const Frame* frame() const { return frame_ ? &*frame_ : nullptr; }
-  // At least so many bytes of it are still to come.
-  size_t missing_bytes() const { return frame_ ? rest_bytes_ - frame_->body.size() : 0; }
+  size_t missing_bytes() const { return frame_ ? body_bytes_ - frame_->body.size() : 0; }
 
  private:
-  void feed_header(std::string_view& input);
-
-  FrameFormat format_;
-  std::string header_;
-  size_t rest_bytes_ = 0;  // of body and trailer
+  Role reader_;
+  size_t body_bytes_ = 0;
   std::optional<Frame> frame_;
 };
 
 Error oversized(size_t message_bytes);
-
-// Moves bytes from `input` to `buffer` until that holds `size`, and says whether it does.
-bool fill_to(std::string& buffer, size_t size, std::string_view& input);
 
 }  // namespace prefixsort

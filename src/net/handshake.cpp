@@ -1,12 +1,10 @@
 // The handshake takes one round trip, with or without TLS.
 //
-//   hello:    "ps" | version (1) | size of the rest (1) | tls | node + 1 | incarnation (8) | target node |
-//             counter | job | nonce (8) | proof (8)                      then TLS's ClientHello
-//   welcome:  0 | incarnation (8) | nonce (8) | proof (8)                then TLS's ServerHello ... Finished
-//             or one byte that is a Refusal
-//   proof:    proof (8)                                                  or, with TLS, its Finished
+//   dialer:    Hello | proof          then TLS's ClientHello
+//   listener:  Welcome | proof        then TLS's ServerHello ... Finished; or one byte that is a Refusal
+//   dialer:    proof                  or, with TLS, its Finished
 //
-// Fields without a size are varints. A proof is the start of an HMAC-SHA-256, under the secret, of all
+// A proof is the first 8 bytes of an HMAC-SHA-256, under the secret, of all
 // that went before. The hello goes ahead of TLS so that the listener knows who pays before it writes a
 // byte; TLS's pre-shared key is an HMAC of the hello, so a changed hello fails there too.
 
@@ -16,21 +14,15 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <cstring>
 
-#include "base/varint.h"
-#include "net/frame.h"
 #include "net/hmac.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr std::string_view kMagic = "ps";
-constexpr char kVersion = 6;  // of the messages too
-constexpr size_t kPreambleBytes = 4;
-constexpr size_t kWordBytes = 8;  // an incarnation, a nonce or a proof
-constexpr size_t kWelcomeBytes = 1 + (3 * kWordBytes);
+constexpr size_t kProofBytes = 8;
 
 // Each use of the secret signs under a letter of its own, so that no proof can stand in for another.
 constexpr char kForHello = 'h';
@@ -60,20 +52,43 @@ const char* describe(Refusal refusal) {
   throw Error(Fault::kUnreachable, describe(refusal));
 }
 
-static_assert(std::endian::native == std::endian::little);
-
-std::string encode_word(uint64_t value) { return {reinterpret_cast<const char*>(&value), kWordBytes}; }
-
-uint64_t decode_word(std::string_view bytes) {
-  uint64_t value = 0;
-  std::memcpy(&value, bytes.data(), kWordBytes);
-  return value;
+uint64_t make_nonce() {
+  uint64_t nonce = 0;
+  invariant(::getentropy(&nonce, sizeof nonce) == 0, "the system gives random bytes");
+  return nonce;
 }
 
-std::string make_nonce() {
-  std::string nonce(kWordBytes, '\0');
-  invariant(::getentropy(nonce.data(), kWordBytes) == 0, "the system gives random bytes");
-  return nonce;
+// These go on the wire as they lie in memory.
+static_assert(std::endian::native == std::endian::little);
+struct [[gnu::packed]] Hello {
+  std::array<char, 2> magic{'p', 's'};
+  char version = 6;  // of the messages too
+  uint8_t tls = 0;
+  NodeId node = kNoNode;
+  uint64_t incarnation = 0;
+  NodeId target = kNoNode;
+  uint8_t counter = 0;  // who pays
+  uint64_t job = 0;
+  uint64_t nonce = 0;
+};
+struct [[gnu::packed]] Welcome {
+  Refusal refusal = Refusal::kNone;
+  uint64_t incarnation = 0;
+  uint64_t nonce = 0;
+};
+constexpr size_t kHelloEnd = sizeof(Hello) + kProofBytes;  // in the transcript
+constexpr size_t kWelcomeEnd = kHelloEnd + sizeof(Welcome) + kProofBytes;
+
+std::string bytes_of(const auto& message) {
+  return {reinterpret_cast<const char*>(&message), sizeof message};
+}
+
+// Fields that have yet to arrive keep their defaults.
+template <typename Message>
+Message read(std::string_view bytes) {
+  Message message;
+  bytes.copy(reinterpret_cast<char*>(&message), sizeof message);
+  return message;
 }
 
 }  // namespace
@@ -83,65 +98,53 @@ bool Handshake::advance(std::string_view& input, std::string& output) {
   if (!greeted_) return false;
   if (tls_) return tls_->advance(input, output);
   // A hello alone could be a replay. The dialer's proof covers the listener's nonce.
-  if (role_ == Role::kListener)
-    return await_proof(kForProof, hello_bytes_ + kWelcomeBytes + kWordBytes, input);
-  output += sign(kForProof, transcript_).substr(0, kWordBytes);
+  if (role_ == Role::kListener) return await_proof(kForProof, kWelcomeEnd + kProofBytes, input);
+  output += sign(kForProof, transcript_).substr(0, kProofBytes);
   return true;
 }
 
 bool Handshake::greet(std::string_view& input, std::string& output) {
-  if (transcript_.empty()) send_hello(output);
-  if (!fill_to(transcript_, hello_bytes_ + 1, input)) return false;
-  const auto refusal = static_cast<Refusal>(transcript_[hello_bytes_]);
-  if (refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(refusal));
-  if (!await_proof(kForWelcome, hello_bytes_ + kWelcomeBytes, input)) return false;
-  peer_.incarnation = decode_word(std::string_view(transcript_).substr(hello_bytes_ + 1));
+  if (transcript_.empty()) {
+    transcript_ = bytes_of(Hello{.tls = static_cast<uint8_t>(options_.tls),
+                                 .node = options_.self.node,
+                                 .incarnation = options_.self.incarnation,
+                                 .target = peer_.node,
+                                 .counter = static_cast<uint8_t>(charge_.tag()),
+                                 .job = charge_.job,
+                                 .nonce = make_nonce()});
+    append_proof(kForHello);
+    output += transcript_;
+    std::string_view nothing;
+    if (options_.tls) tls_.emplace(role_, sign(kForTlsKey, transcript_)).advance(nothing, output);
+  }
+  fill_to(transcript_, kWelcomeEnd, input);
+  const auto welcome = read<Welcome>(std::string_view(transcript_).substr(kHelloEnd));
+  if (welcome.refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(welcome.refusal));
+  if (!await_proof(kForWelcome, kWelcomeEnd, input)) return false;
+  peer_.incarnation = welcome.incarnation;
   return true;
 }
 
-void Handshake::send_hello(std::string& output) {
-  std::string fields;
-  append_varint(fields, options_.tls ? 1 : 0);
-  append_varint(fields, static_cast<NodeId>(options_.self.node + 1));
-  fields += encode_word(options_.self.incarnation);
-  append_varint(fields, peer_.node);
-  append_varint(fields, charge_.tag());
-  append_varint(fields, charge_.job);
-  fields += make_nonce();
-  transcript_ = std::string(kMagic) + kVersion + static_cast<char>(fields.size() + kWordBytes) + fields;
-  append_proof(kForHello);
-  hello_bytes_ = transcript_.size();
-  output += transcript_;
-  std::string_view nothing;
-  if (options_.tls) tls_.emplace(role_, sign(kForTlsKey, transcript_)).advance(nothing, output);
-}
-
 bool Handshake::answer_hello(std::string_view& input, std::string& output) {
-  if (!fill_to(transcript_, kPreambleBytes, input)) return false;
-  if (!transcript_.starts_with(kMagic)) fail(Fault::kCorrupt, "the other end is not prefixsort");
-  if (transcript_[kMagic.size()] != kVersion) refuse(Refusal::kVersion, output);
-  hello_bytes_ = kPreambleBytes + static_cast<uint8_t>(transcript_[kPreambleBytes - 1]);
-  if (!fill_to(transcript_, hello_bytes_, input)) return false;
+  const bool is_whole = fill_to(transcript_, kHelloEnd, input);
+  const auto hello = read<Hello>(transcript_);
+  if (hello.magic != Hello().magic) fail(Fault::kCorrupt, "the other end is not prefixsort");
+  if (hello.version != Hello().version) refuse(Refusal::kVersion, output);
+  if (!is_whole) return false;
   const auto proves_hello = [&](const std::string& secret) {
     secret_ = secret;
-    return hello_bytes_ >= kPreambleBytes + kWordBytes && is_proven(kForHello);
+    return is_proven(kForHello);
   };
   if (std::ranges::none_of(options_.secrets(), proves_hello)) refuse(Refusal::kSecret, output);
+  charge_ = Charge::of_tag(hello.job, hello.counter);
+  peer_ = {hello.node, hello.incarnation};
+  if ((hello.tls != 0) != options_.tls) refuse(Refusal::kTls, output);
+  if (hello.target != options_.self.node) refuse(Refusal::kTarget, output);
 
-  ByteReader reader(std::string_view(transcript_).substr(kPreambleBytes));
-  const bool tls = reader.varint() != 0;
-  const Peer peer{static_cast<NodeId>(reader.varint() - 1), decode_word(reader.bytes(kWordBytes))};
-  const uint64_t target = reader.varint();
-  const uint64_t tag = reader.varint();
-  charge_ = Charge::of_tag(reader.varint(), tag);
-  peer_ = peer;
-  if (tls != options_.tls) refuse(Refusal::kTls, output);
-  if (target != options_.self.node) refuse(Refusal::kTarget, output);
-
-  if (tls) tls_.emplace(role_, sign(kForTlsKey, transcript_));
-  transcript_ += static_cast<char>(Refusal::kNone) + encode_word(options_.self.incarnation) + make_nonce();
+  if (options_.tls) tls_.emplace(role_, sign(kForTlsKey, transcript_));
+  transcript_ += bytes_of(Welcome{.incarnation = options_.self.incarnation, .nonce = make_nonce()});
   append_proof(kForWelcome);
-  output += transcript_.substr(hello_bytes_);
+  output += transcript_.substr(kHelloEnd);
   return true;
 }
 
@@ -156,14 +159,14 @@ std::string Handshake::sign(char purpose, std::string_view bytes) const {
 }
 
 void Handshake::append_proof(char purpose) {
-  transcript_ += sign(purpose, transcript_).substr(0, kWordBytes);
+  transcript_ += sign(purpose, transcript_).substr(0, kProofBytes);
 }
 
 // Whether the transcript ends in the proof of what is before it.
 bool Handshake::is_proven(char purpose) const {
-  const size_t signed_bytes = transcript_.size() - kWordBytes;
+  const size_t signed_bytes = transcript_.size() - kProofBytes;
   const std::string proof = sign(purpose, {transcript_.data(), signed_bytes});
-  return CRYPTO_memcmp(proof.data(), &transcript_[signed_bytes], kWordBytes) == 0;
+  return CRYPTO_memcmp(proof.data(), &transcript_[signed_bytes], kProofBytes) == 0;
 }
 
 }  // namespace prefixsort

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,12 +30,11 @@ class Handshake {
   // Filled in as far as known: a listener learns both from a hello with a valid proof.
   Peer peer() const { return peer_; }
   Charge charge() const { return charge_; }
-  // The finished session, or null without TLS.
-  std::unique_ptr<TlsSession> make_session() const { return tls_ ? tls_->make_session() : nullptr; }
+  // Once it has finished.
+  RecordLayer make_records() const { return tls_ ? tls_->make_records() : RecordLayer({}, {}); }
 
  private:
   bool greet(std::string_view& input, std::string& output);
-  void send_hello(std::string& output);
   bool answer_hello(std::string_view& input, std::string& output);
   // Fills the transcript to that size, and throws unless it then ends in the proof.
   bool await_proof(char purpose, size_t size, std::string_view& input);
@@ -50,7 +48,6 @@ class Handshake {
   bool greeted_ = false;  // hello and welcome have passed
   Peer peer_;
   Charge charge_;
-  size_t hello_bytes_ = 0;
   std::string transcript_;  // hello, welcome and proof, so far
   std::optional<TlsHandshake> tls_;
 };

@@ -14,34 +14,24 @@ void Outbox::add_handshake(std::string_view bytes, uint64_t call, Charge charge)
   if (!bytes.empty()) shares_.push_back({staged_.append(bytes).size(), call, charge});
 }
 
-void Outbox::open(FrameFormat format, TlsSession* session) {
-  format_ = format;
-  session_ = session;
-}
-
 bool Outbox::withdraw(uint64_t call) {
   const auto matches = [call](const Frame& frame) { return frame.call == call; };
   return small_frames_.remove_if(matches) + large_frames_.remove_if(matches) > 0;
 }
 
 std::string_view Outbox::next() {
-  if (format_ && written_bytes_ == 0 && staged_.size() <= kRecordBytes) {
-    while (!small_frames_.empty()) stage_first(small_frames_, *format_);
-    if (!large_frames_.empty()) stage_first(large_frames_, *format_);
+  if (records_ != nullptr && written_bytes_ == 0 && staged_.size() <= kRecordBytes) {
+    while (!small_frames_.empty()) stage_first(small_frames_);
+    if (!large_frames_.empty()) stage_first(large_frames_);
   }
   return std::string_view(staged_).substr(written_bytes_);
 }
 
-void Outbox::stage_first(std::list<Frame>& frames, FrameFormat format) {
+void Outbox::stage_first(std::list<Frame>& frames) {
   const Frame& frame = frames.front();
-  const auto [header, trailer] = make_envelope(frame, format);
-  const size_t text_bytes = header.size() + frame.body.size();
-  staged_.reserve(staged_.size() + sealed_bytes(text_bytes));
-  if (session_ != nullptr) {
-    session_->seal(header, frame.body, staged_);
-  } else {
-    staged_.append(header).append(frame.body).append(trailer);
-  }
+  const std::string header = header_of(frame, writer_);
+  staged_.reserve(staged_.size() + sealed_bytes(header.size() + frame.body.size()));
+  records_->seal(header, frame.body, staged_);
   shares_.push_back({staged_.size(), frame.call, frame.charge});
   frames.pop_front();
 }

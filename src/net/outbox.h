@@ -4,18 +4,19 @@
 #include <list>
 
 #include "net/frame.h"
-#include "net/tls_session.h"
+#include "net/record_layer.h"
 
 namespace prefixsort {
 
-// What one connection has yet to write. Every byte keeps its frame's charge until the socket takes it,
-// and no TLS record holds parts of two frames.
+// What one connection has yet to write. Every byte keeps its frame's charge until the socket takes it.
 class Outbox {
  public:
+  explicit Outbox(Role writer) : writer_(writer) {}
+
   // Frames wait until `open`. Handshake bytes go out as they are, at once.
   void add(Frame frame);
   void add_handshake(std::string_view bytes, uint64_t call, Charge charge);
-  void open(FrameFormat format, TlsSession* session);
+  void open(RecordLayer& records) { records_ = &records; }
   // Drops the call's frame, unless it is on its way already.
   bool withdraw(uint64_t call);
 
@@ -32,10 +33,10 @@ class Outbox {
     Charge charge;
   };
 
-  void stage_first(std::list<Frame>& frames, FrameFormat format);
+  void stage_first(std::list<Frame>& frames);
 
-  std::optional<FrameFormat> format_;
-  TlsSession* session_ = nullptr;
+  Role writer_;
+  RecordLayer* records_ = nullptr;
   std::list<Frame> small_frames_;  // lists, because an empty deque holds half a kilobyte
   std::list<Frame> large_frames_;
   std::string staged_;  // as it goes on the wire

@@ -106,9 +106,9 @@ bool TlsHandshake::advance(std::string_view& input, std::string& output) {
   fail(Fault::kCorrupt, "TLS failed: {}", reason != nullptr ? reason : "the peer gave up");
 }
 
-std::unique_ptr<TlsSession> TlsHandshake::make_session(uint64_t records_per_key) const {
+RecordLayer TlsHandshake::make_records(uint64_t records_per_key) const {
   invariant(!sending_.empty() && !receiving_.empty(), "a finished handshake has a secret for each direction");
-  return std::make_unique<TlsSession>(sending_, receiving_, records_per_key);
+  return {sending_, receiving_, records_per_key};
 }
 
 }  // namespace prefixsort
