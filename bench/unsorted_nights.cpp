@@ -1,18 +1,20 @@
 // What a rewritten night costs one origin in three ways. See journal/unsorted-nights.md.
 //
-//   sorted  the product: sorted runs, whose slices are hashed when their holders call
+//   sorted  sorted runs, whose slices are hashed when their holders call
 //   binned  no sort: each key is appended to its range's blocks, which are hashed likewise
-//   kept    keys whose hashes the origin kept from last night are dropped at once; the rest go the first way
+//   sifted  the product: keys whose hashes the origin has kept are taken out at once, and only the rest are
+//           sorted; but where keys have moved, it goes the first way
 //
 // usage: unsorted_nights LAST_NIGHT_FILE TONIGHT_FILE RANGES SCRATCH_FOLDER
 //
-// In place of a holder, the same 2.3% of the fingerprints are asked for in each way. Keys must be under 64
+// In place of a holder, the same 2.3% of the fingerprints are asked for in the first two. Keys must be under 64
 // KiB.
 
 #include <cstdio>
 #include <ctime>
 #include <deque>
 
+#include "delta/sieve.h"
 #include "exchange/fingerprinted_slice.h"
 #include "exchange/rice.h"
 #include "format/fixed_record.h"
@@ -121,46 +123,40 @@ struct Result {
 class Origin {
  public:
   Origin(const Path& last_night, size_t ranges, Path folder) : folder_(std::move(folder)) {
-    KeyHasher hasher(kSecret);
     std::vector<std::string> sample;
-    std::vector<uint64_t> kept;
-    read_keys(last_night, [&](const auto& keys) {
-      for (const std::string_view key : keys) hasher.add(key);
+    pb::KeptHeader header;
+    *header.mutable_totals() = to_message(read_keys(last_night, [&](const auto& keys) {
       for (size_t at = 0; at < keys.size(); at += 32) sample.emplace_back(keys[at]);
-      for (const Hash128 hash : hasher.take()) kept.push_back(static_cast<uint64_t>(hash) | 1);
-    });
-    File::create(folder_ / "kept").write_at(0, {reinterpret_cast<const char*>(kept.data()), 8 * kept.size()});
+    }));
     std::ranges::sort(sample);
     for (size_t range = 1; range < ranges; ++range)
       splitters_.push_back(sample[range * sample.size() / ranges]);
     splitters_.erase(std::ranges::unique(splitters_).begin(), splitters_.end());
+    for (const std::string& splitter : splitters_) list_.add(splitter, 0);
+    header.set_secret(kSecret);
+    header.set_splitters(list_.stored());
+    const SourceRuns runs = sort(last_night, {});
+    const double started = process_seconds();
+    write_kept_hashes(nullptr, runs, header, File::create(folder_ / "kept"), [] {});
+    keeping_seconds = process_seconds() - started;
   }
 
-  Result sorted(const Path& input, double started) {
-    LineReader lines(open_files({input}));
-    const Runs written = write_runs(lines, {.memory_bytes = kMemoryBytes,
-                                            .expected_bytes = std::filesystem::file_size(input),
-                                            .file = kSourceRunOptions,
-                                            .new_path = [&] { return folder_ / std::to_string(++files_); }});
-    Result result{process_seconds() - started};
-    SourceRuns runs;
-    for (const Path& path : written.paths) {
-      runs.push_back(std::make_unique<KeyFile>(File::open(path)));
-      result.written_bytes += std::filesystem::file_size(path);
+  Result sorted(const Path& input, double started) { return serve(sort(input, {}), started); }
+
+  Result sifted(const Path& input, double started) {
+    const KeptHashes kept(folder_ / "kept");
+    Sieve sieve(kept, [] {});
+    const SourceRuns runs = sort(input, {.filter = [&](std::span<char> lines) { return sieve.sift(lines); }});
+    if (sieve.known().keys == 0) return serve(runs, started);
+    sieve.finish(File::create(folder_ / "dropped"));
+    const KeyFile dropped(File::open(folder_ / "dropped"));
+    Result result{process_seconds() - started, written_bytes_ + std::filesystem::file_size(dropped.path())};
+    std::filesystem::remove(dropped.path());
+    for (size_t range = 0; range <= list_.size(); ++range) {
+      const Bounds bounds = Bounds::of_range(list_, range);
+      for_each_dropped(dropped, bounds, [&](const CountedHash& key) { checksums_ += key.count; });
+      for (SliceCursor keys(runs, bounds); keys.next();) result.asked.add(keys.entry().key, keys.entry().count);
     }
-    for (size_t range = 0; range <= splitters_.size(); ++range) {
-      Bounds bounds{range == 0 ? "" : splitters_[range - 1]};
-      if (range < splitters_.size()) bounds.to = splitters_[range];
-      Scratch scratch(budget_);
-      FingerprintedSlice slice(scratch);
-      SpillBuffer reply(scratch);
-      slice.open({runs, bounds}, {kSecret, kModulus, UINT64_MAX}, reply);
-      reply.seal();
-      slice.answer(
-          asks_for(reply, scratch), [](uint64_t) {},
-          [&](const Entry& key) { result.asked.add(key.key, key.count); });
-    }
-    for (const Path& path : written.paths) std::filesystem::remove(path);
     return result;
   }
 
@@ -200,55 +196,41 @@ class Origin {
     return result;
   }
 
-  // The table has 64 bits of each hash, and a real one would need each key's range too.
-  Result kept(const Path& input, double started) {
-    constexpr size_t kAhead = 16;
-    const File file = File::open(folder_ / "kept");
-    const size_t cells = file.size() / sizeof(uint64_t) * 3 / 2;
-    const Pages pages(cells * sizeof(uint64_t));
-    auto* const table = reinterpret_cast<uint64_t*>(pages.data());
-    std::vector<uint64_t> hashes;
-    const auto find_each = [&](auto found) {
-      for (size_t at = 0; at < hashes.size(); ++at) {
-        if (at + kAhead < hashes.size())
-          __builtin_prefetch(table + fingerprint_of(hashes[at + kAhead], cells));
-        size_t cell = fingerprint_of(hashes[at], cells);
-        while (table[cell] != 0 && table[cell] != hashes[at]) cell = cell + 1 < cells ? cell + 1 : 0;
-        found(at, table[cell]);
-      }
-    };
-    for (uint64_t at = 0; at < file.size(); at += 8 * hashes.size()) {
-      hashes.resize(std::min<uint64_t>(8192, (file.size() - at) / 8));
-      file.read_at(at, reinterpret_cast<char*>(hashes.data()), 8 * hashes.size());
-      find_each([&](size_t one, uint64_t& cell) { cell = hashes[one]; });
+  double keeping_seconds = 0;
+
+ private:
+  SourceRuns sort(const Path& input, LineReaderOptions options) {
+    LineReader lines(open_files({input}), std::move(options));
+    const Runs written = write_runs(lines, {.memory_bytes = kMemoryBytes,
+                                            .expected_bytes = std::filesystem::file_size(input),
+                                            .file = kSourceRunOptions,
+                                            .new_path = [&] { return folder_ / std::to_string(++files_); }});
+    SourceRuns runs;
+    written_bytes_ = 0;
+    for (const Path& path : written.paths) {
+      runs.push_back(std::make_unique<KeyFile>(File::open(path)));
+      written_bytes_ += std::filesystem::file_size(path);
+      std::filesystem::remove(path);
     }
-    KeyHasher hasher(kSecret);
-    File next_kept = File::temporary(folder_);
-    uint64_t kept_bytes = 0;
-    std::string unknown;
-    read_keys(input, [&](const auto& keys) {
-      for (const std::string_view key : keys) hasher.add(key);
-      hashes.clear();
-      for (const Hash128 hash : hasher.take()) hashes.push_back(static_cast<uint64_t>(hash) | 1);
-      find_each([&](size_t at, uint64_t cell) {
-        if (cell == 0) unknown.append(keys[at].data(), keys[at].size() + 1);
-      });
-      next_kept.write_at(kept_bytes, {reinterpret_cast<const char*>(hashes.data()), 8 * hashes.size()});
-      kept_bytes += 8 * hashes.size();
-    });
-    // A product would sort them where they are, so this copy is not counted.
-    const double before_copy = process_seconds();
-    File::create(folder_ / "unknown").write_at(0, unknown);
-    uncounted_seconds += process_seconds() - before_copy;
-    Result result = sorted(folder_ / "unknown", started + uncounted_seconds);
-    std::filesystem::remove(folder_ / "unknown");
-    result.written_bytes += kept_bytes;
+    return runs;
+  }
+
+  Result serve(const SourceRuns& runs, double started) {
+    Result result{process_seconds() - started, written_bytes_};
+    for (size_t range = 0; range <= list_.size(); ++range) {
+      const Bounds bounds = Bounds::of_range(list_, range);
+      Scratch scratch(budget_);
+      FingerprintedSlice slice(scratch);
+      SpillBuffer reply(scratch);
+      slice.open({runs, bounds}, {kSecret, kModulus, UINT64_MAX}, reply);
+      reply.seal();
+      slice.answer(
+          asks_for(reply, scratch), [](uint64_t) {},
+          [&](const Entry& key) { result.asked.add(key.key, key.count); });
+    }
     return result;
   }
 
-  double uncounted_seconds = 0;
-
- private:
   static SpillBuffer asks_for(const SpillBuffer& reply, Scratch& scratch) {
     SpillBuffer packets(scratch);
     AskWriter asks(packets);
@@ -303,6 +285,8 @@ class Origin {
 
   Path folder_;
   std::vector<std::string> splitters_;
+  KeyList list_;  // of the same
+  uint64_t written_bytes_ = 0;  // by the last sort
   SpillBudget budget_{.free_bytes = 240 << 20, .folder = folder_, .merge_bytes = 15 << 20};
   size_t files_ = 0;
   std::string text_;
@@ -315,12 +299,13 @@ void compare_ways(const Path& last_night, const Path& tonight, size_t ranges, co
   const Totals input = read_keys(tonight, [](const auto&) {});
   const double per_key = 1e9 / static_cast<double>(input.keys);
   fmt::print("reading alone: {:.0f} ns a key\n", (process_seconds() - started) * per_key);
+  fmt::print("keeping the hashes, after the commit: {:.0f} ns a key\n", origin.keeping_seconds * per_key);
   std::vector<Totals> asked;
   for (const auto& [name, way] :
-       {std::pair{"sorted", &Origin::sorted}, {"binned", &Origin::binned}, {"kept", &Origin::kept}}) {
+       {std::pair{"sorted", &Origin::sorted}, {"binned", &Origin::binned}, {"sifted", &Origin::sifted}}) {
     started = process_seconds();
     const Result result = (origin.*way)(tonight, started);
-    const double seconds = process_seconds() - started - origin.uncounted_seconds;
+    const double seconds = process_seconds() - started;
     fmt::print("{}: {:.0f} ns a key, {:.0f} of them before the first call; wrote {:.2f} N\n", name,
                seconds * per_key, result.reading_seconds * per_key,
                static_cast<double>(result.written_bytes) / static_cast<double>(input.bytes));
