@@ -16,7 +16,7 @@ TOO_MANY = "too many keys had changed or moved"
 def links(count, seed=1, host=None):
     rng = random.Random(seed)
     return [
-        b"org,example,host%d)/archive/pages/%s" % (host or rng.randrange(50), rng.randbytes(12).hex().encode())
+        b"org,example,host%d)/archive/pages/%024x" % (host or rng.randrange(50), rng.getrandbits(96))
         for _ in range(count)
     ]
 

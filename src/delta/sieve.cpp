@@ -91,36 +91,28 @@ size_t Sieve::sift(std::span<char> lines) {
     if (!is_worth_loading(hasher.take())) return lines.size();
     load();
   }
-  // Every look at the table misses the cache and the TLB, and few such misses can be served at once. So a
-  // batch's lines are fetched one by one, while the next batch is hashed.
   size_t unknown_bytes = 0;
-  std::vector<KeyRef> waiting;
-  std::vector<Hash128> hashes;
   std::vector<KeyRef> unknown;
-  Totals known;
-  const auto take_batch = [&](std::span<const KeyRef> keys) {
-    for (size_t at = 0; at < std::max(keys.size(), hashes.size()); ++at) {
-      if (at < hashes.size()) table_->prefetch(hashes[at]);
-      if (at >= keys.size()) continue;
-      hasher.add({lines.data() + keys[at].offset, keys[at].length});
-      known.add({lines.data() + keys[at].offset, keys[at].length}, 1);
+  for_each_batch(text, [&](std::span<const KeyRef> keys) {
+    hash_all(keys);
+    const std::span<const Hash128> hashes = hasher.take();
+    // Every look at the table misses the cache, so its lines arrive while the keys are added up.
+    constexpr size_t kAtOnce = 8;
+    Totals known;
+    for (size_t at = 0; at < keys.size(); at += kAtOnce) {
+      const size_t count = std::min(kAtOnce, keys.size() - at);
+      for (const Hash128 hash : hashes.subspan(at, count)) table_->prefetch(hash);
+      known += add_up(lines.data(), keys.subspan(at, count));
     }
     unknown.clear();
-    if (const std::lock_guard lock(mutex_); !hashes.empty())
-      known_sum_ += run_fastest<take_all>(*table_, hashes, waiting, unknown);
-    known -= add_up(lines.data(), unknown);
+    const std::lock_guard lock(mutex_);
+    known_sum_ += run_fastest<take_all>(*table_, hashes, keys, unknown);
+    known_ += known -= add_up(lines.data(), unknown);
     for (const KeyRef& key : unknown) {
       std::memmove(&lines[unknown_bytes], &lines[key.offset], key.length + 1);
       unknown_bytes += key.length + 1;
     }
-    const std::span<const Hash128> next = hasher.take();
-    hashes.assign(next.begin(), next.end());
-    waiting.assign(keys.begin(), keys.end());
-  };
-  for_each_batch(text, take_batch);
-  take_batch({});
-  const std::lock_guard lock(mutex_);
-  known_ += known;
+  });
   return unknown_bytes;
 }
 
