@@ -7,8 +7,8 @@
 //
 // usage: unsorted_nights LAST_NIGHT_FILE TONIGHT_FILE RANGES SCRATCH_FOLDER
 //
-// In place of a holder, the same 2.3% of the fingerprints are asked for in the first two. Keys must be under 64
-// KiB.
+// In place of a holder, the same 2.3% of the fingerprints are asked for in the first two. Keys must be under
+// 64 KiB.
 
 #include <cstdio>
 #include <ctime>
@@ -145,9 +145,10 @@ class Origin {
 
   Result sifted(const Path& input, double started) {
     const KeptHashes kept(folder_ / "kept");
+    if (LineReader start(open_files({input})); !Sieve::would_find_keys(kept, start))
+      return sorted(input, started);
     Sieve sieve(kept, [] {});
     const SourceRuns runs = sort(input, {.filter = [&](std::span<char> lines) { return sieve.sift(lines); }});
-    if (sieve.known().keys == 0) return serve(runs, started);
     sieve.finish(File::create(folder_ / "dropped"));
     const KeyFile dropped(File::open(folder_ / "dropped"));
     Result result{process_seconds() - started, written_bytes_ + std::filesystem::file_size(dropped.path())};
@@ -155,7 +156,8 @@ class Origin {
     for (size_t range = 0; range <= list_.size(); ++range) {
       const Bounds bounds = Bounds::of_range(list_, range);
       for_each_dropped(dropped, bounds, [&](const CountedHash& key) { checksums_ += key.count; });
-      for (SliceCursor keys(runs, bounds); keys.next();) result.asked.add(keys.entry().key, keys.entry().count);
+      for (SliceCursor keys(runs, bounds); keys.next();)
+        result.asked.add(keys.entry().key, keys.entry().count);
     }
     return result;
   }
@@ -285,7 +287,7 @@ class Origin {
 
   Path folder_;
   std::vector<std::string> splitters_;
-  KeyList list_;  // of the same
+  KeyList list_;                // of the same
   uint64_t written_bytes_ = 0;  // by the last sort
   SpillBudget budget_{.free_bytes = 240 << 20, .folder = folder_, .merge_bytes = 15 << 20};
   size_t files_ = 0;

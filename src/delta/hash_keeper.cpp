@@ -29,6 +29,7 @@ HashKeeper::HashKeeper(Options options) : options_(std::move(options)) {
 Path HashKeeper::path_of(uint64_t table) const { return options_.folder / fmt::format("{:x}", table); }
 
 std::shared_ptr<const KeptHashes> HashKeeper::find(uint64_t table, uint64_t job) {
+  if (job == 0) return nullptr;
   std::unique_lock lock(mutex_);
   written_.wait_for(lock, std::chrono::seconds(3), [&] { return !writing_.contains(table); });
   if (!jobs_.contains(table)) return nullptr;

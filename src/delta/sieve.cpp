@@ -30,6 +30,11 @@ namespace {
   return sum;
 }
 
+std::span<const Hash128> hash_all(const char* text, std::span<const KeyRef> keys, KeyHasher& hasher) {
+  for (const KeyRef& key : keys) hasher.add({text + key.offset, key.length});
+  return hasher.take();
+}
+
 // Calls `take(lines)` on a few hundred at a time, while their text is in the cache.
 template <typename Take>
 void for_each_batch(std::string_view text, Take take) {
@@ -48,65 +53,56 @@ void for_each_batch(std::string_view text, Take take) {
 
 }  // namespace
 
-Sieve::Sieve(const KeptHashes& kept, std::function<void()> check)
-    : kept_(kept), check_(std::move(check)), sample_(kept.sample()) {}
+bool Sieve::would_find_keys(const KeptHashes& kept, LineReader& input) {
+  const std::vector<uint64_t> sample = kept.sample();
+  KeyHasher hasher(kept.header().secret());
+  std::string text(kMaxKeyBytes + 1 + kScanStepBytes, '\0');
+  std::set<uint64_t> tried;  // a key that repeats says no more
+  for (uint64_t bytes = 0; bytes <= kept.header().totals().bytes() / 16;) {
+    const size_t size = input.read(text.data(), kMaxKeyBytes + 1);
+    if (size == 0) break;
+    bytes += size;
+    for_each_batch({text.data(), size}, [&](std::span<const KeyRef> keys) {
+      for (const Hash128 hash : hash_all(text.data(), keys, hasher)) {
+        if (kept.is_sampled(hash)) tried.insert(static_cast<uint64_t>(hash));
+      }
+    });
+    if (tried.size() <= std::min<size_t>(32, sample.size() / 2)) continue;
+    const auto is_kept = [&](uint64_t lead) { return std::ranges::binary_search(sample, lead); };
+    if (10 * std::ranges::count_if(tried, is_kept) >= 9 * std::ssize(tried)) return true;
+    tried.clear();
+  }
+  return false;
+}
 
-void Sieve::load() {
-  sample_ = std::vector<uint64_t>();
-  HashCounts& table = table_.emplace(kept_.header().entries());
+Sieve::Sieve(const KeptHashes& kept, std::function<void()> check)
+    : kept_(kept), check_(std::move(check)), table_(kept.header().entries()) {
   std::vector<CountedHash> keys;
   for (uint64_t record = 0; record < kept_.records(); ++record) {
     check_();
     kept_.read(record, keys);
-    run_fastest<add_all>(table, keys);
+    run_fastest<add_all>(table_, keys);
   }
-}
-
-bool Sieve::is_worth_loading(std::span<const Hash128> hashes) {
-  std::set<uint64_t> seen;  // a key that repeats says no more
-  for (const Hash128 hash : hashes) {
-    if (!kept_.is_sampled(hash) || !seen.insert(static_cast<uint64_t>(hash)).second) continue;
-    ++tried_;
-    found_ += std::ranges::binary_search(sample_, static_cast<uint64_t>(hash)) ? 1 : 0;
-  }
-  if (tried_ > std::min<size_t>(32, sample_.size() / 2)) {
-    if (!has_given_up_ && 10 * found_ >= 9 * tried_) return true;
-    tried_ = found_ = 0;
-  }
-  passed_keys_ += hashes.size();
-  has_given_up_ = passed_keys_ > kept_.header().totals().keys() / 16;
-  return false;
 }
 
 size_t Sieve::sift(std::span<char> lines) {
   check_();
-  if (has_given_up_) return lines.size();
-  const std::string_view text(lines.data(), lines.size());
   KeyHasher hasher(kept_.header().secret());
-  const auto hash_all = [&](std::span<const KeyRef> keys) {
-    for (const KeyRef& key : keys) hasher.add({lines.data() + key.offset, key.length});
-  };
-  if (const std::lock_guard lock(mutex_); !table_) {
-    for_each_batch(text.substr(0, 2 << 20), hash_all);
-    if (!is_worth_loading(hasher.take())) return lines.size();
-    load();
-  }
   size_t unknown_bytes = 0;
   std::vector<KeyRef> unknown;
-  for_each_batch(text, [&](std::span<const KeyRef> keys) {
-    hash_all(keys);
-    const std::span<const Hash128> hashes = hasher.take();
+  for_each_batch({lines.data(), lines.size()}, [&](std::span<const KeyRef> keys) {
+    const std::span<const Hash128> hashes = hash_all(lines.data(), keys, hasher);
     // Every look at the table misses the cache, so its lines arrive while the keys are added up.
     constexpr size_t kAtOnce = 8;
     Totals known;
     for (size_t at = 0; at < keys.size(); at += kAtOnce) {
       const size_t count = std::min(kAtOnce, keys.size() - at);
-      for (const Hash128 hash : hashes.subspan(at, count)) table_->prefetch(hash);
+      for (const Hash128 hash : hashes.subspan(at, count)) table_.prefetch(hash);
       known += add_up(lines.data(), keys.subspan(at, count));
     }
     unknown.clear();
     const std::lock_guard lock(mutex_);
-    known_sum_ += run_fastest<take_all>(*table_, hashes, keys, unknown);
+    known_sum_ += run_fastest<take_all>(table_, hashes, keys, unknown);
     known_ += known -= add_up(lines.data(), unknown);
     for (const KeyRef& key : unknown) {
       std::memmove(&lines[unknown_bytes], &lines[key.offset], key.length + 1);
@@ -117,9 +113,7 @@ size_t Sieve::sift(std::span<char> lines) {
 }
 
 pb::Sifted Sieve::finish(File dropped) {
-  invariant(table_.has_value(), "only a sieve that has found keys lists the others");
-  HashCounts& table = *table_;
-  const HashCounts::Filter left(table);
+  const HashCounts::Filter left(table_);
   KeyFileWriter out(std::move(dropped), {});
   Hash128 sum = known_sum_;
   std::vector<CountedHash> keys;
@@ -129,11 +123,11 @@ pb::Sifted Sieve::finish(File dropped) {
     std::erase_if(keys, [&](const CountedHash& key) {
       return key.count <= HashCounts::kMostCount && !left.may_have(key.hash);
     });
-    for (const CountedHash& key : keys) table.prefetch(key.hash);
+    for (const CountedHash& key : keys) table_.prefetch(key.hash);
     for (CountedHash& key : keys) {
       // Copies that the table could not count have gone through as new.
       const uint64_t counted = std::min(key.count, HashCounts::kMostCount);
-      key.count -= counted - table.take(key.hash, counted);
+      key.count -= counted - table_.take(key.hash, counted);
       sum += key.hash * key.count;
     }
     std::erase_if(keys, [](const CountedHash& key) { return key.count == 0; });

@@ -72,12 +72,17 @@ class SieveTest : public testing::Test {
     return std::make_unique<KeptHashes>(kept_path_);
   }
 
-  // Returns what passes.
-  static KeyCounts sift(Sieve& sieve, const KeyCounts& keys) {
+  static std::string text_of(const KeyCounts& keys) {
     std::string text;
     for (const auto& [key, count] : keys) {
       for (uint64_t copy = 0; copy < count; ++copy) text += key + '\n';
     }
+    return text;
+  }
+
+  // Returns what passes.
+  static KeyCounts sift(Sieve& sieve, const KeyCounts& keys) {
+    std::string text = text_of(keys);
     text.reserve(text.size() + kPaddingBytes);
     KeyCounts passed;
     std::string_view rest(text.data(), sieve.sift(text));
@@ -170,26 +175,25 @@ TEST_F(SieveTest, AnyChainOfNightsMatchesAMultiset) {
   }
 }
 
-TEST_F(SieveTest, WhereKeysHaveMovedItTakesNothingOut) {
-  const KeyCounts keys = some_keys(1, 1000);
+TEST_F(SieveTest, ItIsNotUsedWhereKeysHaveMoved) {
+  const auto numbered = [](size_t first, size_t step) {
+    KeyCounts keys;
+    for (size_t at = 0; at < 5000; ++at) keys[fmt::format("key {:05}", first + (at * step))] = 1;
+    return keys;
+  };
+  const KeyCounts keys = numbered(0, 1);
   const auto kept = keep(keys, runs_of({keys}), nullptr);
-  const KeyCounts half_moved = keys_within({keys, some_keys(2, 1000)});
-  Sieve sieve(*kept, [] {});
-  EXPECT_TRUE(sift(sieve, half_moved) == half_moved);
-  EXPECT_TRUE(sift(sieve, keys) == keys) << "it has given up";
-  EXPECT_EQ(sieve.known().keys, 0);
-}
-
-TEST_F(SieveTest, OldKeysThatPassAreDroppedAndAddedAgain) {
-  const KeyCounts keys = some_keys(1, 2000);
-  const auto kept = keep(keys, runs_of({keys}), nullptr);
-  const KeyCounts first{{"new", 20}, *keys.find("key 0 1")};
-  KeyCounts rest = keys;
-  rest.erase("key 0 1");
-  Sieve sieve(*kept, [] {});
-  EXPECT_TRUE(sift(sieve, first) == first);
-  EXPECT_TRUE(sift(sieve, rest).empty());
-  EXPECT_TRUE(update(keys, finish(sieve, first), {}, 100) == keys_within({first, rest}));
+  const auto would_find = [&](const KeyCounts& tonight) {
+    const Path path = folder_.new_path();
+    write_file(path, text_of(tonight));
+    LineReader input(open_files({path}));
+    return Sieve::would_find_keys(*kept, input);
+  };
+  EXPECT_TRUE(would_find(numbered(200, 1)));
+  EXPECT_FALSE(would_find(numbered(0, 2)));
+  KeyCounts hot = numbered(4990, 1);
+  for (size_t at = 0; at < 10; ++at) hot[fmt::format("key {:05}", at)] = 9000;
+  EXPECT_FALSE(would_find(hot));
 }
 
 TEST_F(SieveTest, AKeyMayRepeatMoreOftenThanTheTableCounts) {
@@ -211,6 +215,7 @@ TEST_F(SieveTest, NoDamageGivesWrongKeys) {
     File::create(kept_path_).write_at(0, damaged);
     const auto use = [&] {
       const KeptHashes kept(kept_path_);
+      kept.sample();
       Sieve sieve(kept, [] {});
       finish(sieve, sift(sieve, keys));
     };

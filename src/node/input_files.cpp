@@ -142,8 +142,7 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
   listing.set_listed_ns(static_cast<uint64_t>(now.count()));
   if (files.files() <= request.most_sizes())
     files.for_each([&](const ListedFile& file) { listed.add_sizes(file.bytes); });
-  if (const auto kept =
-          request.base_job() ? node.kept_hashes.find(request.table(), request.base_job()) : nullptr)
+  if (const auto kept = node.kept_hashes.find(request.table(), request.base_job()))
     listing.set_kept_keys(kept->header().totals().keys());
   if (request.secret().empty()) return listed;
   listed.mutable_recalled()->mutable_marks()->set_generation(request.generation());

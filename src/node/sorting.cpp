@@ -54,6 +54,44 @@ Runs remove_keys(const Runs& runs, const Removals& removals, File file, const Ke
   return {{path}, left.kept, left.prefix_credit, left.front_coded_bytes};
 }
 
+struct SortTerms {
+  uint64_t expected_bytes = 0;
+  uint64_t memory_bytes = 0;
+  bool bypass_cache = false;
+};
+
+Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& task, LineReader& input,
+                SortTerms terms, Store::WriteBacks& write_backs) {
+  const auto [expected_bytes, memory_bytes, bypass_cache] = terms;
+  const uint64_t free_bytes = usable_memory_bytes();
+  std::mutex mutex;
+  const auto write_back = [&](const Path& run) {
+    if (command.has_removals() || command.later_night()) return;  // these runs may never be a copy
+    const std::lock_guard lock(mutex);
+    write_backs.push_back(node.write_back.start(run));
+  };
+  // Unpacked runs are as large as the input, and the segments need room too.
+  const auto has_room = [&](uint64_t bytes) { return expected_bytes > 0 && 3 * expected_bytes <= bytes; };
+  const bool fits_on_disk = bypass_cache && has_room(std::filesystem::space(node.store.scratch()).available);
+  const auto bytes_are_cheap = [&](bool bypasses_cache) {
+    return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
+  };
+  return write_runs(input, {.memory_bytes = memory_bytes,
+                            .threads = node.limits.threads,
+                            .expected_bytes = expected_bytes,
+                            .cursors_bytes = node.limits.merge_bytes,
+                            .file = run_file_options(node.limits.sort_bytes),
+                            .bypass_cache = bypass_cache,
+                            .new_path = [&] { return node.store.draft_path(); },
+                            .progress =
+                                [&](uint64_t bytes) {
+                                  node.input_bytes += bytes;
+                                  task.check();
+                                },
+                            .written = write_back,
+                            .bytes_are_cheap = bytes_are_cheap});
+}
+
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
                  const std::function<void(const Totals&)>& vouch, const KeptHashes* kept = nullptr) {
@@ -76,6 +114,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   if (kept != nullptr) {
     sieve.emplace(*kept, [&] { task.check(); });
     memory_bytes -= Sieve::memory_bytes(kept->header().entries());
+    expected_bytes /= 16;  // of new keys
     reading.filter = [&](std::span<char> lines) {
       const size_t unknown_bytes = sieve->sift(lines);
       node.input_bytes += lines.size() - unknown_bytes;
@@ -83,38 +122,14 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     };
   }
   LineReader input(read_ahead(std::move(pieces), ahead), reading);
-  std::mutex mutex;
   Store::WriteBacks write_backs;
-  const auto write_back = [&](const Path& run) {
-    if (command.has_removals() || command.later_night()) return;  // these runs may never be a copy
-    const std::lock_guard lock(mutex);
-    write_backs.push_back(node.write_back.start(run));
-  };
-  const bool bypass_cache = node.limits.may_bypass_cache && ahead.drop_behind;
-  // Unpacked runs are as large as the input, and the segments need room too.
-  const auto has_room = [&](uint64_t bytes) { return expected_bytes > 0 && 3 * expected_bytes <= bytes; };
-  const bool fits_on_disk = bypass_cache && has_room(std::filesystem::space(node.store.scratch()).available);
-  const auto bytes_are_cheap = [&](bool bypasses_cache) {
-    return bypasses_cache ? fits_on_disk : has_room(free_bytes) && node.write_back.is_idle();
-  };
-  Runs runs = write_runs(input, {.memory_bytes = memory_bytes,
-                                 .threads = node.limits.threads,
-                                 .expected_bytes = expected_bytes,
-                                 .cursors_bytes = node.limits.merge_bytes,
-                                 .file = run_file_options(node.limits.sort_bytes),
-                                 .bypass_cache = bypass_cache,
-                                 .new_path = [&] { return node.store.draft_path(); },
-                                 .progress =
-                                     [&](uint64_t bytes) {
-                                       node.input_bytes += bytes;
-                                       task.check();
-                                     },
-                                 .written = write_back,
-                                 .bytes_are_cheap = bytes_are_cheap});
+  const bool bypass_cache = node.limits.may_bypass_cache && crowds_cache(expected_bytes, free_bytes);
+  Runs runs =
+      sort_lines(node, command, task, input, {expected_bytes, memory_bytes, bypass_cache}, write_backs);
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   const Draft dropped(node.store.draft_path());
-  if (sieve && sieve->known().keys > 0) {
+  if (sieve) {
     *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
     runs.paths.push_back(dropped.path());
     runs.totals += sieve->known();
@@ -161,16 +176,18 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
         node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
         metadata, [&](const Totals&) { files.check_unchanged(shares, count); }, kept);
   };
-  if (const auto kept = command.sift_by_job()
-                            ? node.kept_hashes.find(command.keep_for(), command.sift_by_job())
-                            : nullptr) {
-    try {
-      return sort(kept.get());
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
-      log("hashes_not_used", "{}", error.what());
-      node.kept_hashes.discard(command.keep_for());
-    }
+  const auto would_find_keys = [&](const KeptHashes& kept) {
+    const std::lock_guard memory(node.sort_memory);
+    LineReader start(files.shares(shares, count), {.max_window_bytes = node.limits.window_bytes});
+    return Sieve::would_find_keys(kept, start);
+  };
+  try {
+    const auto kept = node.kept_hashes.find(command.keep_for(), command.sift_by_job());
+    if (kept && would_find_keys(*kept)) return sort(kept.get());
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+    log("hashes_not_used", "{}", error.what());
+    node.kept_hashes.discard(command.keep_for());
   }
   sort(nullptr);
 }
