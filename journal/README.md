@@ -39,7 +39,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
-| [unsorted-nights](unsorted-nights.md) | A rewritten night still sorts: binning gains little, and kept hashes help only while keys stay |
+| [unsorted-nights](unsorted-nights.md) | A rewritten night sifts its input by kept hashes while keys stay on their nodes, and sorts otherwise; binning gains little |
 | [starved-updates](starved-updates.md) | Updates leave enough of the bound for their ranges to be sorted by heads |
 | [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
 | [removal-lists](removal-lists.md) | A merge's long list goes only to the holders of each range |

@@ -1,10 +1,10 @@
-# Rewritten nights still sort
+# Rewritten nights that do not sort
 
 ## The problem
 
-A rewritten night sorts all of its input to learn that 97% of it is in the table. The goal was 0.4 of release 0.4.0's CPU and time, whether keys stay on
-their nodes or move. **It was missed: the night takes 0.65 on real machines.** This entry has the two ways that do not sort, why neither is in
-the product, and what was done instead. [shared-calls.md](shared-calls.md) has the calls.
+A rewritten night sorted all of its input to learn that 97% of it is in the table. The goal was 0.4 of release 0.4.0's CPU and time, whether keys stay on
+their nodes or move. Release 0.5.0 kept the sort, and took 0.55 to 0.75. Now [a sieve](#the-sieve) meets the goal on real machines while keys stay. **Where they move, it is still missed.**
+This entry has the ways in the order in which they were tried. [shared-calls.md](shared-calls.md) has the calls.
 
 Figures from one machine were taken at a load of 100 to 200 on 32 cores. Rivals ran at the same time or in turns, so only their ratios count.
 
@@ -50,10 +50,9 @@ or list of dropped keys. Adding those and the holder's pass over the base gives 
 - Unsorted keys prove nothing of D, so the hashes would need LCPs beside them.
 - The fingerprints must stay for keys that move, so it adds a mechanism and removes none.
 
-**Sorted stays.** It is one way for both kinds of night, and it keeps nothing that can go stale. Kept is what to build if a table's keys are known to
-stay on their nodes, and a rewritten night's CPU matters more than the code.
+So sorted stayed in 0.5.0, as one way for both kinds of night. The prototype of kept is at e5b364f.
 
-## What was done instead
+## What 0.5.0 did instead
 
 | Change | Evidence |
 |---|---|
@@ -80,6 +79,66 @@ The whole night, before the locator:
 | The same, moved | 40.1 (38.4-42.1) | 30.4 (29.5-32.2) | 0.76 |
 
 What is left is flat: no function has over a tenth.
+
+## The sieve
+
+### Why the choice was reopened
+
+On 800 machines a rewritten night took 124 s, nearly as long as a first one, and its slowest origins were never idle. A holder's work can go to its partner, but an origin's cannot. So what counts there is the origin's
+cost, and not the median node's. A profile of eight real machines, with slices as small as among 800, was flat: sorting was 11% of the process, and no function had over 7%.
+Tuning every item on it added up to about 15% on paper, and binning to 10%. Only leaving out whole passes could do more.
+
+| Considered | Why not |
+|---|---|
+| Hashing keys as they are sorted | Among 800 origins a slice is two blocks of each run, and both must be decoded to find its ends |
+| Binning hashes alone, and reading the input again for the asked keys | About 0.42 on paper, for moved keys too. But it needs a job in two phases, with state on every holder between them, and it unpacks gzip twice |
+| Keeping last night's runs, and merging tonight's with them | It still sorts, and doubles the table's disk |
+| Kept hashes that only feed the fingerprints | The holder's matching and the fingerprints' bytes stay: about 20% |
+
+### What answered the objections
+
+| Objection | Answer |
+|---|---|
+| One origin without its hashes makes all sort | It does. But each says what it has as it lists its files, so that is known before any input is read |
+| A range may have to be sorted anew | The leader then treats the sifted sources as lost, which it knew how to do. Finished ranges stay |
+| Every first night must hash its keys | After the commit, from its runs, at a low priority: 1.7 to 2.5 CPU seconds a node of 49 until mirrored |
+| Unsorted keys prove nothing of D | The base's D does carry over, less three times the dropped bytes. A key's loss takes its own prefix, and at most its length from each neighbour's. The dropped bytes are known by subtraction |
+| It adds a mechanism and removes none | True: about 1,000 lines |
+
+Hashes are kept by the ranges of the night that first wrote them. Later ranges may be parts of those, so a holder can get hashes of keys beside its range, and ignores them.
+The table in memory has only 39 bits of a hash beyond its place. A sum of the whole hashes proves its matches, and a false one makes that node sort.
+
+### An origin alone
+
+4.5 million keys in 640 ranges, at a load of 60 on 32 cores. Medians of three (range), in ns a key. Reading alone takes 40 to 62.
+
+| | Keys stay | Half of them move | All move |
+|---|---|---|---|
+| Sorted | 466 (436-507) | 420 (398-428) | 307 (294-456) |
+| Binned | 426 (301-459) | 333 (314-406) | 316 (291-376) |
+| **Sifted**, which sorts unless nine in ten keys are known | 155 (120-201) | 445 (338-477) | 374 (307-396) |
+
+In the last two columns, sifted and sorted are the same code but for a look at a sixteenth of the input, so their difference shows the noise. At a lower load, 18 million keys that stay took 296, 327 and 124.
+**Sifted is kept.** Binned would gain up to a fifth of the origin's part on moved nights, but every fallback and every reader of runs would need a second form. It stays in `bench/unsorted_nights.cpp`.
+
+### The whole night
+
+32 real machines with 2.6 GB each, one run a row. CPU is a median node's process.
+
+| | Seconds to commit | CPU seconds | In all / N |
+|---|---|---|---|
+| Release 0.4.0 | 51.3 | 33.7 | 0.0277 |
+| Release 0.5.0, on other machines, where 0.4.0 took 53.9 and 35.7 | 30.3 | 19.6 | 0.0250 |
+| The sieve, with linear probing | 16.9 | 11.4 | 0.0121 |
+| With buckets of eight cells | 18.8 | 12.4 | 0.0121 |
+| An appended night, for comparison | 8.3, 7.9 | 4.9, 5.1 | 0.0098 |
+
+Buckets cut loading and probing from 101 ns a key to 73 in the profile. That run was slower all the same, since its table's pages were fresh: they cost 27 ns a key, against 2.
+
+| Failed | Result |
+|---|---|
+| Fetching the table's lines one by one, while the next batch is hashed | 195 ns a key against 124 for bursts of eight, side by side. The commit is "Try fetching the sieve's table a batch ahead" |
+| Deciding inside the sort whether to load the table | The sort had to set the table's memory aside even where keys had moved, and near the limit would have made a hundred runs. It now looks at the start of the input first |
 
 ## Never much slower than from scratch
 

@@ -40,8 +40,8 @@ class StayingNights(Nights):
         kept = [key for key in self.keys if rng.random() > 0.01]
         return kept + links(len(kept) // 50, seed) + rng.sample(kept, 20)
 
-    def expect(self, why_sorted, keys, *options):
-        report = self.rewrite(keys, *options)
+    def expect(self, why_sorted, keys, *options, kept=None):
+        report = self.rewrite(keys, *options, kept=kept)
         assert report["base_version"] and not report["files_reused"]
         assert why_sorted in report["hashes_unused"] and bool(why_sorted) == bool(report["hashes_unused"])
         return report
@@ -110,9 +110,30 @@ def test_hashes_of_another_version_are_not_used(nights):
     nights.merge(links(100, seed=4))
     nights.expect(NO_HASHES, nights.changed(5))
     # With -u, the table lacks copies that the origins had.
-    nights.expect("no -u", nights.changed(6), "-u")
+    nights.expect("without -u", nights.changed(6), "-u")
     nights.expect(NO_HASHES, nights.changed(7))
     nights.expect("", nights.changed(8))
+
+
+def test_only_new_takedowns_and_removals_make_a_night_sort(nights, tmp_path):
+    everything = nights.keys
+    listed = tmp_path / "listed"
+    listed.write_bytes(as_lines(everything[:50]))
+    hidden = b"org,example,host7)"
+    added = nights.cluster.run("takedown", "add", nights.name, "--prefix", hidden.decode())
+    takedown = added.stdout.decode().strip()
+
+    def night(why_sorted, seed, gone):
+        keys = everything + links(500, seed)
+        kept = [key for key in keys[50:] if not key.startswith(gone)]
+        report = nights.expect(why_sorted, keys, "--remove", listed, kept=kept)
+        assert report["dropped"]["removed"] == len(keys) - len(kept)
+        assert report["listed"] == {"keys": 50, "unmatched": 0, "exact": True}
+
+    night("removals or takedowns", 2, hidden)
+    night("", 3, hidden)
+    nights.cluster.run("takedown", "lift", nights.name, takedown)
+    night("", 4, b"nothing")
 
 
 def test_hashes_go_with_their_table(cluster):

@@ -70,9 +70,10 @@ struct JobSetting {
   bool may_use_base() const { return plan ? plan->uses_base() : base.has_value(); }
   bool extends_base() const { return prefixsort::extends_base(record, input); }
   bool has_removals() const { return !record.spec().removals_digest().empty() || record.has_takedowns(); }
-  // The keys that reused files stand for have had the same removals already, or none.
-  bool removes_from_base() const {
-    if (!base || !extends_base()) return false;
+  bool removes_from_base() const { return extends_base() && has_new_removals(); }
+  // That the base's keys have not had already.
+  bool has_new_removals() const {
+    if (!base) return false;
     const pb::JobRecord& earlier = base->version.record;
     const std::string& removals = record.spec().removals_digest();
     return (!removals.empty() && (record.spec().merge() || removals != earlier.spec().removals_digest())) ||

@@ -20,14 +20,14 @@ bool was_flooded(const Base& base) {
 
 uint64_t keeps_hashes_for(const pb::JobRecord& record) {
   const pb::JobSpec& spec = record.spec();
-  const bool drops_keys = spec.layout().unique() || !spec.removals_digest().empty() || record.has_takedowns();
-  if (spec.input_kind() != pb::INPUT_LOCAL || drops_keys || spec.mirror() == pb::MIRROR_NEVER) return 0;
+  if (spec.input_kind() != pb::INPUT_LOCAL || spec.layout().unique() || spec.mirror() == pb::MIRROR_NEVER)
+    return 0;
   return checksum(spec.table()) | 1;
 }
 
 bool can_sift(const JobSetting& job) {
   if (!job.base || !job.may_use_base() || job.extends_base() || job.needs_all_keys) return false;
-  return has_all_hashes(job, *job.base) && !was_flooded(*job.base);
+  return has_all_hashes(job, *job.base) && !job.has_new_removals() && !was_flooded(*job.base);
 }
 
 bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
@@ -57,7 +57,8 @@ bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
 std::string why_not_sifted(const JobSetting& job) {
   if (!job.base || job.extends_base()) return {};
   if (keeps_hashes_for(job.record) == 0)
-    return "nodes keep hashes only of --local input, with no -u, removals, takedowns or --mirror never";
+    return "nodes keep hashes only of --local input, without -u or --mirror never";
+  if (job.has_new_removals()) return "it has removals or takedowns that the version before had not";
   if (!has_all_hashes(job, *job.base)) return "not every node had the hashes of the version before";
   if (was_flooded(*job.base)) return "the version before had ranges of mostly new keys";
   const auto is_sifted = [](const auto& source) { return source.second.has_sifted(); };

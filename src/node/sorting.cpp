@@ -129,11 +129,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   const std::deque<Draft> drafts(runs.paths.begin(), runs.paths.end());
   vouch(runs.totals);
   const Draft dropped(node.store.draft_path());
-  if (sieve) {
-    *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
-    runs.paths.push_back(dropped.path());
-    runs.totals += sieve->known();
-  }
+  if (sieve) *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
+  const Totals known = sieve ? sieve->known() : Totals();
   sieve.reset();
   memory.unlock();
   const Draft filtered(node.store.draft_path());
@@ -148,6 +145,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
     }
     if (!applies_lists) runs.prefix_credit = 0;
   }
+  if (kept != nullptr) runs.paths.push_back(dropped.path());
+  runs.totals += known;
   digester.keep(job);
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);
