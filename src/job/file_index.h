@@ -26,7 +26,6 @@ class FileIndex {
   const std::map<uint64_t, JobFiles>& jobs() const { return jobs_; }
   void forget_if_empty(uint64_t job);
   const Files& files(NodeId node) const { return on(node).files; }
-  size_t files_on(NodeId node) const { return files(node).size(); }
   uint64_t bytes_on(NodeId node) const { return on(node).bytes; }
   // Of a segment or a chunk, up or not.
   std::vector<NodeId> holders(const pb::FileName& name) const;

@@ -110,12 +110,13 @@ void NodeHealth::note_start(NodeId node, uint64_t weight) {
   owner.open_weight += weight;
 }
 
-void NodeHealth::note_end(NodeId node, uint64_t weight, bool finished) {
+void NodeHealth::note_end(NodeId node, uint64_t weight, std::optional<int64_t> took_ms) {
   Owner& owner = owners_.at(node);
   owner.open_weight -= weight;
-  if (finished || owner.open_weight == 0)
+  if (took_ms || owner.open_weight == 0)
     owner.worked_ms += job_.now_ms() - std::exchange(owner.progress_ms, job_.now_ms());
-  if (!finished) return;
+  if (!took_ms) return;
+  attempts_ms_ += real(*took_ms);
   if (!measured()) next_survey_ms_ = 0;
   finished_ms_ = job_.now_ms();
   owner.finished_weight += weight;

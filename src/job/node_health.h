@@ -20,7 +20,8 @@ class NodeHealth {
   // Call before the rest, each time that ranges are to be handed out.
   void update();
   void note_start(NodeId node, uint64_t weight);
-  void note_end(NodeId node, uint64_t weight, bool finished);
+  // With the time that it took, if it has finished the range.
+  void note_end(NodeId node, uint64_t weight, std::optional<int64_t> took_ms);
   // Time spent waiting for an absent node says nothing about an owner.
   void forgive_delays();
 
@@ -30,6 +31,8 @@ class NodeHealth {
   double busy_for_ms(NodeId node, uint64_t weight) const;
   // What it would need for one range, if it had no other.
   double range_ms(NodeId node, uint64_t weight) const;
+  // From start to finish, with the waits for origins and for its owner's other ranges.
+  double usual_attempt_ms() const { return attempts_ms_ / static_cast<double>(finished_ranges_); }
 
   // Whether a node with `load` ranges may have one more.
   bool may_own(NodeId node, unsigned load) const;
@@ -75,6 +78,7 @@ class NodeHealth {
   int64_t next_survey_ms_ = 0;
   size_t finished_ranges_ = 0;
   uint64_t finished_weight_ = 0;
+  double attempts_ms_ = 0;          // that those took
   int64_t finished_ms_ = 0;         // when the latest range was
   double usual_ms_per_weight_ = 0;  // as of the latest survey
   NodeId holdup_ = kNoNode;

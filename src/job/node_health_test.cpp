@@ -17,7 +17,7 @@ class Health : public testing::Test {
     world_.now_ms += time_ms;
     health_.update();
   }
-  void finish(NodeId node, uint64_t weight) { health_.note_end(node, weight, true); }
+  void finish(NodeId node, uint64_t weight) { health_.note_end(node, weight, 1000); }
   // For 12 s, each node does a range a second but the first, which needs six.
   void run_with_a_slow_node() {
     pass_ms(0);

@@ -29,7 +29,6 @@ PlanBudget::PlanBudget(const SourceSet& source_set, ClusterShape cluster)
       catalog_copies_(cluster.keepers + kEtcdCopies),
       range_cost_bytes_(range_cost_bytes(source_set) + (kManifestLineBytes * catalog_copies_) +
                         (outcomes_carry_heartbeats(nodes_) ? kHeartbeatBytes : 0)) {
-  constexpr uint64_t kAllowanceBytes = 256 << 10;
   constexpr uint64_t kReportLineBytes = 256;  // it is stored twice
   // A list of splits is in a command, with its chunks, and in two metadata; and a sort may be raced twice.
   constexpr uint64_t kSplitListCopies = 15;

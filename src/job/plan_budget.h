@@ -17,6 +17,7 @@ struct ClusterShape {
 // heads are paid for by their slices' budgets. journal/byte-bound-proof.md derives every number.
 class PlanBudget {
  public:
+  static constexpr uint64_t kAllowanceBytes = 256 << 10;  // the bound's fixed part, for each node
   // What every job costs, with the longest pattern and names. tests/test_bound.py holds jobs to these.
   static constexpr uint64_t kNodeCostBytes = 28 << 10;
   static constexpr uint64_t kCatalogCopyCostBytes = 16 << 10;

@@ -400,8 +400,8 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   to_review_.insert(work.range);
   if (work.is_attempt) {
     --load_[work.node];
-    health_.note_end(work.node, range.weight, !outcome.error);
-    if (!outcome.error) quickest_ms_ = std::min(quickest_ms_, job_.now_ms() - work.started_ms);
+    health_.note_end(work.node, range.weight,
+                     outcome.error ? std::nullopt : std::optional(job_.now_ms() - work.started_ms));
     job_.budget.settle(work.attempt, outcome.spending);
     if (!outcome.spending && !job_.world.up(work.node))
       unheard_.push_back({work.node, work.attempt, work.range});

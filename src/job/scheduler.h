@@ -138,7 +138,6 @@ class Scheduler {
 
   uint32_t races_ = 0;
   int64_t next_race_ms_ = 0;
-  int64_t quickest_ms_ = INT64_MAX;  // of the attempts that have finished
 };
 
 }  // namespace prefixsort

@@ -48,8 +48,8 @@ void Scheduler::race(const SourceSet& source_set) {
     });
     if (racer == racers.end()) continue;
     // An update mostly waits for the origins, and so would its racer, however idle it is.
-    const double race_ms = std::max(health_.range_ms(*racer, range.weight),
-                                    range.updates ? static_cast<double>(quickest_ms_) : 0);
+    const double race_ms =
+        std::max(health_.range_ms(*racer, range.weight), range.updates ? health_.usual_attempt_ms() : 0);
     if (left_ms < kLeastGainMs + race_ms) return;
     if (!job_.budget.can_spare(job_.budget.usual_bytes(number)) || !start_attempt(number, *racer, source_set))
       continue;

@@ -2,12 +2,13 @@
 
 #include "exchange/key_list.h"
 #include "job/job_files.h"
+#include "job/plan_budget.h"
 
 namespace prefixsort {
 
 // The most that a crash-free job may send for sorting.
 constexpr uint64_t sort_bound(uint64_t prefix_sum, uint64_t nodes) {
-  return (2 * prefix_sum) + (nodes << 18);
+  return (2 * prefix_sum) + (nodes * PlanBudget::kAllowanceBytes);
 }
 
 struct Tally {

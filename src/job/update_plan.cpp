@@ -151,7 +151,7 @@ bool outweighs_bound(const Night& night, double new_share, ClusterShape cluster)
   const double scale = ratio(night.source_set.input.totals().bytes(), night.base.version.totals().bytes);
   const double copy_bytes = static_cast<double>(night.base.copy_bytes) * (has_repeats(night) ? 1 : scale);
   const uint64_t bound_bytes = (std::max(night.source_set.prefix_credit, night.base.prefix_sum) / 3 * 4) +
-                               (cluster.nodes * (256 << 10));
+                               (cluster.nodes * PlanBudget::kAllowanceBytes);
   return new_share * copy_bytes > static_cast<double>(bound_bytes);
 }
 

@@ -17,7 +17,7 @@ struct LeaderContext {
   NodeCalls& calls = registry.calls();
   Inventories& inventories = registry.inventories();
   FileIndex& files = inventories.index();
-  MemoryBudget memory{host, records, registry};
+  MemoryBudget memory{host, records, world, files};
 };
 
 }  // namespace prefixsort

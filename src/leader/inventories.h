@@ -21,7 +21,6 @@ class Inventories {
 
   void add_nodes() { nodes_.resize(world_.nodes.size()); }
   FileIndex& index() { return index_; }
-  const FileIndex& index() const { return index_; }
 
   bool asking(NodeId node) const { return nodes_[node].asking; }
   // Asks a node that is down, or that has got further than it has listed.

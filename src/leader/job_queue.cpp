@@ -43,7 +43,7 @@ std::vector<std::string> node_names(const World& world) {
 void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dataset,
                    pb::Shortfall& shortfall) {
   const World& world = registry.world();
-  const auto& chunks = registry.file_index().of_job(load).chunks;
+  const auto& chunks = registry.inventories().index().of_job(load).chunks;
   const auto is_up = [&](NodeId node) { return world.up(node); };
   for (const pb::Chunk& chunk : dataset.chunks()) {
     const auto found = chunks.find(chunk.id());
@@ -77,7 +77,7 @@ void JobQueue::inform_registry() {
     if (open.run || open.inherited) jobs.push_back(open.job);
   }
   context_.registry.set_open_jobs(std::move(jobs));
-  context_.registry.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
+  context_.inventories.expect_uploads(loading_.empty() ? 0 : *loading_.begin());
 }
 
 pb::JobRecord JobQueue::new_record(uint64_t job) {
@@ -267,7 +267,7 @@ pb::JobRecord JobQueue::loading_record(uint64_t job) const {
 void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
   check_name("dataset", request.name());
   const Charge charge{request.job(), Counter::kLoad};
-  context_.registry.refresh(context_.registry.nodes_up(), charge, [=, this] {
+  context_.inventories.refresh(context_.registry.nodes_up(), charge, [=, this] {
     answer_or_refuse(*call, [&] {
       if (context_.records.job(request.job()).state() == pb::JOB_COMMITTED) return pb::Shortfall();
       pb::JobRecord record = loading_record(request.job());
@@ -361,7 +361,7 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     }
     context_.records.write(change, {job, Counter::kLoad});
     // The job can start on the chunks only once they are listed.
-    context_.registry.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
+    context_.inventories.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
       if (Open* open = find_open(job)) open->listing = false;
     });
   }

@@ -72,7 +72,7 @@ class JobQueue {
 
   LeaderContext& context_;
   TableManager& tables_;
-  JobHistory history_{context_.records, context_.registry.file_index(), context_.memory.limit_bytes()};
+  JobHistory history_{context_.records, context_.files, context_.memory.limit_bytes()};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
   std::map<uint64_t, Loader> loaders_;  // their clients

@@ -22,9 +22,9 @@ uint64_t count_up(const World& world) { return std::ranges::count(world.nodes, t
 }  // namespace
 
 uint64_t MemoryBudget::stored_bytes() const {
-  uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) +
-                   (kConnectionsBytes * count_up(registry_.world())) + records_.memory_bytes();
-  for (const auto& [job, files] : registry_.file_index().jobs()) {
+  uint64_t bytes = (kNodeBytes * env_.cluster->nodes.size()) + (kConnectionsBytes * count_up(world_)) +
+                   records_.memory_bytes();
+  for (const auto& [job, files] : files_.jobs()) {
     bytes += 2 * kFileBytes * files.chunks.size();
     if (reserved_bytes_.contains(job)) continue;
     bytes += (kFileBytes * (files.count - files.chunks.size())) +
@@ -40,7 +40,7 @@ uint64_t MemoryBudget::held_bytes() const {
 }
 
 uint64_t MemoryBudget::job_bytes(uint64_t ranges) const {
-  return (kJobNodeBytes * count_up(registry_.world())) + (kJobRangeBytes * ranges);
+  return (kJobNodeBytes * count_up(world_)) + (kJobRangeBytes * ranges);
 }
 
 uint64_t MemoryBudget::file_list_bytes(uint64_t files) { return kListedFileBytes * files; }

@@ -3,7 +3,9 @@
 #include <map>
 #include <string>
 
-#include "leader/node_registry.h"
+#include "job/file_index.h"
+#include "job/world.h"
+#include "leader/env.h"
 #include "leader/records.h"
 
 namespace prefixsort {
@@ -14,8 +16,8 @@ namespace prefixsort {
 // What is stored already is always held whole, so only new work is ever cut down, kept waiting or refused.
 class MemoryBudget {
  public:
-  MemoryBudget(const LeaderEnv& env, const Records& records, const NodeRegistry& registry)
-      : env_(env), records_(records), registry_(registry) {}
+  MemoryBudget(const LeaderEnv& env, const Records& records, const World& world, const FileIndex& files)
+      : env_(env), records_(records), world_(world), files_(files) {}
 
   uint64_t limit_bytes() const { return env_.cluster->memory_bytes / 4; }
   // For the full reports of jobs whose versions are gone.
@@ -43,7 +45,8 @@ class MemoryBudget {
 
   const LeaderEnv& env_;
   const Records& records_;
-  const NodeRegistry& registry_;
+  const World& world_;
+  const FileIndex& files_;
   std::map<uint64_t, uint64_t> reserved_bytes_;  // by job, whose files it covers too
 };
 

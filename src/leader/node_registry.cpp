@@ -202,8 +202,8 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
       env_.log(failure_event, "{}", outcome.error->what());
     changed.erase(kNoNode);
     if (changed.empty()) return settled(outcome);
-    refresh({changed.begin(), changed.end()}, {job, charge.counter},
-            [settled, outcome] { settled(outcome); });
+    inventories_.refresh({changed.begin(), changed.end()}, {job, charge.counter},
+                         [settled, outcome] { settled(outcome); });
   };
   calls_.call_with_retry(node, std::move(command.request), charge, answered);
 }
@@ -233,8 +233,8 @@ pb::StatusReply NodeRegistry::status() {
     pb::NodeStatus& entry = *status.add_nodes();
     entry.set_up(world_.up(node));
     entry.set_pid(members_[node].heartbeat.pid());
-    entry.set_files(file_index().files_on(node));
-    entry.set_stored_bytes(file_index().bytes_on(node));
+    entry.set_files(inventories_.index().files(node).size());
+    entry.set_stored_bytes(inventories_.index().bytes_on(node));
     *entry.mutable_last() = members_[node].heartbeat;
   }
   return status;

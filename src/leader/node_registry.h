@@ -52,12 +52,6 @@ class NodeRegistry {
 
   NodeCalls& calls() { return calls_; }
   Inventories& inventories() { return inventories_; }
-  FileIndex& file_index() { return inventories_.index(); }
-  const FileIndex& file_index() const { return inventories_.index(); }
-  void refresh(const std::vector<NodeId>& nodes, Charge charge, Done done) {
-    inventories_.refresh(nodes, charge, std::move(done));
-  }
-  void expect_uploads(uint64_t job) { inventories_.expect_uploads(job); }
   void set_open_jobs(Ids jobs);
 
  private:

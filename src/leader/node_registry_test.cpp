@@ -145,8 +145,8 @@ TEST_F(NodeRegistryTest, OneLateNodeIsNoSignOfTheLeadersOwnLink) {
 TEST_F(NodeRegistryTest, ReceiptsStandInForInventories) {
   pass(100, {0, 1, 2, 3});
   EXPECT_EQ(finish_range(receipt(2, pb::KIND_RECOVERY, 2)), 0U);
-  EXPECT_EQ(registry_->file_index().files_on(1), 1U);
-  EXPECT_EQ(registry_->file_index().files_on(2), 1U);
+  EXPECT_EQ(registry_->inventories().index().files(1).size(), 1U);
+  EXPECT_EQ(registry_->inventories().index().files(2).size(), 1U);
 }
 
 TEST_F(NodeRegistryTest, AReceiptAfterAGapOrFromAnotherLifeIsNotBelieved) {
@@ -155,13 +155,13 @@ TEST_F(NodeRegistryTest, AReceiptAfterAGapOrFromAnotherLifeIsNotBelieved) {
   pb::Receipt stale = receipt(2, pb::KIND_RECOVERY, 2);
   stale.set_incarnation(stale.incarnation() + 1);
   EXPECT_EQ(finish_range(stale), 1U);
-  EXPECT_EQ(registry_->file_index().files_on(2), 0U);
+  EXPECT_EQ(registry_->inventories().index().files(2).size(), 0U);
 }
 
 TEST_F(NodeRegistryTest, ALateReceiptDoesNotBringBackAFileThatIsGone) {
   pass(100, {0, 1, 2, 3});
   EXPECT_EQ(finish_range(receipt(2, pb::KIND_RECOVERY, 1)), 0U);
-  EXPECT_EQ(registry_->file_index().files_on(2), 0U);
+  EXPECT_EQ(registry_->inventories().index().files(2).size(), 0U);
 }
 
 TEST_F(NodeRegistryTest, OnlyCountsOfTheSameLifeAndVersionVouchForANode) {
@@ -181,7 +181,9 @@ TEST_F(NodeRegistryTest, OnlyOpenJobsKeepTheMetadataOfTheirSources) {
     *listed_.emplace_back().mutable_name() = file_name(job, pb::KIND_SOURCE, 1);
     listed_.back().mutable_source()->set_runs(3);
   }
-  const auto runs = [&](uint64_t job) { return registry_->file_index().of_job(job).sources.at(1).runs(); };
+  const auto runs = [&](uint64_t job) {
+    return registry_->inventories().index().of_job(job).sources.at(1).runs();
+  };
   registry_->set_open_jobs({7});
   pass(100, {0});
   EXPECT_EQ(runs(7), 3U);
