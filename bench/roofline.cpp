@@ -1,9 +1,10 @@
 // Times each pass that a key cannot avoid on a first night, alone on one core, in ns a byte of input.
 // journal/roofline.md has the results.
 //
-//   roofline FILE SCRATCH_DIR
+//   roofline FILE SCRATCH_DIR [WORD]
 //
-// FILE is one node's input. Its sorted keys also stand for the node's ranges.
+// FILE is one node's input. Its sorted keys also stand for the node's ranges. With WORD, only the passes that
+// have it in their name are timed.
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
@@ -29,7 +30,8 @@ constexpr size_t kSampleBytes = 5 << 20;
 
 class Passes {
  public:
-  Passes(const Path& input, Path scratch) : input_(File::open(input)), scratch_(std::move(scratch)) {}
+  Passes(const Path& input, Path scratch, std::string word)
+      : input_(File::open(input)), scratch_(std::move(scratch)), word_(std::move(word)) {}
 
   void read_and_sort() {
     text_.resize(input_.size() + kTextPaddingBytes);
@@ -84,6 +86,7 @@ class Passes {
 
   // The best of five.
   void time(std::string_view name, const std::function<void()>& pass) const {
+    if (name.find(word_) == std::string_view::npos) return pass();
     double best_s = 1e9;
     for (int round = 0; round < 5; ++round) {
       const double start_s = cpu_seconds();
@@ -165,6 +168,7 @@ class Passes {
 
   File input_;
   Path scratch_;
+  std::string word_;
   std::string text_;
   std::vector<KeyRef> keys_;
   Totals totals_;
@@ -176,13 +180,13 @@ class Passes {
 
 int main(int count, char** words) {
   using namespace prefixsort;
-  if (count != 3) {
-    fmt::print(stderr, "usage: roofline FILE SCRATCH_DIR\n");
+  if (count != 3 && count != 4) {
+    fmt::print(stderr, "usage: roofline FILE SCRATCH_DIR [WORD]\n");
     return 2;
   }
   const Path scratch = Path(words[2]) / fmt::format("roofline-{}", ::getpid());
   make_folder(scratch);
-  Passes passes(words[1], scratch);
+  Passes passes(words[1], scratch, count == 4 ? words[3] : "");
   passes.read_and_sort();
   passes.merge_and_store();
   passes.pack_and_mirror();

@@ -10,7 +10,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -36,7 +35,7 @@ constexpr size_t kStretchBytes = 512;
 using Widths = std::array<uint32_t, kLetters>;  // powers of two, which add up to 2^kMostBits
 using Codes = std::array<uint16_t, kLetters>;   // value << 4 | bits
 
-Widths choose_widths(std::string_view text) {
+[[gnu::always_inline]] inline Widths choose_widths(std::string_view text) {
   constexpr size_t kSampledBytes = 32;
   std::array<Widths, 4> some{};  // so that a count need not wait for the last
   uint32_t total = 0;
@@ -51,11 +50,19 @@ Widths choose_widths(std::string_view text) {
     widths[letter] = std::bit_floor(1 + (count * ((1U << kMostBits) - kLetters) / total));
     needs[letter] = ((count << 8 >> std::countr_zero(widths[letter])) * kLetters) + letter;
   }
-  std::ranges::sort(needs, std::greater());
-  for (uint32_t room = (1U << kMostBits) - std::reduce(widths.begin(), widths.end()); room > 0;) {
-    for (const uint32_t need : needs) {
-      if (uint32_t& width = widths[need % kLetters]; width <= room) room -= std::exchange(width, 2 * width);
-    }
+  // Counting the larger ones takes no branch, and a fifth of the time of a sort.
+  std::array<uint8_t, kLetters> neediest;
+  for (const uint32_t need : needs) {
+    uint32_t rank = 0;
+#pragma clang loop vectorize(enable)
+    for (const uint32_t other : needs) rank += other > need ? 1 : 0;
+    neediest[rank] = need % kLetters;
+  }
+  for (uint32_t at = 0, room = (1U << kMostBits) - std::reduce(widths.begin(), widths.end()); room > 0; ++at) {
+    uint32_t& width = widths[neediest[at % kLetters]];
+    const uint32_t more = __builtin_unpredictable(width <= room) ? width : 0;
+    width += more;
+    room -= more;
   }
   return widths;
 }
@@ -173,7 +180,7 @@ void look_up(const Codes& codes, const char* text, uint16_t* found) {
 }  // namespace
 
 size_t ascii_frame_reach(std::string_view text) {
-  constexpr size_t kLeastBytes = 16 << 10;
+  constexpr size_t kLeastBytes = 2 << 10;
   const size_t bytes = run_fastest<ascii_bytes>(text.substr(0, 1U << kMostTextBits));
   return bytes >= kLeastBytes ? bytes : 0;
 }
@@ -183,7 +190,7 @@ size_t write_ascii_frame(std::string_view text, std::span<char> out) {
   constexpr size_t kSizesAt = kLiteralsAt + 1 + (kLetters / 2);
   thread_local text::Room<char> room;
   char* const frame = room.make((text.size() * kMostBits / 8) + (2 * kSizesAt));
-  const Widths widths = choose_widths(text);
+  const Widths widths = run_fastest<choose_widths>(text);
   const Codes codes = codes_of(widths);
 
   char* end = frame + kSizesAt + 6;

@@ -2,8 +2,11 @@
 //
 //   varint (size of the content << 3 | method)   body, up to the end of the block
 //
-// A plain block gives 0 as its size, so its header is one byte. The method is the version: a changed
-// body gets a new number.
+// A plain block gives 0 as its size, so its header is one byte. With a size, that method is for fields:
+//
+//   steps | distances | values | words        (field_codec.cpp), each sized and packed
+//
+// The method is the version: a changed body gets a new number.
 
 #include "format/codec.h"
 
@@ -12,32 +15,39 @@
 #include <array>
 #include <span>
 
+#include "base/padded.h"
 #include "base/varint.h"
 #include "format/ascii_frame.h"
 #include "format/codec_zstd.h"
-#include "format/field_repeats.h"
+#include "format/field_codec.h"
 #include "format/text_model_tables.h"
 #include "text/byte_counts.h"
 
 namespace prefixsort {
 namespace {
 
-enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kChain };
+enum class Method : uint8_t { kPlain, kLz4, kZstd, kModel, kCounts, kHuffman, kChain, kFields = 8 };
 constexpr unsigned kMethodBits = 3;
 static_assert(static_cast<char>(Method::kChain) < kForeignMethod);
 
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
 constexpr int kLz4Acceleration = 4;
+constexpr size_t kMostProbeBytes = 2 << 10;
+constexpr size_t kRepeatingThousandths = 750;
+
+Method method_of(std::string_view packed) {
+  const uint64_t header = ByteReader(packed).varint();
+  const auto method = static_cast<Method>(header % (1U << kMethodBits));
+  return method == Method::kPlain && header != 0 ? Method::kFields : method;
+}
 
 bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
 
 // What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
-size_t unrepeated_thousandths(std::string_view raw) {
-  constexpr size_t kLeastBytes = 512;
-  constexpr size_t kMostBytes = 2 << 10;
-  const size_t bytes = std::min(raw.size(), std::clamp(raw.size() / 32, kLeastBytes, kMostBytes));
-  std::array<char, LZ4_COMPRESSBOUND(kMostBytes)> room;
+size_t unrepeated_thousandths(std::string_view raw, size_t least_bytes = 512) {
+  const size_t bytes = std::min(raw.size(), std::clamp(raw.size() / 32, least_bytes, kMostProbeBytes));
+  std::array<char, LZ4_COMPRESSBOUND(kMostProbeBytes)> room;
   const size_t left_bytes = LZ4_compress_default(raw.data() + (raw.size() - bytes) / 2, room.data(),
                                                  static_cast<int>(bytes), room.size());
   return left_bytes * 1000 / std::max<size_t>(bytes, 1);
@@ -50,6 +60,20 @@ size_t pack_without_repeats(std::string_view raw, std::span<char> room) {
   const size_t rest_bytes =
       zstd_pack(raw.substr(ascii_bytes), kZstdLevelWithoutRepeats, room.subspan(first_bytes));
   return first_bytes > 0 && rest_bytes > 0 ? first_bytes + rest_bytes : 0;
+}
+
+bool unpack_fields(ByteReader body, std::string& raw) {
+  if (raw.size() > kMostFieldTextBytes) return false;
+  thread_local std::array<std::string, FieldStreams::kCount> rooms;
+  FieldStreams streams;
+  for (size_t stream = 0; stream < rooms.size(); ++stream) {
+    const std::string_view packed = body.sized();
+    if (method_of(packed) == Method::kFields) return false;
+    rooms[stream].reserve(kMostFieldTextBytes + kPaddingBytes);
+    unpack(packed, kMostFieldTextBytes, rooms[stream]);
+    streams.of[stream] = rooms[stream];
+  }
+  return body.done() && join_fields(streams, raw);
 }
 
 bool unpack_body(Method method, std::string_view body, const TextModel* model, std::string& raw) {
@@ -67,6 +91,8 @@ bool unpack_body(Method method, std::string_view body, const TextModel* model, s
       return model != nullptr && text::unpack_text(model->tables().model, body, raw);
     case Method::kCounts:
       return text::unpack_by_counts(body, raw);
+    case Method::kFields:
+      return unpack_fields(ByteReader(body), raw);
     default:
       return false;
   }
@@ -105,8 +131,16 @@ class Packer {
   }
 
   void pack_fields() {
-    has_fields_ = raw_.size() <= kMostFieldTextBytes;
-    pack_quickly();
+    if (raw_.size() > kMostFieldTextBytes || raw_.size() < kLeastPackedBytes) return pack_quickly();
+    const FieldStreams streams = split_fields(raw_);
+    append_varint(out_, raw_.size() << kMethodBits);
+    pack_sized(streams.of[FieldStreams::kSteps], Codec::kHuffman, out_);
+    pack_sized(streams.of[FieldStreams::kDistances], Codec::kNone, out_);
+    pack_sized(streams.of[FieldStreams::kValues], Codec::kLight, out_);
+    const std::string_view words = streams.of[FieldStreams::kWords];  // which repeat only many lines apart
+    const bool words_repeat = unrepeated_thousandths(words, kMostProbeBytes) < kRepeatingThousandths;
+    pack_sized(words, words_repeat ? Codec::kQuick : Codec::kHuffman, out_);
+    if (packed_bytes() > raw_.size()) out_.resize(start_);
   }
 
   void pack_numbers() {
@@ -142,10 +176,7 @@ class Packer {
   }
 
  private:
-  bool repeats() const {
-    constexpr size_t kMostThousandths = 750;
-    return unrepeated_thousandths(raw_) < kMostThousandths;
-  }
+  bool repeats() const { return unrepeated_thousandths(raw_) < kRepeatingThousandths; }
 
   // Other methods can win only on text that the model packs badly, and much worse than its sample, or so
   // much better that the text must repeat itself across many lines.
@@ -166,8 +197,7 @@ class Packer {
         return LZ4_compress_fast(raw_.data(), room.data(), static_cast<int>(raw_.size()),
                                  static_cast<int>(room.size()), kLz4Acceleration);
       case Method::kZstd:
-        return has_fields_ ? zstd_pack(raw_, find_field_repeats(raw_), room)
-                           : zstd_pack(raw_, zstd_level_, room);
+        return zstd_pack(raw_, zstd_level_, room);
       case Method::kHuffman:
         return pack_without_repeats(raw_, room);
       case Method::kChain:
@@ -186,7 +216,6 @@ class Packer {
   std::string& out_;
   size_t start_;
   int zstd_level_ = 1;
-  bool has_fields_ = false;
 };
 
 }  // namespace
@@ -225,12 +254,13 @@ void pack_sized(std::string_view raw, Codec codec, std::string& out) {
 uint64_t unpacked_bytes_of(std::string_view packed) {
   ByteReader reader(packed);
   const uint64_t header = reader.varint();
-  return header % (1U << kMethodBits) == 0 ? reader.rest().size() : header >> kMethodBits;
+  return header == 0 ? reader.rest().size() : header >> kMethodBits;
 }
 
 void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const TextModel* model) {
   ByteReader reader(packed);
-  const auto method = static_cast<Method>(reader.varint() % (1U << kMethodBits));
+  reader.varint();
+  const Method method = method_of(packed);
   const uint64_t size = unpacked_bytes_of(packed);
   if (size > max_bytes) fail(Fault::kCorrupt, "a packed block claims {} bytes, over {}", size, max_bytes);
   if (method == Method::kPlain) {
@@ -242,8 +272,9 @@ void unpack(std::string_view packed, size_t max_bytes, std::string& raw, const T
 }
 
 Codec stored_codec_of(std::string_view packed) {
-  const auto method = static_cast<Method>(ByteReader(packed).varint() % (1U << kMethodBits));
+  const auto method = method_of(packed);
   if (method == Method::kPlain) return Codec::kNone;
+  if (method == Method::kFields) return Codec::kFields;
   if (method == Method::kHuffman) return Codec::kLight;
   return method == Method::kLz4 ? Codec::kFast : Codec::kQuick;
 }

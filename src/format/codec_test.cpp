@@ -252,7 +252,7 @@ TEST(CodecTest, ZstdReadsAsciiFramesHoweverLopsidedTheirLetters) {
   }
 }
 
-TEST(CodecTest, RepeatsOfFieldsPackAboutAsWellAsZstdsOwn) {
+TEST(CodecTest, FieldsPackAboutAsWellAsZstd) {
   Random random(18);
   for (const std::string_view kind : {"cdx", "captures"}) {
     const std::string text = generated_lines(kind, 140'000);
@@ -266,6 +266,38 @@ TEST(CodecTest, RepeatsOfFieldsPackAboutAsWellAsZstdsOwn) {
     const std::vector<char> exact(text.begin(), text.end());  // so that a sanitizer sees a read past the end
     expect_same_everywhere({exact.data(), size}, Codec::kFields);
   }
+}
+
+TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
+  Random random(19);
+  const std::string familiar = generated_lines("captures", 140'000);
+  for (int round = 0; round < 600; ++round) {
+    std::string text = familiar.substr(random() % 1000, round % 20 == 0 ? 120'000 : random() % 4000);
+    for (size_t changes = random() % 8; changes > 0; --changes) {
+      const std::string path = draw(random, "ab/1", random() % 500);
+      const std::array pieces = {noise(random, random() % 300), draw(random, " \",1.a", random() % 300),
+                                 text.substr(random() % (text.size() + 1), random() % 600),
+                                 path + " 20240101120000 " + path + draw(random, "/", random() % 2) + " "};
+      text.insert(random() % (text.size() + 1), pieces[random() % pieces.size()]);
+    }
+    const std::vector<char> exact(text.begin(), text.end());
+    expect_same_everywhere({exact.data(), exact.size()}, Codec::kFields);
+  }
+}
+
+TEST(CodecTest, DamagedFieldsAreRefusedOrHarmless) {
+  Random random(20);
+  size_t refused = 0;
+  for (const size_t size : {3000, 60'000}) {  // with plain streams, and with packed ones
+    std::string packed;
+    pack(generated_lines("cdx", size), Codec::kFields, packed);
+    ASSERT_EQ(stored_codec_of(packed), Codec::kFields);
+    for (int round = 0; round < 1500; ++round) {
+      std::string raw;
+      refused += is_refused([&] { unpack(damage(packed, random), 2 * size, raw); }) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(refused, 300U);
 }
 
 TEST(CodecTest, AChainCodeIsUsedOnlyWhereItBeatsZstd) {

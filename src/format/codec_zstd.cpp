@@ -49,20 +49,6 @@ size_t zstd_pack(std::string_view raw, int level, std::span<char> out) {
   return ZSTD_isError(size) ? 0 : size;
 }
 
-size_t zstd_pack(std::string_view raw, std::span<const Repeat> repeats, std::span<char> out) {
-  static_assert(sizeof(Repeat) == sizeof(ZSTD_Sequence) &&
-                offsetof(Repeat, literal_bytes) == offsetof(ZSTD_Sequence, litLength) &&
-                offsetof(Repeat, copied_bytes) == offsetof(ZSTD_Sequence, matchLength));
-  if (out.size() < 2 * ZSTD_FRAMEHEADERSIZE_MAX) return 0;  // zstd 1.5.4 would write past it
-  Borrowed<ZstdPacker> packer;
-  ZSTD_CCtx* context = at_level(*packer, -1);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_blockDelimiters, ZSTD_sf_explicitBlockDelimiters);
-  const size_t size = ZSTD_compressSequences(context, out.data(), out.size(),
-                                             reinterpret_cast<const ZSTD_Sequence*>(repeats.data()),
-                                             repeats.size(), raw.data(), raw.size());
-  return ZSTD_isError(size) ? 0 : size;
-}
-
 bool zstd_unpack(std::string_view packed, std::span<char> raw) {
   ZSTD_DCtx* context = thread_unpacker();
   ZSTD_DCtx_reset(context, ZSTD_reset_session_only);

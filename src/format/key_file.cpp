@@ -57,9 +57,9 @@ Contents read_contents(const Medium& file) {
   const std::string directory = read_bytes(file, contents.directory_offset, directory_bytes);
   if (checksum_of(footer, directory) != footer.checksum) fail_damaged(file, "its footer fails its checksum");
   // Every version ends in this footer, so that a newer file cannot pass for a damaged one.
-  if (footer.version != kPlainVersion && footer.version != kTightVersion) {
+  if (footer.version < kPlainVersion || footer.version > kLastVersion) {
     fail(Fault::kFailed, "{} has format version {}, and this program reads up to {}; upgrade prefixsort",
-         file.path().string(), footer.version, kTightVersion);
+         file.path().string(), footer.version, kLastVersion);
   }
   ByteReader reader(directory);
   for (std::vector<uint64_t>& offsets : contents.page_offsets) {
@@ -134,7 +134,7 @@ struct KeyFile::State {
     return is_tight() ? loosened_first_key(stored, *model()) : stored;
   }
 
-  bool is_tight() const { return contents.footer.version == kTightVersion; }
+  bool is_tight() const { return ((contents.footer.version - kPlainVersion) & kTightFeature) != 0; }
 
   Slot model_slot() const {
     constexpr size_t kList = list_of(Section::kMetadata);

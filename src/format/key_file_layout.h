@@ -14,8 +14,7 @@
 // A slot's content checksum covers its record, or its block's first key. Its own checksum is seeded with
 // its list and number. The footer's checksum covers the directory and the counts.
 //
-// In version 2, blocks may be tight (tight_block.cpp). Their text model is one more record of metadata, the
-// last.
+// The version is 1, plus a number for each feature that a reader must know.
 
 #include <array>
 #include <cstddef>
@@ -28,7 +27,10 @@
 namespace prefixsort::key_file_layout {
 
 constexpr uint32_t kPlainVersion = 1;
-constexpr uint32_t kTightVersion = 2;
+// Blocks may be tight (tight_block.cpp). Their text model is one more record of metadata, the last.
+constexpr uint32_t kTightFeature = 1;
+constexpr uint32_t kFieldsFeature = 2;  // blocks may be packed by Codec::kFields
+constexpr uint32_t kLastVersion = kPlainVersion + kTightFeature + kFieldsFeature;
 constexpr std::array<char, 4> kMagic = {'P', 'S', 'K', 'F'};
 constexpr size_t kLists = 4;
 constexpr size_t kBlockList = 0;

@@ -118,6 +118,16 @@ TEST(KeyFile, TheFastCodecPacksOnlyWhatShrinksByAThird) {
   EXPECT_LT(size_over_plain(100), 0.5);
 }
 
+TEST(KeyFile, OnlyBlocksOfFieldsRaiseTheVersion) {
+  for (const auto& [rest, version] : {std::pair("/page", '\1'), {" 20240101120000 text/html 200", '\3'}}) {
+    KeyCounts counts;
+    for (int i = 0; i < 300; ++i) counts["org,example)/" + std::to_string(i) + rest] = 1;
+    const File file = write_keys(counts, {.codec = Codec::kLight});
+    EXPECT_EQ(file.read_at(file.size() - 8, 1)[0], version);
+    expect_entries(KeyFileCursor(KeyFile(duplicate(file))), counts);
+  }
+}
+
 TEST(KeyFile, ACursorSurvivesAMove) {
   const KeyFile file(write_keys({{"a", 1}, {"ab", 1}, {"c", 1}}, {}));
   std::optional<KeyFileCursor> first(std::in_place, file, "a", "c");

@@ -33,6 +33,7 @@ struct KeyFileWriter::State {
   uint64_t syncing_bytes = 0;
   uint64_t front_coded_bytes = 0;
   size_t plain_blocks_left = 0;
+  uint32_t features = 0;
   Signposts signposts{options.signpost_bytes};
 
   uint64_t offset() const { return written_bytes + pending.size(); }
@@ -69,6 +70,13 @@ struct KeyFileWriter::State {
             .content_checksum = checksum(first_key)};
   }
 
+  // The block is the end of what is pending.
+  void add_block_slot(Slot slot) {
+    const std::string_view block = std::string_view(pending).substr(pending.size() - slot.bytes);
+    if (stored_codec_of(parts_of(block).packed_body) == Codec::kFields) features |= kFieldsFeature;
+    add_slot(kBlockList, slot);
+  }
+
   void add_block(BlockEncoder& block) {
     Slot slot = block_slot(block.first_ordinal(), block.first_key());
     const size_t raw_bytes = block.front_coded_bytes();
@@ -86,11 +94,11 @@ struct KeyFileWriter::State {
       // Samples weigh blocks by their stored size, so a stretch that might have packed stays a small share.
       plain_blocks_left = std::clamp(lists[kBlockList].slots / 16, kLeastPlainBlocks, kMostPlainBlocks);
     }
-    add_slot(kBlockList, slot);
+    add_block_slot(slot);
   }
 
-  void finish(uint64_t keys, uint32_t version) {
-    Footer footer{.keys = keys, .version = version, .magic = kMagic};
+  void finish(uint64_t keys) {
+    Footer footer{.keys = keys, .version = kPlainVersion + features, .magic = kMagic};
     std::string directory;
     for (size_t number = 0; number < kLists; ++number) {
       List& list = lists[number];
@@ -131,7 +139,7 @@ void KeyFileWriter::finish() {
     state_->signposts.bypasses_cache = state_->medium->bypasses_cache();
     add_record(Section::kParts, state_->signposts.record());
   }
-  state_->finish(block_.keys(), kPlainVersion);
+  state_->finish(block_.keys());
 }
 
 void KeyFileWriter::add_stored_block(std::string_view block) {
@@ -139,12 +147,13 @@ void KeyFileWriter::add_stored_block(std::string_view block) {
   Slot slot = state_->block_slot(parts.first_ordinal, parts.first_key);
   slot.bytes = static_cast<uint32_t>(block.size());
   state_->pending += block;
-  state_->add_slot(kBlockList, slot);
+  state_->add_block_slot(slot);
 }
 
 void KeyFileWriter::finish_tight(uint64_t keys, const TextModel& model) {
   add_record(Section::kMetadata, model.stored());
-  state_->finish(keys, kTightVersion);
+  state_->features |= kTightFeature;
+  state_->finish(keys);
 }
 
 uint64_t KeyFileWriter::front_coded_bytes() const { return state_->front_coded_bytes; }

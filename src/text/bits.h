@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <cstring>
 
@@ -14,6 +15,18 @@ inline uint64_t bits_at(const void* bytes, size_t first) {
   uint64_t value = 0;
   std::memcpy(&value, static_cast<const char*>(bytes) + first / 8, sizeof value);
   return value >> first % 8;
+}
+
+// Lists `first` plus the place of each set bit, and returns the list's end. It writes up to four too many,
+// since a branch for each would be mispredicted.
+template <typename Place>
+[[gnu::always_inline]] inline Place* list_bits(uint64_t bits, size_t first, Place* out) {
+  Place* const end = out + std::popcount(bits);
+  do {
+#pragma unroll
+    for (int i = 0; i < 4; ++i, bits &= bits - 1) *out++ = static_cast<Place>(first + std::countr_zero(bits));
+  } while (bits != 0);
+  return end;
 }
 
 // Writes up to 8 bytes past what it has been given.

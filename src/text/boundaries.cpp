@@ -142,7 +142,7 @@ class Inspector {
 [[gnu::always_inline]] inline void inspect(Inspector inspector, size_t chunks) { inspector.inspect(chunks); }
 
 // Lists the places of set bits, 8 at a time, until there are more than `most`. Returns how many.
-[[gnu::always_inline]] inline size_t list_bits(const uint64_t* bits, size_t chunks, size_t most,
+[[gnu::always_inline]] inline size_t list_starts(const uint64_t* bits, size_t chunks, size_t most,
                                                uint32_t* places) {
   using Narrow __attribute__((ext_vector_type(8))) = uint8_t;
   using Wide __attribute__((ext_vector_type(8))) = uint32_t;
@@ -189,7 +189,7 @@ size_t Boundaries::find(std::string_view text) {
   identifiers_.push_back({UINT32_MAX});
   marks.starts[text.size() / 64] |= uint64_t{1} << text.size() % 64;
   uint32_t* starts = starts_.make(std::min(text.size(), kMostSegmentFields) + 80);
-  count_ = std::min(run_fastest<list_bits>(marks.starts, chunks, kMostSegmentFields, starts) - 1,
+  count_ = std::min(run_fastest<list_starts>(marks.starts, chunks, kMostSegmentFields, starts) - 1,
                     kMostSegmentFields);
   return starts[count_];
 }
