@@ -58,7 +58,8 @@ using Codes = std::array<uint16_t, kLetters>;   // value << 4 | bits
     for (const uint32_t other : needs) rank += other > need ? 1 : 0;
     neediest[rank] = need % kLetters;
   }
-  for (uint32_t at = 0, room = (1U << kMostBits) - std::reduce(widths.begin(), widths.end()); room > 0; ++at) {
+  for (uint32_t at = 0, room = (1U << kMostBits) - std::reduce(widths.begin(), widths.end()); room > 0;
+       ++at) {
     uint32_t& width = widths[neediest[at % kLetters]];
     const uint32_t more = __builtin_unpredictable(width <= room) ? width : 0;
     width += more;

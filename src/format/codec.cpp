@@ -33,8 +33,6 @@ static_assert(static_cast<char>(Method::kChain) < kForeignMethod);
 // Below this no method earns its own header.
 constexpr size_t kLeastPackedBytes = 12;
 constexpr int kLz4Acceleration = 4;
-constexpr size_t kMostProbeBytes = 2 << 10;
-constexpr size_t kRepeatingThousandths = 750;
 
 Method method_of(std::string_view packed) {
   const uint64_t header = ByteReader(packed).varint();
@@ -45,9 +43,11 @@ Method method_of(std::string_view packed) {
 bool has_chain(const TextModel* model) { return model != nullptr && model->tables().chain.has_value(); }
 
 // What LZ4 leaves of a short piece from the middle, in thousandths: a quick measure of how little it repeats.
-size_t unrepeated_thousandths(std::string_view raw, size_t least_bytes = 512) {
-  const size_t bytes = std::min(raw.size(), std::clamp(raw.size() / 32, least_bytes, kMostProbeBytes));
-  std::array<char, LZ4_COMPRESSBOUND(kMostProbeBytes)> room;
+size_t unrepeated_thousandths(std::string_view raw) {
+  constexpr size_t kLeastBytes = 512;
+  constexpr size_t kMostBytes = 2 << 10;
+  const size_t bytes = std::min(raw.size(), std::clamp(raw.size() / 32, kLeastBytes, kMostBytes));
+  std::array<char, LZ4_COMPRESSBOUND(kMostBytes)> room;
   const size_t left_bytes = LZ4_compress_default(raw.data() + (raw.size() - bytes) / 2, room.data(),
                                                  static_cast<int>(bytes), room.size());
   return left_bytes * 1000 / std::max<size_t>(bytes, 1);
@@ -134,13 +134,12 @@ class Packer {
     if (raw_.size() > kMostFieldTextBytes || raw_.size() < kLeastPackedBytes) return pack_quickly();
     const FieldStreams streams = split_fields(raw_);
     append_varint(out_, raw_.size() << kMethodBits);
-    pack_sized(streams.of[FieldStreams::kSteps], Codec::kHuffman, out_);
-    pack_sized(streams.of[FieldStreams::kDistances], Codec::kNone, out_);
-    pack_sized(streams.of[FieldStreams::kValues], Codec::kLight, out_);
-    const std::string_view words = streams.of[FieldStreams::kWords];  // which repeat only many lines apart
-    const bool words_repeat = unrepeated_thousandths(words, kMostProbeBytes) < kRepeatingThousandths;
-    pack_sized(words, words_repeat ? Codec::kQuick : Codec::kHuffman, out_);
-    if (packed_bytes() > raw_.size()) out_.resize(start_);
+    for (size_t stream = 0; stream < streams.of.size(); ++stream)
+      pack_sized(streams.of[stream], stream == FieldStreams::kDistances ? Codec::kNone : Codec::kHuffman,
+                 out_);
+    if (3 * packed_bytes() < 2 * raw_.size()) return;
+    out_.resize(start_);  // the lines are not as they seem
+    pack_quickly();
   }
 
   void pack_numbers() {
@@ -176,7 +175,10 @@ class Packer {
   }
 
  private:
-  bool repeats() const { return unrepeated_thousandths(raw_) < kRepeatingThousandths; }
+  bool repeats() const {
+    constexpr size_t kMostThousandths = 750;
+    return unrepeated_thousandths(raw_) < kMostThousandths;
+  }
 
   // Other methods can win only on text that the model packs badly, and much worse than its sample, or so
   // much better that the text must repeat itself across many lines.

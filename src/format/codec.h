@@ -16,7 +16,7 @@ enum class Codec : uint8_t {
   kSmall,     // the fewest bytes that one core can keep a thin link busy with; best with a model
   kQuick,     // for stored keys: zstd in two thirds of the time of level 1, for a twentieth more bytes
   kLight,     // Huffman codes alone, in a quarter of that time; but kQuick if the text repeats itself
-  kFields,    // for CDX lines: smaller than kQuick, in under half of its time
+  kFields,    // for CDX lines: a little smaller than kQuick, in half of its time
   kHuffman,   // Huffman codes alone, for bytes in no order
   kNumbers,   // as kSmall, for lengths and counts, which seldom repeat themselves
 };

@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "base/cpu.h"
@@ -13,6 +14,7 @@
 #include "format/test_version4_model.h"
 #include "format/text_model_tables.h"
 #include "gen/test_keys.h"
+#include "strings/lcp.h"
 
 namespace prefixsort {
 namespace {
@@ -252,12 +254,22 @@ TEST(CodecTest, ZstdReadsAsciiFramesHoweverLopsidedTheirLetters) {
   }
 }
 
+// As in a block: sorted, and each without what it shares with the one before.
+std::string sorted_suffixes(std::string_view text) {
+  std::set<std::string_view> keys;
+  for (const auto line : std::views::split(text, '\n')) keys.emplace(line.begin(), line.end());
+  std::string suffixes;
+  for (std::string_view last; const std::string_view key : keys)
+    suffixes += key.substr(common_prefix(key, std::exchange(last, key)));
+  return suffixes;
+}
+
 TEST(CodecTest, FieldsPackAboutAsWellAsZstd) {
   Random random(18);
   for (const std::string_view kind : {"cdx", "captures"}) {
-    const std::string text = generated_lines(kind, 140'000);
+    const std::string text = sorted_suffixes(generated_lines(kind, 4'000'000));
     for (const size_t size : {20'000, 65'536, 70'000, 131'072}) {
-      const std::string_view some = std::string_view(text).substr(0, size);
+      const std::string_view some = std::string_view(text).substr(text.size() / 2, size);
       EXPECT_LT(expect_same_everywhere(some, Codec::kFields), expect_round_trip(some, Codec::kQuick) * 9 / 8);
     }
   }
@@ -288,7 +300,7 @@ TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
 TEST(CodecTest, DamagedFieldsAreRefusedOrHarmless) {
   Random random(20);
   size_t refused = 0;
-  for (const size_t size : {3000, 60'000}) {  // with plain streams, and with packed ones
+  for (const size_t size : {5000, 60'000}) {  // with plain streams, and with packed ones
     std::string packed;
     pack(generated_lines("cdx", size), Codec::kFields, packed);
     ASSERT_EQ(stored_codec_of(packed), Codec::kFields);

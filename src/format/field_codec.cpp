@@ -88,8 +88,8 @@ class Splitter {
 
   FieldStreams since(const Splitter& start) const {
     using View = std::string_view;
-    return {View(start.steps_, steps_), View(start.distances_, distances_), View(start.literals_[0], literals_[0]),
-            View(start.literals_[1], literals_[1])};
+    return {View(start.steps_, steps_), View(start.distances_, distances_),
+            View(start.literals_[0], literals_[0]), View(start.literals_[1], literals_[1])};
   }
 
  private:
@@ -116,7 +116,8 @@ class Splitter {
     }
     if (at < done_) return;
     // JSON's fields differ only after `", "`.
-    const uint64_t name = *here == '"' ? bits_at(here + 2, 0) : bits_at(here, 0) << (64 - 8 * kLeastCopyBytes);
+    const uint64_t name =
+        *here == '"' ? bits_at(here + 2, 0) : bits_at(here, 0) << (64 - 8 * kLeastCopyBytes);
     Seen& slot = history.latest[name * 0x9e3779b97f4a7c15 >> (64 - kHashBits)];
     const Seen seen = std::exchange(slot, {static_cast<uint32_t>(at), 0});
     const size_t distance = at - seen.at;
@@ -153,7 +154,8 @@ class Splitter {
     const uint32_t shape = put_literals(at - done_, history) | some << 8;
     if (source < kByDistance) {
       const uint32_t stored_source = std::exchange(last_source_, source) == source ? 0 : source;
-      put_step(shape, (shape ^ history.shapes[source_step % kSources]) | stored_source << kSourceShift, history);
+      put_step(shape, (shape ^ history.shapes[source_step % kSources]) | stored_source << kSourceShift,
+               history);
     } else {
       put_far_step(shape, distance, history);
     }
@@ -169,7 +171,8 @@ class Splitter {
   [[gnu::always_inline]] uint32_t put_literals(size_t bytes, History& history) {
     const char* const literals = text_ + std::exchange(done_, done_ + bytes);
     const size_t is_words = std::cmp_less(std::countr_zero(Bytes(literals).within('a', 'z')), bytes) ? 1 : 0;
-    copy_piece(literals, bytes, std::exchange(history.literals[is_words], history.literals[is_words] + bytes));
+    copy_piece(literals, bytes,
+               std::exchange(history.literals[is_words], history.literals[is_words] + bytes));
     return bytes | is_words << kIsWordsShift;
   }
 

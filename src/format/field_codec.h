@@ -20,8 +20,8 @@ struct FieldStreams {
 // The result is valid until the thread's next call.
 FieldStreams split_fields(std::string_view text);
 
-// Fills `text`, and returns whether the streams gave just that many bytes. Safe on any input. After the start of
-// each stream, the longest text and its padding must be readable.
+// Fills `text`, and returns whether the streams gave just that many bytes. Safe on any input. After the start
+// of each stream, the longest text and its padding must be readable.
 bool join_fields(const FieldStreams& streams, std::string& text);
 
 }  // namespace prefixsort

@@ -143,7 +143,7 @@ class Inspector {
 
 // Lists the places of set bits, 8 at a time, until there are more than `most`. Returns how many.
 [[gnu::always_inline]] inline size_t list_starts(const uint64_t* bits, size_t chunks, size_t most,
-                                               uint32_t* places) {
+                                                 uint32_t* places) {
   using Narrow __attribute__((ext_vector_type(8))) = uint8_t;
   using Wide __attribute__((ext_vector_type(8))) = uint32_t;
   static constexpr auto kPlaces = [] {
