@@ -70,6 +70,8 @@ Plan make_plan(const SortedKeys& keys, size_t ranges, const SourceRuns& sample, 
   training.set_wants_whole_keys(whole);
   training.set_max_bytes(256 << 10);
   *message.mutable_models() = train_models(sample, training, 5 << 20);
+  // A sample this small proves shorter prefixes than a real node's runs do. Each slice must still pay.
+  if (whole) message.mutable_models()->set_whole_keys(true);
   Plan plan(message);
   if (packing == "balanced") plan.packing.codec = Codec::kBalanced;
   if (packing == "cpu") plan.packing.codec = Codec::kNone;
