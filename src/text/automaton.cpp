@@ -101,19 +101,19 @@ Automaton::Automaton(ByteReader& stored) : symbols_(1), escaped_(1U << kMostEsca
   while (symbols_.size() < letters) add_letter(number_below(1U << kSymbolBits, stored));
   const std::string_view lengths = stored.bytes(symbols_.size());
   const std::string_view homes = stored.bytes(symbols_.size());
-  states_ = number_below(kMostStates + 1, stored);
+  const size_t states = number_below(kMostStates + 1, stored);
   const std::vector<uint16_t> codes = codes_of(lengths, kMostEscapeBits);
   for (size_t letter = 0; letter < symbols_.size(); ++letter) {
     const Letter added = letters_.emplace_back(codes[letter], lengths[letter], homes[letter]);
-    require(added.home < states_);
-    moves_.insert(moves_.end(), states_, added.home << 8);
+    require(added.home < states);
+    next_rows_[letter] = added.home * (symbols_.size() + 1);
     for (size_t at = added.escape_code; at < escaped_.size(); at += 1U << added.escape_bits)
       escaped_[at] = letter;
   }
-  shares_.resize(states_ << 8);
-  values_.resize(states_ * kSlots);
-  steps_.resize(states_ * kSlots);
-  for (size_t state = 0; state < states_; ++state) add_state(state, stored);
+  expected_.resize(states * (letters_.size() + 1));
+  values_.resize(states * kSlots);
+  steps_.resize(states * kSlots);
+  for (size_t state = 0; state < states; ++state) add_state(state, states, stored);
 }
 
 void Automaton::add_letter(uint32_t symbol) {
@@ -125,8 +125,9 @@ void Automaton::add_letter(uint32_t symbol) {
   symbols_.push_back(uint32_t{mark_of(symbol)} << 24 | symbol);
 }
 
-void Automaton::add_state(size_t state, ByteReader& stored) {
+void Automaton::add_state(size_t state, size_t states, ByteReader& stored) {
   const size_t count = number_below(kSlots / 2, stored);
+  require(shares_.size() + count < UINT16_MAX);
   std::vector<uint32_t> letters;
   for (uint64_t letter = 0; letters.size() < count; letters.push_back(letter)) {
     letter += 1 + number_below(kMostLetters, stored);
@@ -139,20 +140,22 @@ void Automaton::add_state(size_t state, ByteReader& stored) {
                   kSlotBits);
   widths.back() = kSlots - std::reduce(widths.begin(), widths.end() - 1);
 
-  const auto move_of = [&](size_t at) -> uint16_t& { return moves_[(letters[at] * states_) + state]; };
-  const auto share_of = [&](size_t at) -> Share& { return shares_[state << 8 | (at < count ? 1 + at : 0)]; };
+  const size_t row_size = letters_.size() + 1;
+  const size_t first = shares_.size();
+  std::iota(&expected_[state * row_size], &expected_[(state * row_size) + letters_.size()], 0);
   for (uint32_t at = 0, slot = state * kSlots; at <= count; slot += widths[at++]) {
+    const uint64_t named = at < count ? number_below(states + 1, stored) : 0;
     const uint32_t most_bits = kSlotBits + 1 - std::bit_width(widths[at]);
-    share_of(at) = {(most_bits << 16) - (widths[at] << most_bits), slot - widths[at]};
-    if (at == count) continue;
-    const uint64_t named = number_below(states_ + 1, stored);
-    move_of(at) = (named > 0 ? (named - 1) << 8 : move_of(at)) | (1 + at);
+    expected_[(state * row_size) + (at < count ? letters[at] : letters_.size())] = shares_.size();
+    shares_.emplace_back((most_bits << 16) - (widths[at] << most_bits), slot - widths[at]);
+    next_rows_.push_back((named > 0 ? named - 1 : letters_[letters[at]].home) * row_size);
   }
   for (uint32_t value = 0; const uint16_t owner : spread(widths)) {
     const uint32_t before = widths[owner]++;
     const uint32_t bits = kSlotBits + 1 - std::bit_width(before);
-    const uint32_t next = (owner < count ? (move_of(owner) >> 8) * kSlots : 0) + (before << bits) - kSlots;
-    values_[share_of(owner).first_slot + before] = kSlots + value;
+    const uint32_t next =
+        (owner < count ? next_rows_[first + owner] / row_size * kSlots : 0) + (before << bits) - kSlots;
+    values_[shares_[first + owner].first_slot + before] = kSlots + value;
     steps_[(state * kSlots) + value++] = letters[owner] << kLetterShift | next << 4 | bits;
   }
 }
@@ -164,18 +167,14 @@ template <typename Symbol, size_t kLanes>
                                                         std::string& out) {
   const size_t each = symbols.size() / kLanes;
   const uint32_t* const rows = self.rows_.data();
-  const uint32_t first_row = rows[0];
   const uint16_t* const letters = self.letter_by_symbol_.data();
-  const uint16_t* const moves = self.moves_.data();
-  const size_t states = self.states_;
+  const uint16_t* const expected = self.expected_.data();
+  const uint32_t* const next_rows = self.next_rows_.data();
   uint16_t* const path = space.path.make(symbols.size());
   uint16_t* step = path;
-  std::array<uint32_t, kLanes> move{};
+  std::array<uint32_t, kLanes> row{};
   const auto follow = [&](size_t lane, uint32_t symbol) __attribute__((always_inline)) {
-    const uint32_t letter = letters[sizeof(Symbol) == 1 ? first_row + symbol : rows[symbol >> 8] + (symbol & 255)];
-    const uint32_t state = move[lane] >> 8;
-    move[lane] = (moves + (letter * states))[state];
-    *step++ = state << 8 | (move[lane] & 255);
+    row[lane] = next_rows[*step++ = expected[row[lane] + letters[rows[symbol >> 8] + (symbol & 255)]]];
   };
   for (const Symbol& symbol : symbols.first(each)) {
 #pragma unroll
@@ -186,12 +185,16 @@ template <typename Symbol, size_t kLanes>
   const size_t most_escape_bytes = (4 * symbols.size()) + 16;
   char* const escapes_end = space.escapes.make(most_escape_bytes) + most_escape_bytes;
   BackwardWriter escapes{escapes_end};
-  const auto escape = [=, &self, &escapes](size_t at) __attribute__((noinline, cold, preserve_most)) {
-    const Symbol symbol = symbols[at < each * kLanes ? (at % kLanes * each) + (at / kLanes) : at];
-    const uint32_t letter = self.letter_of(symbol);
-    if (letter == 0) escapes.put(symbol, kPlainBits<Symbol>);
-    escapes.put(self.letters_[letter].escape_code, self.letters_[letter].escape_bits);
+  // Returns the transition of the state's escape.
+  const auto escape = [=, &self, &escapes](size_t at)
+                          __attribute__((noinline, cold, preserve_most)) -> size_t {
+    const bool in_turns = at < each * kLanes;
+    if (path[at] == 0)
+      escapes.put(symbols[in_turns ? (at % kLanes * each) + (at / kLanes) : at], kPlainBits<Symbol>);
+    escapes.put(self.letters_[path[at]].escape_code, self.letters_[path[at]].escape_bits);
     escapes.flush();
+    const size_t state_row = at < kLanes ? 0 : next_rows[path[at - (in_turns ? kLanes : 1)]];
+    return expected[state_row + self.letters_.size()];
   };
   const size_t most_bytes = (2 * symbols.size()) + 32;
   char* const end = space.bits.make(most_bytes) + most_bytes;
@@ -201,9 +204,9 @@ template <typename Symbol, size_t kLanes>
   std::array<uint32_t, kLanes> value{};
   value.fill(kSlots);
   const auto put = [&](size_t lane) __attribute__((always_inline)) {
-    const size_t transition = *--step;
-    if (transition % 256 == 0) [[unlikely]]
-      escape(step - path);
+    size_t transition = *--step;
+    if (transition < kMostLetters) [[unlikely]]
+      transition = escape(step - path);
     const Share& share = shares[transition];
     const uint32_t bits = (value[lane] + share.bits_bias) >> 16;
     writer.put(low_bits(value[lane], bits), bits);
@@ -278,7 +281,7 @@ template <typename Symbol>
 void Automaton::put(std::span<const Symbol> symbols, Workspace& space, std::string& out) const {
   if (symbols.empty()) return;
   if (symbols.size() < kLeastSymbolsInLanes) return put_lanes<Symbol, 1>(*this, symbols, space, out);
-  prefetch_table(moves_, symbols.size());
+  prefetch_table(expected_, symbols.size());
   prefetch_table(values_, symbols.size());
   run_fastest<put_lanes<Symbol, kWideLanes>>(*this, symbols, space, out);
 }
@@ -298,7 +301,7 @@ template void Automaton::take(ByteReader&, std::span<uint32_t>) const;
 
 size_t Automaton::memory_bytes() const {
   const auto bytes_of = [](const auto&... tables) { return (std::span(tables).size_bytes() + ...); };
-  return bytes_of(letters_, letter_by_symbol_, moves_, shares_, values_, steps_, symbols_,
+  return bytes_of(letters_, letter_by_symbol_, expected_, next_rows_, shares_, values_, steps_, symbols_,
                   escaped_);
 }
 

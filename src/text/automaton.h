@@ -61,7 +61,7 @@ class Automaton {
   };
 
   void add_letter(uint32_t symbol);
-  void add_state(size_t state, ByteReader& stored);
+  void add_state(size_t state, size_t states, ByteReader& stored);
   uint32_t letter_of(uint32_t symbol) const { return letter_by_symbol_[rows_[symbol >> 8] + (symbol & 255)]; }
   template <typename Symbol, size_t kLanes>
   static void put_lanes(const Automaton& self, std::span<const Symbol> symbols, Workspace& space,
@@ -73,10 +73,11 @@ class Automaton {
   // For writing.
   std::array<uint32_t, 1U << (kSymbolBits - 8)> rows_{};
   std::vector<uint16_t> letter_by_symbol_ = std::vector<uint16_t>(256);
-  // By letter and state: the next state << 8 | the letter's place among the state's shares, or 0 to escape.
-  std::vector<uint16_t> moves_;
-  size_t states_ = 0;
-  std::vector<Share> shares_;     // by state << 8 | place
+  // By state and letter: a transition, or just the letter if it escapes. The escape's transition ends the
+  // row.
+  std::vector<uint16_t> expected_;
+  std::vector<uint32_t> next_rows_ = std::vector<uint32_t>(kMostLetters);  // by those
+  std::vector<Share> shares_ = std::vector<Share>(kMostLetters);
   std::vector<uint16_t> values_;  // by state and slot, in order of letter
   // For reading.
   std::vector<uint32_t>

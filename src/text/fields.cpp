@@ -7,51 +7,50 @@ namespace prefixsort::text {
 namespace {
 
 // Lists the fields whose word or separator the lexicon lacks, and returns how many. Finding a word takes
-// three cache misses in a row, so each turn takes one step for each of three fields, and the misses pass while
-// there is other work.
+// three cache misses in a row. Short loops without branches, each fetching ahead for the next, let many
+// overlap.
 [[gnu::always_inline]] inline size_t look_up(const Boundaries::View cut, const Lexicon& lexicon,
-                                             Field* fields, uint16_t* const unknown) {
-  constexpr size_t kLagFields = 16;
+                                             Field* fields, uint16_t* unknown) {
+  constexpr size_t kBatchFields = 128;
   const PerfectHash::View index = lexicon.index.view();
-  const Body* const bodies = lexicon.bodies.data();
-  const Word* const words = lexicon.words.data();
+  const Body* bodies = lexicon.bodies.data();
+  const Word* words = lexicon.words.data();
   const Separators& separators = lexicon.separators;
-  std::array<Word, 4 * kLagFields> seen;
-  uint16_t* unknown_end = unknown;
-  const auto find_slot = [&](size_t i) __attribute__((always_inline)) {
-    const size_t start = cut.starts[i];
-    const size_t bytes = cut.starts[i + 1] - start;
-    // Wrong for a field of 57 bytes or more, but that is unknown either way.
-    const size_t size = __builtin_ctzll(bits_at(cut.outside, start) | uint64_t{1} << bytes % 64);
-    const Separator separator =
-        separator_at(cut.text + start + size, std::min<size_t>(bytes - size, kMostSeparatorBytes + 1));
-    const uint8_t number = separators.hint(separator);
-    const Word word = Word::at(cut.text + start, size);
-    const uint32_t hash = word.hash();
-    const size_t slot = index.slot(hash);
-    __builtin_prefetch(bodies + slot);
-    fields[i] = {hash << kSeparatorBits | number, Body(slot, 0)};
-    seen[i % seen.size()] = {word.low, separators[number] == separator ? word.high : UINT64_MAX};
-  };
-  const auto find_body = [&](size_t i) __attribute__((always_inline)) {
-    fields[i].body = bodies[fields[i].body.body_class];
-    __builtin_prefetch(words + fields[i].body.number);
-  };
-  const auto check = [&](size_t i) __attribute__((always_inline)) {
-    *unknown_end = i;
-    unknown_end += words[fields[i].body.number] == seen[i % seen.size()] ? 0 : 1;
-  };
-  const size_t lead = std::min(2 * kLagFields, cut.count);
-  for (size_t i = 0; i < lead; ++i) find_slot(i);
-  for (size_t i = 0; i < lead / 2; ++i) find_body(i);
-  for (size_t i = 0; i + lead < cut.count; ++i) {
-    find_slot(i + (2 * kLagFields));
-    find_body(i + kLagFields);
-    check(i);
+  std::array<Word, kBatchFields> seen_words;
+  std::array<Separator, kBatchFields> seen_separators;
+  std::array<uint32_t, kBatchFields> slots;
+  size_t count = 0;
+  for (size_t first = 0; first < cut.count; first += kBatchFields) {
+    const size_t batch = std::min(kBatchFields, cut.count - first);
+#pragma unroll 2
+    for (size_t i = 0, start = cut.starts[first]; i < batch; ++i) {
+      const size_t end = cut.starts[first + i + 1];
+      // Wrong for a field of 57 bytes or more, but that is unknown either way.
+      const size_t size = __builtin_ctzll(bits_at(cut.outside, start) | uint64_t{1} << (end - start) % 64);
+      seen_separators[i] = separator_at(cut.text + start + size,
+                                        std::min<size_t>(end - start - size, kMostSeparatorBytes + 1));
+      seen_words[i] = Word::at(cut.text + std::exchange(start, end), size);
+    }
+    for (size_t i = 0; i < batch; ++i) {
+      const uint32_t hash = seen_words[i].hash();
+      fields[first + i].identity = hash << kSeparatorBits | separators.hint(seen_separators[i]);
+      slots[i] = index.slot(hash);
+      __builtin_prefetch(bodies + slots[i]);
+    }
+    for (size_t i = 0; i < batch; ++i) {
+      fields[first + i].body = bodies[slots[i]];
+      __builtin_prefetch(words + fields[first + i].body.number);
+    }
+    for (size_t i = 0; i < batch; ++i) {
+      const Field& field = fields[first + i];
+      const Word& found = words[field.body.number];
+      const uint64_t differences = (found.low ^ seen_words[i].low) | (found.high ^ seen_words[i].high) |
+                                   (separators[field.separator()] ^ seen_separators[i]);
+      unknown[count] = first + i;
+      count += differences != 0 ? 1 : 0;
+    }
   }
-  for (size_t i = cut.count - lead + (lead / 2); i < cut.count; ++i) find_body(i);
-  for (size_t i = cut.count - lead; i < cut.count; ++i) check(i);
-  return unknown_end - unknown;
+  return count;
 }
 
 // For a very long body, or a separator without a number. The second is spelled, but for its last byte.

@@ -39,18 +39,24 @@ constexpr uint16_t run_class(unsigned alphabet, unsigned size) {
 
 // Bytes padded with zeros, and their count in the last byte.
 struct alignas(16) Word {
+  using Halves __attribute__((ext_vector_type(2))) = uint64_t;
+
   // Reads 16 bytes. A size of 16 to 63 gives a word that is in no lexicon.
   static Word at(const char* text, size_t size) {
     static constexpr auto kMasks = [] {
-      std::array<Word, 64> masks{};
-      for (size_t count = 0; count < masks.size(); ++count) {
+      std::array<std::array<Word, 2>, 64> masks{};
+      for (uint64_t count = 0; count < masks.size(); ++count) {
         for (size_t i = 0; i < count && i < kMostWordBytes; ++i)
-          (i < 8 ? masks[count].low : masks[count].high) |= uint64_t{0xff} << (i % 8 * 8);
+          (i < 8 ? masks[count][0].low : masks[count][0].high) |= uint64_t{0xff} << (i % 8 * 8);
+        masks[count][1].high = count << 56;
       }
       return masks;
     }();
-    return {bits_at(text, 0) & kMasks[size].low, (bits_at(text + 8, 0) & kMasks[size].high) | size << 56};
+    Halves bytes;
+    std::memcpy(&bytes, text, sizeof bytes);
+    return std::bit_cast<Word>((bytes & kMasks[size][0].halves()) | kMasks[size][1].halves());
   }
+  Halves halves() const { return std::bit_cast<Halves>(*this); }
   unsigned size() const { return high >> 56; }
   std::string_view text() const { return {reinterpret_cast<const char*>(this), size()}; }
   uint32_t hash() const { return (low * 0x9e3779b97f4a7c15 + high * 0xff51afd7ed558ccd) >> 32; }

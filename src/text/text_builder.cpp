@@ -29,22 +29,12 @@ class TextBuilder {
   }
 
   [[gnu::always_inline]] size_t build() {
-    constexpr size_t kBatchSymbols = 256;
-    std::array<const Word*, kBatchSymbols> words;
-    for (std::span<const uint32_t> rest = parts_.symbols; !rest.empty();) {
-      const size_t count = find_words(rest.first(std::min(rest.size(), kBatchSymbols)), words.data());
-      for (size_t i = 0; i < count; ++i) {
-        const uint32_t symbol = rest[i];
-        if (is_full()) [[unlikely]]
-          return 0;
-        if (class_of(symbol) >= kFirstWordClass) [[likely]] {
-          add_word(*words[i]);
-        } else if (!add_wordless(rest[i])) [[unlikely]] {
-          return 0;
-        }
-        add_separator(symbol);
-      }
-      rest = rest.subspan(count);
+    const uint32_t* const end = std::to_address(parts_.symbols.end());
+    for (const uint32_t* symbol = add_words(parts_.symbols.data(), end); symbol != end;
+         symbol = add_words(symbol + 1, end)) {
+      if (is_full() || !add_wordless(*symbol)) [[unlikely]]
+        return 0;
+      add_separator(*symbol);
     }
     const bool all_read = spelling_ == std::to_address(parts_.spelling.end()) && numbers_.done(parts_.end) &&
                           indexes_.taken_bytes() == parts_.index_bits.size() &&
@@ -58,28 +48,25 @@ class TextBuilder {
     return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields);
   }
 
-  // Returns how many symbols it has looked at: all, or up to a copy, whose bits lie among the indexes. With no
-  // branch to mispredict, the words' cache misses overlap. Classes that are no word's give the first word.
-  [[gnu::always_inline]] size_t find_words(std::span<const uint32_t> symbols, const Word** found) {
+  // Returns the first symbol that is no word. Classes that the lexicon lacks give its first word.
+  [[gnu::always_inline]] const uint32_t* add_words(const uint32_t* symbol, const uint32_t* end) {
     const Word* const words = lexicon_.words.data();
     const WordCode* const codes = lexicon_.word_codes.data();
-    uint64_t bits = indexes_.peek();
-    for (size_t i = 0; i < symbols.size(); ++i) {
-      if (kHasCopies && class_of(symbols[i]) == kCopyClass) return i + 1;
-      const WordRow row = lexicon_.word_rows[class_of(symbols[i])];
+    for (uint64_t bits = indexes_.peek(); symbol != end && class_of(*symbol) >= kFirstWordClass && !is_full();
+         ++symbol) {
+      const WordRow row = lexicon_.word_rows[class_of(*symbol)];
       const WordCode& code = codes[row.first_code + (bits & 255)];
-      found[i] = &words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
-      __builtin_prefetch(found[i]);
+      const Word& word =
+          words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
       bits = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
       indexes_.skip(code.bits);
+      const size_t start = std::exchange(at_, at_ + word.size());
+      const uint8_t separator = *symbol;
+      std::memcpy(text_ + start, &word, sizeof word);
+      if (kHasCopies) places_[fields_++] = {static_cast<uint32_t>(start), static_cast<uint32_t>(at_)};
+      add_separator(separator);
     }
-    return symbols.size();
-  }
-
-  [[gnu::always_inline]] void add_word(const Word& word) {
-    const size_t start = std::exchange(at_, at_ + word.size());
-    std::memcpy(text_ + start, &word, sizeof word);
-    if (kHasCopies) places_[fields_++] = {static_cast<uint32_t>(start), static_cast<uint32_t>(at_)};
+    return symbol;
   }
 
   [[gnu::always_inline]] bool add_wordless(const uint32_t& symbol) {
