@@ -1,20 +1,17 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "base/cpu.h"
 #include "strings/entry.h"
 #include "strings/lcp.h"
 
 namespace prefixsort {
-
-// A cursor whose entries hold only what follows the LCP. A merge never looks before that, so it needs no
-// copy of each input's key. Its own entries are then of the same kind.
-template <typename Cursor>
-concept SuffixCursor = requires { Cursor::kSuffixesOnly; };
 
 // Merges sorted cursors, reading each byte of a shared prefix at most once (Ng and Kakehi's LCP merge, as
 // a loser tree). Equal keys come out one after another, lower source first. The cursor that gave the
@@ -23,20 +20,29 @@ template <typename Cursor>
 class LoserTree {
  public:
   explicit LoserTree(std::vector<Cursor*> cursors)
-      : cursors_(std::move(cursors)), keys_(cursors_.size()), losers_(cursors_.size()) {}
+      : cursors_(std::move(cursors)), losers_(std::bit_ceil(cursors_.size())) {}
 
-  bool next() {
-    if (!started_) [[unlikely]] {
-      started_ = true;
-      if (!cursors_.empty()) winner_ = build(1);
-    } else if (winner_ != kExhausted) {
+  [[gnu::always_inline]] bool next() {
+    if (winner_ == kExhausted) [[unlikely]] {
+      if (!std::exchange(started_, true)) winner_ = build(1);
+    } else {
+      Player* const losers = losers_.data();
+      size_t node = parent_of_winner();
       Player player = advance(source());
-      for (size_t node = parent_of_winner(); node > 0; node /= 2) player = play(player, losers_[node]);
+      for (; node > 0; node /= 2) player = play(player, losers[node]);
       winner_ = player;
     }
     if (winner_ == kExhausted) return false;
-    const uint32_t lcp = lcp_of(winner_);
-    entry_ = {SuffixCursor<Cursor> ? after(source(), lcp) : keys_[source()].text, lcp, keys_[source()].count};
+    const Entry& entry = cursors_[source()]->entry();
+    // As one vector, the view would have to wait for the cursor's two stores.
+    entry_ = {{entry.key.data(), computed(entry.key.size())}, lcp_of(winner_), entry.count};
+    return true;
+  }
+
+  // As `next`, but takes all cursors' equal keys as one entry with the summed count.
+  [[gnu::always_inline]] bool next_distinct() {
+    if (!next()) return false;
+    if (repeats()) add_repeats();
     return true;
   }
 
@@ -44,10 +50,10 @@ class LoserTree {
   size_t source() const { return source_of(winner_); }
 
   // Whether another cursor already stands on the current key.
-  bool repeats() const {
+  [[gnu::always_inline]] bool repeats() const {
     Player best = kExhausted;
     for (size_t node = parent_of_winner(); node > 0; node /= 2) best = std::max(best, losers_[node]);
-    return best >= player_of(UINT32_MAX, keys_[source()].start + keys_[source()].text.size(), -1);
+    return best >= player_of(UINT32_MAX, entry_.key.size(), -1);
   }
 
  private:
@@ -57,19 +63,6 @@ class LoserTree {
   using Player = uint64_t;
   static constexpr Player kExhausted = 0;
 
-  // A cursor's key, from byte `start` on.
-  struct Key {
-    std::string_view text;
-    size_t start = 0;
-    uint64_t count = 0;
-  };
-
-  std::string_view after(size_t source, size_t lcp) const {
-    std::string_view text = keys_[source].text;
-    text.remove_prefix(lcp - keys_[source].start);
-    return text;
-  }
-
   static Player player_of(size_t source, size_t lcp, int next_byte) {
     return ((lcp + 1) << 41) | (static_cast<uint64_t>(255 - next_byte) << 32) |
            static_cast<uint32_t>(~source);
@@ -77,19 +70,24 @@ class LoserTree {
   static size_t source_of(Player player) { return static_cast<uint32_t>(~player); }
   static uint32_t lcp_of(Player player) { return static_cast<uint32_t>(player >> 41) - 1; }
 
-  size_t parent_of_winner() const { return (cursors_.size() + source()) / 2; }
+  size_t parent_of_winner() const { return (losers_.size() + source()) / 2; }
+
+  [[gnu::noinline]] void add_repeats() {
+    Entry sum = entry_;
+    while (repeats() && next()) sum.count += entry_.count;
+    entry_ = {entry_.key, sum.lcp, sum.count};
+  }
 
   [[gnu::always_inline]] Player advance(size_t source) {
     Cursor& cursor = *cursors_[source];
     if (!cursor.next()) return kExhausted;
     const Entry& entry = cursor.entry();
-    const size_t start = SuffixCursor<Cursor> ? entry.lcp : 0;
-    keys_[source] = {entry.key, start, entry.count};
-    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp - start));
+    return player_of(source, entry.lcp, byte_or_end(entry.key, entry.lcp));
   }
 
   Player build(size_t node) {
-    if (node >= cursors_.size()) return advance(node - cursors_.size());
+    if (node >= losers_.size())
+      return node - losers_.size() < cursors_.size() ? advance(node - losers_.size()) : kExhausted;
     const Player left = build(2 * node);
     losers_[node] = build((2 * node) + 1);
     return play(left, losers_[node]);
@@ -105,19 +103,19 @@ class LoserTree {
       return winner;
     }
     // Otherwise the comparison resumes at the LCP, and the loser's grows.
-    const size_t lcp = lcp_of(player);
-    const std::string_view mine = after(source_of(player), lcp);
-    const std::string_view theirs = after(source_of(rival), lcp);
-    const size_t more = common_prefix(mine, theirs);
-    const Player my_code = player_of(source_of(player), lcp + more, byte_or_end(mine, more));
-    const Player their_code = player_of(source_of(rival), lcp + more, byte_or_end(theirs, more));
+    const std::string_view mine = cursors_[source_of(player)]->entry().key;
+    const std::string_view theirs = cursors_[source_of(rival)]->entry().key;
+    const size_t lcp = common_prefix(mine, theirs, lcp_of(player));
+    const Player my_code = player_of(source_of(player), lcp, byte_or_end(mine, lcp));
+    const Player their_code = player_of(source_of(rival), lcp, byte_or_end(theirs, lcp));
     stored = std::min(my_code, their_code);
     return (player >> 32 << 32) | static_cast<uint32_t>(std::max(my_code, their_code));
   }
 
   std::vector<Cursor*> cursors_;
-  std::vector<Key> keys_;
-  std::vector<Player> losers_;  // node 1 is the root; source s is the leaf at size + s
+  // Node 1 is the root, and source s is the leaf at size + s. All are at one depth, so that no branch on it
+  // is mispredicted.
+  std::vector<Player> losers_;
   Player winner_ = kExhausted;
   Entry entry_;
   bool started_ = false;
@@ -130,21 +128,11 @@ class MergedCursor {
  public:
   explicit MergedCursor(std::vector<Cursor*> cursors) : tree_(std::move(cursors)) {}
 
-  bool next() {
-    if (!tree_.next()) return false;
-    entry_ = tree_.entry();
-    while (tree_.repeats() && tree_.next()) {
-      entry_.key = tree_.entry().key;
-      entry_.count += tree_.entry().count;
-    }
-    return true;
-  }
-
-  const Entry& entry() const { return entry_; }
+  [[gnu::always_inline]] bool next() { return tree_.next_distinct(); }
+  const Entry& entry() const { return tree_.entry(); }
 
  private:
   LoserTree<Cursor> tree_;
-  Entry entry_;
 };
 
 template <typename Items>
