@@ -19,6 +19,8 @@ class ByteBuffer {
   bool empty() const { return size() == 0; }
   std::string_view view() const { return {bytes_.get(), size()}; }
   char& back() { return at_[-1]; }
+  // Gives back the end of what `extend` gave.
+  void end_at(char* end) { at_ = end; }
   void clear() { at_ = bytes_.get(); }
 
   // Returns where the caller must write that many more.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/file.h"
@@ -122,9 +123,8 @@ class SpillBuffer {
     // Whether another record follows. Its fields are then in `fields()` until the next call.
     bool more() {
       if (fields_.done()) return load();
-      // What was written a while ago has left the cache, and the processor fetches ahead only within a page.
-      __builtin_prefetch(fields_.rest().data() + 512);
-      __builtin_prefetch(fields_.rest().data() + 576);
+      const char* const next = fields_.rest().data();
+      fetch_ahead(next, std::exchange(left_bytes_, fields_.rest().size()) - fields_.rest().size());
       return true;
     }
     ByteReader& fields() { return fields_; }
@@ -147,6 +147,7 @@ class SpillBuffer {
     Link link_;
     Bytes loaded_;
     ByteReader fields_;
+    size_t left_bytes_ = 0;  // of those, before the last record
   };
 
  private:

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "exchange/unfolder.h"
+#include "format/cdx_fold.h"
 
 namespace prefixsort {
 namespace {

@@ -65,12 +65,6 @@ PacketWriter::PacketWriter(SpillBuffer& packets, size_t packet_bytes, Codec code
       model_(model),
       texts_(packet_bytes_ + 1024) {}
 
-std::string_view PacketWriter::folded(std::string_view key, size_t known) {
-  folded_.clear();
-  append_folded(key, known, folded_);
-  return folded_;
-}
-
 std::string PacketWriter::packed(Codec codec) const {
   std::string packet;
   append_varint(packet, records_);
@@ -112,7 +106,8 @@ void PacketWriter::add_pieces(std::string_view packet) {
   }
   for (; !packet.empty(); start.clear()) {
     const std::string_view piece = packet.substr(0, piece_bytes_);
-    std::ranges::copy(piece, std::ranges::copy(start, packets_.add_blank(start.size() + piece.size())).out);
+    char* const out = packets_.add_blank(start.size() + piece.size());
+    piece.copy(out + start.copy(out, start.size()), piece.size());
     flushed_cost_bytes_ += call_cost_bytes(start.size() + piece.size());
     packet.remove_prefix(piece.size());
   }

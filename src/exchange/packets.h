@@ -46,7 +46,9 @@ class PacketWriter {
   }
   template <typename Text>
   [[gnu::always_inline]] void add_piece(const Text& key, size_t known, bool fold_cdx) {
-    fold_cdx ? add_text(folded(key, known)) : add_text(Text(key.substr(known)));
+    if (!fold_cdx) return add_text(Text(key.substr(known)));
+    texts_.end_at(write_folded(key, known, texts_.extend(key.size() - known + 1)));
+    texts_.add_byte('\n');
   }
   [[gnu::always_inline]] void end_record(bool flag) {
     if (records_ % 8 == 0) flags_.add_byte(0);
@@ -64,7 +66,6 @@ class PacketWriter {
   size_t open_bytes() const { return computed(texts_.size()) + computed(numbers_.size()) + flags_.size(); }
   std::string packed(Codec codec) const;
   std::string packed_to_pay() const;
-  std::string_view folded(std::string_view key, size_t known);
   void flush();
   void add_pieces(std::string_view packet);
 
@@ -78,7 +79,6 @@ class PacketWriter {
   ByteBuffer flags_;
   ByteBuffer numbers_;
   ByteBuffer texts_;
-  std::string folded_;
   size_t records_ = 0;
   uint64_t flushed_cost_bytes_ = 0;
 };

@@ -7,7 +7,7 @@
 
 #include "exchange/key_buffer.h"
 #include "exchange/packets.h"
-#include "exchange/unfolder.h"
+#include "format/cdx_fold.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {

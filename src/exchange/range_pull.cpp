@@ -82,9 +82,7 @@ void RangePull::merge(SegmentWriter& out) {
   if (positions_.empty()) {
     std::vector<const SpillBuffer*> keys;
     for (const OwnerSlice& slice : slices_) keys.push_back(&slice.keys());
-    for (SpillMerge tree(keys, scratch_); tree.next();) {
-      out.add_suffix(static_cast<uint32_t>(tree.position()), tree.entry());
-    }
+    SpillMerge(keys, scratch_).write_to(out);
     return;
   }
   run_step(channel_, scratch_,

@@ -23,33 +23,21 @@ void SegmentWriter::add_suffix(uint32_t position, const Entry& entry) {
   const Padded key(entry.key);
   const Padded held = key_.view().from(entry.lcp);
   const size_t lcp = common_prefix(key, held);
-  if (has_key_ && lcp == key.size() && lcp == held.size()) {
-    order_.add_to_last_key(position);
-  } else {
+  const bool is_new = !has_key_ || lcp < key.size() || lcp < held.size();
+  if (is_new) {
     if (std::exchange(has_key_, true)) [[likely]] {
       if (byte_or_end(key, lcp) < byte_or_end(held, lcp)) fail_on_order();
-      write_key();
+      add_key(key_.view(), lcp_, std::exchange(count_, 0));
     }
     lcp_ = static_cast<uint32_t>(entry.lcp + lcp);
     key_.advance(entry.lcp, key);
-    order_.add_key(position);
   }
+  add_source(position, is_new);
   count_ += entry.count;
-  if (options_.recovery != nullptr) options_.recovery->note_source(position);
-}
-
-[[gnu::always_inline]] inline void SegmentWriter::write_key() {
-  const Entry entry{key_.view(), lcp_, options_.layout.unique() ? 1 : count_};
-  if (options_.turns != nullptr && entry.key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
-    turn_ = std::unique_lock(options_.turns->mutex);
-  file_.add<Padded>(entry);
-  if (options_.recovery != nullptr) options_.recovery->add(entry);
-  summary_.add({entry.key, lcp_, std::exchange(count_, 0)});
-  if (summary_.distinct_keys() % 4096 == 0 && options_.check) options_.check();
 }
 
 pb::SegmentMetadata SegmentWriter::finish(pb::SegmentMetadata metadata) {
-  if (has_key_) write_key();
+  if (has_key_) add_key(key_.view(), lcp_, count_);
   order_.finish();
   summary_.finish(metadata);
   if (options_.all_new) metadata.mutable_change()->set_added_keys(metadata.kept().keys());

@@ -40,13 +40,27 @@ class SegmentWriter {
   void add(uint32_t position, std::string_view key, uint64_t count);
   // The same for a key that is `entry.lcp` bytes of the one before it, and then `entry.key`, which is padded.
   void add_suffix(uint32_t position, const Entry& entry);
+  // In place of those, for a caller that has seen to the order: each of a key's sources, and then the key,
+  // padded, with its exact LCP and its whole count.
+  [[gnu::always_inline]] void add_source(uint32_t position, bool is_first) {
+    is_first ? order_.add_key(position) : order_.add_to_last_key(position);
+    if (options_.recovery != nullptr) options_.recovery->note_source(position);
+  }
+  [[gnu::always_inline]] void add_key(Padded key, uint32_t lcp, uint64_t count) {
+    const Entry entry{key, lcp, options_.layout.unique() ? 1 : count};
+    if (options_.turns != nullptr && key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
+      turn_ = std::unique_lock(options_.turns->mutex);
+    file_.add<Padded>(entry);
+    if (options_.recovery != nullptr) options_.recovery->add(entry);
+    summary_.add({key, lcp, count});
+    if (summary_.distinct_keys() % 4096 == 0 && options_.check) options_.check();
+  }
+
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentMetadata finish(pb::SegmentMetadata metadata);
   bool has_long_keys() const { return turn_.owns_lock(); }
 
  private:
-  void write_key();
-
   std::unique_lock<std::mutex> turn_;  // from the first long key on
   Options options_;
   KeyFileWriter file_;

@@ -14,6 +14,7 @@
 
 #include "base/byte_buffer.h"
 #include "base/cpu.h"
+#include "exchange/segment_writer.h"
 
 namespace prefixsort {
 namespace {
@@ -92,25 +93,31 @@ class SpillMerge::Tree {
 
   // The entry lasts until the next call.
   [[gnu::always_inline]] static bool take(Tree& self, Entry& entry, uint32_t& position) {
-    const uint64_t winner = self.winner_;
-    if (winner == kExhausted) return false;
-    const size_t input = input_of(winner);
-    const Front& front = self.fronts_[input];
-    const Padded last = self.key_.view();
-    const size_t start = column_start_of(winner);
-    if (start > last.size()) fail(Fault::kCorrupt, "a slice's keys are out of order");
-    const uint32_t change = column_of(winner) ^ column_at(last.data() + start, kColumnBytes);
-    const size_t lcp = std::max<size_t>(
-        front.lcp, std::min({start + (std::countl_zero(change) / 8), last.size(), size_t{front.size}}));
-    self.key_.advance(front.lcp, front.from(front.lcp));
-    entry = {self.key_.view().from(lcp), static_cast<uint32_t>(lcp), front.count};
-    position = self.positions_[input];
-    uint64_t player = self.advance(input);
-    uint64_t* const losers = self.losers_.data();
-    for (size_t node = (self.losers_.size() + input) / 2; node > 0; node /= 2)
-      player = self.play(player, losers[node]);
-    self.winner_ = player;
+    if (self.winner_ == kExhausted) return false;
+    const size_t lcp = self.next_lcp();
+    const uint64_t count = self.pop(lcp, position);
+    entry = {self.key_.view().from(lcp), static_cast<uint32_t>(lcp), count};
     return true;
+  }
+
+  [[gnu::always_inline]] static void write_segment(Tree& self, SegmentWriter& out) {
+    size_t key_lcp = 0;
+    uint64_t count = 0;
+    bool is_first = true;
+    for (size_t lcp = 0; self.winner_ != kExhausted;) {
+      uint32_t position = 0;
+      count += self.pop(lcp, position);
+      out.add_source(position, is_first);
+      const Padded key = self.key_.view();
+      if (self.winner_ != kExhausted) [[likely]] {
+        lcp = self.next_lcp();
+        const Padded next = self.fronts_[input_of(self.winner_)].from(lcp);
+        is_first = lcp < key.size() || !next.empty();
+        if (!is_first) continue;
+        if (byte_or_end(next, 0) <= byte_or_end(key, lcp)) fail_on_order();
+      }
+      out.add_key(key, std::exchange(key_lcp, lcp), std::exchange(count, 0));
+    }
   }
 
   // Writes records with their positions, until they have `bytes` or there are no more.
@@ -142,6 +149,31 @@ class SpillMerge::Tree {
 
   std::string_view next_chunk(size_t input);
 
+  // Of the winner, with the last output.
+  [[gnu::always_inline]] size_t next_lcp() const {
+    const Front& front = fronts_[input_of(winner_)];
+    const Padded last = key_.view();
+    const size_t start = column_start_of(winner_);
+    if (std::max<size_t>(start, front.lcp) > last.size())
+      fail(Fault::kCorrupt, "a slice's keys are out of order");
+    const uint32_t change = column_of(winner_) ^ column_at(last.data() + start, kColumnBytes);
+    return std::max<size_t>(
+        front.lcp, std::min({start + (std::countl_zero(change) / 8), last.size(), size_t{front.size}}));
+  }
+
+  // Makes the winner the last output, and returns its count.
+  [[gnu::always_inline]] uint64_t pop(size_t lcp, uint32_t& position) {
+    const size_t input = input_of(winner_);
+    key_.advance(lcp, fronts_[input].from(lcp));
+    const uint64_t count = fronts_[input].count;
+    position = positions_[input];
+    uint64_t player = advance(input);
+    uint64_t* const losers = losers_.data();
+    for (size_t node = (losers_.size() + input) / 2; node > 0; node /= 2) player = play(player, losers[node]);
+    winner_ = player;
+    return count;
+  }
+
   // The input's last record is the last output.
   [[gnu::always_inline]] uint64_t advance(size_t input) {
     Front& front = fronts_[input];
@@ -157,8 +189,7 @@ class SpillMerge::Tree {
     KeyRecord record = KeyRecord::read(fields);
     record.suffix.remove_suffix(trailer_bytes_);
     record.check_after(front.size);
-    __builtin_prefetch(fields.rest().data() + 256);
-    __builtin_prefetch(fields.rest().data() + 320);
+    fetch_ahead(fields.rest().data(), record.suffix.size());
     front = {record.suffix.data(), front.chunk_end, record.count, static_cast<uint32_t>(record.lcp),
              static_cast<uint32_t>(record.lcp + record.suffix.size())};
     if (trailer_bytes_ > 0) std::memcpy(&positions_[input], front.from(front.size).data(), sizeof(uint32_t));
@@ -255,6 +286,8 @@ SpillMerge::SpillMerge(const std::vector<const SpillBuffer*>& buffers, Scratch& 
 }
 
 SpillMerge::~SpillMerge() = default;
+
+void SpillMerge::write_to(SegmentWriter& out) { run_fastest<Tree::write_segment>(*tree_, out); }
 
 bool SpillMerge::next() { return run_fastest<Tree::take>(*tree_, entry_, position_); }
 

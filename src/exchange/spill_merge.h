@@ -8,6 +8,8 @@
 
 namespace prefixsort {
 
+class SegmentWriter;
+
 // Merges buffers of key records. Equal keys come out one after another, earlier buffer first. A merge holds a
 // record of each input, so if the longest records outgrow the budget, neighbouring buffers are merged in
 // earlier passes.
@@ -21,6 +23,8 @@ class SpillMerge {
   const Entry& entry() const { return entry_; }
   // The index of its buffer.
   size_t position() const { return position_; }
+  // In place of `next`: passes on all keys.
+  void write_to(SegmentWriter& out);
   unsigned earlier_passes() const { return earlier_passes_; }
 
  private:

@@ -7,9 +7,12 @@
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <optional>
 #include <utility>
 
+#include "base/cpu.h"
+#include "base/error.h"
+#include "base/padded.h"
+#include "text/bits.h"
 #include "text/window.h"
 
 namespace prefixsort {
@@ -24,100 +27,158 @@ constexpr size_t kTimestampBytes = 14;
 constexpr size_t kMostHostBytes = 64;  // a line with a longer one is not folded
 constexpr size_t kReachBytes = 48;     // from the timestamp to the host, at most
 
+using Bytes = text::Window<uint64_t>;
+
+// What lies past the text's end is NUL.
+[[gnu::always_inline]] inline Bytes bytes_at(std::string_view text, size_t at) {
+  if (at + sizeof(Bytes) <= text.size()) [[likely]]
+    return Bytes(text.data() + at);
+  std::array<char, sizeof(Bytes)> padded{};
+  text.substr(std::min(at, text.size())).copy(padded.data(), padded.size());
+  return Bytes(padded.data());
+}
+
+// The place of the first such byte, or `end` or more if there is none before that.
+[[gnu::always_inline]] inline size_t find(std::string_view text, char byte, size_t end) {
+  for (size_t at = 0;; at += sizeof(Bytes)) {
+    const uint64_t found = bytes_at(text, at).equal(byte);
+    if (found != 0 || at + sizeof(Bytes) >= end) return at + std::countr_zero(found);
+  }
+}
+
+// Whether the text has the bytes from `from` again at `at`.
+[[gnu::always_inline]] inline bool repeats(std::string_view text, size_t from, size_t bytes, size_t at) {
+  if (at + bytes > text.size()) return false;
+  for (size_t done = 0;; done += sizeof(Bytes)) {
+    const size_t same = std::countr_one(bytes_at(text, from + done).equal(bytes_at(text, at + done)));
+    if (done + same >= bytes || same < sizeof(Bytes)) return done + same >= bytes;
+  }
+}
+
 struct Line {
-  std::string_view host;  // as in a SURT: "org,example"
-  std::string_view path;
-  size_t after_timestamp;
+  size_t host_bytes = 0;       // as in a SURT: "org,example"
+  size_t path_bytes = 0;       // after that and a bracket
+  size_t after_timestamp = 0;  // 0 if it is no such line
 };
 
-std::optional<Line> parse(std::string_view key) {
-  const size_t space = key.find(' ');
-  if (space == std::string_view::npos) return {};
+[[gnu::always_inline]] inline Line parse(std::string_view key) {
+  const size_t space = find(key, ' ', key.size());
   const size_t last = space + 1 + kTimestampBytes;
   if (last >= key.size() || key[last] != ' ') return {};
-  const size_t bracket = key.substr(0, space).find(')');
-  if (bracket == std::string_view::npos) return {};
-  return Line{key.substr(0, bracket), key.substr(bracket + 1, space - bracket - 1), last + 1};
+  const size_t bracket = find(key, ')', space);
+  return bracket < space ? Line{bracket, space - bracket - 1, last + 1} : Line{};
 }
 
 // The place of the first mark that counts, or else the key's size.
-size_t find_mark(std::string_view key, const Line& line, size_t known) {
-  const size_t end = std::min(key.size(), line.after_timestamp + kReachBytes);
-  for (size_t at = std::max(known, line.after_timestamp); at < end; ++at)
-    if (static_cast<uint8_t>(key[at]) >= static_cast<uint8_t>(kEscapeMark)) return at;
-  return key.size();
+[[gnu::always_inline]] inline size_t find_mark(std::string_view key, const Line& line, size_t known) {
+  const size_t passed_bytes =
+      std::clamp(known, line.after_timestamp, line.after_timestamp + kReachBytes) - line.after_timestamp;
+  const uint64_t marks = bytes_at(key, line.after_timestamp).within(kEscapeMark, kUrlMark);
+  const uint64_t counted = text::low_bits(marks, kReachBytes) >> passed_bytes << passed_bytes;
+  return counted == 0 ? key.size() : line.after_timestamp + std::countr_zero(counted);
 }
 
-// A SURT's host, as a URL has it: "example.org" for "org,example".
-class Host {
- public:
-  explicit Host(std::string_view surt_host) : size_(surt_host.size()) {
-    std::array<char, 2 * kMostHostBytes> labels{};
-    surt_host.copy(labels.data(), size_);
-    // Each label is written with all that follows it, which the next one overwrites.
-    char* out = bytes_.data();
-    size_t end = size_;
-    for (uint64_t commas = text::Window<uint64_t>(labels.data()).equal(','); commas != 0;) {
-      const size_t comma = std::bit_width(commas) - 1;
-      commas ^= uint64_t{1} << comma;
-      std::memcpy(out, &labels[comma + 1], kMostHostBytes);
-      out += std::exchange(end, comma) - comma;
-      out[-1] = '.';
-    }
-    std::memcpy(out, labels.data(), kMostHostBytes);
+// Calls `visit(start, bytes)` for the labels of a SURT's host, as a URL has them: "example" and "org" for
+// "org,example". It stops when that returns false, and returns whether it came to the end.
+[[gnu::always_inline]] inline bool visit_labels(std::string_view key, size_t host_bytes, auto visit) {
+  uint64_t commas = bytes_at(key, 0).equal(',');
+  if (host_bytes < kMostHostBytes) commas = text::low_bits(commas, host_bytes);
+  for (size_t end = host_bytes;; commas = text::low_bits(commas, end)) {
+    const size_t start = std::bit_width(commas);
+    if (!visit(start, end - start)) return false;
+    if (start == 0) return true;
+    end = start - 1;
   }
-  std::string_view view() const { return {bytes_.data(), size_}; }
+}
 
- private:
-  size_t size_;
-  std::array<char, 2 * kMostHostBytes> bytes_;
-};
+[[gnu::always_inline]] inline bool has_host_at(std::string_view key, const Line& line, size_t at) {
+  return at + line.host_bytes <= key.size() &&
+         visit_labels(key, line.host_bytes, [&](size_t start, size_t bytes) __attribute__((always_inline)) {
+           const size_t place = std::exchange(at, at + bytes + 1);
+           return repeats(key, start, bytes, place) && (start == 0 || key[place + bytes] == '.');
+         });
+}
 
 // Where the URL's host starts, after any "www." that the SURT has dropped. 0 if it is not found.
-size_t find_host(std::string_view key, const Line& line, std::string_view host) {
-  const std::string_view near = key.substr(0, line.after_timestamp + kReachBytes - 1);
-  const size_t slash = near.find("//", line.after_timestamp);
-  if (slash == std::string_view::npos) return 0;
-  if (key.substr(slash + 2).starts_with(host)) return slash + 2;
-  const size_t dot = near.find('.', slash);
-  return dot != std::string_view::npos && key.substr(dot + 1).starts_with(host) ? dot + 1 : 0;
+[[gnu::always_inline]] inline size_t find_host(std::string_view key, const Line& line) {
+  const Bytes near = bytes_at(key, line.after_timestamp);
+  const uint64_t slashes = text::low_bits(near.equal('/'), kReachBytes - 1);
+  if (line.host_bytes > kMostHostBytes || (slashes & slashes >> 1) == 0) return 0;
+  const size_t slash = std::countr_zero(slashes & slashes >> 1);
+  if (has_host_at(key, line, line.after_timestamp + slash + 2)) return line.after_timestamp + slash + 2;
+  const uint64_t dots = text::low_bits(near.equal('.'), kReachBytes - 1) >> slash;
+  const size_t at = line.after_timestamp + slash + std::countr_zero(dots) + 1;
+  return dots != 0 && has_host_at(key, line, at) ? at : 0;
+}
+
+[[gnu::always_inline]] inline char* fold(std::string_view key, size_t known, char* out) {
+  const auto copy = [&](size_t from, size_t to) {
+    return std::copy(key.data() + from, key.data() + to, out);
+  };
+  const Line line = parse(key);
+  if (line.after_timestamp == 0) return copy(known, key.size());
+  const size_t host = find_host(key, line);
+  size_t cut = find_mark(key, line, known);
+  size_t rest = cut;
+  char mark = kEscapeMark;
+  if (host > known && cut >= host) {
+    cut = host;
+    rest = host + line.host_bytes;
+    mark = repeats(key, line.host_bytes + 1, line.path_bytes, rest) ? kUrlMark : kHostMark;
+    rest += mark == kUrlMark ? line.path_bytes : 0;
+  } else if (cut == key.size()) {
+    return copy(known, cut);
+  }
+  out = copy(known, cut);
+  *out++ = mark;
+  return copy(rest, key.size());
+}
+
+[[gnu::always_inline]] inline size_t unfold(std::string_view folded, char* key, size_t known) {
+  const std::string_view whole(key, known + folded.copy(key + known, folded.size()));
+  const Line line = parse(whole);
+  const size_t at = line.after_timestamp == 0 ? whole.size() : find_mark(whole, line, known);
+  if (at == whole.size()) return at;
+  const char mark = key[at];
+  char* out = key + at;
+  if (mark != kEscapeMark) {
+    visit_labels(whole, std::min(line.host_bytes, kMostHostBytes),
+                 [&](size_t start, size_t bytes) __attribute__((always_inline)) {
+                   std::memmove(out, key + start, kMostHostBytes);
+                   out[bytes] = '.';
+                   out += bytes + 1;
+                   return true;
+                 });
+    --out;
+  }
+  if (mark == kUrlMark) out = std::copy_n(key + line.host_bytes + 1, line.path_bytes, out);
+  return out - key + folded.copy(out, folded.size(), at + 1 - known);
 }
 
 }  // namespace
 
-size_t capture_name_bytes(std::string_view key) { return parse(key).value_or(Line{}).after_timestamp; }
+size_t capture_name_bytes(std::string_view key) { return run_fastest<parse>(key).after_timestamp; }
 
-void append_folded(std::string_view key, size_t known, std::string& out) {
-  const std::optional<Line> line = parse(key);
-  if (!line) {
-    out += key.substr(known);
-    return;
-  }
-  const size_t at = line->host.size() <= kMostHostBytes ? find_host(key, *line, Host(line->host).view()) : 0;
-  const size_t own_mark = find_mark(key.substr(0, at > known ? at : key.size()), *line, known);
-  if (at > known && own_mark == at) {
-    const std::string_view rest = key.substr(at + line->host.size());
-    const bool same_path = rest.starts_with(line->path);
-    out.append(key.substr(known, at - known)) += same_path ? kUrlMark : kHostMark;
-    out += rest.substr(same_path ? line->path.size() : 0);
-    return;
-  }
-  out += key.substr(known, own_mark - known);
-  if (own_mark < key.size()) out.append(1, kEscapeMark) += key.substr(own_mark);
+char* write_folded(std::string_view key, size_t known, char* out) {
+  return run_fastest<fold>(key, known, out);
 }
 
-void append_unfolded(std::string_view folded, std::string& key) {
-  const size_t known = key.size();
-  key.reserve(2 * (known + folded.size()));  // so that views of it stay valid
-  key += folded;
-  const std::optional<Line> line = parse(key);
-  const size_t at = line ? find_mark(key, *line, known) : key.size();
-  if (!line || at == key.size()) return;
-  const char mark = key[at];
-  key.resize(at);
-  if (mark != kEscapeMark) key += Host(line->host.substr(0, kMostHostBytes)).view();
-  if (mark == kUrlMark) key += line->path;
-  key += folded.substr(at + 1 - known);
+void append_folded(std::string_view key, size_t known, std::string& out) {
+  const size_t start = out.size();
+  out.resize(start + key.size() - known + 1);
+  out.resize(write_folded(key, known, &out[start]) - out.data());
+}
+
+std::string_view Unfolder::next(size_t lcp, std::string_view head, std::string_view growth,
+                                std::string_view folded) {
+  if (lcp > size_) fail(Fault::kCorrupt, "a folded key shares more than the key before it has");
+  const size_t known = lcp + head.size() + growth.size();
+  const size_t room_bytes = (2 * (known + folded.size())) + kPaddingBytes;
+  if (room_.size() < room_bytes) room_.resize(room_bytes);
+  copy_text(head, &room_[lcp]);
+  copy_text(growth, &room_[lcp + head.size()]);
+  size_ = run_fastest<unfold>(folded, room_.data(), known);
+  return key().substr(lcp);
 }
 
 }  // namespace prefixsort

@@ -19,7 +19,23 @@ inline bool is_cdx_line(std::string_view key) { return capture_name_bytes(key) >
 // longer by 1 byte at most.
 void append_folded(std::string_view key, size_t known, std::string& out);
 
-// The reverse: `key` holds the first `known` bytes, and gets the rest. Safe on any input.
-void append_unfolded(std::string_view folded, std::string& key);
+// The same to a room of that size. Returns the end.
+char* write_folded(std::string_view key, size_t known, char* out);
+
+// The reverse. It needs all of a key that comes before the folded text, so it keeps the last key whole.
+class Unfolder {
+ public:
+  explicit Unfolder(std::string_view last_key = {}) : room_(last_key), size_(last_key.size()) {}
+
+  // Moves to the key of `lcp` bytes of the last, two plain pieces, and the folded text. Returns what follows
+  // the LCP. Safe on any input, or throws kCorrupt.
+  std::string_view next(size_t lcp, std::string_view head, std::string_view growth, std::string_view folded);
+  // Padded, after `next`.
+  std::string_view key() const { return {room_.data(), size_}; }
+
+ private:
+  std::string room_;
+  size_t size_;
+};
 
 }  // namespace prefixsort

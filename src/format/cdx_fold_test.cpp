@@ -15,9 +15,9 @@ std::string expect_round_trip(std::string_view key, size_t known) {
   EXPECT_TRUE(folded.starts_with("kept"));
   folded.erase(0, 4);
   EXPECT_LE(folded.size(), key.size() - known + 1);
-  std::string unfolded(key.substr(0, known));
-  append_unfolded(folded, unfolded);
-  EXPECT_EQ(unfolded, key) << known << " bytes known";
+  Unfolder unfolder(key.substr(0, known));
+  unfolder.next(known, {}, {}, folded);
+  EXPECT_EQ(unfolder.key(), key) << known << " bytes known";
   return folded;
 }
 
@@ -57,9 +57,9 @@ TEST(CdxFoldTest, RoundTripsNearMissesFromEveryPlace) {
     for (size_t known = 0; known <= key.size(); ++known) {
       shorter += expect_round_trip(key, known).size() < key.size() - known ? 1 : 0;
       // As damaged input, a text may at most double.
-      std::string any = key.substr(0, known);
-      append_unfolded(std::string_view(key).substr(known), any);
-      ASSERT_LE(any.size(), 2 * key.size());
+      Unfolder any(key);
+      any.next(known, {}, {}, std::string_view(key).substr(known));
+      ASSERT_LE(any.key().size(), 2 * key.size());
     }
   }
   EXPECT_GT(shorter, 20'000);

@@ -44,7 +44,7 @@ BlockEncoder::BlockEncoder(size_t block_bytes, uint64_t keys_before)
 void BlockEncoder::add_first(const Entry& entry) {
   first_key_ = entry.key;
   first_ordinal_ = keys_;
-  add_numbers(entry, entry.key.size(), 0);
+  add_numbers(entry.key.size(), 0, entry.count);
 }
 
 std::string_view BlockEncoder::finish_block(Codec codec, std::string& out) {

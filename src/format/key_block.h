@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/padded.h"
@@ -31,13 +32,16 @@ class BlockEncoder {
       add_first(entry);
       return;
     }
-    const size_t suffix_bytes = entry.key.size() - entry.lcp;
-    if (suffix_bytes + kPaddingBytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
-      suffixes_.resize(suffix_bytes_ + suffix_bytes + kPaddingBytes);
-    copy_text(Text(std::string_view(entry.key.data() + entry.lcp, suffix_bytes)),
-              suffixes_.data() + suffix_bytes_);
-    suffix_bytes_ += suffix_bytes;
-    add_numbers(entry, entry.lcp, suffix_bytes);
+    add_suffix(entry.lcp, Text(std::string_view(entry.key.data() + entry.lcp, entry.key.size() - entry.lcp)),
+               entry.count);
+  }
+  // The same for a key that is not the block's first.
+  [[gnu::always_inline]] void add_suffix(size_t lcp, auto suffix, uint64_t count) {
+    if (suffix.size() + kPaddingBytes > suffixes_.size() - suffix_bytes_) [[unlikely]]
+      suffixes_.resize(suffix_bytes_ + suffix.size() + kPaddingBytes);
+    char* const out = suffixes_.data() + std::exchange(suffix_bytes_, suffix_bytes_ + suffix.size());
+    add_numbers(lcp, suffix.size(), count);
+    copy_text(suffix, out);
   }
 
   bool is_empty() const { return whole_bytes_ == 0; }
@@ -63,13 +67,14 @@ class BlockEncoder {
   }
 
   void add_first(const Entry& entry);
-  [[gnu::always_inline]] void add_numbers(const Entry& entry, size_t lcp, size_t suffix_bytes) {
-    char* out = put_length(numbers_.data() + number_bytes_, lcp);
-    out = put_length(out, (2 * suffix_bytes) + (entry.count == 1 ? 0 : 1));
-    if (entry.count != 1) out = put_varint(out, entry.count);
-    number_bytes_ = static_cast<size_t>(out - numbers_.data());
-    whole_bytes_ += entry.key.size() + 1;
-    keys_ += entry.count;
+  [[gnu::always_inline]] void add_numbers(size_t lcp, size_t suffix_bytes, uint64_t count) {
+    whole_bytes_ += lcp + suffix_bytes + 1;
+    keys_ += count;
+    char* const numbers = numbers_.data();
+    char* out = put_length(numbers + number_bytes_, lcp);
+    out = put_length(out, (2 * suffix_bytes) + (count == 1 ? 0 : 1));
+    if (count != 1) out = put_varint(out, count);
+    number_bytes_ = static_cast<size_t>(out - numbers);
   }
 
   size_t block_bytes_;
@@ -116,9 +121,7 @@ class BlockDecoder {
     const std::string_view suffix = suffixes_.bytes(tagged / 2);
     if (lcp > entry_.key.size() || lcp + suffix.size() + kStepBytes > key_.size()) [[unlikely]]
       make_room(lcp, suffix.size());
-    // A wide merge follows more streams than the processor prefetches by itself.
-    __builtin_prefetch(suffix.data() + 256);
-    __builtin_prefetch(suffix.data() + 320);
+    fetch_ahead(suffix.data(), suffix.size());
     // Both buffers are padded, so that most suffixes take one copy of a fixed size.
     char* const out = key_.data() + lcp;
     std::memcpy(out, suffix.data(), kStepBytes);
@@ -131,6 +134,11 @@ class BlockDecoder {
   }
 
   const Entry& entry() const { return entry_; }
+  // Of an entry that `next` gave. It is quicker to read than the key, which has only just been written.
+  Padded suffix() const {
+    const size_t bytes = entry_.key.size() - entry_.lcp;
+    return Padded({suffixes_.rest().data() - bytes, bytes});
+  }
   uint64_t ordinal() const { return ordinal_; }
   // Of the loaded block, unpacked.
   std::string_view body() const { return {body_.data(), body_.size() - kStepBytes}; }
@@ -138,7 +146,7 @@ class BlockDecoder {
   void skip_rest() { numbers_ = {}; }
 
  private:
-  static constexpr size_t kStepBytes = 128;
+  static constexpr size_t kStepBytes = kPaddingBytes;
 
   // The inverse of `put_length`. It may look at the padding, but never takes it.
   uint64_t take_length() {

@@ -17,10 +17,13 @@
 
 #include <utility>
 
+#include "base/byte_buffer.h"
 #include "base/checksum.h"
+#include "base/cpu.h"
 #include "format/cdx_fold.h"
 #include "format/fixed_record.h"
 #include "format/key_block.h"
+#include "text/window.h"
 
 namespace prefixsort {
 namespace {
@@ -31,43 +34,49 @@ constexpr size_t kMostStreamBytes = 256 << 10;
 // No key has it.
 constexpr char kPackedKeyMark = '\n';
 
-// Kept by each thread, so that a block costs no allocation.
+template <typename Buffer>
 struct Streams {
-  std::string counts;
-  std::string lcps;
-  std::string text;
+  Buffer counts;
+  Buffer lcps;
+  Buffer text;
   bool is_folded = false;
   uint64_t body_checksum = 0;
 };
 
-Streams& thread_streams() {
-  thread_local Streams streams;
+// Kept by each thread, so that a block costs no allocation.
+template <typename Buffer>
+Streams<Buffer>& thread_streams() {
+  thread_local Streams<Buffer> streams;
   return streams;
 }
 
 // Returns false if it had to stop early.
-bool take_apart(std::string_view stored_block, Streams& streams) {
+[[gnu::always_inline]] inline bool take_apart(std::string_view stored_block, Streams<ByteBuffer>& streams) {
   streams.counts.clear();
   streams.lcps.clear();
   streams.text.clear();
   BlockDecoder keys;
   keys.load(stored_block);
   streams.body_checksum = checksum(keys.body());
-  streams.is_folded = is_cdx_line(keys.entry().key);
-  append_varint(streams.counts, keys.entry().count);
+  const bool is_folded = streams.is_folded = is_cdx_line(keys.entry().key);
+  streams.counts.add_varint(keys.entry().count);
   for (int64_t last_lcp = 0; keys.next();) {
-    const Entry& entry = keys.entry();
-    const size_t used_bytes = streams.text.size() + streams.lcps.size() + streams.counts.size();
+    const Entry entry = keys.entry();
+    const size_t used_bytes =
+        computed(streams.text.size()) + computed(streams.lcps.size()) + streams.counts.size();
     if (used_bytes + entry.key.size() + kMaxNumberBytesPerKey > kMostStreamBytes) return false;
-    append_varint(streams.counts, entry.count);
+    streams.counts.add_varint(entry.count);
     const int64_t step = entry.lcp - std::exchange(last_lcp, entry.lcp);
-    append_varint(streams.lcps, (2 * step) ^ (step >> 63));
-    if (streams.is_folded) {
-      append_folded(entry.key, entry.lcp, streams.text);
+    streams.lcps.add_varint((2 * step) ^ (step >> 63));
+    const size_t suffix_bytes = entry.key.size() - entry.lcp;
+    char* out = streams.text.extend(suffix_bytes + 2);
+    if (is_folded) {
+      out = write_folded(entry.key, entry.lcp, out);
     } else {
-      streams.text += entry.key.substr(entry.lcp);
+      copy_text(keys.suffix(), std::exchange(out, out + suffix_bytes));
     }
-    streams.text += '\n';
+    *out++ = '\n';
+    streams.text.end_at(out);
   }
   return true;
 }
@@ -85,24 +94,32 @@ std::string packed_first_key(std::string_view key, const TextModel& model) {
   return packed.size() < key.size() ? packed : std::string(key);
 }
 
-void put_together(const Streams& streams, std::string key, BlockEncoder& block) {
+// Only folded keys need what comes before their suffixes. The body's checksum finds any LCP that is wrong.
+[[gnu::always_inline]] inline void put_together(Streams<std::string>& streams, std::string_view first_key,
+                                                BlockEncoder& block) {
+  using Bytes = text::Window<uint64_t>;
+  const size_t text_bytes = streams.text.size();
+  const char* line = streams.text.append(2 * kPaddingBytes, '\n').data();
+  const char* const end = line + text_bytes;
   ByteReader counts(streams.counts);
-  ByteReader text(streams.text);
-  block.add({key, 0, counts.varint()});
+  block.add({first_key, 0, counts.varint()});
+  Unfolder unfolder(first_key);
   uint64_t lcp = 0;
-  for (ByteReader lcps(streams.lcps); !lcps.done(); text.bytes(1)) {
+  for (ByteReader lcps(streams.lcps); !lcps.done();) {
     const uint64_t zigzag = lcps.varint();
     lcp += (zigzag >> 1) ^ (0 - (zigzag & 1));
-    if (lcp > key.size()) fail_to_loosen();
-    key.resize(lcp);
-    const std::string_view suffix = text.bytes(text.rest().find('\n'));
-    if (streams.is_folded) {
-      append_unfolded(suffix, key);
-    } else {
-      key += suffix;
+    size_t bytes = 0;
+    for (size_t more = 2 * sizeof(Bytes); more == 2 * sizeof(Bytes); bytes += more) {
+      const size_t near = std::countr_zero(Bytes(line + bytes).equal('\n'));
+      const size_t far = computed(std::countr_zero(Bytes(line + bytes + sizeof(Bytes)).equal('\n')));
+      more = near + (far & -(near / sizeof(Bytes)));
     }
-    if (key.size() > kMaxKeyBytes || block.front_coded_bytes() > kMaxBlockBytes) fail_to_loosen();
-    block.add({key, static_cast<uint32_t>(lcp), counts.varint()});
+    std::string_view suffix(std::exchange(line, line + bytes + 1), bytes);
+    if (line > end) fail_to_loosen();
+    if (streams.is_folded) suffix = unfolder.next(lcp, {}, {}, suffix);
+    if (std::max(lcp, lcp + suffix.size()) > kMaxKeyBytes || block.front_coded_bytes() > kMaxBlockBytes)
+      fail_to_loosen();
+    block.add_suffix(lcp, Padded(suffix), counts.varint());
   }
 }
 
@@ -110,16 +127,16 @@ void put_together(const Streams& streams, std::string key, BlockEncoder& block) 
 
 void append_tightened(std::string_view stored_block, const TextModel& model, std::string& out) {
   const BlockParts parts = parts_of(stored_block);
-  Streams& streams = thread_streams();
+  auto& streams = thread_streams<ByteBuffer>();
   const size_t start = out.size();
-  if (parts.packed_body.size() <= kMostStreamBytes && take_apart(stored_block, streams)) {
+  if (parts.packed_body.size() <= kMostStreamBytes && run_fastest<take_apart>(stored_block, streams)) {
     append_block(parts.first_ordinal, packed_first_key(parts.first_key, model), out, [&] {
       out += kForeignMethod;
       out += bytes_of(streams.body_checksum);
       out += static_cast<char>(streams.is_folded);
-      pack_sized(streams.counts, Codec::kNumbers, out);
-      pack_sized(streams.lcps, Codec::kNumbers, out);
-      pack(streams.text, Codec::kSmall, out, &model);
+      pack_sized(streams.counts.view(), Codec::kNumbers, out);
+      pack_sized(streams.lcps.view(), Codec::kNumbers, out);
+      pack(streams.text.view(), Codec::kSmall, out, &model);
     });
     if (out.size() - start < stored_block.size()) return;
   }
@@ -137,15 +154,14 @@ std::string loosened_first_key(std::string_view stored_key, const TextModel& mod
   const auto sum = take_record<uint32_t>(fields);
   std::string folded;
   unpack(fields.rest(), kMostStreamBytes, folded, &model);
-  std::string key;
-  append_unfolded(folded, key);
+  std::string key(Unfolder().next(0, {}, {}, folded));
   if (static_cast<uint32_t>(checksum(key)) != sum) fail_to_loosen();
   return key;
 }
 
 void append_loosened(std::string_view tight_block, const TextModel& model, Codec codec, std::string& out) {
   const BlockParts parts = parts_of(tight_block);
-  Streams& streams = thread_streams();
+  auto& streams = thread_streams<std::string>();
   ByteReader fields(parts.packed_body.substr(1));
   streams.body_checksum = take_record<uint64_t>(fields);
   streams.is_folded = fields.varint() != 0;
@@ -156,14 +172,15 @@ void append_loosened(std::string_view tight_block, const TextModel& model, Codec
   // The encoder has room for as many bytes of numbers as its blocks have. Two lengths take seven at most.
   BlockEncoder block(std::max(streams.text.size(), streams.counts.size() + (7 * streams.lcps.size())),
                      parts.first_ordinal);
-  put_together(streams, loosened_first_key(parts.first_key, model), block);
+  run_fastest<put_together>(streams, loosened_first_key(parts.first_key, model), block);
   if (checksum(block.finish_block(codec, out)) != streams.body_checksum) fail_to_loosen();
 }
 
 void append_model_sample(std::string_view stored_block, size_t most_bytes, std::string& sample) {
-  Streams& streams = thread_streams();
-  take_apart(stored_block, streams);
-  sample.append(streams.text, 0, streams.text.rfind('\n', most_bytes) + 1);
+  auto& streams = thread_streams<ByteBuffer>();
+  run_fastest<take_apart>(stored_block, streams);
+  const std::string_view text = streams.text.view();
+  sample += text.substr(0, text.rfind('\n', most_bytes) + 1);
 }
 
 }  // namespace prefixsort

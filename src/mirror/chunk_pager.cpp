@@ -48,7 +48,9 @@ std::string restore_frame(std::string_view page, const TextModel* model) {
   const auto sum = take_record<uint64_t>(fields);
   std::string lines;
   unpack(fields.rest(), 2 * kMostFrameBytes, lines, model);
-  lines = change_lines(lines, append_unfolded);
+  Unfolder unfolder;
+  lines = change_lines(
+      lines, [&](std::string_view line, std::string& out) { out = unfolder.next(0, {}, {}, line); });
   const std::string_view frame = pack_frame(lines);
   if (checksum(frame) != sum) fail(Fault::kCorrupt, "a repacked page does not give its frame back");
   return std::string(frame);

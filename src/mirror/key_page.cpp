@@ -35,12 +35,12 @@ std::string unpacked(std::string_view packed, const TextModel* model = nullptr) 
 class PageKeys {
  public:
   PageKeys(std::string_view lcps, std::string_view text, const SourceRuns& known)
-      : lcps_(lcps), text_(text), has_sent_(next_sent()), own_(known, {sent_}) {}
+      : lcps_(lcps), text_(text), has_sent_(next_sent()), own_(known, {std::string(sent_.key())}) {}
 
   Entry next() {
-    const int order = has_sent_ && has_own_ ? sent_.compare(own_.entry().key) : (has_sent_ ? -1 : 1);
+    const int order = has_sent_ && has_own_ ? sent_.key().compare(own_.entry().key) : (has_sent_ ? -1 : 1);
     if (!has_sent_ && !has_own_) fail_to_restore();
-    const std::string_view key = order <= 0 ? std::string_view(sent_) : own_.entry().key;
+    const std::string_view key = order <= 0 ? sent_.key() : own_.entry().key;
     const size_t lcp = common_prefix(key, key_.view());
     key_.advance(lcp, key.substr(lcp));
     if (order <= 0) has_sent_ = next_sent();
@@ -53,9 +53,7 @@ class PageKeys {
     if (lcps_.done()) return false;
     const uint64_t zigzag = lcps_.varint();
     lcp_ += (zigzag >> 1) ^ (0 - (zigzag & 1));
-    if (lcp_ > sent_.size()) fail_to_restore();
-    sent_.resize(lcp_);
-    append_unfolded(text_.bytes(text_.rest().find('\n')), sent_);
+    sent_.next(lcp_, {}, {}, text_.bytes(text_.rest().find('\n')));
     text_.bytes(1);
     return true;
   }
@@ -63,7 +61,7 @@ class PageKeys {
   ByteReader lcps_;
   ByteReader text_;
   uint64_t lcp_ = 0;
-  std::string sent_;
+  Unfolder sent_;
   bool has_sent_;
   SliceCursor own_;
   bool has_own_ = own_.next();

@@ -179,7 +179,7 @@ unsigned Boundaries::View::long_body_size(size_t field) const {
 size_t Boundaries::find(std::string_view text) {
   text = text.substr(0, kMostSegmentBytes);
   char* padded = text_.make(text.size() + kPaddingBytes);
-  std::memset(std::ranges::copy(text, padded).out, 0, kPaddingBytes);
+  std::memset(padded + text.copy(padded, text.size()), 0, kPaddingBytes);
   const size_t chunks = text.size() / 64 + 2;
   uint64_t* more_marks = marks_.make(2 * chunks);
   const Marks marks{outside_.make(chunks), more_marks, more_marks + chunks};

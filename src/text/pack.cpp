@@ -50,7 +50,7 @@ class Output {
 
   bool add(std::string_view bytes) {
     if (bytes.size() > room_.size()) return false;
-    std::ranges::copy(bytes, room_.begin());
+    bytes.copy(room_.data(), bytes.size());
     room_ = room_.subspan(bytes.size());
     return true;
   }

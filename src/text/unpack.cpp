@@ -42,7 +42,7 @@ size_t read_segment(const Model& model, ByteReader& packed, std::span<char> text
   const std::string_view whole(index_bits.begin(), lanes.end());
   constexpr size_t kMoreBytes = 256;
   char* copy = space.packed.make(std::max<size_t>(whole.size(), 5 * fields) + kMoreBytes);
-  std::memset(std::ranges::copy(whole, copy).out, 0, kMoreBytes);
+  std::memset(copy + whole.copy(copy, whole.size()), 0, kMoreBytes);
   const auto copy_of = [&](std::string_view part) {
     return std::string_view(copy + (part.data() - whole.data()), part.size());
   };
