@@ -6,55 +6,51 @@
 namespace prefixsort::text {
 namespace {
 
-// Gives the field the lexicon's word that may be `word`.
-[[gnu::always_inline]] inline bool find_word(const Lexicon& lexicon, Word word, uint8_t separator, Field& field) {
-  field = {word.hash() << kSeparatorBits | separator, lexicon.bodies[lexicon.index.view().slot(word.hash())]};
-  return lexicon.words[field.body.number] == word;
-}
-
-// Most fields are a word of the lexicon and one more byte at most. This lists the others, and returns how many.
-// Finding a word takes three cache misses in a row. Short loops without branches, each fetching ahead for the
-// next, let many overlap.
+// Lists the fields whose word or separator the lexicon lacks, and returns how many. Finding a word takes
+// three cache misses in a row. Short loops without branches, each fetching ahead for the next, let many
+// overlap.
 [[gnu::always_inline]] inline size_t look_up(const Boundaries::View cut, const Lexicon& lexicon,
-                                             Field* fields, uint16_t* const unknown) {
+                                             Field* fields, uint16_t* unknown) {
   constexpr size_t kBatchFields = 128;
   const PerfectHash::View index = lexicon.index.view();
   const Body* bodies = lexicon.bodies.data();
   const Word* words = lexicon.words.data();
   const Separators& separators = lexicon.separators;
-  std::array<Word, kBatchFields> seen;
+  std::array<Word, kBatchFields> seen_words;
+  std::array<Separator, kBatchFields> seen_separators;
   std::array<uint32_t, kBatchFields> slots;
-  uint16_t* unknown_end = unknown;
-  for (size_t first = 0; first < cut.count; first += kBatchFields, fields += kBatchFields) {
+  size_t count = 0;
+  for (size_t first = 0; first < cut.count; first += kBatchFields) {
     const size_t batch = std::min(kBatchFields, cut.count - first);
-    const uint32_t* const starts = cut.starts + first;
 #pragma unroll 2
-    for (size_t i = 0, start = starts[0]; i < batch; ++i) {
-      const size_t end = starts[i + 1];
-      const uint8_t separator = separators.of_byte(cut.text[end - 1]);
-      fields[i].identity = separator;
-      seen[i] = Word::at(cut.text + start, std::min<size_t>(end - start - (separator != 0 ? 1 : 0), kMostWordBytes + 1));
-      start = end;
+    for (size_t i = 0, start = cut.starts[first]; i < batch; ++i) {
+      const size_t end = cut.starts[first + i + 1];
+      // Wrong for a field of 57 bytes or more, but that is unknown either way.
+      const size_t size = __builtin_ctzll(bits_at(cut.outside, start) | uint64_t{1} << (end - start) % 64);
+      seen_separators[i] = separator_at(cut.text + start + size,
+                                        std::min<size_t>(end - start - size, kMostSeparatorBytes + 1));
+      seen_words[i] = Word::at(cut.text + std::exchange(start, end), size);
     }
-#pragma unroll 2
     for (size_t i = 0; i < batch; ++i) {
-      const uint32_t hash = seen[i].hash();
-      fields[i].identity |= hash << kSeparatorBits;
+      const uint32_t hash = seen_words[i].hash();
+      fields[first + i].identity = hash << kSeparatorBits | separators.hint(seen_separators[i]);
       slots[i] = index.slot(hash);
       __builtin_prefetch(bodies + slots[i]);
     }
-#pragma unroll 4
     for (size_t i = 0; i < batch; ++i) {
-      fields[i].body = bodies[slots[i]];
-      __builtin_prefetch(words + fields[i].body.number);
+      fields[first + i].body = bodies[slots[i]];
+      __builtin_prefetch(words + fields[first + i].body.number);
     }
-#pragma unroll 4
     for (size_t i = 0; i < batch; ++i) {
-      *unknown_end = first + i;
-      unknown_end += words[fields[i].body.number] == seen[i] ? 0 : 1;
+      const Field& field = fields[first + i];
+      const Word& found = words[field.body.number];
+      const uint64_t differences = (found.low ^ seen_words[i].low) | (found.high ^ seen_words[i].high) |
+                                   (separators[field.separator()] ^ seen_separators[i]);
+      unknown[count] = first + i;
+      count += differences != 0 ? 1 : 0;
     }
   }
-  return unknown_end - unknown;
+  return count;
 }
 
 // For a very long body, or a separator without a number. The second is spelled, but for its last byte.
@@ -73,28 +69,21 @@ namespace {
   return size;
 }
 
-// Takes a closer look at each, and keeps those that are a run or a spelled body. Returns how many.
-[[gnu::always_inline]] inline size_t settle(const Boundaries& boundaries, const Lexicon& lexicon,
-                                            std::span<uint16_t> unknown, Field* fields) {
+// Makes each a run or a spelled body.
+[[gnu::always_inline]] inline void settle(const Boundaries& boundaries, const Separators& separators,
+                                          std::span<const uint16_t> unknown, Field* fields) {
   const Boundaries::View cut = boundaries.view();
-  const Separators& separators = lexicon.separators;
   const Identifier* next = boundaries.identifiers().data();
-  size_t count = 0;
   for (const size_t i : unknown) {
     const uint32_t start = cut.starts[i];
     size_t size = cut.body_size(i);
+    const Separator separator =
+        separator_at(cut.text + start + size, std::min<size_t>(cut.size(i) - size, kMostSeparatorBytes + 1));
     bool may_be_run = true;
-    if (size == Boundaries::kLongBodyBytes || cut.size(i) - size != (fields[i].separator() != 0 ? 1 : 0)) [[unlikely]] {
-      const Separator separator =
-          separator_at(cut.text + start + size, std::min<size_t>(cut.size(i) - size, kMostSeparatorBytes + 1));
-      if (size == Boundaries::kLongBodyBytes || separators[separators.hint(separator)] != separator) {
-        size = settle_odd_field(cut, i, separators, fields[i]);
-        may_be_run = size <= kMostRunBytes && size == cut.long_body_size(i);
-      } else if (find_word(lexicon, Word::at(cut.text + start, size), separators.hint(separator), fields[i])) {
-        continue;
-      }
+    if (size == Boundaries::kLongBodyBytes || separators[fields[i].separator()] != separator) [[unlikely]] {
+      size = settle_odd_field(cut, i, separators, fields[i]);
+      may_be_run = size <= kMostRunBytes && size == cut.long_body_size(i);
     }
-    unknown[count++] = i;
     while (next->start < start) [[unlikely]]
       ++next;
     // No branches: nothing foretells the kind.
@@ -105,7 +94,6 @@ namespace {
         Body(run_class(next->alphabet & -is_identifier, size) & -is_run, std::min<size_t>(size, UINT16_MAX));
     next += is_identifier;
   }
-  return count;
 }
 
 }  // namespace
@@ -113,9 +101,9 @@ namespace {
 size_t TextSegment::cut(std::string_view text, const Lexicon& lexicon) {
   const size_t taken = boundaries_.find(text);
   const size_t count = boundaries_.view().count;
-  const size_t unknown =
+  unknown_count_ =
       run_fastest<look_up>(boundaries_.view(), lexicon, fields_.make(count), unknown_.make(count));
-  unknown_count_ = run_fastest<settle>(boundaries_, lexicon, std::span(unknown_.get(), unknown), fields_.get());
+  run_fastest<settle>(boundaries_, lexicon.separators, wordless(), fields_.get());
   return taken;
 }
 

@@ -53,7 +53,6 @@ bool Separators::add(Separator separator) {
   if (size_ == kMostSeparators || numbers_[home_of(separator)] != 0) return false;
   all_[size_] = separator;
   ends_line_[size_] = static_cast<char>(separator >> (8 * size_of(separator) - 8)) == '\n';
-  if (size_of(separator) == 1) by_byte_[static_cast<uint8_t>(separator)] = size_;
   numbers_[home_of(separator)] = size_++;
   return true;
 }

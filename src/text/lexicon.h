@@ -98,8 +98,6 @@ class Separators {
   uint8_t hint(Separator separator) const { return numbers_[home_of(separator)]; }
   // 0 if it has no number.
   uint8_t find(Separator separator) const { return all_[hint(separator)] == separator ? hint(separator) : 0; }
-  // The same for one byte.
-  uint8_t of_byte(uint8_t byte) const { return by_byte_[byte]; }
 
  private:
   static size_t home_of(Separator separator) { return separator * 0x9e3779b97f4a7c15 >> 51; }
@@ -108,7 +106,6 @@ class Separators {
   std::array<Separator, kMostSeparators> all_{};
   std::array<bool, kMostSeparators> ends_line_{};
   std::array<uint8_t, 8192> numbers_{};
-  std::array<uint8_t, 256> by_byte_{};
 };
 
 // A body as it will be coded.
