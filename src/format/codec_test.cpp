@@ -289,7 +289,7 @@ TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
       const std::string path = draw(random, "ab/1", random() % 500);
       const std::array pieces = {noise(random, random() % 300), draw(random, " \",1.a", random() % 300),
                                  text.substr(random() % (text.size() + 1), random() % 600),
-                                 path + " 20240101120000 " + path + draw(random, "/", random() % 2) + " "};
+                                 fmt::format("{0} 20240101120000 {0}{1} ", path, draw(random, "/", random() % 2))};
       text.insert(random() % (text.size() + 1), pieces[random() % pieces.size()]);
     }
     const std::vector<char> exact(text.begin(), text.end());
