@@ -287,9 +287,10 @@ TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
     std::string text = familiar.substr(random() % 1000, round % 20 == 0 ? 120'000 : random() % 4000);
     for (size_t changes = random() % 8; changes > 0; --changes) {
       const std::string path = draw(random, "ab/1", random() % 500);
-      const std::array pieces = {noise(random, random() % 300), draw(random, " \",1.a", random() % 300),
-                                 text.substr(random() % (text.size() + 1), random() % 600),
-                                 fmt::format("{0} 20240101120000 {0}{1} ", path, draw(random, "/", random() % 2))};
+      const std::array pieces = {
+          noise(random, random() % 300), draw(random, " \",1.a", random() % 300),
+          text.substr(random() % (text.size() + 1), random() % 600),
+          fmt::format("{0} 20240101120000 {0}{1} ", path, draw(random, "/", random() % 2))};
       text.insert(random() % (text.size() + 1), pieces[random() % pieces.size()]);
     }
     const std::vector<char> exact(text.begin(), text.end());

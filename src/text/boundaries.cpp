@@ -10,6 +10,7 @@ namespace prefixsort::text {
 namespace {
 
 constexpr size_t kPaddingBytes = 192;
+constexpr size_t kSpareChunks = 3;
 constexpr unsigned kLongNumberDigits = 10;
 
 // A bit for each byte.
@@ -182,7 +183,7 @@ size_t Boundaries::find(std::string_view text) {
   std::memset(padded + text.copy(padded, text.size()), 0, kPaddingBytes);
   const size_t chunks = text.size() / 64 + 2;
   uint64_t* more_marks = marks_.make(2 * chunks);
-  const Marks marks{outside_.make(chunks), more_marks, more_marks + chunks};
+  const Marks marks{outside_.make(chunks + kSpareChunks), more_marks, more_marks + chunks};
   run_fastest<mark>(padded, chunks, marks);
   identifiers_.clear();
   run_fastest<inspect>(Inspector(padded, marks, identifiers_), chunks);

@@ -38,9 +38,9 @@ class Boundaries {
     }
     unsigned long_body_size(size_t field) const;
 
-    const char* text;         // followed by at least 64 bytes that may be read
-    const uint32_t* starts;   // and one for the end
-    const uint64_t* outside;  // a bit for each byte that is no part of a body
+    const char* text;         // followed by at least 128 bytes that may be read
+    const uint32_t* starts;   // and one for the end, and 8 that may be read
+    const uint64_t* outside;  // a bit for each byte that is no part of a body, and 256 that may be read
     size_t count;
   };
 

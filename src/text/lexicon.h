@@ -33,6 +33,10 @@ constexpr unsigned kMostWordBytes = 15;
 constexpr unsigned kMostIndexBits = 13;
 constexpr size_t kMostWords = 50'000;
 
+// Of the hashes of words and separators.
+constexpr uint64_t kLowMultiplier = 0x9e3779b97f4a7c15;
+constexpr uint64_t kHighMultiplier = 0xff51afd7ed558ccd;
+
 constexpr uint16_t run_class(unsigned alphabet, unsigned size) {
   return kFirstRunClass + alphabet * kMostRunBytes + size - 1;
 }
@@ -59,7 +63,7 @@ struct alignas(16) Word {
   Halves halves() const { return std::bit_cast<Halves>(*this); }
   unsigned size() const { return high >> 56; }
   std::string_view text() const { return {reinterpret_cast<const char*>(this), size()}; }
-  uint32_t hash() const { return (low * 0x9e3779b97f4a7c15 + high * 0xff51afd7ed558ccd) >> 32; }
+  uint32_t hash() const { return (low * kLowMultiplier + high * kHighMultiplier) >> 32; }
   bool operator==(const Word& other) const { return ((low ^ other.low) | (high ^ other.high)) == 0; }
 
   uint64_t low = 0;
@@ -86,6 +90,8 @@ inline unsigned size_of(Separator separator) { return separator >> 56; }
 // The separators that have numbers. Number 0 is the empty one, and number 1 is LF.
 class Separators {
  public:
+  static constexpr unsigned kHomeShift = 51;
+
   Separators() { add(uint64_t{1} << 56 | '\n'); }
 
   // Returns false if there is no room for it.
@@ -95,17 +101,18 @@ class Separators {
   bool ends_line(unsigned number) const { return ends_line_[number]; }
 
   // Its number, if it has one.
-  uint8_t hint(Separator separator) const { return numbers_[home_of(separator)]; }
+  uint8_t hint(Separator separator) const { return hint_at(home_of(separator)); }
+  uint8_t hint_at(size_t home) const { return numbers_[home]; }
   // 0 if it has no number.
   uint8_t find(Separator separator) const { return all_[hint(separator)] == separator ? hint(separator) : 0; }
 
  private:
-  static size_t home_of(Separator separator) { return separator * 0x9e3779b97f4a7c15 >> 51; }
+  static size_t home_of(Separator separator) { return separator * kLowMultiplier >> kHomeShift; }
 
   size_t size_ = 1;
   std::array<Separator, kMostSeparators> all_{};
   std::array<bool, kMostSeparators> ends_line_{};
-  std::array<uint8_t, 8192> numbers_{};
+  std::array<uint8_t, 1U << (64 - kHomeShift)> numbers_{};
 };
 
 // A body as it will be coded.
