@@ -9,8 +9,8 @@ from cluster_fixture import wait_until
 from sorted_keys import read, table_names
 from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, NIGHTS, TABLES, keys_of, submit_files
 
-RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", "0.4.0"], TABLES | CDX_TABLES)
-WITH_NIGHTS = ["0.4.0"]
+RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", "0.4.0", "0.5.0"], TABLES | CDX_TABLES)
+WITH_NIGHTS = ["0.4.0", "0.5.0"]
 
 
 def restore(cluster, archive, lost):
