@@ -76,7 +76,4 @@ void measure(bool tls) {
 }  // namespace
 }  // namespace prefixsort
 
-int main() {
-  prefixsort::measure(false);
-  prefixsort::measure(true);
-}
+int main() { prefixsort::measure(true); }
