@@ -76,4 +76,7 @@ void measure(bool tls) {
 }  // namespace
 }  // namespace prefixsort
 
-int main() { prefixsort::measure(true); }
+int main() {
+  prefixsort::measure(false);
+  prefixsort::measure(true);
+}

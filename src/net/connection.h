@@ -100,7 +100,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Charge frame_charge_;           // upkeep, until a header has said whose bytes are arriving
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame
   std::unique_ptr<Handshake> handshake_;
-  RecordLayer records_;
+  RecordLayer records_{{}, {}};
   FrameParser parser_{role_};
   Outbox outbox_{role_};
 };

@@ -31,7 +31,7 @@ class Handshake {
   Peer peer() const { return peer_; }
   Charge charge() const { return charge_; }
   // Once it has finished.
-  RecordLayer make_records() const { return tls_ ? tls_->make_records() : RecordLayer(); }
+  RecordLayer make_records() const { return tls_ ? tls_->make_records() : RecordLayer({}, {}); }
 
  private:
   bool greet(std::string_view& input, std::string& output);

@@ -106,9 +106,9 @@ bool TlsHandshake::advance(std::string_view& input, std::string& output) {
   fail(Fault::kCorrupt, "TLS failed: {}", reason != nullptr ? reason : "the peer gave up");
 }
 
-RecordLayer TlsHandshake::make_records() const {
-  SSL_up_ref(ssl_);
-  return RecordLayer({ssl_, SSL_free});
+RecordLayer TlsHandshake::make_records(uint64_t records_per_key) const {
+  invariant(!sending_.empty() && !receiving_.empty(), "a finished handshake has a secret for each direction");
+  return {sending_, receiving_, records_per_key};
 }
 
 }  // namespace prefixsort

@@ -21,7 +21,7 @@ class TlsHandshake {
   // Takes its bytes off `input` and appends the answer to `output`. True once finished. Throws kCorrupt.
   bool advance(std::string_view& input, std::string& output);
   // Call it once: two would use the same nonces.
-  RecordLayer make_records() const;
+  RecordLayer make_records(uint64_t records_per_key = RecordLayer::kRecordsPerKey) const;
   // For tests, which hold RecordLayer to OpenSSL's own records.
   SSL* native() { return ssl_; }
 
