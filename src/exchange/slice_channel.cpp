@@ -17,12 +17,13 @@ struct Conversation {
   bool whole = false;
 };
 
-pb::SliceRequest next_asks(Conversation& conversation, SpillBuffer::Reader& asks) {
+// Sends the next packet of asks, if there is one, or else asks for this step.
+pb::SliceRequest next_request(Conversation& conversation, pb::SliceRequest::Step step) {
   pb::SliceRequest request;
-  if (asks.more()) request.set_asks(std::string(asks.fields().sized()));
-  const bool more = asks.more();
-  request.set_step(more ? pb::SliceRequest::ASKS : pb::SliceRequest::MORE);
-  if (!more) conversation.asks.reset();
+  std::optional<SpillBuffer::Reader>& asks = conversation.asks;
+  if (asks && asks->more()) request.set_asks(std::string(asks->fields().sized()));
+  request.set_step(!asks ? step : asks->more() ? pb::SliceRequest::ASKS : pb::SliceRequest::MORE);
+  if (request.step() == pb::SliceRequest::MORE) asks.reset();
   return request;
 }
 
@@ -34,10 +35,8 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
   std::map<size_t, Conversation> open;
   for (const size_t position : step.positions) {
     Conversation& conversation = open.try_emplace(position, scratch).first->second;
-    pb::SliceRequest request;
-    request.set_step(step.step);
-    if (step.asks) request = next_asks(conversation, conversation.asks.emplace(step.asks(position)));
-    channel.start(position, std::move(request), counter);
+    if (step.asks) conversation.asks.emplace(step.asks(position));
+    channel.start(position, next_request(conversation, step.step), counter);
   }
   const auto take = [&](size_t position) {
     const auto ended = open.extract(position);
@@ -56,10 +55,8 @@ void run_step(SliceChannel& channel, Scratch& scratch, const SliceStep& step) {
     conversation.whole = reply.whole();
     all_whole = all_whole && reply.whole();
     received_bytes += reply.packet().size();
-    if (conversation.asks) {
-      channel.start(position, next_asks(conversation, *conversation.asks), counter);
-    } else if (reply.more()) {
-      channel.start(position, {}, counter);
+    if (conversation.asks || reply.more()) {
+      channel.start(position, next_request(conversation, pb::SliceRequest::NEXT_PACKET), counter);
     } else if (--left > 0 && received_bytes <= kUnpackedEarlyBytes) {
       take(position);
     }

@@ -65,8 +65,8 @@ void DialedConnection::give_up(uint64_t number, const std::string& reason, Outag
   if (outbox().withdraw(number)) calls_.erase(number);
 }
 
-void DialedConnection::release_calls() {
-  if (connected() && peer_is_heard(steady_ms())) return;
+void DialedConnection::release_calls(int64_t now_ms) {
+  if (!is_silent(now_ms) || (connected() && peer_is_heard(now_ms))) return;
   std::vector<uint64_t> numbers;
   for (const auto& [number, call] : calls_) {
     if (!call.stays || !established()) numbers.push_back(number);

@@ -23,9 +23,9 @@ class DialedConnection final : public Connection {
   // paused or slow is not silent, since its kernel still answers.
   bool is_silent(int64_t now_ms);
   bool heard_since(int64_t since_ms);
-  // Fails the calls that can take another way. A request that has left stays if its caller chose the way, or
-  // if other connections show that the link is only crowded.
-  void release_calls();
+  // If it is silent, fails the calls that can take another way. A request that has left stays if its caller
+  // chose the way, or if other connections show that the link is only crowded.
+  void release_calls(int64_t now_ms);
   // When its last call ended. Nothing while a caller waits for a reply.
   std::optional<int64_t> idle_since_ms() const {
     return awaited_ == 0 ? std::optional(last_ended_ms_) : std::nullopt;

@@ -149,9 +149,7 @@ bool Network::State::silent_since(NodeId peer, int64_t since_ms) {
 }
 
 void Network::State::release_calls(NodeId peer) {
-  for (const auto& connection : connections_to(peer)) {
-    if (connection->is_silent(steady_ms())) connection->release_calls();
-  }
+  for (const auto& connection : connections_to(peer)) connection->release_calls(steady_ms());
 }
 
 // TCP goes on trying the pair's own connection, so nothing more is sent to find out. One that it has given up

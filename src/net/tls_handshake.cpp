@@ -15,30 +15,20 @@ namespace prefixsort {
 struct TlsHandshake::Hooks {
   static TlsHandshake& owner(const SSL* ssl) { return *static_cast<TlsHandshake*>(SSL_get_app_data(ssl)); }
 
-  static SSL_SESSION* make_keyed_session(SSL* ssl) {
+  static int find_key(SSL* ssl, const unsigned char* /*name*/, size_t /*name_size*/, SSL_SESSION** session) {
     static constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
     const std::string& key = owner(ssl).key_;
-    SSL_SESSION* session = SSL_SESSION_new();
-    invariant(session != nullptr &&
-                  SSL_SESSION_set1_master_key(session, unsigned_data(key), key.size()) == 1 &&
-                  SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
-                  SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1,
-              "OpenSSL takes a pre-shared key");
-    return session;
+    *session = SSL_SESSION_new();
+    return static_cast<int>(
+        *session != nullptr && SSL_SESSION_set1_master_key(*session, unsigned_data(key), key.size()) == 1 &&
+        SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+        SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION) == 1);
   }
 
   static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** name, size_t* name_size,
                        SSL_SESSION** session) {
-    static constexpr unsigned char kName = 'p';
-    *name = &kName;
-    *name_size = 1;
-    *session = make_keyed_session(ssl);
-    return 1;
-  }
-
-  static int find_key(SSL* ssl, const unsigned char* /*name*/, size_t /*name_size*/, SSL_SESSION** session) {
-    *session = make_keyed_session(ssl);
-    return 1;
+    *name = unsigned_data("p");
+    return find_key(ssl, *name, *name_size = 1, session);
   }
 
   // The key log is OpenSSL's one way to hand out traffic secrets. A line is: label, random, secret in hex.

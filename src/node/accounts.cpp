@@ -97,7 +97,7 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
   const Ids lost = to_ids(request.lost_nodes());
   const auto is_lost = [&](NodeId node) { return std::ranges::binary_search(lost, node); };
   pb::Counts counts = read_counts(request.job(), account, is_lost);
-  for (const pb::Counts& life : saved_.earlier(request.job())) {
+  for (const auto& [incarnation, life] : saved_.earlier(request.job())) {
     *counts.add_earlier() = life.own();
     for (const pb::NodeCounts& sender : life.senders()) {
       if (is_lost(sender.node())) *counts.add_senders() = sender;

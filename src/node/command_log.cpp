@@ -31,7 +31,7 @@ void CommandLog::end(Number number, Reply reply) {
     orders_.erase(ended_.front());
     ended_.pop_front();
   }
-  lock.unlock();  // as in Attempts::finish
+  lock.unlock();  // as in Tasks::finish_attempt
   call->pass_on(std::move(reply));
 }
 

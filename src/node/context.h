@@ -15,7 +15,6 @@
 #include "mirror/pace.h"
 #include "node/abandoned_uploads.h"
 #include "node/accounts.h"
-#include "node/attempts.h"
 #include "node/copy_models.h"
 #include "node/effort.h"
 #include "node/limits.h"
@@ -71,7 +70,6 @@ struct NodeContext {
   // More ranges than that would only push each other out of the cache.
   Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once)};
   Tasks tasks;
-  Attempts attempts;
   WriteBack write_back;
   Plans plans{network};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};

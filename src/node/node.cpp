@@ -84,10 +84,9 @@ void Node::run() {
 }
 
 void Node::end_job(uint64_t job, bool committed) {
-  context_.tasks.cancel_job(job);
+  context_.tasks.end_job(job);
   const uint64_t epoch = context_.plans.latest_epoch(job);
   context_.kept_hashes.end_job(job, committed, epoch == 0 ? nullptr : &context_.plan(job, epoch)->plan);
-  context_.attempts.forget(job);
   context_.plans.forget(job);
   context_.removals.forget(job);
   context_.unclosed_sessions.forget(job);
@@ -101,7 +100,6 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   pb::Inventory inventory = context_.store.inventory(request.since());
   if (request.since() != 0) return inventory;
   const Ids open_jobs(request.open_jobs().begin(), request.open_jobs().end());
-  context_.attempts.detach_all();
   context_.tasks.cancel_all(open_jobs);
   context_.plans.forget_all_but(open_jobs);
   context_.kept_hashes.forget_all_but(open_jobs);
@@ -117,13 +115,13 @@ pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
   const Ids down = to_ids(request.down());
   pb::AuditReply reply;
   if (request.counts()) {
-    context_.attempts.resume_awaited(job);  // by now, every origin that is up has had the first round
+    context_.tasks.resume_awaited(job);  // by now, every origin that is up has had the first round
     reply.set_sort_bytes(context_.accounts.sort_bytes(job, down));
     return reply;
   }
   slices_.fence(job, down);
   *reply.mutable_ranges_begun() = to_id_set(slices_.ranges_served(job, down));
-  context_.attempts.list(job, reply);
+  context_.tasks.list_attempts(job, reply);
   if (const uint64_t epoch = context_.plans.latest_epoch(job); epoch != 0)
     reply.set_plan_bytes(context_.plan(job, epoch)->stored.size());
   return reply;
@@ -310,19 +308,17 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
 bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
   const uint64_t job = call->charge.job;
   switch (request->body_case()) {
-    case pb::Request::kRunRange: {
-      const auto task = context_.tasks.add(job, request->run_range().attempt());
-      ranges_.post([=, this, attempt = context_.attempts.add(request->run_range(), task, call),
+    case pb::Request::kRunRange:
+      ranges_.post([=, this, task = context_.tasks.add_attempt(request->run_range(), call),
                     awaiting = std::weak_ptr(call)] {
         const pb::RunRange& command = request->run_range();
-        pb::RangeOutcome outcome = run_range(context_, job, command, *task, *attempt->budget);
+        pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
         if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
-        context_.attempts.finish(*attempt, outcome);
+        context_.tasks.finish_attempt(*task, outcome);
       });
       return true;
-    }
     case pb::Request::kAwaitRange:
-      context_.attempts.await(request->await_range(), call);
+      context_.tasks.await(request->await_range(), call);
       return true;
     case pb::Request::kAudit:
       answer(call, [&] { return audit(job, request->audit()); });

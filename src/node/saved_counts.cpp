@@ -43,14 +43,6 @@ SavedCounts::SavedCounts(Path folder) : folder_(std::move(folder)) {
   }
 }
 
-std::vector<pb::Counts> SavedCounts::earlier(uint64_t job) const {
-  std::vector<pb::Counts> lives;
-  if (const auto found = earlier_.find(job); found != earlier_.end()) {
-    for (const auto& [incarnation, counts] : found->second) lives.push_back(counts);
-  }
-  return lives;
-}
-
 void SavedCounts::save(uint64_t job, const pb::Counts& counts) {
   const std::string body = counts.SerializeAsString();
   std::string bytes;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "base/file.h"
 #include "protocol/rpc.h"
@@ -18,7 +17,8 @@ class SavedCounts {
   explicit SavedCounts(Path folder);
 
   // Of the node's earlier lives.
-  std::vector<pb::Counts> earlier(uint64_t job) const;
+  using Lives = std::map<uint64_t, pb::Counts>;  // by incarnation
+  Lives earlier(uint64_t job) const { return earlier_.contains(job) ? earlier_.at(job) : Lives(); }
   // Durable on return. Throws kDisk.
   void save(uint64_t job, const pb::Counts& counts);
 
@@ -26,8 +26,8 @@ class SavedCounts {
   void remove_oldest() const;
 
   Path folder_;
-  std::map<uint64_t, std::map<uint64_t, pb::Counts>> earlier_;  // by job and incarnation
-  std::map<uint64_t, unsigned> saves_;                          // by job
+  std::map<uint64_t, Lives> earlier_;   // by job
+  std::map<uint64_t, unsigned> saves_;  // by job
 };
 
 }  // namespace prefixsort

@@ -21,10 +21,10 @@ TEST(SavedCounts, EachLifeKeepsItsLatestWholeCounts) {
     for (const uint64_t bytes : {100, 200, 300}) saved.save(0xab, sent(life, bytes));
   }
   File::open_for_writing(folder.path() / "ab-2-0").write_at(12, "torn");
-  const std::vector<pb::Counts> lives = SavedCounts(folder.path()).earlier(0xab);
+  const SavedCounts::Lives lives = SavedCounts(folder.path()).earlier(0xab);
   ASSERT_EQ(lives.size(), 2U);
-  EXPECT_EQ(lives[0].own().sent(0), 300U);
-  EXPECT_EQ(lives[1].own().sent(0), 200U);
+  EXPECT_EQ(lives.at(1).own().sent(0), 300U);
+  EXPECT_EQ(lives.at(2).own().sent(0), 200U);
 }
 
 TEST(SavedCounts, OldJobsGo) {

@@ -132,6 +132,23 @@ TEST_F(SliceServerTest, ACallThatWasOvertakenLeavesTheSessionAsItIs) {
   EXPECT_TRUE(ask(request_for(kLongSource, session_, 2)).packet() == packets.at(2));
 }
 
+TEST_F(SliceServerTest, ATurnThatFailedIsNotTakenAgain) {
+  ask(request_for(kLongSource, 1, 0));
+  pb::SliceRequest wrong = request_for(kLongSource, 1, 1);
+  wrong.set_step(pb::SliceRequest::TAILS);
+  EXPECT_THROW(ask(wrong), Error);
+  for (const uint32_t turn : {0, 1, 2}) EXPECT_THROW(ask(request_for(kLongSource, 1, turn)), Error);
+}
+
+TEST_F(SliceServerTest, AnOpeningThatComesTwiceAtOnceMakesOneSession) {
+  for (uint64_t session = 1; session <= 20; ++session) {
+    const auto open = [&] { return server_.answer(request_for(kLongSource, session, 0), kJob, kOwner); };
+    std::future<pb::SliceReply> other = std::async(std::launch::async, open);
+    const bool again = open().again();
+    EXPECT_NE(again, other.get().again());
+  }
+}
+
 TEST_F(SliceServerTest, ASliceIsNeverResumedPastAGap) {
   ask(request_for(kLongSource, 1, 0));
   EXPECT_THROW(ask(request_for(kLongSource, 1, 2)), Error);

@@ -2,13 +2,12 @@
 
 #include <atomic>
 #include <list>
-#include <memory>
+#include <map>
 #include <mutex>
 #include <span>
-#include <vector>
 
-#include "base/node_id.h"
-#include "protocol/messages.pb.h"
+#include "exchange/attempt_budget.h"
+#include "protocol/rpc.h"
 
 namespace prefixsort {
 
@@ -21,19 +20,18 @@ class Task {
   void check() const;
   // Also throws if the leader has given up on `peer` or, unless `patient`, has seen it go down.
   void check(NodeId peer, bool patient = false) const;
+  uint64_t id() const { return id_; }
 
   // A suspended attempt sends nothing for sorting, since no leader has that in its budget.
   bool suspended() const { return suspended_; }
   void suspend() const { suspended_ = true; }
-  void resume() {
-    ++resumptions_;
-    suspended_ = false;
-  }
   unsigned resumptions() const { return resumptions_; }
-  uint64_t id() const { return id_; }
+  std::unique_ptr<AttemptBudget> budget;  // of an attempt
 
  private:
   friend class Tasks;
+  void resume();
+
   uint64_t job_;
   uint64_t id_;
   std::atomic<bool> cancelled_ = false;
@@ -41,24 +39,43 @@ class Task {
   pb::Cancel orders_;  // all so far
   mutable std::atomic<bool> suspended_ = false;
   std::atomic<unsigned> resumptions_ = 0;
+  std::optional<uint32_t> range_;   // while it is an attempt that a leader can await
+  std::shared_ptr<Incoming> call_;  // of the one that does
 };
 
-// The node's tasks, from their arrival until the last reference goes. Thread-safe.
+// The node's tasks, from their arrival until the last reference goes. What an attempt at a range has sent
+// cannot be had back, so it outlives the leader's call, and any later leader can await it. Thread-safe.
 class Tasks {
  public:
+  using Call = std::shared_ptr<Incoming>;
   std::shared_ptr<Task> add(uint64_t job, uint64_t id = 0);
   void cancel(uint64_t job, const pb::Cancel& order);
-  void cancel_job(uint64_t job);
-  // But for the suspended ones of these jobs.
+  void end_job(uint64_t job);
+  // For a new leader. The attempts of the open jobs are only suspended, until it awaits them.
   void cancel_all(std::span<const uint64_t> open_jobs);
-  bool runs(uint64_t job);
-  size_t count();
+  bool runs(uint64_t job) { return !living(job).tasks.empty(); }
+  size_t count() { return living().tasks.size(); }
+
+  std::shared_ptr<Task> add_attempt(const pb::RunRange& command, const Call& call);
+  void finish_attempt(Task& task, const pb::RangeOutcome& outcome);
+  // Lets the attempt go on, and answers the call with its outcome. Throws kMissing.
+  void await(uint64_t id, const Call& call);
+  // Lets those go on that a leader waits for. An origin that was away may have refused them by an old audit.
+  void resume_awaited(uint64_t job);
+  void list_attempts(uint64_t job, pb::AuditReply& reply);
 
  private:
-  std::vector<std::shared_ptr<Task>> living();
+  struct Living {
+    std::unique_lock<std::mutex> lock;
+    std::vector<std::shared_ptr<Task>> tasks;
+    auto begin() const { return tasks.begin(); }
+    auto end() const { return tasks.end(); }
+  };
+  Living living(std::optional<uint64_t> job = std::nullopt);
 
   std::mutex mutex_;
   std::list<std::weak_ptr<Task>> tasks_;
+  std::map<uint64_t, std::map<uint64_t, std::string>> outcomes_;  // by job and attempt
 };
 
 }  // namespace prefixsort
