@@ -27,9 +27,13 @@ void SendWindow::note(uint64_t acknowledged_bytes, uint64_t waiting_bytes, int64
   // Twice the wait, so that a burst which a shaper lets through is not taken for the link's speed.
   constexpr int64_t kPeriodMs = 2 * kQueueMs;
   constexpr uint64_t kLeastBytes = 8 << 10;
+  // After a long gap the link has been idle, or this process has stood still. Neither shows the link's speed.
+  if (passed_ms > kQueueMs) {
+    period_ = {};
+    return;
+  }
   period_.ms += passed_ms;
   period_.bytes += acknowledged_bytes;
-  // A late look may mean that this process stood still.
   period_.waited_byte_ms += waiting_bytes * std::min(passed_ms, 2 * kLookEveryMs);
   const uint64_t allowed_byte_ms = period_.bytes * (kQueueMs + (2 * round_trip_ms));
   const uint64_t proven_bytes = allowed_byte_ms / std::max(period_.ms, kPeriodMs);

@@ -52,6 +52,15 @@ TEST(SendWindow, OutlastsAnIdleSpell) {
   EXPECT_GE(window.bytes(), before);
 }
 
+TEST(SendWindow, OutlastsAPauseOfItsProcess) {
+  SendWindow window;
+  send_for(3000, window, 500);
+  const uint64_t before = window.bytes();
+  send_for(500, window, 450);
+  window.note(0, 0, 2000, 0);
+  EXPECT_EQ(window.bytes(), before);
+}
+
 TEST(Throttle, APeerThatStopsReadingHoldsUpNoOther) {
   std::promise<void> stopped;
   std::promise<void> wake;
