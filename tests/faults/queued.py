@@ -5,7 +5,7 @@ from random import Random
 
 from .client import Client
 from .counted import lost_any
-from .faults import LATENESS, Fault, strike
+from .faults import LATENESS, Fault, clog_link, strike
 from .network import LINK_MBIT
 from .scenarios import Scenario, await_sent, expect, expect_table, follower
 from .testbed import Testbed
@@ -42,6 +42,8 @@ def late(fault: Fault, at_leader: bool) -> Scenario:
         expect(client.job("wait", job)["code"] == 0, "the job did not commit")
         losses = [line for node in bed.nodes for line in bed.log(node).splitlines() if "node_lost" in line]
         expect(not losses, f"sound nodes were declared lost: {losses}")
+        terms = sum(bed.log(node).count('"event":"elected"') for node in bed.nodes)
+        expect(fault is not clog_link or terms <= 2, f"one clogged link cost {terms - 1} leaders their office")
         expect(client.job("report", job)["json"]["crash_free"], "it is not called crash-free")
         for machine in bed.machines:
             bed.network.cap(machine, LINK_MBIT)
