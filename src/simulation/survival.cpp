@@ -40,7 +40,8 @@ Disks SurvivalJudge::disks() const {
   Disks disks;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (!cluster_.is_up(node)) continue;
-    disks[node] = cluster_.knows_life(node) ? nodes_[node].disk.files() : last_known_.at(node);
+    const uint64_t life = cluster_.leader()->context().registry.incarnation(node);
+    disks[node] = life == nodes_[node].life ? nodes_[node].disk.files() : last_of_life_.at({node, life});
     std::erase_if(disks[node], [&](const auto& file) { return cluster_.is_doomed(node, file.first); });
   }
   return disks;

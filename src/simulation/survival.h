@@ -15,10 +15,9 @@ class SurvivalJudge {
 
   SurvivalJudge(const SimulatedNodes& nodes, SimulatedCluster& cluster) : nodes_(nodes), cluster_(cluster) {}
 
-  // Call just before the node fails.
-  void remember(NodeId node) {
-    if (cluster_.knows_life(node)) last_known_[node] = nodes_[node].disk.files();
-  }
+  // Call just before the node fails. Its answers may still be on their way to a leader that has not heard of
+  // it.
+  void remember(NodeId node) { last_of_life_[{node, nodes_[node].life}] = nodes_[node].disk.files(); }
   // The real disks of the nodes that the leader counts on. A failure that it cannot yet know of is taken
   // to happen just afterwards.
   Disks disks() const;
@@ -34,7 +33,7 @@ class SurvivalJudge {
  private:
   const SimulatedNodes& nodes_;
   SimulatedCluster& cluster_;
-  Disks last_known_;
+  std::map<std::pair<NodeId, uint64_t>, SimulatedDisk::Files> last_of_life_;
 };
 
 }  // namespace prefixsort
