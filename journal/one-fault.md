@@ -22,7 +22,7 @@ Work is repeated if it would finish last, repeating it ends the job sooner, and 
 
 | Work | It is repeated when |
 |---|---|
-| A range | an idle node would finish it a second sooner, at the paces that both have shown |
+| A range | an idle node would finish it a second sooner, at the paces that both have shown. For an update it needs [at least the usual time](a-smaller-leader.md#races-on-later-nights) |
 | A sort | three quarters of the sorts are done, and it has taken over twice their time |
 | An origin's slices | half of the owners have waited for it for 3 s while it sent under a third of the best speed seen, or for 9 s at any speed. Both times grow with the cluster. A lost origin is the slowest case |
 

@@ -28,7 +28,8 @@ The keys are `paired`, which prove almost nothing before they are merged. Runs h
 - Prices and counts are both upper limits, so an audit that only seeks to free bytes now keeps the lower.
 - After a lost node or a new leader, only the counts are true. If they make the surplus negative while attempts run, the leader audits again when none does, before it spends beyond the surplus.
 
-The two were not run apart. Each has a unit test.
+The two were not run apart. Counting bytes in flight only once would replace both, but needs a counter for each attempt at each origin, and fixed costs would still count twice.
+Six changes were planted in these rules, one at a time, and `auditor_test.cpp` or `job_budget_test.cpp` caught each.
 
 ## The same fault in a merge
 
@@ -40,11 +41,20 @@ A merge with removals proves nothing of its base, but counted on the base's pref
 | It stays within its surplus, unless what is already proven pays for all changes | 0 of 18 |
 | Alone: it spends beyond, but takes the lightest ranges first | 0 of 18 |
 
-Both stay. The first is sure, but needs a surplus, which a small merge into a table of very many ranges lacks. The second is for those, and is only likely to work.
+Both stay. The first is sure, but needs a surplus, which a small merge into a table of very many ranges lacks. The second is for those, and is only likely to work. `plan_update` decides both.
+
+## Five chains of nights that failed
+
+Of 45,000 simulated chains, five failed with and without these changes.
+
+| Seeds | At fault | Cause and fix |
+|---|---|---|
+| 14419, 20295, 28412, 39875 | The test | It judged survival in the millisecond in which the leader noticed a restart, and so asked the table to survive a second loss. It now waits until the leader has heard from every node's present life |
+| 29053 | The leader | A restored disk brought back recovery files of a job whose version was dropped. They were the only second copy of a segment that was still needed, and a new leader deleted them. Such a job's other files now stay while a version that shares its segments is at risk |
+
+We first took the last for a dropped version that a reader held. But that job's files were being cleared away, so the segment belonged to a later version that shared it.
 
 ## Left
 
-- When the estimate is low, the updates' bytes are still wasted, and the night costs about what a first one does. The growth in the number of keys would often give a better estimate.
-- The simulation's attempts get all their bytes at once or none, so it could not have found this. Its 45,000 seeds of each kind give the same verdicts on the bound as before.
-- Five of those chains of nights fail, with and without these changes. In four, the test ends in the instant before the leader notices a restart, and then asks the table to survive another loss. In seed 29053, a new leader deletes
-  old recovery files that a restored disk had brought back. They were the only second copy of a version that had been dropped, and that a reader still held. No kept version was at risk, and we did not change it.
+- When the estimate is low, the updates' bytes are still wasted, and the night costs about what a first one does. The estimate is at least the growth in the number of keys, but that shows nothing if as many keys go as come.
+- The simulation's attempts get all their bytes at once or none, so it could not have found this.
