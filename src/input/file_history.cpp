@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <set>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -63,18 +64,52 @@ void FileHistory::read_page(uint64_t number) {
   file_.read_at(number * sizeof(Page), reinterpret_cast<char*>(page_.data()), sizeof(Page));
 }
 
-FileHistory::Recalled FileHistory::recall(const ListedFile& file) {
-  Recalled recalled;
+FileHistory::Entry FileHistory::to_query(const ListedFile& file) {
+  const std::lock_guard lock(mutex_);
+  return {.name = name_of(file), .status = status_of(file)};
+}
+
+// Replaces each by what is stored. Its status stays only if the digest holds.
+void FileHistory::look_up(std::span<Entry> queries) {
+  std::vector<std::pair<uint64_t, Entry*>> by_page;
+  size_t done = 0;
   guarded([&] {
     if (pages_ == 0) return;
-    const uint64_t name = name_of(file);
-    read_page(page_of(name, pages_));
-    const auto* const entry = std::ranges::find(page_, name, &Entry::name);
-    if (entry == page_.end()) return;
-    recalled = {entry->generation, entry->stored_bytes, entry->text_bytes};
-    if (entry->status != 0 && entry->status == status_of(file)) recalled.digest = entry->digest;
+    for (Entry& query : queries) by_page.emplace_back(page_of(query.name, pages_), &query);
+    std::ranges::sort(by_page);
+    for (; done < by_page.size(); ++done) {
+      const auto [page, query] = by_page[done];
+      if (done == 0 || by_page[done - 1].first != page) read_page(page);
+      const auto* const entry = std::ranges::find(page_, query->name, &Entry::name);
+      const Hash128 status = std::exchange(*query, entry == page_.end() ? Entry() : *entry).status;
+      if (query->status != status) query->status = 0;
+    }
   });
-  return recalled;
+  if (done < queries.size()) std::ranges::fill(queries, Entry());
+}
+
+FileHistory::Recalled FileHistory::to_recalled(const Entry& found) {
+  return {found.generation, found.stored_bytes, found.text_bytes,
+          found.status != 0 ? std::optional(found.digest) : std::nullopt};
+}
+
+FileHistory::Recalled FileHistory::recall(const ListedFile& file) {
+  Entry entry = to_query(file);
+  look_up({&entry, 1});
+  return to_recalled(entry);
+}
+
+std::function<FileHistory::Recalled()> FileHistory::recall_each(FileList::Reader files) {
+  constexpr size_t kFilesAtOnce = 16 << 10;  // which take about a megabyte
+  return [this, files = std::move(files), batch = std::vector<Entry>(), given = size_t{0}]() mutable {
+    if (given == batch.size()) {
+      batch.clear();
+      while (batch.size() < kFilesAtOnce && files.next()) batch.push_back(to_query(files.file()));
+      look_up(batch);
+      given = 0;
+    }
+    return to_recalled(batch.at(given++));
+  };
 }
 
 void FileHistory::update(uint64_t name, const std::function<void(Entry&)>& change) {

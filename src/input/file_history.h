@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <mutex>
+#include <span>
 
 #include "input/file_list.h"
 #include "input/line_reader.h"
@@ -34,6 +35,8 @@ class FileHistory {
   FileHistory(Path path, std::string secret, std::chrono::milliseconds least_age = std::chrono::seconds(2));
 
   Recalled recall(const ListedFile& file);
+  // The same for each of these files in turn, one a call. It reads ahead, so that they share reads of pages.
+  std::function<Recalled()> recall_each(FileList::Reader files);
   // Makes room at once for a listing of so many files.
   void reserve(uint64_t files);
   void note_generation(const ListedFile& file, uint64_t generation);
@@ -54,6 +57,9 @@ class FileHistory {
   };
   using Page = std::array<Entry, 64>;
 
+  Entry to_query(const ListedFile& file);
+  void look_up(std::span<Entry> queries);
+  static Recalled to_recalled(const Entry& found);
   std::optional<Entry> before_reading(const InputPiece& piece);
   void note_digest(const Entry& read, Hash128 digest, uint64_t text_bytes);
   void guarded(const std::function<void()>& step);

@@ -130,6 +130,19 @@ TEST_F(FileHistoryTest, EachNameKeepsItsFirstGenerationWhileTheFileGrows) {
   EXPECT_EQ(history.recall(named(kFiles)).generation, FileHistory::kUnknown);
 }
 
+TEST_F(FileHistoryTest, ALongListIsRecalledInItsOwnOrder) {
+  constexpr uint64_t kFiles = 40'000;
+  FileHistory history(history_path_, secret_);
+  FileList list(history_path_.parent_path());
+  for (uint64_t number = 0; number < kFiles; ++number) {
+    list.append(named(number));
+    if (number % 3 != 0) history.note_generation(named(number), number);
+  }
+  const auto next = history.recall_each({list, 0, list.end()});
+  for (uint64_t number = 0; number < kFiles; ++number)
+    ASSERT_EQ(next().generation, number % 3 != 0 ? number : FileHistory::kUnknown);
+}
+
 TEST_F(FileHistoryTest, ADamagedFileTakesNewNamesAndStaysSmall) {
   for (const char byte : {'\0', '\1', '\2', '\xff'}) {
     File::create(history_path_).write_at(0, std::string(10'000, byte));

@@ -1,20 +1,27 @@
-// A file in a list, with numbers as varints:
+// A file in a list:
 //
-//   size of path | path | bytes | modified_ns | size of etag | etag | changed_ns | inode | device | position
+//   Head | path | etag
 //
 // Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
 
 #include <algorithm>
 #include <climits>
+#include <tuple>
 #include <utility>
 
 #include "base/varint.h"
+#include "format/fixed_record.h"
 
 namespace prefixsort {
 namespace {
 
-constexpr size_t kMaxRecordBytes = PATH_MAX + 8 * kMaxVarintBytes;  // a URL leaves room for its tag
+struct Head {
+  uint64_t bytes, modified_ns, changed_ns, inode, device, position;
+  uint32_t path_bytes, etag_bytes;
+};
+
+constexpr size_t kMaxRecordBytes = sizeof(Head) + PATH_MAX;  // a URL leaves room for its tag
 constexpr size_t kReadBytes = size_t{8} << 10;
 constexpr size_t kMaxRecentBytes = size_t{128} << 10;
 constexpr size_t kMaxBatchBytes = size_t{2} << 20;
@@ -35,14 +42,9 @@ ListedFile listed_file(std::string path, const struct stat& status) {
 }
 
 void FileList::append(const ListedFile& file) {
-  append_varint(recent_, file.path.size());
-  recent_ += file.path;
-  append_varint(recent_, file.bytes);
-  append_varint(recent_, file.modified_ns);
-  append_varint(recent_, file.etag.size());
-  recent_ += file.etag;
-  for (const uint64_t number : {file.changed_ns, file.inode, file.device, file.position})
-    append_varint(recent_, number);
+  const Head head{file.bytes, file.modified_ns, file.changed_ns, file.inode, file.device, file.position,
+                  static_cast<uint32_t>(file.path.size()), static_cast<uint32_t>(file.etag.size())};
+  recent_.append(bytes_of(head)).append(file.path).append(file.etag);
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);
   spilled_.write_at(spilled_bytes_, recent_);
@@ -61,14 +63,14 @@ bool FileList::Reader::next() {
     position_ += more.size();
     buffer_.erase(0, std::exchange(used_bytes_, 0)).append(more);
   }
+  if (used_bytes_ == buffer_.size()) return false;
   ByteReader fields(std::string_view(buffer_).substr(used_bytes_));
-  if (fields.done()) return false;
-  file_.path = fields.sized();
-  file_.bytes = fields.varint();
-  file_.modified_ns = fields.varint();
-  file_.etag = fields.sized();
-  for (uint64_t* number : {&file_.changed_ns, &file_.inode, &file_.device, &file_.position})
-    *number = fields.varint();
+  Head head{};
+  fields.bytes(sizeof head).copy(reinterpret_cast<char*>(&head), sizeof head);
+  file_.path = fields.bytes(head.path_bytes);
+  file_.etag = fields.bytes(head.etag_bytes);
+  std::tie(file_.bytes, file_.modified_ns, file_.changed_ns, file_.inode, file_.device, file_.position) =
+      std::tie(head.bytes, head.modified_ns, head.changed_ns, head.inode, head.device, head.position);
   used_bytes_ = buffer_.size() - fields.rest().size();
   return true;
 }

@@ -2,6 +2,7 @@
 // A share is an equal stretch of that scale.
 #include "input/listing.h"
 
+#include <fcntl.h>
 #include <fmt/compile.h>
 
 #include <algorithm>
@@ -10,7 +11,6 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
-#include "input/file_list.h"
 #include "input/file_status.h"
 #include "input/path_list.h"
 #include "input/roots.h"
@@ -48,6 +48,18 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
       stretches.push_back(share);
   }
   return stretches;
+}
+
+// Like an open, this makes a network file system ask its server.
+bool has_status_still(const ListedFile& file) {
+  constexpr unsigned kFields = STATX_SIZE | STATX_MTIME | STATX_CTIME;
+  const auto to_ns = [](statx_timestamp time) {
+    return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
+  };
+  struct statx now{};
+  return ::statx(AT_FDCWD, file.path.c_str(), AT_STATX_FORCE_SYNC, kFields, &now) == 0 &&
+         (now.stx_mask & kFields) == kFields && now.stx_size == file.bytes &&
+         to_ns(now.stx_mtime) == file.modified_ns && to_ns(now.stx_ctime) == file.changed_ns;
 }
 
 }  // namespace
@@ -188,14 +200,15 @@ const std::string& Listing::unmatched() const { return state_->unmatched; }
 std::string Listing::describe() const {
   if (files() == 0) return "no files";
   std::vector<std::string> names;
-  FileList::Reader reader(state_->list, 0, state_->list.end());
-  while (names.size() < kFilesDescribed && reader.next()) names.push_back(reader.file().path);
+  for (FileList::Reader all = reader(); names.size() < kFilesDescribed && all.next();) names.push_back(all.file().path);
   const uint64_t more = files() - names.size();
   return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
+FileList::Reader Listing::reader() const { return {state_->list, 0, state_->list.end()}; }
+
 void Listing::for_each(const std::function<void(const ListedFile&)>& take) const {
-  for (FileList::Reader reader(state_->list, 0, state_->list.end()); reader.next();) take(reader.file());
+  for (FileList::Reader all = reader(); all.next();) take(all.file());
 }
 
 Listing Listing::select(const std::function<bool(const ListedFile&)>& keeps) const {
@@ -226,9 +239,10 @@ InputPieces Listing::shares(const std::vector<uint32_t>& numbers, uint32_t count
 }
 
 void Listing::check_unchanged(const std::vector<uint32_t>& numbers, uint32_t count) const {
-  const InputPieces pieces = shares(numbers, count);
-  while (pieces()) {
-    // Opening a piece checks its file.
+  const ListedPieces all = pieces(numbers, count);
+  while (const std::optional<ListedPiece> piece = all()) {
+    // Opening a file checks it too, and says what is wrong, but takes ten system calls.
+    if (!is_s3_url(piece->file.path) && !has_status_still(piece->file)) open(*piece);
   }
 }
 

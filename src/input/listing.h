@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "input/file_list.h"
 #include "input/line_reader.h"
 #include "input/name_sketch.h"
 
@@ -47,6 +48,7 @@ class Listing {
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing
 
+  FileList::Reader reader() const;  // valid while the listing lives
   void for_each(const std::function<void(const ListedFile&)>& take) const;
   // The files that `keeps` takes, which it sees in order. They keep their positions.
   Listing select(const std::function<bool(const ListedFile&)>& keeps) const;

@@ -52,8 +52,9 @@ Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& req
   FileSum sum(request.secret());
   pb::IdSet known;
   uint64_t known_end = 0;
+  const auto recall_next = history->recall_each(files.reader());
   const Listing rest = files.select([&](const ListedFile& file) {
-    const FileHistory::Recalled past = history->recall(file);
+    const FileHistory::Recalled past = recall_next();
     if (!is_recalled(file, past, request.generation())) {
       if (past.generation < request.generation() && past.stored_bytes > 0 && recalled.resized().empty())
         recalled.set_resized(shortened(file.path));
