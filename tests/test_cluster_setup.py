@@ -164,6 +164,13 @@ def test_init_writes_whether_tls_is_on(tmp_path, hosts, tls):
     assert json.loads((tmp_path / "cluster.json").read_text())["tls"] is tls
 
 
+@pytest.mark.parametrize("options, threads", [([], None), (["--threads", 3], 3)])
+def test_the_file_has_threads_only_if_init_was_given_them(tmp_path, options, threads):
+    run("cluster", "init", "--dir", tmp_path, "--hosts", HOSTS, *options)
+    run("cluster", "add", "--cluster", tmp_path / "cluster.json", "127.0.0.4")
+    assert json.loads((tmp_path / "cluster.json").read_text()).get("threads") == threads
+
+
 def test_a_file_of_release_0_3_0_opens_and_four_machines_gain_a_keeper(tmp_path):
     run("cluster", "init", "--dir", tmp_path / "c", "--hosts", HOSTS + ",127.0.0.4")
     file = tmp_path / "c" / "cluster.json"

@@ -9,6 +9,7 @@
 #include "catalog/cluster_file.h"
 
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -20,6 +21,7 @@
 #include "catalog/host_port.h"
 #include "catalog/topology.h"
 #include "s3/url.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 namespace {
@@ -29,6 +31,15 @@ using Json = nlohmann::ordered_json;
 constexpr uint64_t kVersion = 1;
 constexpr size_t kLongestName = 63;
 constexpr unsigned kMostThreads = 1024;
+
+// Nodes that are each bound to some of their machine's cores have their shares already.
+size_t share_of_cores(const ClusterFile& cluster) {
+  std::set<std::string_view> machines;
+  for (const NodeConfig& node : cluster.nodes) machines.insert(node.machine);
+  const size_t nodes_per_machine = machines.empty() ? 1 : cluster.nodes.size() / machines.size();
+  const auto cores = static_cast<size_t>(::sysconf(_SC_NPROCESSORS_ONLN));
+  return std::clamp<size_t>(cores / nodes_per_machine, 1, std::min<size_t>(usable_cores(), kMostThreads));
+}
 
 // Names end up in paths, patterns and etcd's options.
 void check_name(const std::string& name) {
@@ -172,7 +183,9 @@ void read_fields(const Field& file, ClusterFile& cluster) {
       cluster.output_roots.push_back(root.root_from(folder));
   }
   cluster.memory_bytes = file["memory_bytes"].whole_number();
-  cluster.threads = static_cast<unsigned>(std::min<uint64_t>(file["threads"].whole_number(), UINT32_MAX));
+  cluster.names_threads = file.has("threads");
+  cluster.threads = static_cast<unsigned>(std::min<uint64_t>(
+      cluster.names_threads ? file["threads"].whole_number() : share_of_cores(cluster), UINT32_MAX));
   cluster.secrets = file["secrets"].path_from(folder);
   cluster.local = file.flag("local");
   cluster.tls = file.flag("tls") || leaves_loopback(cluster);
@@ -233,8 +246,8 @@ void ClusterFile::save() {
                {"tls", tls || leaves_loopback(*this)},
                {"secrets", shorten(folder, secrets)},
                {"memory_bytes", memory_bytes},
-               {"threads", threads},
                {"input_roots", Json::array()}};
+  if (names_threads) json["threads"] = threads;
   for (const Path& root : input_roots) json["input_roots"].push_back(root.string());
   for (const Path& root : output_roots) json["output_roots"].push_back(root.string());
   for (const NodeId keeper : keepers) json["keepers"].push_back(nodes[keeper].name);

@@ -29,14 +29,14 @@ uint64_t parse_memory(const std::string& text) {
   return bytes;
 }
 
-void add_settings(CLI::App& command, NodeSettings& settings, const std::string& default_threads) {
+void add_settings(CLI::App& command, NodeSettings& settings) {
   command
       .add_option_function<std::string>(
           "--memory", [&settings](const std::string& text) { settings.memory_bytes = parse_memory(text); },
           "Memory for each node (default 1G, at least 64M)")
       ->type_name("SIZE");
   command
-      .add_option("--threads", settings.threads, "Threads for each node (default: " + default_threads + ")")
+      .add_option("--threads", settings.threads, "Threads for each node (default: its share of its machine's cores)")
       ->check(CLI::Range(1, 1024));
   command
       .add_option("--input-root", settings.input_roots,
@@ -69,7 +69,7 @@ void define_up(CLI::App& parent) {
       ->check(CLI::Range(0, kMostLocalNodes));
   command->add_option("--racks", request->racks, "How many rack labels to deal the machines to")
       ->check(CLI::Range(1, kMostLocalNodes));
-  add_settings(*command, request->settings, "a share of the cores");
+  add_settings(*command, request->settings);
   command->callback([request] { bring_up(*request); });
 }
 
@@ -137,7 +137,7 @@ void define_init(CLI::App& parent) {
                    "Where each host keeps its data (default /var/lib/prefixsort)")
       ->type_name("DIR");
   add_authority_option(*command, request->authority_key);
-  add_settings(*command, request->settings, "this machine's cores");
+  add_settings(*command, request->settings);
   command->callback([request, hosts] {
     request->hosts = read_hosts(hosts->as<std::string>());
     const ClusterFile cluster = lay_out_hosts(*request);

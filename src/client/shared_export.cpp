@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "client/node_work.h"
+#include "client/status.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -49,7 +50,8 @@ Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
   common.mutable_export_step()->set_target(options.dir);
   common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
   common.mutable_export_step()->set_parts(parts.size());
-  const ClusterFile cluster = table.client().cluster();
+  ClusterFile cluster = table.client().cluster();
+  cluster.threads = fetch_status(table.client()).threads();
   common.mutable_export_step()->set_zipnum_block_bytes(
       std::min(kMaxZipNumBlockBytes, cluster.memory_bytes / 32 / export_slots(cluster)));
   common.mutable_export_step()->set_id(id_of(table, common.export_step(), parts));

@@ -1,7 +1,5 @@
 #include "cluster/layout.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
@@ -13,6 +11,7 @@
 #include "cluster/ports.h"
 #include "cluster/secrets.h"
 #include "s3/url.h"
+#include "sorter/machine.h"
 
 namespace prefixsort {
 namespace {
@@ -41,11 +40,6 @@ void apply(const NodeSettings& settings, ClusterFile& cluster) {
   cluster.threads = settings.threads.value_or(cluster.threads);
   replace_roots(settings.input_roots, cluster.input_roots);
   replace_roots(settings.output_roots, cluster.output_roots);
-}
-
-unsigned count_cores() {
-  cpu_set_t cores{};
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
 void require_three_machines(size_t machines, std::string_view remedy) {
@@ -171,7 +165,7 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
   const File lock = lock_folder(cluster.path.parent_path());
   if (exists(cluster.path)) return update_local_cluster(cluster.path, request);
   cluster.local = true;
-  cluster.threads = std::max<size_t>(1, count_cores() / *request.nodes);
+  cluster.threads = std::max<size_t>(1, usable_cores() / *request.nodes);
   apply(request.settings, cluster);
   grow_local_cluster(cluster, *request.nodes, request.machines);
   if (request.racks) deal_to_racks(cluster, *request.racks);
@@ -183,7 +177,7 @@ ClusterFile lay_out_hosts(const HostsRequest& request) {
   if (exists(cluster.path))
     fail(Fault::kFailed, "{} exists already: use `prefixsort cluster add`, or give another --dir",
          cluster.path.string());
-  cluster.threads = count_cores();
+  cluster.names_threads = request.settings.threads.has_value();
   apply(request.settings, cluster);
   const Path parent = absolute(request.data_folder).lexically_normal();
   std::vector<std::string> names(request.hosts.size());

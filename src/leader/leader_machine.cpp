@@ -118,6 +118,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
       return answer([&] {
         pb::StatusReply status = context_.registry.status();
         status.set_leader(context_.host.self);
+        status.set_threads(context_.host.cluster->threads);
         return status;
       });
     case pb::Request::kBeginLoad:
