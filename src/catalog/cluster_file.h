@@ -49,8 +49,8 @@ struct ClusterFile {
   uint64_t memory_bytes = uint64_t{1} << 30;
   unsigned threads = 1;
   bool names_threads = true;  // otherwise `threads` is a node's share of the cores where the file is read
-  Path secrets;      // the folder with the token and, for TLS, the certificates
-  bool tls = false;  // always on if any address is off loopback
+  Path secrets;               // the folder with the token and, for TLS, the certificates
+  bool tls = false;           // always on if any address is off loopback
   // True if `cluster up` starts and stops the processes. Otherwise etcd runs under the nodes.
   bool local = false;
 

@@ -15,9 +15,11 @@ unsigned threads_of(const std::string& setting) {
   std::string nodes;
   std::string etcd;
   for (int at = 0; at < 3; ++at) {
-    const std::string start = fmt::format(R"({}{{"machine": "m{}", "dir": "d{}", )", at > 0 ? "," : "", at, at);
+    const std::string start =
+        fmt::format(R"({}{{"machine": "m{}", "dir": "d{}", )", at > 0 ? "," : "", at, at);
     nodes += start + fmt::format(R"("name": "n{0}", "address": "h{0}:1", "http_address": "h{0}:2"}})", at);
-    etcd += start + fmt::format(R"("address": "h{0}:3", "peer_address": "h{0}:4", "beacon_address": "h{0}:5"}})", at);
+    etcd += start +
+            fmt::format(R"("address": "h{0}:3", "peer_address": "h{0}:4", "beacon_address": "h{0}:5"}})", at);
   }
   const std::string text = fmt::format(
       R"({{"version": 1, "secrets": "s", "memory_bytes": 1073741824, "input_roots": [], {}

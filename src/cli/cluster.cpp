@@ -36,7 +36,8 @@ void add_settings(CLI::App& command, NodeSettings& settings) {
           "Memory for each node (default 1G, at least 64M)")
       ->type_name("SIZE");
   command
-      .add_option("--threads", settings.threads, "Threads for each node (default: its share of its machine's cores)")
+      .add_option("--threads", settings.threads,
+                  "Threads for each node (default: its share of its machine's cores)")
       ->check(CLI::Range(1, 1024));
   command
       .add_option("--input-root", settings.input_roots,

@@ -42,8 +42,14 @@ ListedFile listed_file(std::string path, const struct stat& status) {
 }
 
 void FileList::append(const ListedFile& file) {
-  const Head head{file.bytes, file.modified_ns, file.changed_ns, file.inode, file.device, file.position,
-                  static_cast<uint32_t>(file.path.size()), static_cast<uint32_t>(file.etag.size())};
+  const Head head{file.bytes,
+                  file.modified_ns,
+                  file.changed_ns,
+                  file.inode,
+                  file.device,
+                  file.position,
+                  static_cast<uint32_t>(file.path.size()),
+                  static_cast<uint32_t>(file.etag.size())};
   recent_.append(bytes_of(head)).append(file.path).append(file.etag);
   if (recent_.size() < kMaxRecentBytes) return;
   if (!spilled_.is_open()) spilled_ = File::temporary(scratch_);

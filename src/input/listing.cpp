@@ -200,7 +200,8 @@ const std::string& Listing::unmatched() const { return state_->unmatched; }
 std::string Listing::describe() const {
   if (files() == 0) return "no files";
   std::vector<std::string> names;
-  for (FileList::Reader all = reader(); names.size() < kFilesDescribed && all.next();) names.push_back(all.file().path);
+  for (FileList::Reader all = reader(); names.size() < kFilesDescribed && all.next();)
+    names.push_back(all.file().path);
   const uint64_t more = files() - names.size();
   return fmt::format("{}{}", fmt::join(names, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
