@@ -7,8 +7,8 @@
 
 namespace prefixsort {
 
-// A few hundred bytes about a list of files, of any length, from which two lists can name the few files that
-// they differ in. It is an invertible Bloom filter with two hash functions: each cell has the XOR of its
+// Under a kilobyte about a list of files, of any length, from which two lists can name the few files that
+// they differ in. It is an invertible Bloom filter: each cell has the XOR of its
 // files' records, so a cell in which the lists differ by one file gives that file's record.
 class NameSketch {
  public:
