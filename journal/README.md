@@ -94,6 +94,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [three-terabytes](three-terabytes.md) | Runs on up to a thousand machines, and why keys go whole there |
 | [three-nights](three-nights.md) | Three nights on 272 and 400 machines, the loss of a rack, and why 1,000 did not commit |
 | [eight-hundred](eight-hundred.md) | Three nights of 3 TB on 800 machines, and where their time went |
+| [a-smaller-leader](a-smaller-leader.md) | What left `job` and `leader`, and which rules could not |
 | [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
