@@ -43,7 +43,12 @@ class TextBuilder {
   }
 
  private:
-  static uint32_t class_of(uint32_t symbol) { return static_cast<uint16_t>(symbol >> kSeparatorBits); }
+  // One load, where the compiler would load it all and shift.
+  static uint32_t class_of(const uint32_t& symbol) {
+    uint16_t body_class = 0;
+    std::memcpy(&body_class, reinterpret_cast<const char*>(&symbol) + (kSeparatorBits / 8), sizeof body_class);
+    return body_class;
+  }
   [[gnu::always_inline]] bool is_full() const {
     return at_ >= size_ || (kHasCopies && fields_ == kMostSegmentFields);
   }
@@ -57,7 +62,7 @@ class TextBuilder {
       const WordRow row = lexicon_.word_rows[class_of(*symbol)];
       const WordCode& code = codes[row.first_code + (bits & 255)];
       const Word& word =
-          words[row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits)];
+          words[computed(row.first_word + code.first_word + (low_bits(bits, code.bits) >> code.prefix_bits))];
       bits = indexes_.peek() >> code.bits;  // the load need not wait for this word's code
       indexes_.skip(code.bits);
       const size_t start = std::exchange(at_, at_ + word.size());
