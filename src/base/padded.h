@@ -29,11 +29,11 @@ struct Padded : std::string_view {
 // For records that are read in order, but have left the cache: the processor follows only a few streams by
 // itself, and only within a page. `last_bytes` is the size of the record before `next`.
 [[gnu::always_inline]] inline void fetch_ahead(const char* next, size_t last_bytes) {
-  __builtin_prefetch(next + 384);
-  __builtin_prefetch(next + 448);
+  __builtin_prefetch(next + 256);
+  __builtin_prefetch(next + 320);
   if (last_bytes < 192) return;
 #pragma unroll
-  for (size_t ahead = 512; ahead < 960; ahead += 64) __builtin_prefetch(next + ahead);
+  for (size_t ahead = 384; ahead < 832; ahead += 64) __builtin_prefetch(next + ahead);
 }
 
 }  // namespace prefixsort

@@ -123,8 +123,9 @@ class SpillBuffer {
     // Whether another record follows. Its fields are then in `fields()` until the next call.
     bool more() {
       if (fields_.done()) return load();
-      const char* const next = fields_.rest().data();
-      fetch_ahead(next, std::exchange(left_bytes_, fields_.rest().size()) - fields_.rest().size());
+      constexpr size_t kFurtherBytes = 256;  // one reader comes back sooner than a merge does
+      const std::string_view rest = fields_.rest();
+      fetch_ahead(rest.data() + kFurtherBytes, std::exchange(left_bytes_, rest.size()) - rest.size());
       return true;
     }
     ByteReader& fields() { return fields_; }

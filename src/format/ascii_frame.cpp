@@ -181,9 +181,7 @@ void look_up(const Codes& codes, const char* text, uint16_t* found) {
 }  // namespace
 
 size_t ascii_frame_reach(std::string_view text) {
-  constexpr size_t kLeastBytes = 2 << 10;
-  const size_t bytes = run_fastest<ascii_bytes>(text.substr(0, 1U << kMostTextBits));
-  return bytes >= kLeastBytes ? bytes : 0;
+  return run_fastest<ascii_bytes>(text.substr(0, 1U << kMostTextBits));
 }
 
 size_t write_ascii_frame(std::string_view text, std::span<char> out) {

@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "base/cpu.h"
+
 namespace prefixsort {
 namespace {
 
@@ -49,6 +51,7 @@ TEST(CdxFoldTest, RoundTripsNearMissesFromEveryPlace) {
   const std::string_view odd = "\xfd\xfe\xff ),./a";
   int shorter = 0;
   for (int round = 0; round < 4000; ++round) {
+    cpu_level = std::min(static_cast<CpuLevel>(round % 3), best_cpu_level());
     std::string key =
         "org,example)/a/b 20240101120000 " + std::string(random() % 40, '-') + "http://www.example.org/a/b x";
     for (size_t changes = random() % 4; changes > 0; --changes)
@@ -62,6 +65,7 @@ TEST(CdxFoldTest, RoundTripsNearMissesFromEveryPlace) {
       ASSERT_LE(any.key().size(), 2 * key.size());
     }
   }
+  cpu_level = best_cpu_level();
   EXPECT_GT(shorter, 20'000);
 }
 

@@ -53,9 +53,9 @@ size_t unrepeated_thousandths(std::string_view raw) {
   return left_bytes * 1000 / std::max<size_t>(bytes, 1);
 }
 
-size_t pack_without_repeats(std::string_view raw, std::span<char> room) {
+size_t pack_without_repeats(std::string_view raw, size_t least_ascii_bytes, std::span<char> room) {
   const size_t ascii_bytes = ascii_frame_reach(raw);
-  if (ascii_bytes == 0) return zstd_pack(raw, kZstdLevelWithoutRepeats, room);
+  if (ascii_bytes < least_ascii_bytes) return zstd_pack(raw, kZstdLevelWithoutRepeats, room);
   const size_t first_bytes = write_ascii_frame(raw.substr(0, ascii_bytes), room);
   const size_t rest_bytes =
       zstd_pack(raw.substr(ascii_bytes), kZstdLevelWithoutRepeats, room.subspan(first_bytes));
@@ -125,6 +125,11 @@ class Packer {
     if (better) out_.erase(start_, attempt_start - start_);
   }
 
+  // Leaves the block plain if no method has succeeded.
+  void finish() {
+    if (packed_bytes() == 0) out_.append(1, static_cast<char>(Method::kPlain)).append(raw_);
+  }
+
   void pack_quickly() {
     zstd_level_ = -3;
     attempt(Method::kZstd);
@@ -134,9 +139,15 @@ class Packer {
     if (raw_.size() > kMostFieldTextBytes || raw_.size() < kLeastPackedBytes) return pack_quickly();
     const FieldStreams streams = split_fields(raw_);
     append_varint(out_, raw_.size() << kMethodBits);
-    for (size_t stream = 0; stream < streams.of.size(); ++stream)
-      pack_sized(streams.of[stream], stream == FieldStreams::kDistances ? Codec::kNone : Codec::kHuffman,
-                 out_);
+    for (size_t stream = 0; stream < streams.of.size(); ++stream) {
+      std::string packed;
+      Packer packer(streams.of[stream], nullptr, packed);
+      packer.least_ascii_bytes_ = 2 << 10;  // time counts for more here
+      if (stream != FieldStreams::kDistances) packer.attempt(Method::kHuffman);
+      packer.finish();
+      append_varint(out_, packed.size());
+      out_ += packed;
+    }
     if (3 * packed_bytes() < 2 * raw_.size()) return;
     out_.resize(start_);  // the lines are not as they seem
     pack_quickly();
@@ -201,7 +212,7 @@ class Packer {
       case Method::kZstd:
         return zstd_pack(raw_, zstd_level_, room);
       case Method::kHuffman:
-        return pack_without_repeats(raw_, room);
+        return pack_without_repeats(raw_, least_ascii_bytes_, room);
       case Method::kChain:
         return model_->tables().chain->pack(raw_, room);
       case Method::kModel:
@@ -218,6 +229,7 @@ class Packer {
   std::string& out_;
   size_t start_;
   int zstd_level_ = 1;
+  size_t least_ascii_bytes_ = 16 << 10;  // below that, zstd's own frame is shorter
 };
 
 }  // namespace
@@ -241,9 +253,7 @@ void pack(std::string_view raw, Codec codec, std::string& out, const TextModel* 
   } else if (codec == Codec::kFast) {
     packer.pack_fast();
   }
-  if (packer.packed_bytes() > 0) return;
-  out.push_back(static_cast<char>(Method::kPlain));
-  out.append(raw);
+  packer.finish();
 }
 
 void pack_sized(std::string_view raw, Codec codec, std::string& out) {

@@ -46,7 +46,8 @@ class TextBuilder {
   // One load, where the compiler would load it all and shift.
   static uint32_t class_of(const uint32_t& symbol) {
     uint16_t body_class = 0;
-    std::memcpy(&body_class, reinterpret_cast<const char*>(&symbol) + (kSeparatorBits / 8), sizeof body_class);
+    std::memcpy(&body_class, reinterpret_cast<const char*>(&symbol) + (kSeparatorBits / 8),
+                sizeof body_class);
     return body_class;
   }
   [[gnu::always_inline]] bool is_full() const {
