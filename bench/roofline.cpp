@@ -1,5 +1,5 @@
 // Times each pass that a key cannot avoid on a first night, alone on one core, in ns a byte of input.
-// journal/roofline.md has the results.
+// journal/data-path.md has the results.
 //
 //   roofline FILE SCRATCH_DIR [WORD]
 //

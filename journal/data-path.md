@@ -1,7 +1,7 @@
 # A key's path, and the CPU that it takes
 
 On one-core machines the core was full and the link was not. The goal was half of release 0.4.0's CPU to commit, and 0.6 of it until mirrored.
-**The result is about 0.7 and 0.75, so both were missed.**
+**The result in 0.5.0 was about 0.7 and 0.75, so both were missed.** [A second round](#the-second-round) took 5 to 8% off the exchange of URLs, and about a fifth off that of CDX lines.
 
 The keys are the second generator's. *Real machines* have one core, 4 GiB and 100 Mbit/s, and each figure from them is one run. The test machine was
 heavily loaded, and identical runs on it differed by up to a third. Small changes were therefore judged by counts, or by running both builds at once on one core.
@@ -90,3 +90,76 @@ Among 272 machines the same happened whenever a slow node owned no range, and ev
 - **Direct reads of the input.** Once its chunk has its pages, the sort spends 15% of its time in the kernel, so under a second can be won.
 - **Another allocator,** such as mimalloc. Its heap for each thread would need the smallest nodes' memory to be measured anew.
 - **A flat table for the numbers of the model's copies,** which would delete most of `text/context_tree_training.cpp`. Its cost in bytes on real keys is not known.
+
+## The second round
+
+The test machine has no counters of instructions or cycles, and its cores are shared. So both builds ran at once on one core, started together, and each figure is the mean over the same seconds.
+Passes that had not changed then agree within 2%, though all times move by half from minute to minute. `perf record` slows its own side by a tenth or more, and must be left off.
+
+### Each pass beside its floor
+
+Seconds a GB of input, from one run of `build/roofline` on 125 MB. A *floor* is what the pass's unavoidable work costs at a rate that was measured here:
+
+- The kernel copies a byte in 0.3 ns, and a byte that is written costs as much again in pages.
+- A core of 3 GHz runs 20 independent instructions a nanosecond, or 12 while its sibling is busy. The floors take 12, and the instructions in the disassembly of the inner loops.
+
+A URL has 99 bytes and 12 fields, and a CDX line 385 and 17.
+
+| Pass | `urls`: 0.5.0 | Now | Floor | `cdx`: 0.5.0 | Now | Floor | The floor counts |
+|---|---|---|---|---|---|---|---|
+| Read, and find line ends | 0.59 | 0.59 | 0.3 | 0.40 | 0.40 | 0.3 | One copy |
+| Digest, at each end, from cold memory | 0.75 | 0.75 | | 0.26 | 0.27 | | Not worked out. In a job both ends together take 0.5 on `urls` |
+| Sort, and write a run | 2.14 | 2.14 | 0.4 | 1.48 | 1.48 | 0.6 | Only writing 0.69 N and 0.95 N |
+| Read a run | 0.25 | 0.25 | 0.2 | 0.30 | 0.30 | 0.3 | One copy |
+| Pack | 1.72 | 1.57 | 1.0 | 2.05 | 1.90 | 0.4 | About 100 instructions a field, as if all were words |
+| Unpack | 0.81 | 0.80 | 0.5 | 0.86 | 0.83 | 0.2 | About 50 |
+| Read and merge 16 | 0.67 | 0.61 | 0.2 | 0.61 | 0.51 | 0.3 | One copy |
+| Read a run, and write a segment | 1.12 | 1.10 | 0.5 | 2.57 | 1.68 | 0.5 | Only reading and writing |
+| Read a segment | 0.59 | 0.59 | 0.5 | 0.64 | 0.60 | 0.3 | One copy, and about 6.5 instructions a byte in zstd's Huffman decoder |
+| Write a tight copy | 3.49 | 3.08 | 1.6 | 2.83 | 2.54 | 0.8 | Reading, packing and writing |
+| Read a tight copy | 1.61 | 1.45 | 0.6 | 1.55 | 1.46 | 0.3 | One copy, and unpacking |
+
+These floors are low for the sort and for CDX lines, whose digests, phrases and spelled words they leave out. They bound this design, and not the problem.
+
+The whole exchange, by `build/exchange_cpu FILE ORIGINS RANGES DIR WAY model`, in means of four runs. The wire's bytes were the same to four places.
+
+| Keys, origins, way | 0.5.0 | Now | Ratio |
+|---|---|---|---|
+| `urls`, 8, whole | 5.93 | 5.45 | 0.92 |
+| `urls`, 400, whole | 7.45 | 6.96 | 0.94 |
+| Real URLs, 8, whole | 5.88 | 5.61 | 0.95 |
+| `cdx`, 8, heads | 7.61 | 5.96 | 0.78 |
+| `cdx`, 300, heads | 8.26 | 6.64 | 0.81 |
+| `captures`, 8, whole | 7.18 | 5.98 | 0.83 |
+
+**Why half is out of reach this way.** On a rig of 8 nodes, 0.5.0 took 23 s a GB of URLs to commit, under `perf`. Only 13 were in user mode, 4.6 of those in the text model, and no function had over 1.2.
+The rig's network took 4, and fresh pages for the page cache 2.6, which in another run cost next to nothing. Half of 0.4.0 needs a third of the whole to go.
+
+### What each change gains
+
+| Change | Why | Gain |
+|---|---|---|
+| [A codec for blocks of CDX lines](field-codec.md) | zstd spent 1.3 s a GB on coding the repeats that we had found | The exchange takes 9% less on `cdx`, and 4% on `captures`. Segments are 2 to 11% smaller |
+| Eight fields are described at once, with AVX-512 VBMI | Looking up words took 64 instructions a field | Packing takes 11% less on `urls`, and 5 to 6% on the others. Nothing without VBMI |
+| The loser tree copies no views, and has all leaves at one depth | A view that was stored as two words was loaded as one vector, which waits for both. That was a fifth of the tree's samples | Reading and merging 16 runs takes 8 to 9% less |
+| The owner's merge hands whole keys to the segment | The writer compared and copied each again | 5 to 9% of merging and writing URLs |
+| Readers fetch all of a long record ahead; `ranges::copy` is gone from hot paths | They fetched two lines of six. With libstdc++ 12 that copy is a loop, which was half of unfolding | Together with vectors in the fold: 9% of the exchange on `cdx` |
+| Tight blocks are put together from suffixes | Each key was rebuilt in a string, only to be cut again | Reading a tight copy of URLs takes 9 to 11% less |
+| Six fewer instructions for each unpacked word | | 2 to 3% of unpacking in one run, and 1 to 3% in the table above |
+| Light recovery files have blocks of 64 KiB | Blocks of 256 KiB were too large for the new codec | Not timed alone |
+
+### What failed
+
+**The wrong guess was that the model waits for memory.** Its samples lie on the loads from its tables. But on a text of 2 KB repeated, whose words all fit the first cache, each loop took about the same share.
+
+| Try | Result | Commit |
+|---|---|---|
+| A software pipeline for looking up words, with one load a symbol in the automaton | Packing took 7 to 17% more; the automaton's change alone, 2% more at the origins | 736f7f7 |
+| Finding a batch of words before unpacking writes any | 5 to 9% more on generated keys, and 5% less on real URLs | 736f7f7 |
+| Taking a field's last byte for its separator | 4% less on `urls`, but 3 to 11% more on CDX lines and real URLs | 75105d6 |
+| Listing fields with VBMI2, and predicting the next phrase | Between 5% less and no change | None |
+
+### Not built
+
+- **A vector code in place of Huffman's for URL segments.** zstd's decoder is over half of reading one. Two classes of fixed width would decode with a few shuffles, but we estimate a tenth more bytes for every `cat`.
+- **Direct I/O on a first night whose runs fit the cache.** It costs 0.13 s a GB to write and 0.2 to read, against 0.3 and 0.1 with warm pages and 2.6 with fresh ones. But the sort would then wait for the disk.
