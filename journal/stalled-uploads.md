@@ -50,6 +50,9 @@ The slow link took three attempts:
 If nodes cannot dial a node whose own calls get through, the commit of a load waits for the leader to list that node's files. Its heartbeats arrive, so the leader waits until TCP
 gives up and a new connection fails, which is 40 s. That lies in how the leader finds failures, and has no case.
 
+A whole job was also tried twice while one disk hung for good. One committed after 26 s, once its recovery files to that node had been refused. The other had not after 60 s. By the source,
+`Scheduler::review` orders no recovery file for a raced range until the attempt that lost has returned, and that one hung in its sync. This has no case either.
+
 ## A load that dies with the leader
 
 A [killed upload](uploads.md#a-killed-upload-in-the-way) gave way 7 s after its connection closed, but a new leader had no connection to watch, and waited for the pin's 30 s.
