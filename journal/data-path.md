@@ -157,6 +157,7 @@ The rig's network took 4, and fresh pages for the page cache 2.6, which in anoth
 | A software pipeline for looking up words, with one load a symbol in the automaton | Packing took 7 to 17% more; the automaton's change alone, 2% more at the origins | 736f7f7 |
 | Finding a batch of words before unpacking writes any | 5 to 9% more on generated keys, and 5% less on real URLs | 736f7f7 |
 | Taking a field's last byte for its separator | 4% less on `urls`, but 3 to 11% more on CDX lines and real URLs | 75105d6 |
+| Working out symbols and joining their codes with vectors | 1 to 2% less, for 30 lines | None |
 | Listing fields with VBMI2, and predicting the next phrase | Between 5% less and no change | None |
 
 ### Not built

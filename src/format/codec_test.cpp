@@ -298,6 +298,19 @@ TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
   }
 }
 
+// Stored files hold such blocks, so this must never change.
+TEST(CodecTest, FieldsAreReadAsTheirFormatSays) {
+  using namespace std::string_view_literals;
+  std::string packed(1, 11 << 3);
+  // Two letters and a copy by distance; the same with a value, from one step back; that again, a digit
+  // shorter.
+  for (const std::string_view stream : {"\2\2\177\0\0\101\3\0\0"sv, "\2\0"sv, "123"sv, "ab"sv})
+    pack_sized(stream, Codec::kNone, packed);
+  std::string raw;
+  unpack(packed, 11, raw);
+  EXPECT_EQ(raw, "abab12ab3ab");
+}
+
 TEST(CodecTest, DamagedFieldsAreRefusedOrHarmless) {
   Random random(20);
   size_t refused = 0;
