@@ -146,7 +146,6 @@ The rig's network took 4, and fresh pages for the page cache 2.6, which in anoth
 | Readers fetch all of a long record ahead; `ranges::copy` is gone from hot paths | They fetched two lines of six. With libstdc++ 12 that copy is a loop, which was half of unfolding | Together with vectors in the fold: 9% of the exchange on `cdx` |
 | Tight blocks are put together from suffixes | Each key was rebuilt in a string, only to be cut again | Reading a tight copy of URLs takes 9 to 11% less |
 | Six fewer instructions for each unpacked word | | 2 to 3% of unpacking in one run, and 1 to 3% in the table above |
-| Light recovery files have blocks of 64 KiB | Blocks of 256 KiB were too large for the new codec | Not timed alone |
 
 ### What failed
 
@@ -158,6 +157,7 @@ The rig's network took 4, and fresh pages for the page cache 2.6, which in anoth
 | Finding a batch of words before unpacking writes any | 5 to 9% more on generated keys, and 5% less on real URLs | 736f7f7 |
 | Taking a field's last byte for its separator | 4% less on `urls`, but 3 to 11% more on CDX lines and real URLs | 75105d6 |
 | Working out symbols and joining their codes with vectors | 1 to 2% less, for 30 lines | None |
+| Recovery files in blocks of 64 KiB, so that the codec for fields could stay small | 2% more bytes on real URLs, where such a file is sent as it is | 86603d9 |
 | Listing fields with VBMI2, and predicting the next phrase | Between 5% less and no change | None |
 
 ### Not built

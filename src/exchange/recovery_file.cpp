@@ -15,8 +15,7 @@ std::vector<bool> positions_of(const Ids& source_set, const Ids& sources) {
 }
 
 RecoveryWriter::RecoveryWriter(File file, const Ids& source_set, const Ids& covers, Codec codec)
-    : file_(std::move(file),
-            {.codec = codec, .block_bytes = codec == Codec::kSmall ? 256U << 10 : 64U << 10}),
+    : file_(std::move(file), {.codec = codec, .block_bytes = 256 << 10}),
       covers_(to_id_set(covers)),
       covered_(positions_of(source_set, covers)) {}
 

@@ -282,9 +282,9 @@ TEST(CodecTest, FieldsPackAboutAsWellAsZstd) {
 
 TEST(CodecTest, FieldsRoundTripHoweverLongOrFarTheirRepeats) {
   Random random(19);
-  const std::string familiar = generated_lines("captures", 140'000);
+  const std::string familiar = generated_lines("captures", 320'000);
   for (int round = 0; round < 600; ++round) {
-    std::string text = familiar.substr(random() % 1000, round % 20 == 0 ? 120'000 : random() % 4000);
+    std::string text = familiar.substr(random() % 1000, round % 50 == 0 ? 310'000 : random() % 4000);
     for (size_t changes = random() % 8; changes > 0; --changes) {
       const std::string path = draw(random, "ab/1", random() % 500);
       const std::array pieces = {

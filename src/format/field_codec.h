@@ -9,7 +9,7 @@
 
 namespace prefixsort {
 
-constexpr size_t kMostFieldTextBytes = 128 << 10;
+constexpr size_t kMostFieldTextBytes = 320 << 10;  // a recovery file's block, with its last key
 
 // The text as a series of *steps*: some literal bytes, and then a copy. See field_codec.cpp.
 struct FieldStreams {
