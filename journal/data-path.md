@@ -132,6 +132,15 @@ The whole exchange, by `build/exchange_cpu FILE ORIGINS RANGES DIR WAY model`, i
 | `cdx`, 300, heads | 8.26 | 6.64 | 0.81 |
 | `captures`, 8, whole | 7.18 | 5.98 | 0.83 |
 
+On a rig of 8 nodes with 2 GB, other work kept the machine's load near 50. Medians of three, in CPU seconds to commit and until mirrored. The last column also has that day's changes outside these passes.
+
+| Keys | 0.4.0 | 0.5.0 | At 220b500, before its last rebase |
+|---|---|---|---|
+| `urls` | 48.4, 74.0 | 38.6, 57.7 | 37.6, 57.2 |
+| `cdx` | 35.4, 53.6 | 30.8, 44.9 | 29.8, 45.5 |
+
+So a whole job shows only 3% to commit, which is within that rig's noise, and nothing until mirrored.
+
 **Why half is out of reach this way.** On a rig of 8 nodes, 0.5.0 took 23 s a GB of URLs to commit, under `perf`. Only 13 were in user mode, 4.6 of those in the text model, and no function had over 1.2.
 The rig's network took 4, and fresh pages for the page cache 2.6, which in another run cost next to nothing. Half of 0.4.0 needs a third of the whole to go.
 
