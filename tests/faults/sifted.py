@@ -14,7 +14,7 @@ from random import Random
 from . import faults
 from .client import Client
 from .faults import Fault, back_up, strike
-from .inputs import SHAPES, USUAL_SHAPES, noise
+from .inputs import SHAPES, USUAL_SHAPES, make_keys, noise
 from .later import SIZE, Chain, partner_of
 from .load import NIGHTLY, Load
 from .nemesis import COMMIT, Nemesis
@@ -220,6 +220,22 @@ def on_keys(shape: str, change: str, size: int = SIZE, threads: int = 1) -> Scen
     return play
 
 
+def with_removals(one_in: int, *options: str) -> Scenario:
+    """The same lines are dropped night after night, then half of the list is, and then none."""
+
+    def play(bed: Testbed, client: Client) -> None:
+        chain = SiftedChain(client, "page")
+        keys = make_keys(chain.recipe)[::one_in]
+        for removed, words in ((keys, options), (keys[::2], options), (keys[:0], ())):
+            sifted = 0
+            for change in ("rewritten", "rewritten", "appended", "rewritten", "rewritten"):
+                chain.start(change, *words, removed=removed)
+                sifted += was_sifted(chain.finish())
+            expect(sifted, f"no night that removes {len(removed)} keys was sifted")
+
+    return play
+
+
 def hashes_rot(bed: Testbed, client: Client) -> None:
     """Before a night that sifts by them, and before one that only adds to them."""
     chain, dice = SiftedChain(client), Random(0)
@@ -373,6 +389,8 @@ for keys in ("cdx", "hot", "repeat", "twin", "paired", "ordered"):
 CASES["sifted_keys_brief"] = on_keys("brief", "nudged", 2 * SIZE)
 CASES["sifted_keys_huge"] = on_keys("huge", "edited", 3 * SIZE)
 CASES |= {f"sifted_threads_{keys}": on_keys(keys, "nudged", 4 * SIZE, 4) for keys in ("url", "hot")}
+CASES |= {f"sifted_removals_of_one_in_{number}": with_removals(number) for number in (2000, 50)}
+CASES["sifted_removals_by_prefix"] = with_removals(2000, "--remove-prefix", "com,host30)")
 CASES["sifted_keys_wide"] = on_keys("url", "nudged", 8 * SIZE)
 for one in (faults.kill_node, faults.pause_machine, faults.cut_off):
     CASES[f"sifted_both_holders_{one.__name__}"] = both_holders_away(one)
