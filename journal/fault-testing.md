@@ -741,3 +741,50 @@ Nine changes were planted, one at a time, and run against `job_test` and `simula
 | The auditor always calls prices stale; it never recounts; a recount never clears the doubt | **No.** These three guard progress |
 
 The merge's two changes have no unit test. `night_lopsided_merge_*` [passes with either alone](starved-updates.md#the-same-fault-in-a-merge), so it would not notice the loss of one.
+
+## The first check of sifted nights
+
+By a checker that wrote none of the product. No run lost a key, gave a wrong or stale answer, or passed the byte bound or `--memory`. **21 directed cases failed.**
+
+### Runs
+
+All were on a build of 3fa432d, once each, on 24 virtual machines of 8 cores. Each machine ran ten seeds or six cases at a time.
+
+| Runs | Passed | Jobs | On a base | Reported as sifted |
+|---|---|---|---|---|
+| Seeds 1 to 1,000 | 1,000 | 26,932 | 5,235 | 51 |
+| 542 directed cases, of which 149 are the new `sifted_*` | 521 | 7,736 | 3,009 | 730 |
+
+The three `sifted_removals_*` came later, and passed once on one machine with the same build.
+
+| Failed | Cause |
+|---|---|
+| 16 `sifted_*` with an old or empty disk, and `sifted_keys_repeat` | In each, some node held no part of the version. `HashKeeper::sweep` takes that for a removed table and deletes the node's hashes, so the next night sorts everything. It costs only time |
+| `sifted_flood_leader_pause_machine` and `_power_loss` | The night fell back to sorting, but `hashes_unused` was empty. A new leader has no `needs_all_keys`, and `why_not_sifted` also looks at sources that were not used |
+| `deep_queues_wide` | The leader stepped down 7 s after its election, taking its own link to be at fault. The cause was not found |
+| `stall_crawling_link` | A load took 20 s, and 15 s are allowed. The cause was not found |
+
+To see how often the last two fail, each machine then ran `deep_queues_wide` on two builds at once, beside `stall_crawling_link` twice in a row:
+
+| Case | Failed on 0.5.0 | Failed on 91f9e8d |
+|---|---|---|
+| `deep_queues_wide` | 13 of 24 | 24 of 24 |
+| `stall_crawling_link` | Not run | 4 of 48, by 1 or 2 s |
+
+### A night that sifts in vain
+
+A 48 MiB table of `url` on four nodes, with 1% dropped and 2% added, was sifted and then sorted again. Its 70 ranges cost 1,214,954 bytes, and `accept_sifted` allowed 1,189,444, having taken
+three times the dropped bytes from the base's D. With 0.05% dropped, 32 MiB were sifted, so the larger cases use that.
+
+### Changed tests
+
+These were read, and not run, up to 68943af.
+
+| Test | As strict? |
+|---|---|
+| `night_by_heads_*` | Yes. They now prove that the fault came in mid-exchange. The early strike lives on in `stall_nights_*`, without resets and without requiring that the base is used |
+| `load --local` with a node away, in three tests | Yes. It now waits by design, so they give it `--patience` and expect the same refusal |
+| The simulation's `find_mess` and `SurvivalJudge` | Yes. They judge once every node has reported, and by the disk of the life that the leader knows |
+| `Frame.ASmallCallIsCheap` | Still exact, but a call without TLS now has the records' overhead |
+| `CodecTest.FieldsPackAboutAsWellAsZstd` | The same limit on other text: sorted suffixes, as in a block. Whole unsorted lines are no longer held to it |
+| The others | Yes. They follow changed interfaces, or only add |
