@@ -145,12 +145,7 @@ void JobMachine::watch_patience() {
 }
 
 bool JobMachine::can_commit() const {
-  if (!scheduler_ || !scheduler_->all_safe() || !job_.failure.empty()) return false;
-  if (job_.may_use_base()) return true;
-  // A source on a node that is down is no copy in any case: recovery files stand in for it.
-  return std::ranges::all_of(job_.files.sources, [&](const auto& source) {
-    return source.second.durable() || !job_.world.up(origin_of(source.first));
-  });
+  return scheduler_ && scheduler_->all_safe() && job_.failure.empty() && scheduler_->unsynced_sources() == 0;
 }
 
 // Nothing while the work is spread over the cluster.

@@ -35,6 +35,12 @@ class SafetyJudge {
       : world_(world), files_(files), committed_(committed) {}
 
   Assessment assess(uint64_t attempt_id);
+  // As after the commit.
+  void count_only_synced_runs() {
+    committed_ = true;
+    source_sets_.clear();
+  }
+  bool counts_only_synced_runs() const { return committed_; }
 
  private:
   // Many attempts share a source set, which may have ten thousand sources.

@@ -69,14 +69,28 @@ uint32_t Scheduler::kept_ranges() const {
   }));
 }
 
+// A source on a node that is down is no copy in any case: recovery files stand in for it.
+size_t Scheduler::unsynced_sources() const {
+  if (job_.may_use_base() || judge_.counts_only_synced_runs()) return 0;
+  return std::ranges::count_if(job_.files.sources, [&](const auto& source) {
+    return !source.second.durable() && job_.world.up(origin_of(source.first));
+  });
+}
+
 void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.nodes());
   received_.resize(job_.nodes());
   health_.update();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
+  // If the commit waits long for a few disks, recovery files take the place of their runs.
+  if (!all_safe()) unsafe_ms_ = job_.now_ms();
+  if (job_.now_ms() - unsafe_ms_ > kCopyStallMs && unsynced_sources() > 0 &&
+      unsynced_sources() <= (job_.files.sources.size() + 3) / 4)
+    judge_.count_only_synced_runs();
   const std::tuple versions(job_.world.version, job_.files.sources_removed,
-                            job_.may_use_base() ? job_.base->version.files_version() : 0, awaits_input_);
+                            job_.may_use_base() ? job_.base->version.files_version() : 0, awaits_input_,
+                            judge_.counts_only_synced_runs());
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
   for (const uint32_t number : std::exchange(job_.files.changed_ranges, {})) numbers.insert(number);
   if (std::exchange(reviewed_versions_, versions) != versions) {
@@ -129,11 +143,15 @@ void Scheduler::review(uint32_t number) {
   pending_.erase(range.turn);
   pending_updates_.erase(range.turn);
   rebuildable_.erase(number);
+  // Work that has lost is not waited for, since its disk may hang.
+  bool is_under_way = false;
   for (Work* work : range.work) {
-    if (state.safety <= Safety::kExposed && work->attempt != best && (safe || work->is_attempt))
-      call_off(*work);
+    const bool has_lost =
+        state.safety <= Safety::kExposed && work->attempt != best && (safe || work->is_attempt);
+    if (has_lost) call_off(*work);
+    is_under_way |= !has_lost;
   }
-  if (safe || !range.work.empty()) return;
+  if (safe || is_under_way) return;
   // A range that will not rebuild can still be done afresh.
   if (state.safety == Safety::kLost || (state.safety == Safety::kRebuildable && range.failures >= 10)) {
     range.updates &= range.failures < 10;

@@ -34,6 +34,8 @@ class Scheduler {
 
   bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
   bool all_safe() const { return safe_ranges_ == ranges_.size(); }
+  // The sources that the commit waits for.
+  size_t unsynced_sources() const;
   Ids winners() const;
   // For each range whose keys have not changed, the base's segment, which the new version shares.
   std::map<uint32_t, pb::FileName> shared_segments() const;
@@ -130,8 +132,9 @@ class Scheduler {
   std::vector<OwnedAttempt> unheard_;                                // attempts whose owners went down
   std::vector<uint64_t> received_;                                   // by node, in weights
   std::vector<unsigned> load_;                                       // by node
-  std::tuple<uint64_t, uint64_t, uint64_t, bool> reviewed_versions_;
-  bool awaits_input_ = false;  // so the job cannot end before a node returns
+  std::tuple<uint64_t, uint64_t, uint64_t, bool, bool> reviewed_versions_;
+  int64_t unsafe_ms_ = job_.now_ms();  // when some range last was
+  bool awaits_input_ = false;          // so the job cannot end before a node returns
   size_t safe_ranges_ = 0;
   uint64_t safe_weight_ = 0;
   uint64_t last_attempt_ = 0;

@@ -61,6 +61,18 @@ def uploads_go_round(fault: Fault) -> Scenario:
     return play
 
 
+def jobs_go_round_a_hung_disk(bed: Testbed, client: Client) -> None:
+    """The node's attempts never return, not even once they have lost their races."""
+    node = follower(bed)
+    with strike(bed, hung_disk, node, Random(0)):
+        jobs = {table: client.submit(table, FIRST, "shared", "--detach")["job"] for table in "abc"}
+        for job in jobs.values():
+            await_true(lambda: client.poll("job", "status", job)["state"] == "committed", "a commit")
+            client.job("wait", job)
+    for table, job in jobs.items():
+        expect_table(client, table, job)
+
+
 def moves_wait_for_a_hung_disk(bed: Testbed, client: Client) -> None:
     """A node returns empty, and its disk hangs under the copies that are moved to it."""
     node = follower(bed)
@@ -201,6 +213,7 @@ CASES: dict[str, Scenario] = {
 CASES |= {
     f"stall_{play.__name__}": play
     for play in (
+        jobs_go_round_a_hung_disk,
         moves_wait_for_a_hung_disk,
         repairs_go_round_a_hung_disk,
         all_disks_are_slow,
