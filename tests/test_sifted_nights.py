@@ -27,7 +27,7 @@ class StayingNights(Nights):
     salt = b""
 
     def write(self, stem, keys, pack=False):
-        shares = [[] for _ in range(self.cluster.nodes)]
+        shares: list[list[bytes]] = [[] for _ in range(self.cluster.nodes)]
         for key in keys:
             shares[zlib.adler32(key + self.salt) % len(shares)].append(key)
         for node, share in enumerate(shares):

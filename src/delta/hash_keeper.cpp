@@ -19,7 +19,7 @@ HashKeeper::HashKeeper(Options options) : options_(std::move(options)) {
     try {
       const pb::KeptHeader header = KeptHashes(entry.path()).header();
       if (entry.path() != path_of(header.table())) fail(Fault::kCorrupt, "it is a draft");
-      jobs_[header.table()].assign(header.jobs().begin(), header.jobs().end());
+      jobs_[header.table()] = header.job();
     } catch (const std::exception&) {
       remove_quietly(entry.path());
     }
@@ -37,7 +37,7 @@ std::shared_ptr<const KeptHashes> HashKeeper::find(uint64_t table, uint64_t job)
   try {
     auto kept = std::make_shared<const KeptHashes>(path_of(table));
     const bool fits = Sieve::memory_bytes(kept->header().entries()) <= options_.most_sieve_bytes;
-    return fits && *kept->header().jobs().rbegin() == job ? kept : nullptr;
+    return fits && kept->header().job() == job ? kept : nullptr;
   } catch (const std::exception& error) {
     log("hashes_not_used", "{}", error.what());
     return nullptr;
@@ -61,7 +61,7 @@ void HashKeeper::end_job(uint64_t job, bool committed, const Plan* plan) {
   if (!held || !committed) return;
   const auto source = std::make_shared<const Source>(std::move(held.mapped()));
   pb::KeptHeader header;
-  header.add_jobs(job);
+  header.set_job(job);
   if (plan != nullptr) {
     header.set_splitters(plan->splitters.stored());
     header.set_secret(plan->secret);
@@ -85,15 +85,15 @@ void HashKeeper::end_job(uint64_t job, bool committed, const Plan* plan) {
 }
 
 void HashKeeper::write(const Source& source, pb::KeptHeader header) {
-  const uint64_t job = header.jobs(0);
+  const uint64_t job = header.job();
   const Path path = path_of(source.table);
   Totals totals = source.totals;
   std::optional<KeptHashes> earlier;
   if (source.earlier_job != 0) {
     if (!std::filesystem::exists(path)) return;
     header = earlier.emplace(path).header();
-    if (*header.jobs().rbegin() != source.earlier_job) return discard(source.table);
-    header.add_jobs(job);
+    if (header.job() != source.earlier_job) return discard(source.table);
+    header.set_job(job);
     if (source.extends) totals += to_totals(header.totals());
   }
   discard(source.table);
@@ -112,7 +112,7 @@ void HashKeeper::write(const Source& source, pb::KeptHeader header) {
   });
   std::filesystem::rename(draft, path);
   const std::lock_guard lock(mutex_);
-  jobs_[source.table].assign(header.jobs().begin(), header.jobs().end());
+  jobs_[source.table] = job;
 }
 
 void HashKeeper::forget_all_but(std::span<const uint64_t> jobs) {
@@ -120,14 +120,26 @@ void HashKeeper::forget_all_but(std::span<const uint64_t> jobs) {
   std::erase_if(held_, [&](const auto& held) { return std::ranges::count(jobs, held.first) == 0; });
 }
 
-void HashKeeper::sweep(const std::function<bool(uint64_t job)>& stores_any) {
-  std::unique_lock lock(mutex_);
-  auto tables = jobs_;
-  std::erase_if(tables, [&](const auto& table) { return writing_.contains(table.first); });
-  lock.unlock();
-  for (const auto& [table, jobs] : tables) {
-    if (std::ranges::none_of(jobs, stores_any)) discard(table);
+std::optional<uint64_t> HashKeeper::next_in_doubt(const std::function<bool(uint64_t job)>& stores_any) {
+  const std::lock_guard lock(mutex_);
+  for (size_t left = jobs_.size(); left > 0; --left) {
+    const auto next = jobs_.upper_bound(doubted_table_);
+    const auto [table, job] = next == jobs_.end() ? *jobs_.begin() : *next;
+    doubted_table_ = table;
+    if (!stores_any(job)) return job;
   }
+  return std::nullopt;
+}
+
+void HashKeeper::drop_version(uint64_t job) {
+  writer_.post([=, this] {
+    std::unique_lock lock(mutex_);
+    const auto found = std::ranges::find(jobs_, job, [](const auto& kept) { return kept.second; });
+    if (found == jobs_.end()) return;
+    const uint64_t table = found->first;
+    lock.unlock();
+    discard(table);
+  });
 }
 
 }  // namespace prefixsort

@@ -40,8 +40,9 @@ class HashKeeper {
   // its plan.
   void end_job(uint64_t job, bool committed, const Plan* plan);
   void forget_all_but(std::span<const uint64_t> jobs);
-  // Deletes the hashes of tables that are gone: those of whose jobs the node stores nothing.
-  void sweep(const std::function<bool(uint64_t job)>& stores_any);
+  // The jobs of whose versions the node stores nothing, in turn. It cannot tell when those are gone.
+  std::optional<uint64_t> next_in_doubt(const std::function<bool(uint64_t job)>& stores_any);
+  void drop_version(uint64_t job);
 
  private:
   Path path_of(uint64_t table) const;
@@ -51,8 +52,9 @@ class HashKeeper {
   const Options options_;
   std::mutex mutex_;
   std::condition_variable written_;
-  std::map<uint64_t, Source> held_;  // by job
-  std::map<uint64_t, Ids> jobs_;     // by table: all that its kept hashes came from, the latest last
+  std::map<uint64_t, Source> held_;    // by job
+  std::map<uint64_t, uint64_t> jobs_;  // by table
+  uint64_t doubted_table_ = 0;
   std::multiset<uint64_t> writing_;  // tables
   std::atomic<bool> is_stopping_ = false;
   Workers writer_{1, 2 * kJobNiceness};

@@ -48,21 +48,25 @@ bool accept_sifted(const JobSetting& job, SourceSet& source_set) {
   // A key's loss takes its own prefix from D, and at most its length from each neighbour's.
   source_set.prefix_credit += job.base->prefix_sum - std::min(job.base->prefix_sum, 3 * dropped.bytes);
   source_set.dropped_list_bytes = dropped.keys * (sizeof(Hash128) + 4);
-  const ClusterShape shape = job.shape();
+  // The job can do without a text model, but not without the base's ranges.
+  Sizing sizing = size_job(source_set, job.shape());
+  sizing.training.set_max_bytes(0);
   return source_set.front_coded_bytes + source_set.dropped_list_bytes <= source_set.prefix_credit &&
-         plan_cost_bytes(source_set, shape, job.base->plan) <=
-             bytes_for_ranges(source_set, shape, size_job(source_set, shape));
+         plan_cost_bytes(source_set, job.shape(), job.base->plan) <=
+             bytes_for_ranges(source_set, job.shape(), sizing);
 }
 
-std::string why_not_sifted(const JobSetting& job) {
+std::string why_not_sifted(const JobSetting& job, const Ids& sources) {
   if (!job.base || job.extends_base()) return {};
   if (keeps_hashes_for(job.record) == 0)
     return "nodes keep hashes only of --local input, without -u or --mirror never";
   if (job.has_new_removals()) return "it has removals or takedowns that the version before had not";
   if (!has_all_hashes(job, *job.base)) return "not every node had the hashes of the version before";
   if (was_flooded(*job.base)) return "the version before had ranges of mostly new keys";
-  const auto is_sifted = [](const auto& source) { return source.second.has_sifted(); };
-  if (!job.needs_all_keys && std::ranges::any_of(job.files.sources, is_sifted)) return {};
+  const auto is_sifted = [&](uint64_t source) {
+    return job.files.sources.contains(source) && job.files.sources.at(source).has_sifted();
+  };
+  if (std::ranges::any_of(sources, is_sifted)) return {};
   return "too many keys had changed or moved, or a node's hashes or a range's base could not be used";
 }
 

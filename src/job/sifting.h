@@ -15,8 +15,8 @@ bool can_sift(const JobSetting& job);
 // Completes a source set, if any of its sources is sifted. Returns false if it is then of no use, or would
 // cost more than sorting.
 bool accept_sifted(const JobSetting& job, SourceSet& source_set);
-// For the report of a night that has compared keys. Empty if it was sifted.
-std::string why_not_sifted(const JobSetting& job);
+// For the report of a night that has compared keys, with its last source set. Empty if it was sifted.
+std::string why_not_sifted(const JobSetting& job, const Ids& sources);
 
 inline bool has_only_changes(const JobSetting& job, const SourceSet& source_set) {
   return job.extends_base() || source_set.is_sifted();

@@ -98,12 +98,12 @@ TEST(Sizing, AQuarterGibibyteHasRoomForTheLongestSharedPrefix) {
   EXPECT_GT(ranges_of(source_set, {8, 3, 256 << 20}, sample), 300U);
 }
 
-// Every number is as long as it can be, in clusters of up to 2^21 ranges, each of up to 2^49 bytes.
 TEST(Sizing, TheLargestSourceTrains) {
   const SourceSet source_set{.sources = {7, 8, 9}, .extents = {{.bytes = 2}, {.bytes = 3}, {.bytes = 1}}};
   EXPECT_EQ(size_job(source_set, {.nodes = 3, .memory_bytes = 1 << 30}).training.source(), 8U);
 }
 
+// Every number is as long as it can be, in clusters of up to 2^21 ranges, each of up to 2^49 bytes.
 TEST(PlanBudget, ARangesMessagesFitItsPrice) {
   constexpr uint64_t kSize = (uint64_t{1} << 49) - 1;
   constexpr uint32_t kNumber = (1 << 21) - 1;

@@ -153,7 +153,7 @@ void JobRun::commit(const Scheduler& scheduler) {
   if (job_.base && uses_base()) {
     note_base(job_.base->version.record);
     report_.set_files_unused(file_list_.why_unused());
-    report_.set_hashes_unused(why_not_sifted(job_));
+    report_.set_hashes_unused(why_not_sifted(job_, machine_.sources()));
   } else {
     if (record_.base_job() == 0) report_.set_base_unused(why_no_base());
     record_.clear_base_job();

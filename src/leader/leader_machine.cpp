@@ -139,6 +139,11 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
       return hand_over([&] { jobs_.run_of(call).ask_funds(request.ask_funds(), call); });
     case pb::Request::kCancelJob:
       return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
+    case pb::Request::kCheckVersion:
+      return answer([&] {
+        if (std::ranges::count(context_.records.jobs_with("manifest"), request.check_version()) == 0)
+          fail(Fault::kMissing, "the version is gone");
+      });
     case pb::Request::kListJobs:
       return answer([&] { return jobs_.list(); });
     case pb::Request::kListTables:

@@ -75,12 +75,29 @@ void Node::run() {
     slices_.close_idle();
     context_.restorer.close_idle();
     uploads_.sweep();
-    context_.kept_hashes.sweep([&](uint64_t job) { return context_.store.has_any(job); });
+    check_kept_hashes();
     context_.accounts.save_all();
     give_back_memory();
     compactor.step();
     scrubber.step();
   });
+}
+
+void Node::check_kept_hashes() {
+  const NodeId leader = membership_.leader();
+  if (leader == kNoNode || steady_ms() < next_hashes_check_ms_) return;
+  const auto job =
+      context_.kept_hashes.next_in_doubt([&](uint64_t one) { return context_.store.has_any(one); });
+  if (!job) return;
+  const size_t nodes = context_.cluster.get()->nodes.size();
+  next_hashes_check_ms_ = steady_ms() + (4 * heartbeat_gap_ms(nodes));
+  pb::Request request;
+  request.set_check_version(*job);
+  context_.network.call(leader, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl},
+                        [this, job = *job](const Reply& reply) {
+                          if (reply.error && reply.error->fault() == Fault::kMissing)
+                            context_.kept_hashes.drop_version(job);
+                        });
 }
 
 void Node::end_job(uint64_t job, bool committed) {

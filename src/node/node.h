@@ -23,6 +23,7 @@ class Node {
 
  private:
   using Call = std::shared_ptr<Incoming>;
+  void check_kept_hashes();
   void end_job(uint64_t job, bool committed);
   pb::Inventory take_inventory(const pb::GetInventory& request, NodeId leader);
   pb::AuditReply audit(uint64_t job, const pb::Audit& request);
@@ -53,6 +54,7 @@ class Node {
   Exporter exporter_{context_};
   uint64_t epoch_ = 0;                     // only the network's thread uses it
   std::atomic<int64_t> job_ended_ms_ = 0;  // until its memory has been given back
+  int64_t next_hashes_check_ms_ = 0;
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
   // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for

@@ -43,7 +43,7 @@ def late(fault: Fault, at_leader: bool) -> Scenario:
         losses = [line for node in bed.nodes for line in bed.log(node).splitlines() if "node_lost" in line]
         expect(not losses, f"sound nodes were declared lost: {losses}")
         terms = sum(bed.log(node).count('"event":"elected"') for node in bed.nodes)
-        expect(fault is not clog_link or terms <= 2, f"one clogged link cost {terms - 1} leaders their office")
+        expect(fault is not clog_link or terms <= 2, f"a clogged link cost {terms - 1} leaders their office")
         expect(client.job("report", job)["json"]["crash_free"], "it is not called crash-free")
         for machine in bed.machines:
             bed.network.cap(machine, LINK_MBIT)
