@@ -15,6 +15,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [finding-heads](finding-heads.md) | Owners ask for more of tied heads; no hashed prefix doubling |
 | [sampling](sampling.md) | Samples are spaced by front-coded bytes, not by keys or characters |
 | [wire-codec](wire-codec.md) | Keys are packed by a text model that is trained once a job |
+| [field-codec](field-codec.md) | A codec for blocks of CDX lines |
 | [many-origins](many-origins.md) | How to pack the small slices of a thousand origins |
 | [before-the-exchange](before-the-exchange.md) | Shortening the time in which links wait for the sort and the plan |
 | [full-links](full-links.md) | A window on each owner's calls keeps thin links full without overflowing their queues |
@@ -39,6 +40,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 |---|---|
 | [versions](versions.md) | Tables have numbered versions that share files, apart from jobs |
 | [recognising-keys](recognising-keys.md) | Last night's keys are recognised by fingerprints, not by runs that origins keep |
+| [many-files](many-files.md) | What very many small files cost an appended night |
 | [unsorted-nights](unsorted-nights.md) | A rewritten night sifts its input by kept hashes while keys stay on their nodes, and sorts otherwise; binning gains little |
 | [starved-updates](starved-updates.md) | Updates leave enough of the bound for their ranges to be sorted by heads |
 | [shared-calls](shared-calls.md) | A holder opens many updates, and their requests share calls |
@@ -65,6 +67,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [local-sort-passes](local-sort-passes.md) | Eight ways to make the local sort cheaper; large gains must come from not sorting |
 | [client](client.md) | Even export files, loads that lose a node, and a thread for each HTTP connection |
 | [cdx-clients](cdx-clients.md) | What pywb, cdx_toolkit and the `wayback` client expect of a CDX server |
+| [stalled-uploads](stalled-uploads.md) | An upload goes round a node that hangs, crawls or cannot dial out |
+| [hung-disks](hung-disks.md) | A job commits without the runs of a disk that hangs |
 | [uploads](uploads.md) | Chunks are finished and sent one after another, and an HTTP body is stored as it arrives |
 | [client-descriptors](client-descriptors.md) | A client keeps its connections within half of its limit on open files |
 | [serving](serving.md) | Look-ups and downloads take turns apart, so one cannot starve the other |
