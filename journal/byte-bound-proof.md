@@ -96,7 +96,7 @@ also come from all that is proven: 15/8 of C or of the finished ranges' prefixes
 | A race against a slow owner | A prepaid attempt, from half of the surplus at most |
 | Tails, recovery files and rebuilds | Nothing: they are `replication` |
 
-A late call stays open, so a pause or a cut repeats nothing. A second leg through a relay is paid from the allowance before it goes, and is not tried in the first 8 s of a cut unless
+A late call stays open, so a pause or a cut repeats nothing. A second try through a relay is paid from the allowance before it goes, and is not tried in the first 8 s of a cut unless
 the surplus could pay for the whole range again. Several requests share a call only if they are prepaid or are tails, because the origin may leave one unanswered, and keys pay for their request only once.
 
 ### Attempts are not thrown away
@@ -120,7 +120,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 ## What this assumes
 
 - The framing of a call is at most 100 bytes and a handshake 500. Under TLS a bare call measures 52 bytes, before the
-  messages' own fields, and a handshake 485.
+  messages' own fields, and a handshake 496.
 - Some small costs are not reserved beforehand, and must fit what the nodes' 28 KiB leave over: 16 audits of 600 bytes a node and
   three sorts for each new leader, a write that a keeper gets again, the second hop of a relayed command or plan, and more rounds of counts.
 - An audit cannot see bytes that were lost on their way from a node that is down, nor those between two such nodes. The next audit

@@ -9,7 +9,7 @@ copies, spares and pages. So with release 0.2.0 the queues filled, and leaders l
 ## The bound on bytes under way
 
 A process now has at most what its link delivers in a quarter of a second and two round trips under way, over all its
-connections (`src/net/send_window.h`). It learns that from the sockets' unacknowledged bytes. Writes of up to a packet
+connections (`src/net/throttle.h`). It learns that from the sockets' unacknowledged bytes. Writes of up to a packet
 pass uncounted, and a peer that has taken nothing for a second takes no room, so it holds up no other.
 
 `python3 -m tests.faults deep_queues` sorts, mirrors and reads 6 MiB a machine on such links, with no fault. `local` and
@@ -52,4 +52,4 @@ ran into its limit of 10 s on that connection, and took 0.8 to 1.3 s on the one 
 | Marking control packets for priority | It needs a queue that honours the mark, and one that does is seldom the trouble |
 | A small send buffer on each socket | The sum grows with the peers, and one size cannot suit both thin and long links |
 
-Other programs can still fill the queue. That is a [known limit](../docs/promises.md#known-limits).
+Other programs can still fill the queue. That costs [one leader its office](smaller-wire.md#a-leader-behind-another-programs-queue).

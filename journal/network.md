@@ -1,7 +1,8 @@
 # The network layer
 
 Every byte between nodes counts against a bound, must land in the right counter, and crosses one of up to
-2,000 connections that a node with 64 MiB keeps open. That shaped three decisions.
+2,000 connections that a node with 64 MiB keeps open. That shaped three decisions. The hello and the checks without TLS have since
+changed: see [smaller-wire.md](smaller-wire.md).
 
 ## Figures
 

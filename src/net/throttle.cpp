@@ -33,9 +33,10 @@ void SendWindow::note(uint64_t acknowledged_bytes, uint64_t waiting_bytes, int64
     return;
   }
   period_.ms += passed_ms;
+  period_.round_trip_ms = std::min(period_.round_trip_ms, round_trip_ms);
   period_.bytes += acknowledged_bytes;
   period_.waited_byte_ms += waiting_bytes * std::min(passed_ms, 2 * kLookEveryMs);
-  const uint64_t allowed_byte_ms = period_.bytes * (kQueueMs + (2 * round_trip_ms));
+  const uint64_t allowed_byte_ms = period_.bytes * (kQueueMs + (2 * period_.round_trip_ms));
   const uint64_t proven_bytes = allowed_byte_ms / std::max(period_.ms, kPeriodMs);
   bytes_ = std::max(bytes_, proven_bytes);
   if (period_.ms < kPeriodMs || (period_.bytes == 0 && waiting_bytes > 0)) return;
@@ -52,7 +53,7 @@ size_t Throttle::room(int socket) const {
 void Throttle::note_written(int socket, size_t bytes, int64_t round_trip_ms) {
   const int64_t now_ms = steady_ms();
   if (flights_.empty() && waiting_.empty()) {
-    window_.note(0, 0, now_ms - looked_ms_, 0);
+    window_.note(0, 0, now_ms - looked_ms_, INT64_MAX);
     moved_ms_ = looked_ms_ = now_ms;
   }
   Flight& flight = flights_.try_emplace(socket, Flight{round_trip_ms, now_ms, now_ms, bytes}).first->second;
@@ -108,9 +109,7 @@ uint64_t Throttle::follow_flights(int64_t now_ms) {
   uint64_t acknowledged_bytes = 0;
   uint64_t waiting_bytes = 0;
   uint64_t moving_bytes = 0;
-  // A connection that was made through a full queue takes that for distance.
-  constexpr int64_t kLongestRoundTripMs = 300;
-  int64_t round_trip_ms = flights_.empty() ? 0 : kLongestRoundTripMs;
+  int64_t round_trip_ms = INT64_MAX;
   for (auto& [socket, flight] : flights_) {
     const uint64_t before = std::exchange(flight.bytes, bytes_under_way(socket));
     const uint64_t arrived_bytes = before - std::min(before, flight.bytes);

@@ -21,7 +21,10 @@ class SendWindow {
 
  private:
   uint64_t bytes_ = 64 << 10;
+  // A connection that was made through a full queue takes that for distance, so the shortest counts.
+  static constexpr int64_t kLongestRoundTripMs = 300;
   struct {
+    int64_t round_trip_ms = kLongestRoundTripMs;
     int64_t ms = 0;
     uint64_t bytes = 0;
     uint64_t waited_byte_ms = 0;  // the bytes under way, summed over time

@@ -44,6 +44,14 @@ TEST(SendWindow, ABurstIsNotTakenForTheLinksSpeed) {
   EXPECT_EQ(window.bytes(), before);
 }
 
+TEST(SendWindow, AQueueIsNotTakenForDistance) {
+  SendWindow window;
+  send_for(3990, window, 500);
+  const uint64_t before = window.bytes();
+  window.note(500 * kStepMs, before, kStepMs, 250);
+  EXPECT_EQ(window.bytes(), before);
+}
+
 TEST(SendWindow, OutlastsAnIdleSpell) {
   SendWindow window;
   send_for(3000, window, 12'500);
