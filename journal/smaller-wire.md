@@ -41,7 +41,8 @@ A pause of the process counted as time in which the link delivered nothing, so t
 A connection that was made through a full queue could then double it. It takes the period's again.
 
 That was found while looking for why `deep_queues_wide` had begun to lose its leader, and was a wrong guess: the case still failed 3 of 3, and as often with 0.5.0's window put back. In its first 20 s,
-0.5.0 lost the leader in 0 of 4 runs, 6bc7c7c, which is before all of the above, in 3 of 4, and 38f7d88 in 3 of 4.
+at a load of 60 to 100, 0.5.0 lost the leader in 1 of 10 runs, c92848a in 2 of 4, 6bc7c7c in 7 of 8, 38f7d88 in 3 of 4, and the code with this fix in 4 of 6. The first three are before all of the above.
+**The cause is not known, and it is not fixed.**
 
 ## OpenSSL's own records, again
 
