@@ -140,10 +140,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
     case pb::Request::kCancelJob:
       return hand_over([&] { jobs_.cancel(request.cancel_job(), call); });
     case pb::Request::kCheckVersion:
-      return answer([&] {
-        if (std::ranges::count(context_.records.jobs_with("manifest"), request.check_version()) == 0)
-          fail(Fault::kMissing, "the version is gone");
-      });
+      return answer([&] { tables_.check_version(request.check_version()); });
     case pb::Request::kListJobs:
       return answer([&] { return jobs_.list(); });
     case pb::Request::kListTables:

@@ -236,6 +236,11 @@ pb::BaseFiles TableManager::offer_dataset(const std::string& name) {
   return offer;
 }
 
+void TableManager::check_version(uint64_t job) const {
+  if (std::ranges::count(context_.records.jobs_with("manifest"), job) == 0)
+    fail(Fault::kMissing, "the version is gone");
+}
+
 uint64_t TableManager::choose_base(const pb::JobSpec& spec) {
   const uint64_t job = current_version(context_.records.table_or_empty(spec.table())).job();
   if (job == 0 || spec.merge()) return job;

@@ -34,6 +34,7 @@ class TableManager {
   bool pinned(uint64_t job) const { return pins_.holds(job); }
   // Throws kMissing if the version is gone.
   ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
+  void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // The job whose version a job with this spec would build on now; 0 for none.
