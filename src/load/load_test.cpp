@@ -133,6 +133,16 @@ TEST(PlacementTest, AMachineThatCannotCallOutHoldsNoMoreChunks) {
   for (int chunk = 0; chunk < 4; ++chunk) EXPECT_EQ(placement.next_partner(2, 7), 4U);
 }
 
+TEST(PlacementTest, ChunksUnderWayLeaveAHolderThatIsCutOffWhileAnotherIsLeft) {
+  Placement placement = on_three_machines();
+  placement.report_cut_off(0, 5);
+  EXPECT_TRUE(placement.is_cut_off_since(0, 4, 6));
+  EXPECT_FALSE(placement.is_cut_off_since(0, 5, 6)) << "it was chosen in spite of that";
+  EXPECT_FALSE(placement.is_cut_off_since(2, 4, 6));
+  for (const NodeId holder : {2, 4}) placement.report_cut_off(holder, 5);
+  EXPECT_FALSE(placement.is_cut_off_since(0, 4, 6));
+}
+
 TEST(PlacementTest, FailedNodesAreUsedOnlyIfNoOtherIsLeft) {
   Placement placement = on_three_machines();
   for (const NodeId node : {3, 2, 4}) placement.report_failure(node, node);
@@ -158,6 +168,14 @@ TEST(TransfersTest, OneThatIsFarSlowerThanTheOthersIsGivenUpInSecondsAndItsNextT
   EXPECT_FALSE(transfers.is_outrun(*slow, kStallMs));
   EXPECT_TRUE(transfers.is_outrun(*slow, kStallMs + 500));
   EXPECT_FALSE(transfers.is_outrun(*again, 2 * kStallMs));
+}
+
+TEST(TransfersTest, ThePatienceIsNotAddedToAMultipleOfTheOthersTime) {
+  Transfers transfers;
+  const auto slow = transfers.begin(0, 1, kBytes, 0, 0);
+  transfers.end(*transfers.begin(2, 3, kBytes, 0, 0), true, 1500);
+  EXPECT_FALSE(transfers.is_outrun(*slow, kStallMs + 1400));
+  EXPECT_TRUE(transfers.is_outrun(*slow, kStallMs + 1600));
 }
 
 TEST(TransfersTest, AFailedCopyIsBlamedOnTheEndThatHasTroubleWithOthersToo) {

@@ -50,12 +50,19 @@ void Placement::report_failure(NodeId node, int64_t now_ms, int64_t avoid_ms) {
 
 void Placement::report_cut_off(NodeId holder, int64_t now_ms) {
   const std::lock_guard lock(mutex_);
+  cut_off_ms_[holder] = now_ms;
   for (const NodeId node : holders_) {
     if (node != holder && are_apart_(holder, node)) continue;
     // Later than the partner that has just been blamed, so that that one is tried first.
     avoid_until_ms_[node] = now_ms + kAvoidMs + 1;
     blamed_for_sending_.insert(node);
   }
+}
+
+bool Placement::is_cut_off_since(NodeId node, int64_t since_ms, int64_t now_ms) {
+  const std::lock_guard lock(mutex_);
+  return cut_off_ms_[node] > since_ms &&
+         std::ranges::any_of(holders_, [&](NodeId other) { return avoid_until_ms_[other] <= now_ms; });
 }
 
 void Placement::report_copy(NodeId holder, NodeId partner) {

@@ -34,6 +34,8 @@ class Placement {
   void report_failure(NodeId node, int64_t now_ms, int64_t avoid_ms = kAvoidMs);
   // The holder has reached none of its partners, so the rest of its machine is unlikely to.
   void report_cut_off(NodeId holder, int64_t now_ms);
+  // Whether that has been reported of the node after `since_ms`, and another holder can stand in.
+  bool is_cut_off_since(NodeId node, int64_t since_ms, int64_t now_ms);
   // Clears nodes that were blamed for what they have now done. One that can only send, or only receive,
   // stays.
   void report_copy(NodeId holder, NodeId partner);
@@ -54,6 +56,7 @@ class Placement {
   std::map<NodeId, uint32_t> chunk_counts_;
   std::map<NodeId, int64_t> avoid_until_ms_;
   std::set<NodeId> blamed_for_sending_;
+  std::map<NodeId, int64_t> cut_off_ms_;
 };
 
 }  // namespace prefixsort

@@ -34,7 +34,8 @@ class Delivery {
   // Returns the chunk's id.
   uint64_t run(const File& file) {
     for (;;) {
-      const Placement::Slot slot = placement_.next_slot(steady_ms(), wanted_);
+      placed_ms_ = steady_ms();
+      const Placement::Slot slot = placement_.next_slot(placed_ms_, wanted_);
       const pb::FileName name = file_name(charge_.job, pb::KIND_CHUNK, slot.chunk_id);
       if (send(file, name, slot.holder) && add_copy(name, slot.holder)) return slot.chunk_id;
     }
@@ -45,6 +46,8 @@ class Delivery {
       const NodeId partner = placement_.next_partner(holder, steady_ms(), wanted_);
       // The second partner only shows which end is at fault, so it gets no more time than the first.
       if (copy(name, holder, partner, failures_ - tried)) return true;
+      if (forsaken_ == holder) return false;
+      if (forsaken_ == partner) continue;
       if (transfers_.is_sender_at_fault(*last_)) break;
       placement_.report_failure(partner, steady_ms());
     }
@@ -69,7 +72,7 @@ class Delivery {
       upload.append_file(file);
       upload.seal(name);
     });
-    if (!arrived) placement_.report_failure(holder, steady_ms());
+    if (!arrived && forsaken_ != holder) placement_.report_failure(holder, steady_ms());
     return arrived;
   }
 
@@ -97,9 +100,12 @@ class Delivery {
                 const std::function<void(const Check&, uint32_t patience_ms)>& transfer) {
     StallWatch stalls(network_, from == kNoNode ? std::vector{to} : std::vector{from, to}, charge_);
     last_ = transfers_.begin(from, to, bytes_, doublings, steady_ms());
+    forsaken_ = kNoNode;
     const Check check = [&] {
       check_();
       stalls.check();
+      forsake_if_cut_off(from, placed_ms_);
+      forsake_if_cut_off(to, last_->began_ms);
       if (transfers_.is_outrun(*last_, steady_ms())) fail(Fault::kUnreachable, "node {} is too slow", to);
     };
     try {
@@ -117,6 +123,15 @@ class Delivery {
       placement_.report_copy(from, to);
     }
     return true;
+  }
+
+  // What another chunk has found out about a node, this one need not wait to find out again. A chunk that has
+  // failed more than once stays, or verdicts on links that are all bad could keep it from ever arriving.
+  void forsake_if_cut_off(NodeId node, int64_t chosen_ms) {
+    if (node == kNoNode || failures_ > 1 || !placement_.is_cut_off_since(node, chosen_ms, steady_ms()))
+      return;
+    forsaken_ = node;
+    fail(Fault::kUnreachable, "node {} does not pass its chunks on", node);
   }
 
   void pause_or_give_up(const Error& error) {
@@ -137,6 +152,8 @@ class Delivery {
   const Check& check_;
   std::span<const NodeId> wanted_;
   std::shared_ptr<Transfers::Transfer> last_;
+  int64_t placed_ms_ = INT64_MAX;  // when its holder was chosen, if there is a choice
+  NodeId forsaken_ = kNoNode;      // the end for which the last transfer was broken off
   bool sent_ = false;
   bool copied_ = false;
   int failures_ = 0;

@@ -31,7 +31,8 @@ void Transfers::end(Transfer& transfer, bool arrived, int64_t now_ms) {
 }
 
 bool Transfers::is_outrun(const Transfer& transfer, int64_t now_ms) const {
-  const int64_t quick_ms = (now_ms - transfer.began_ms - transfer.patience_ms) / kTimesAsQuick;
+  const int64_t taken_ms = now_ms - transfer.began_ms;
+  const int64_t quick_ms = std::min(taken_ms - transfer.patience_ms, taken_ms / kTimesAsQuick);
   if (quick_ms <= 0) return false;
   const int votes = count_quicker(transfer, quick_ms, now_ms);
   return votes != 0 ? votes > 0 : transfer.bytes / kThinLinkBytesPerMs < static_cast<uint64_t>(quick_ms);

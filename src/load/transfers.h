@@ -27,7 +27,7 @@ class Transfers {
   // Later tries at a chunk double their patience, so that one succeeds even if there is no better way.
   std::shared_ptr<Transfer> begin(NodeId from, NodeId to, uint64_t bytes, int doublings, int64_t now_ms);
   void end(Transfer& transfer, bool arrived, int64_t now_ms);
-  // Whether most of those that took other ways were several times as quick.
+  // Whether most of those that took other ways were several times as quick, and quicker by its patience.
   bool is_outrun(const Transfer& transfer, int64_t now_ms) const;
   // Of one that has just arrived: for how long its target should get no more, if it lagged far behind them.
   int64_t rest_ms(const Transfer& transfer, int64_t now_ms) const;
