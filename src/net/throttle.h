@@ -20,7 +20,8 @@ class SendWindow {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  uint64_t bytes_ = 64 << 10;
+  // Small at first: a job's opening handshakes pass uncounted, and already fill much of a thin link's queue.
+  uint64_t bytes_ = 16 << 10;
   // A connection that was made through a full queue takes that for distance, so the shortest counts.
   static constexpr int64_t kLongestRoundTripMs = 300;
   struct {

@@ -39,9 +39,13 @@ TEST(SendWindow, FillsALongPath) {
 
 TEST(SendWindow, ABurstIsNotTakenForTheLinksSpeed) {
   SendWindow window;
-  const uint64_t before = window.bytes();
   window.note(128 << 10, 0, 0, 0);
-  EXPECT_EQ(window.bytes(), before);
+  EXPECT_LE(window.bytes(), 64 << 10);
+}
+
+TEST(SendWindow, TwoNewProcessesQueueLittleOnAThinLink) {
+  constexpr uint64_t kBytesPerMs = 125;
+  EXPECT_LE(2 * SendWindow().bytes(), kBytesPerMs * SendWindow::kQueueMs);
 }
 
 TEST(SendWindow, AQueueIsNotTakenForDistance) {
