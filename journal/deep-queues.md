@@ -44,6 +44,35 @@ Calls to keepers shared a connection with slices. When the leader owned a range,
 tails already staged for it, and that connection took turns with 24 others. In three runs each, the slowest such call
 ran into its limit of 10 s on that connection, and took 0.8 to 1.3 s on the one for commands, where they now go.
 
+## The opening burst
+
+After 0.5.0, `wide` lost its leader again, always within seconds of the job's start. All nodes then dial each other and ask for heads at once, before any window has been measured. Handshakes
+pass uncounted, each of a machine's two processes could add 64 KiB, and TCP, which had seen no queue on these connections, sent 30% of one machine's bytes again. With a second in each queue, a renewal of the lease
+takes two. So the leader either blamed its own link or ran out of lease.
+
+The job now gets 52 ranges where 0.5.0 planned 26, so each owner opens two at once. The count is rounded down to a multiple of the nodes. Some runs of 6bc7c7c have the 52 already, and why it rose was not found.
+
+The window now starts at 16 KiB. These are the first 12 s of the case, with the builds side by side on 14 busy cores:
+
+| Build | Runs that lost the leader | Peak of the machines' mean queue, KB |
+|---|---|---|
+| 0.5.0 | 3 of 6 | 65 to 108 |
+| 6bc7c7c | 5 of 6 | 71 to 173 |
+| 38f7d88 | 5 of 6 | 108 to 136 |
+| af95e82 | 4 of 6 | 105 to 132 |
+| Starting at 16 KiB | **1 of 6** | 57 to 82 |
+
+In 26 more such runs with 16 KiB, none lost it, and the whole case passed 4 of 4.
+
+| Also tried | Result |
+|---|---|
+| Starting at 32 KiB | 3 of 18 lost the leader |
+| Starting at 8 KiB | 0 of 13, but the queues were nearly as deep. The rest is traffic that the window does not count |
+| The leader blames its link only if nodes are a second later still | With 64 KiB, 1 of 4, and with 16 KiB, 1 of 24. The lease ran out instead. Not kept |
+| The lease's gap of half a second counts from the request, not from the reply | With 32 KiB, 0 of 16 against 2 of 16. Too few to tell, and not built |
+
+So a lease can still run out in that burst on a starved host.
+
 ## What was not built
 
 | Option | Why not |

@@ -42,7 +42,7 @@ A connection that was made through a full queue could then double it. It takes t
 
 That was found while looking for why `deep_queues_wide` had begun to lose its leader, and was a wrong guess: the case still failed 3 of 3, and as often with 0.5.0's window put back. In its first 20 s,
 at a load of 60 to 100, 0.5.0 lost the leader in 1 of 10 runs, c92848a in 2 of 4, 6bc7c7c in 7 of 8, 38f7d88 in 3 of 4, and the code with this fix in 4 of 6. The first three are before all of the above.
-**The cause is not known, and it is not fixed.**
+The cause was the job's [opening burst](deep-queues.md#the-opening-burst).
 
 ## OpenSSL's own records, again
 

@@ -45,6 +45,17 @@ The slow link took three attempts:
 | The end that has trouble with other nodes too is at fault | 9 to 14 in twelve runs |
 | Also, a target that lagged rests for four times as long as it took | 10 to 11 in ten runs |
 
+A later check saw 16 to 20 s in 5 of 49 runs, against the case's 15 s. A trace of each transfer showed two causes:
+
+- A chunk could take 4 s to reach the slow node, and its copy from there then waited 7 s more, although other chunks had found the node out meanwhile. Now the first verdict moves them all.
+- A copy was given up after 5 s plus four times what the others took. The first copies share their links and take 1.3 s, which made 10 s. Now it must be 5 s slower and four times as slow.
+
+| The case's first load, 48 runs at once | Median | Slowest | Over 15 s |
+|---|---|---|---|
+| Before | 11.8 | 16.8 | 6 of 48 |
+| With the first change alone, run apart from the other two | 10.9 | 15.7 | 1 of 48 |
+| With both | 8.5 | 13.3 | 0 of 48 |
+
 ## What is left
 
 If nodes cannot dial a node whose own calls get through, the commit of a load waits for the leader to list that node's files. Its heartbeats arrive, so the leader waits until TCP
