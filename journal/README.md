@@ -9,6 +9,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | Entry | Decision |
 |---|---|
 | [pulling-slices](pulling-slices.md) | One puller makes a node's calls, and a slow node is sent no extra work |
+| [smaller-wire](smaller-wire.md) | What left the network layer and the slice's path, and what stayed |
 | [data-path](data-path.md) | A key's path, the roofline of each pass, and what each change saved |
 | [one-fault](one-fault.md) | Which aids for slow nodes are left, and what one fault costs |
 | [tails-and-copies](tails-and-copies.md) | The sorted runs stay as one copy, so each key crosses the network once before commit |
