@@ -106,6 +106,7 @@ void store_delta(NodeContext& node, uint64_t job, const pb::RunRange& command, c
     log("delta_not_sent", "{}", error.what());
   }
   task.check();
+  node.accounts.save(job);  // so the counts of finished work outlive any crash
   node.store.publish(delta.path(), name);
   *outcome.add_receipts() = node.receipt(name);
   limit_layers(node, name);
