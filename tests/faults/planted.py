@@ -36,7 +36,7 @@ BUGS = {
     "rollback-acts-twice": ("leader/leader_machine.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
-    "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"out.append(1, kEscapeMark) +=": "out +="}),
+    "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"} else if (cut == key.size()) {": "} else {"}),
     "job-keeps-taken-down-keys": ("leader/job_queue.cpp", {"!takedowns.empty())": "false)"}),
     "lifted-keys-stay-out": ("leader/takedowns.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/job_history.cpp", {"!why.empty())": "false)"}),
