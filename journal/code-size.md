@@ -107,3 +107,36 @@ together have 25,005 lines and 271 constants, against 22,282 and 244.
 
 The path probe, the watchers, the summonses, `job/holdups`, the early recovery files and the staggered start are gone. But what replaced them is no smaller, and the three byte budgets and the origins'
 sessions remain. Other growth is takedowns, CDX paging, many small files, direct I/O, and a second text model beside the one that 0.4.0's files need.
+
+## Release 0.6.0
+
+| Folder | Files | Lines | Constants | Durations | Files with durations | Assertions | Test lines |
+|---|---|---|---|---|---|---|---|
+| base | 34 | 1,924 | 24 | 5 | 2 | 2 | 473 |
+| catalog | 43 | 3,546 | 46 | 22 | 6 | 1 | 467 |
+| cli | 35 | 2,441 | 9 | 3 | 2 | 0 | 0 |
+| client | 53 | 3,994 | 68 | 28 | 10 | 1 | 363 |
+| cluster | 36 | 2,927 | 47 | 27 | 13 | 0 | 392 |
+| delta | 27 | 2,598 | 23 | 0 | 0 | 3 | 668 |
+| exchange | 53 | 4,517 | 76 | 7 | 4 | 6 | 1,876 |
+| export | 19 | 966 | 8 | 1 | 1 | 2 | 159 |
+| format | 30 | 3,051 | 67 | 0 | 0 | 4 | 822 |
+| gen | 9 | 670 | 9 | 0 | 0 | 0 | 173 |
+| http | 44 | 3,383 | 54 | 12 | 6 | 0 | 49 |
+| input | 45 | 3,801 | 63 | 1 | 1 | 3 | 1,112 |
+| job | 58 | 5,624 | 56 | 2 | 2 | 10 | 1,230 |
+| leader | 44 | 4,926 | 29 | 1 | 1 | 13 | 527 |
+| load | 16 | 1,028 | 16 | 5 | 4 | 1 | 229 |
+| mirror | 11 | 569 | 13 | 3 | 1 | 1 | 369 |
+| net | 30 | 2,813 | 30 | 12 | 5 | 8 | 1,184 |
+| node | 70 | 6,121 | 55 | 19 | 11 | 1 | 1,030 |
+| protocol | 14 | 1,964 | 22 | 14 | 2 | 1 | 72 |
+| s3 | 10 | 971 | 18 | 4 | 2 | 1 | 67 |
+| simulation | 16 | 1,920 | 9 | 4 | 2 | 2 | 1,446 |
+| sorter | 35 | 2,172 | 45 | 1 | 1 | 0 | 187 |
+| strings | 9 | 785 | 9 | 0 | 0 | 0 | 272 |
+| text | 50 | 5,398 | 127 | 0 | 0 | 0 | 73 |
+| All | 791 | 68,109 | 923 | 171 | 76 | 60 | 13,240 |
+
+**The source grew again,** by 833 lines and 10 constants over 0.5.0. `net`, `exchange`, `job`, `leader` and `node` lost 1,004 lines and 25 constants, and have 24,001 and 246. That is still over 0.4.0's 22,282 and 244.
+[a-smaller-leader](a-smaller-leader.md) and [smaller-wire](smaller-wire.md) have what went, and what each further removal would have cost. The growth is the sieve (about 970 lines in `delta`), a codec for CDX fields, and uploads that go round a stalled node.
