@@ -788,3 +788,32 @@ These were read, and not run, up to 68943af.
 | `Frame.ASmallCallIsCheap` | Still exact, but a call without TLS now has the records' overhead |
 | `CodecTest.FieldsPackAboutAsWellAsZstd` | The same limit on other text: sorted suffixes, as in a block. Whole unsorted lines are no longer held to it |
 | The others | Yes. They follow changed interfaces, or only add |
+
+## The check of 0.6.0
+
+By a checker that wrote none of the product. No run lost a key, gave a wrong or stale answer, or passed the byte bound or `--memory`. **One directed case failed.**
+Outside the harness, [898 reads failed on 800 machines](eight-hundred.md#the-reads-that-failed) that had no fault, and the cause is open.
+
+All runs were on a build of 4fcbd96, once each, on 24 virtual machines of 8 cores. Each machine ran ten seeds or six cases at a time.
+
+| Runs | Passed | Jobs | On a base | Reported as sifted |
+|---|---|---|---|---|
+| Seeds 1 to 1,000 | 1,000 | 27,082 | 5,346 | 54 |
+| 546 directed cases | 545 | 7,812 | 3,031 | 823 |
+
+The 21 cases that failed the last check passed. One pass says little of `stall_crawling_link`, which used to fail one time in twelve.
+
+**`sifted_keys_huge` failed, and the product is at fault.** A night that changed one key sorted all of its input. Its table was right, so this costs only time.
+The base had five ranges, of which two were empty. The night updated three ranges, and built range 0 anew with nothing in it. `RangeCutter::add` leaves an empty first range on its own if the next one is to be cut.
+Such a range is no update, and the scheduler then asks for all keys. This was read from the logs and the code, and not reproduced.
+
+### Changed tests
+
+These were read, from af95e82 to 4fcbd96.
+
+| Test | As strict? |
+|---|---|
+| `SendWindow.ABurstIsNotTakenForTheLinksSpeed` | Not quite. The ceiling is still 64 KiB, but the window now starts at 16 KiB, so a burst may grow it, and nothing says that it does not shrink. A new test holds the starting size |
+| `stall_jobs_go_round_a_hung_disk` | New, and sound. Three jobs must commit while the disk still hangs, each within the usual 120 s. It does not prove that the struck node had begun an attempt |
+| The planted `fold-mark-not-escaped` | Yes. It is the same bug in the new code. We did not run it |
+| The others | Yes. They only add, or change a message, a comment or a type hint |
