@@ -246,7 +246,8 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     return false;
   }
   const bool whole_keys = update && !ranges_[number].by_heads;
-  if (source_set.is_sifted() && !whole_keys) {
+  // Where the base has no keys, sifted sources have all.
+  if (source_set.is_sifted() && !whole_keys && base) {
     job_.needs_all_keys = true;
     return false;
   }
@@ -284,7 +285,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     *run.mutable_listed() =
         place_removals(job_.chunks, job_.files, job_.world, Bounds::of_range(splitters_, number));
   if (job_.may_use_base()) add_base(number, owner, run);
-  if (source_set.is_sifted()) {
+  if (source_set.is_sifted() && whole_keys) {
     run.mutable_update()->set_extends_base(true);
     run.mutable_update()->set_sieve_secret(source_set.sieve_secret);
   }

@@ -13,7 +13,11 @@ bool has_all_hashes(const JobSetting& job, const Base& base) {
 
 // If new keys flooded a range last night, they are likely to again.
 bool was_flooded(const Base& base) {
-  return base.plan.uses_base() && std::ssize(to_ids(base.plan.updates())) < base.plan.weights_size();
+  const Ids updates = to_ids(base.plan.updates());
+  for (int range = 0; range < base.plan.weights_size() && base.plan.uses_base(); ++range) {
+    if (base.version.range(range).parts() > 0 && !std::ranges::binary_search(updates, range)) return true;
+  }
+  return false;
 }
 
 }  // namespace

@@ -5,7 +5,8 @@
 namespace prefixsort {
 
 // On a *sifted* night, each origin's source has only what differs from the keys that it gave to the base: see
-// delta/sieve.h. Such sources serve only updates in place. For anything else, all input is sorted after all.
+// delta/sieve.h. Such sources serve only updates in place, and ranges that were empty. For anything else, all
+// input is sorted after all.
 
 // The number of the table, if the origins should keep the hashes of tonight's keys, or else 0. Those must be
 // the version's keys, one for one.

@@ -40,7 +40,7 @@ TEST(SendWindow, FillsALongPath) {
 TEST(SendWindow, ABurstIsNotTakenForTheLinksSpeed) {
   SendWindow window;
   window.note(128 << 10, 0, 0, 0);
-  EXPECT_LE(window.bytes(), 64 << 10);
+  EXPECT_EQ(window.bytes(), 64 << 10);
 }
 
 TEST(SendWindow, TwoNewProcessesQueueLittleOnAThinLink) {
