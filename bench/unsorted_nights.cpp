@@ -145,8 +145,15 @@ class Origin {
 
   Result sifted(const Path& input, double started) {
     const KeptHashes kept(folder_ / "kept");
-    if (LineReader start(open_files({input})); !Sieve::would_find_keys(kept, start))
-      return sorted(input, started);
+    const auto open = [&](uint32_t share, uint32_t shares) {
+      const uint64_t begin = std::filesystem::file_size(input) * share / shares;
+      return std::make_unique<LineReader>([begin, all = open_files({input})] {
+        std::optional<InputPiece> piece = all();
+        if (piece) piece->begin = begin;
+        return piece;
+      });
+    };
+    if (!Sieve::would_find_keys(kept, open)) return sorted(input, started);
     Sieve sieve(kept, [] {});
     const SourceRuns runs = sort(input, {.filter = [&](std::span<char> lines) { return sieve.sift(lines); }});
     sieve.finish(File::create(folder_ / "dropped"));

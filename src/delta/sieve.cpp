@@ -51,14 +51,14 @@ void for_each_batch(std::string_view text, Take take) {
   }
 }
 
-}  // namespace
-
-bool Sieve::would_find_keys(const KeptHashes& kept, LineReader& input) {
-  const std::vector<uint64_t> sample = kept.sample();
+// Whether nine in ten keys of some stretch within the first bytes are known. Nothing if there are too few.
+std::optional<bool> starts_with_known_keys(const KeptHashes& kept, std::span<const uint64_t> sample,
+                                           LineReader& input, uint64_t first_bytes) {
   KeyHasher hasher(kept.header().secret());
   std::string text(kMaxKeyBytes + 1 + kScanStepBytes, '\0');
   std::set<uint64_t> tried;  // a key that repeats says no more
-  for (uint64_t bytes = 0; bytes <= kept.header().totals().bytes() / 16;) {
+  std::optional<bool> verdict;
+  for (uint64_t bytes = 0; !verdict.has_value() || bytes <= first_bytes;) {
     const size_t size = input.read(text.data(), kMaxKeyBytes + 1);
     if (size == 0) break;
     bytes += size;
@@ -70,9 +70,25 @@ bool Sieve::would_find_keys(const KeptHashes& kept, LineReader& input) {
     if (tried.size() <= std::min<size_t>(32, sample.size() / 2)) continue;
     const auto is_kept = [&](uint64_t lead) { return std::ranges::binary_search(sample, lead); };
     if (10 * std::ranges::count_if(tried, is_kept) >= 9 * std::ssize(tried)) return true;
+    verdict = false;
     tried.clear();
   }
-  return false;
+  return verdict;
+}
+
+}  // namespace
+
+// Keys that stayed may lie together, and so may new ones. So several places vote.
+bool Sieve::would_find_keys(const KeptHashes& kept, const OpenShare& open) {
+  const std::vector<uint64_t> sample = kept.sample();
+  const uint64_t bytes = kept.header().totals().bytes();
+  const auto shares = static_cast<uint32_t>(std::clamp<uint64_t>(bytes >> 22, 1, 8));
+  int votes = 0;
+  for (uint32_t share = 0; share < shares; ++share) {
+    if (const auto known = starts_with_known_keys(kept, sample, *open(share, shares), bytes / 16 / shares))
+      votes += *known ? 1 : -2;
+  }
+  return votes > 0;
 }
 
 Sieve::Sieve(const KeptHashes& kept, std::function<void()> check)

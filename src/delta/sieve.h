@@ -12,9 +12,10 @@ namespace prefixsort {
 // sent. What it does not find again is dropped. See journal/unsorted-nights.md.
 class Sieve {
  public:
-  // Whether nine in ten keys of some stretch near the input's start are known. If not, keys have moved to
-  // other nodes or many are new, and it is better to sort them all.
-  static bool would_find_keys(const KeptHashes& kept, LineReader& input);
+  // Whether the input is mostly known keys. If not, keys have moved to other nodes or many are new, and it is
+  // better to sort them all. `open(share, shares)` reads one of so many equal shares of the input.
+  using OpenShare = std::function<std::unique_ptr<LineReader>(uint32_t, uint32_t)>;
+  static bool would_find_keys(const KeptHashes& kept, const OpenShare& open);
   static uint64_t memory_bytes(uint64_t entries) { return HashCounts::bytes_for(entries); }
 
   // `check` is called often, and may throw to stop.

@@ -186,14 +186,33 @@ TEST_F(SieveTest, ItIsNotUsedWhereKeysHaveMoved) {
   const auto would_find = [&](const KeyCounts& tonight) {
     const Path path = folder_.new_path();
     write_file(path, text_of(tonight));
-    LineReader input(open_files({path}));
-    return Sieve::would_find_keys(*kept, input);
+    return Sieve::would_find_keys(*kept,
+                                  [&](auto...) { return std::make_unique<LineReader>(open_files({path})); });
   };
   EXPECT_TRUE(would_find(numbered(200, 1)));
   EXPECT_FALSE(would_find(numbered(0, 2)));
   KeyCounts hot = numbered(4990, 1);
   for (size_t at = 0; at < 10; ++at) hot[fmt::format("key {:05}", at)] = 9000;
   EXPECT_FALSE(would_find(hot));
+}
+
+TEST_F(SieveTest, OneStretchOfOldOrNewKeysDoesNotDecide) {
+  KeyCounts keys;
+  KeyCounts others;
+  for (size_t at = 0; at < 2000; ++at) {
+    keys[fmt::format("{:<17000}", at)] = 1;
+    others[fmt::format("new {}", at)] = 1;
+  }
+  const auto kept = keep(keys, runs_of({keys}), nullptr);
+  const std::array paths{folder_.new_path(), folder_.new_path()};
+  write_file(paths[0], text_of(keys));
+  write_file(paths[1], text_of(others));
+  for (const bool first_is_new : {false, true}) {
+    const auto open = [&](uint32_t share, uint32_t /*shares*/) {
+      return std::make_unique<LineReader>(open_files({paths.at((share == 0) == first_is_new ? 1 : 0)}));
+    };
+    EXPECT_EQ(Sieve::would_find_keys(*kept, open), first_is_new);
+  }
 }
 
 TEST_F(SieveTest, AKeyMayRepeatMoreOftenThanTheTableCounts) {

@@ -177,8 +177,10 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const std::lock_guard memory(node.sort_memory);
-    LineReader start(files.shares(shares, count), {.max_window_bytes = node.limits.window_bytes});
-    return Sieve::would_find_keys(kept, start);
+    return Sieve::would_find_keys(kept, [&](uint32_t share, uint32_t of) {
+      return std::make_unique<LineReader>(files.shares({share}, of),
+                                          LineReaderOptions{.max_window_bytes = node.limits.window_bytes});
+    });
   };
   try {
     const auto kept = node.kept_hashes.find(command.keep_for(), command.sift_by_job());
