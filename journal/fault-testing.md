@@ -817,3 +817,10 @@ These were read, from af95e82 to 4fcbd96.
 | `stall_jobs_go_round_a_hung_disk` | New, and sound. Three jobs must commit while the disk still hangs, each within the usual 120 s. It does not prove that the struck node had begun an attempt |
 | The planted `fold-mark-not-escaped` | Yes. It is the same bug in the new code. We did not run it |
 | The others | Yes. They only add, or change a message, a comment or a type hint |
+
+### After the fix
+
+On a build of 8eead23, seeds 1 to 1,000 and all 546 directed cases passed, `sifted_keys_huge` among them, once each and on the same number of machines: 35,504 jobs, of which 898 were reported as sifted.
+80079ff then changed when a node sifts, and on it only the 152 `sifted_*` cases were run, once each, and passed.
+Reading the fix showed no way to a wrong key, past the byte bound or to a commit with one copy, though the scheduler no longer refuses sifted sources under a plan without a base, which leaves that to the sums at the commit.
+`SendWindow.ABurstIsNotTakenForTheLinksSpeed` again requires exactly 64 KiB.
