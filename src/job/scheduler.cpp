@@ -247,7 +247,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   }
   const bool whole_keys = update && !ranges_[number].by_heads;
   // Where the base has no keys, sifted sources have all.
-  if (source_set.is_sifted() && !whole_keys && base) {
+  if (source_set.is_sifted() && !whole_keys && (base || !plan_.uses_base())) {
     job_.needs_all_keys = true;
     return false;
   }
