@@ -103,6 +103,7 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [what-leading-costs](what-leading-costs.md) | The leader's calls, connections and CPU, from 16 to 10,000 simulated nodes |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | One leader suffices for 300 TB, in simulation |
 | [real-leader-in-simulation](real-leader-in-simulation.md) | The simulation runs the real leader, in chains of nights and at 10,000 nodes |
+| [release-0.6.0](release-0.6.0.md) | Release 0.6.0 beside 0.4.0, and which targets it meets |
 | [release-0.5.0](release-0.5.0.md) | Release 0.5.0 beside 0.4.0, and which targets it meets |
 | [release-0.4.0](release-0.4.0.md) | Release 0.4.0 beside 0.3.0, and which targets it meets |
 | [release-0.3.0](release-0.3.0.md) | The figures of release 0.3.0, with Spark, DuckDB and 1,000 machines |

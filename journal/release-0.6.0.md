@@ -20,7 +20,7 @@ Every rewritten night in this table was sifted: its `hashes_unused` was empty. E
 | T1, 1.2 times 0.4.0's link time | **Missed**: 1.24 on `urls` and 1.37 on `cdx` |
 | T7, half the CPU to commit, and 0.6 until mirrored | **Missed**: 0.69 and 0.70 on `urls`, 0.80 and 0.80 on `cdx` |
 | N6, rewritten nights in 0.4 of the time and CPU | **Missed**: 0.51 and 0.46 on `urls`, 0.52 and 0.48 on `cdx`, at 0.50 and 0.67 of the bytes. 0.5.0 took 0.88 and 0.80 of the time |
-| N6, moved nights likewise | **Missed**: 1.14 of the time and 0.83 of the CPU, at 0.96 of the bytes |
+| N6, moved nights likewise | **Missed**: 1.14 of the time and 0.83 of the CPU, at 0.96 of the bytes. After [a fix](#moved-nights-after-a-fix), 0.79 and 0.73 |
 | N8, appended from a million files in twice the time; three nights of one run | **Met**, narrowly: 1.09 s (1.01-1.11) against 0.57 (0.56-0.64), or 1.9 times. Every old file was reused |
 | F5, a third of the links dead, 1.15; single run | **Met**: 1.09, or 71.1 s against 65.4 |
 | F8, rolling pauses, 1.25; single run | **Missed**, narrowly: 1.26, or 72.7 s against 57.8. 0.5.0 had 1.25 (1.24-1.29) |
@@ -32,8 +32,18 @@ The six jobs for F5, F8 and F9 ran at the same time, each on its own rig. T2, T5
 
 ## What got worse
 
-- **A moved night** was slower than 0.4.0's in all three pairs of runs, where 0.5.0 took 0.85 of that release's time. It now follows an appended night as well as a rewritten one, so the two
-  ratios are not from the same series. Where the time goes was not measured.
 - **Disk** grows by the kept hashes: from 0.62 to 0.78 N on `urls`, and from 0.5.0's 0.44 to 0.63 N on `gen urls`. The most in thirty nights is 0.79 N, for 0.58.
 - **Thirty nights under one host** end at 2.6 times the second night's bytes, for 0.5.0's 1.19. That is 0.0129 N, still under its 0.0203 N. The cause was not looked for.
 - **`cat` after thirty nights** takes 1.10 and 1.12 times a fresh table's time, for 0.92 and 1.03.
+
+## Moved nights, after a fix
+
+The moved night above was slower than 0.4.0's in all three pairs of runs. Its files begin with the keys that stayed, so one node took its input for known, sifted it, and then sorted it again while all waited.
+Eight places of the input now vote. This series is at 80079ff, on other `urls`, in turns with 0.4.0. Fault cases kept the other 16 cores busy for most of it, which slowed both releases.
+
+| Night | Commit, s: 0.4.0 | 0.6.0 | CPU s to commit |
+|---|---|---|---|
+| First | 14.3 (13.4-14.6) | 12.4 (12.4-12.6) | 201, 150 |
+| Rewritten | 7.22 (6.49-8.15) | 3.31 (3.22-3.33) | 99, 40 |
+| Appended | 2.08 (2.08-2.21) | 2.07 (1.92-2.11) | 27, 24 |
+| Moved | 7.41 (6.56-8.75) | 5.86 (5.60-7.02) | 104, 76 |

@@ -138,7 +138,8 @@ Buckets cut loading and probing from 101 ns a key to 73 in the profile. That run
 | Failed | Result |
 |---|---|
 | Fetching the table's lines one by one, while the next batch is hashed | 195 ns a key against 124 for bursts of eight, side by side. The commit is "Try fetching the sieve's table a batch ahead" |
-| Deciding inside the sort whether to load the table | The sort had to set the table's memory aside even where keys had moved, and near the limit would have made a hundred runs. It now looks at the start of the input first |
+| Deciding inside the sort whether to load the table | The sort had to set the table's memory aside even where keys had moved, and near the limit would have made a hundred runs. It now looks at the input first |
+| Looking only at the start of the input | Files that are dealt anew begin with the keys that stayed: [the figures](release-0.6.0.md#moved-nights-after-a-fix) |
 | Deleting a node's hashes once it stores nothing of their table | A node that held no range, or had come back empty, lost them, and the whole cluster sorted. 17 fault cases showed it. Such a node now asks the leader whether the version is still kept |
 | Sorting everything for any range that is not updated in place | An empty range at the start of a table of huge keys did that to every night. Where the base has no keys, the sifted sources have all |
 | Counting a text model against the ranges, when judging whether the bound can pay for a sifted night | A table whose plan had used all of its budget was sifted, and then sorted after all |
