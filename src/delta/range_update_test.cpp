@@ -2,9 +2,8 @@
 
 #include "delta/base_matcher.h"
 #include "delta/range_update.h"
+#include "delta/test_segment.h"
 #include "exchange/key_hasher.h"
-#include "exchange/range_summary.h"
-#include "exchange/test_exchange.h"
 
 namespace prefixsort {
 namespace {
@@ -35,20 +34,7 @@ class Nights {
     std::function<void(const TestChannel::Call&, pb::SliceReply&)> change_reply;
   };
 
-  explicit Nights(const KeyCounts& keys) {
-    KeyFileWriter file(File::create(files_.emplace_back(folder_.new_path())), {Codec::kFast, 512});
-    const Bounds all;
-    pb::Layout layout;
-    layout.set_part_bytes(uint64_t{1} << 50);
-    RangeSummary summary(file, all, layout);
-    for (const Entry& entry : entries_of(keys)) {
-      summary.add(entry);
-      file.add(entry);
-    }
-    pb::SegmentMetadata metadata;
-    summary.finish(metadata);
-    finish_segment(file, metadata);
-  }
+  explicit Nights(const KeyCounts& keys) { write_segment(keys, files_.emplace_back(folder_.new_path())); }
 
   Segment current() const {
     return {file_name(1, pb::KIND_SEGMENT, files_.size() - 1),

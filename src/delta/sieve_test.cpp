@@ -4,8 +4,7 @@
 
 #include "delta/dropped_keys.h"
 #include "delta/range_update.h"
-#include "exchange/range_summary.h"
-#include "exchange/test_exchange.h"
+#include "delta/test_segment.h"
 #include "protocol/rpc.h"
 
 namespace prefixsort {
@@ -36,16 +35,7 @@ class SieveTest : public testing::Test {
  protected:
   Path write_keys(const KeyCounts& keys) {
     const Path path = folder_.new_path();
-    KeyFileWriter file(File::create(path), {Codec::kFast, 512});
-    const Bounds all;
-    RangeSummary summary(file, all, layout_);
-    for (const Entry& entry : entries_of(keys)) {
-      summary.add(entry);
-      file.add(entry);
-    }
-    pb::SegmentMetadata metadata;
-    summary.finish(metadata);
-    finish_segment(file, metadata);
+    write_segment(keys, path);
     return path;
   }
 
