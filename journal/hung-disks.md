@@ -16,3 +16,5 @@ The judge of safety already had a stricter mode for after the commit, in which o
 recovery files would be no quicker. A node that gives its own runs up after a time limit was not built: on a merely slow disk it would sort them again and again.
 
 Half of the 43 s is the wait until the hung node refuses recovery files. [stalled-uploads.md](stalled-uploads.md) has that rule.
+
+Those four runs were reported as failed all the same. The new case had only polled for the commits, so the checker knew of no verdict that could explain the tables. It now also waits for each job, with the same limits.

@@ -42,3 +42,9 @@ Medians and ranges of three runs; the keys are from `prefixsort gen urls --bytes
 | plain | 6.0 GB/s (4.3 to 6.0) | 4.5 MiB |
 | zstd, default level | 510 MB/s (509 to 612) | 7.1 MiB |
 | a million one-line files in one folder | listed in 3.8 s (3.5 to 3.9), read in 22 s (21 to 22) | 6.4 MiB |
+
+## Naming two missing files
+
+A fault case found an error that named no file. The sketch of names put each file in two of 16 cells, so two missing files met in both one time in 64.
+It now has eight more cells, each of which takes a file with even odds, and files that are found are taken out to free others. That is 960 bytes a listing for 768, with 32 bytes of a path for 40.
+Up to three missing files were all named in 1,000 of 1,000 lists. On paper, four hash functions over the same 16 cells would still miss one time in 256, and an exact list grows with the files.
