@@ -1,13 +1,12 @@
 #include "node/store.h"
 
-#include <sys/file.h>
-
 #include <array>
 #include <charconv>
 
 #include "base/log.h"
 #include "exchange/recovery_file.h"
 #include "load/chunk_file.h"
+#include "node/data_folder.h"
 
 namespace prefixsort {
 namespace {
@@ -46,23 +45,6 @@ pb::FileName as_kind(pb::FileName name, pb::Kind kind) {
 
 pb::FileName published_name(const pb::FileName& name) {
   return name.kind() == pb::KIND_LAYER ? as_kind(name, pb::KIND_SEGMENT) : name;
-}
-
-// Keeps a second process out, and one node from taking another's disk.
-File claim_folder(const Path& folder, const std::string& node_name) {
-  make_folder(folder);
-  File lock = File::open_for_writing(folder / "lock");
-  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0) {
-    fail(Fault::kFailed, "another node is running in {}; stop it first", folder.string());
-  }
-  const Path path = folder / "identity";
-  const std::string identity = fmt::format("prefixsort data folder, version 1, of node {}\n", node_name);
-  if (!fs::exists(path)) write_file(path, identity);
-  if (read_file(path) != identity) {
-    fail(Fault::kFailed, "{} belongs to another node or a later version; give {} a folder of its own",
-         path.string(), node_name);
-  }
-  return lock;
 }
 
 pb::FileInfo read_info(const Path& path, const pb::FileName& name) {
