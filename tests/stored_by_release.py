@@ -89,6 +89,15 @@ def fill_nights(cluster):
         cluster.run("load", "grown", *(cluster.inputs / name for name in names))
 
 
+def fill_takedowns(cluster):
+    """From 0.6.0 on: one that a job has applied and that is then lifted, and one that only hides."""
+    cluster.run("submit", "taken-down", stdin=as_lines(KEYS))
+    cluster.run("takedown", "add", "taken-down", "--prefix", "org,host1")
+    cluster.run("submit", "taken-down", stdin=as_lines(KEYS))
+    cluster.run("takedown", "lift", "taken-down", 1)
+    cluster.run("takedown", "add", "taken-down", "--keys", "-", stdin=b"org,hot)/\n")
+
+
 def fill(cluster):
     for at, node in enumerate(NODES):
         (cluster.inputs / node).write_bytes(as_lines(KEYS[at :: len(NODES)]))
@@ -115,6 +124,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
             fill_nights(cluster)
+            fill_takedowns(cluster)
             fill(cluster)
         cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
         # etcd's folders are large and name their ports. The keepers have the same records.

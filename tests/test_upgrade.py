@@ -6,11 +6,12 @@ import tarfile
 
 import pytest
 from cluster_fixture import wait_until
-from sorted_keys import read, table_names
+from sorted_keys import as_lines, read, table_names
 from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, NIGHTS, TABLES, keys_of, submit_files
 
-RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", "0.4.0", "0.5.0"], TABLES | CDX_TABLES)
-WITH_NIGHTS = ["0.4.0", "0.5.0"]
+WITH_TAKEDOWNS = ["0.6.0"]
+WITH_NIGHTS = ["0.4.0", "0.5.0", *WITH_TAKEDOWNS]
+RELEASES = {"0.1.0": TABLES} | dict.fromkeys(["0.2.0", "0.3.0", *WITH_NIGHTS], TABLES | CDX_TABLES)
 
 
 def restore(cluster, archive, lost):
@@ -35,7 +36,8 @@ def restore(cluster, archive, lost):
 def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
     tables = RELEASES[release]
-    assert sorted(table_names(cluster)) == sorted([*tables] + ["nightly"] * (release in WITH_NIGHTS))
+    others = ["nightly"] * (release in WITH_NIGHTS) + ["taken-down"] * (release in WITH_TAKEDOWNS)
+    assert sorted(table_names(cluster)) == sorted([*tables, *others])
     for table, (_, keys) in tables.items():
         assert read(cluster, table) == keys
         assert read(cluster, table, "--prefix", "org,host3") == [
@@ -83,3 +85,13 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     cluster.run("submit", "again", "--dataset", "grown")
     assert read(cluster, "again") == keys_of(NIGHTS[3])
     assert not list(cluster.folder.glob("*/data/*/damaged-*"))
+
+
+@pytest.mark.parametrize("release", WITH_TAKEDOWNS)
+def test_takedowns_stay_in_force_or_lifted(cluster, release):
+    restore(cluster, ARCHIVES / f"{release}.tar.xz", None)
+    shown = sorted(key for key in KEYS if key != b"org,hot)/")
+    assert read(cluster, "taken-down@1") == shown
+    assert read(cluster, "taken-down") == [key for key in shown if not key.startswith(b"org,host1")]
+    cluster.run("submit", "taken-down", stdin=as_lines(KEYS))
+    assert read(cluster, "taken-down") == shown
