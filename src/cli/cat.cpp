@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -30,7 +31,7 @@ void define_cat(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("cat", "Print a table's keys, in order");
   command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
   command.add_option("--part", selection.part, "Only this part, counted from 0")
-      ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""))
+      ->transform(decimal(0))
       ->type_name("K");
   command.add_option("--prefix", selection.prefix, "Only keys that start with this")->type_name("P");
   command.add_option("--from", selection.bounds.from, "Only keys from this one on")->type_name("KEY");

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/size.h"
+#include "cli/arguments.h"
 #include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -38,7 +39,8 @@ void add_settings(CLI::App& command, NodeSettings& settings) {
   command
       .add_option("--threads", settings.threads,
                   "Threads for each node (default: its share of its machine's cores)")
-      ->check(CLI::Range(1, 1024));
+      ->transform(decimal(1, 1024))
+      ->type_name("N");
   command
       .add_option("--input-root", settings.input_roots,
                   "Nodes read only under these folders or s3:// prefixes (default: the current folder)")
@@ -65,11 +67,11 @@ void define_up(CLI::App& parent) {
   command->add_option("--dir", request->folder, "The folder for its file, data and logs")
       ->required()
       ->type_name("DIR");
-  command->add_option("--nodes", request->nodes, "How many nodes")->check(CLI::Range(0, kMostLocalNodes));
+  command->add_option("--nodes", request->nodes, "How many nodes")->transform(decimal(0, kMostLocalNodes));
   command->add_option("--machines", request->machines, "How many machine labels (default: one a node)")
-      ->check(CLI::Range(0, kMostLocalNodes));
+      ->transform(decimal(0, kMostLocalNodes));
   command->add_option("--racks", request->racks, "How many rack labels to deal the machines to")
-      ->check(CLI::Range(1, kMostLocalNodes));
+      ->transform(decimal(1, kMostLocalNodes));
   add_settings(*command, request->settings);
   command->callback([request] { bring_up(*request); });
 }
@@ -129,9 +131,11 @@ void define_init(CLI::App& parent) {
       ->required()
       ->type_name("DIR");
   const CLI::Option* hosts =
-      command->add_option("--hosts", "Names or addresses with commas between, or a file of them")->required();
+      command->add_option("--hosts", "Names or addresses with commas between, or a file of them")
+          ->required()
+          ->type_name("LIST");
   command->add_option("--port", request->first_port, "The first of five ports on each host")
-      ->check(CLI::Range(1, 65530))
+      ->transform(decimal(1, 65530))
       ->capture_default_str();
   command
       ->add_option("--data-dir", request->data_folder,

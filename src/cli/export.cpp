@@ -1,5 +1,6 @@
 #include "base/clock.h"
 #include "base/duration.h"
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
@@ -62,7 +63,7 @@ void define_export(CLI::App& program) {
       ->capture_default_str();
   command
       .add_option("--parts", arguments->parts, "Cut into this many files of even size, not the table's parts")
-      ->check(CLI::Range(1, kMaxParts).description(""))
+      ->transform(decimal(1, kMaxParts))
       ->type_name("N");
   command.callback([arguments, load_cluster = add_cluster_option(command)] {
     ClusterClient client(load_cluster());

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/size.h"
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "gen/generate.h"
@@ -99,13 +100,16 @@ void define_gen(CLI::App& program) {
       ->type_name("SIZE")
       ->capture_default_str();
   gen.add_option("--seed", options->seed, "Another seed gives other keys")
+      ->transform(decimal(0, UINT64_MAX))
       ->type_name("N")
       ->capture_default_str();
   gen.add_option("--shards", options->shards, "How many shards to deal the keys to")
-      ->check(CLI::Range(1, 100'000).description(""))
+      ->transform(decimal(1, 100'000))
       ->type_name("N")
       ->capture_default_str();
-  gen.add_option("--shard", options->only_shard, "Write only this shard, counted from 0")->type_name("K");
+  gen.add_option("--shard", options->only_shard, "Write only this shard, counted from 0")
+      ->transform(decimal(0))
+      ->type_name("K");
   gen.add_option("-o,--dir", options->folder, "Write DIR/keys-00000.txt and so on, not standard output")
       ->type_name("DIR");
   define_nights(gen, *options);

@@ -1,8 +1,12 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
 #include <vector>
 
 #include "base/error.h"
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
@@ -20,7 +24,17 @@ std::vector<Definition>& definitions() {
   return all;
 }
 
+// A file that got the number of a closed stream would be read or written in its place. What stands in can be
+// neither, even if it is opened again as /dev/stdin.
+void hold_closed_streams() {
+  int descriptor = 0;
+  while ((descriptor = ::open("/", O_PATH)) >= 0 && descriptor <= STDERR_FILENO) {
+  }
+  ::close(descriptor);
+}
+
 int run(int argc, char** argv) {
+  hold_closed_streams();
   CLI::App program("Sorts newline-delimited keys, on one machine or a cluster.", "prefixsort");
   program.set_version_flag("--version", PREFIXSORT_VERSION);
   program.require_subcommand(1);
@@ -31,14 +45,9 @@ int run(int argc, char** argv) {
   for (const Definition& one : definitions()) {
     if (!alone || is_named(one)) one.define(program);
   }
-  // CLI11 would take this word for the end of the command, and so leave a file out without a word.
-  for (int at = 1; at < argc && std::string_view(argv[at]) != "--"; ++at) {
-    if (std::string_view(argv[at]) == "++")
-      fail(Fault::kUsage, "write a file named ++ as ./++, and a value as --option=++");
-  }
   ClusterClient::report_obstacle = [](const std::string& why) { tell("waiting for a leader: {}", why); };
   try {
-    program.parse(argc, argv);
+    program.parse(spell_out(program, std::span(argv + 1, argv + argc)));
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? 0 : 2;
   }

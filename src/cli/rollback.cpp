@@ -1,3 +1,4 @@
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -16,7 +17,7 @@ void define_rollback(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("rollback", "Make a kept version of a table current again");
   command.add_option("table", options->table, "The table")->required()->type_name("TABLE");
   command.add_option("version", options->version, "The version; by default, the one before the current")
-      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->transform(decimal(1))
       ->type_name("N");
   command.callback([options, load_cluster = add_cluster_option(command)] {
     ClusterClient client(load_cluster());

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/size.h"
+#include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/file_operands.h"
 #include "sorter/machine.h"
@@ -115,7 +116,6 @@ void define_sort(CLI::App& program) {
   auto arguments = std::make_shared<Arguments>();
   SortOptions& options = arguments->options;
   options.threads = std::min(usable_cores(), kMostDefaultThreads);
-  const CLI::Validator not_empty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");
   const CLI::Validator known_check(
       [](const std::string& text) {
         const bool known = text == "true" || text == "diagnose-first" || text == "quiet" || text == "silent";
@@ -129,12 +129,10 @@ void define_sort(CLI::App& program) {
       add_file_operands(*command, options.inputs, "Plain, gzip or zstd; none, or -, is standard input");
   command->add_option("--files0-from", arguments->files_from, "Read the files named here, each ended by NUL")
       ->type_name("FILE")
-      ->check(not_empty)
       ->excludes(files);
   CLI::Option* output =
       command->add_option("-o,--output", options.output, "Write here, atomically; it may be an input")
-          ->type_name("FILE")
-          ->check(not_empty);
+          ->type_name("FILE");
   command->add_flag("-u,--unique", options.unique, "Keep one of equal lines; with -c, refuse equal lines");
   command->add_flag("-m,--merge", arguments->merge, "Merge files that are already sorted");
   CLI::Option* check = command
@@ -150,22 +148,20 @@ void define_sort(CLI::App& program) {
       ->add_option("-S,--buffer-size", arguments->memory,
                    "Most memory to use (default: half of what is free)")
       ->type_name("SIZE")
-      ->take_last()
-      ->check(not_empty);
+      ->take_last();
   command
       ->add_option("-T,--temporary-directory", options.scratch_folders,
                    "Scratch folder; may be repeated (default: $TMPDIR, or /tmp)")
       ->type_name("DIR")
-      ->allow_extra_args(false)
-      ->check(not_empty);
+      ->allow_extra_args(false);
   command->add_option("--parallel", options.threads, "Most threads to use (default: one a core, up to 32)")
       ->type_name("N")
       ->take_last()
-      ->check(CLI::Range(1, 1'000'000).description(""));
+      ->transform(decimal(1, 1'000'000));
   command->add_option("--batch-size", options.batch_size, "With -m, the most files to read at once")
       ->type_name("N")
       ->take_last()
-      ->check(CLI::Range(2, INT_MAX).description(""));
+      ->transform(decimal(2, INT_MAX));
   command
       ->add_option("--compress-program", arguments->compress_program,
                    "Compress scratch files; a built-in codec is used, and PROGRAM is not run")

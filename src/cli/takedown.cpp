@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "cli/arguments.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -82,7 +83,7 @@ void define_takedown(CLI::App& program) {
   define("lift", lift, "End a takedown")
       .add_option("id", options->id, "The takedown")
       ->required()
-      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
+      ->transform(decimal(1))
       ->type_name("ID");
 }
 
