@@ -17,9 +17,9 @@ PIN_SECONDS = 30  # how long a version's files stay after its last read
 NETWORK_CLAIMS: list[socket.socket] = []  # held until the process ends
 
 
-def run(*words, stdin=b"", check=True, timeout=120, env=None, cwd=None):
+def run(*words, stdin=b"", check=True, timeout=120, env=None, cwd=None, program=(BINARY,)):
     """Runs prefixsort and returns the finished process, whose output is bytes."""
-    command = [str(word) for word in (BINARY, *words)]
+    command = [str(word) for word in (*program, *words)]
     environment = {name: value for name, value in os.environ.items() if name != "PREFIXSORT_CLUSTER"}
     environment["RES_OPTIONS"] = "attempts:0"  # made-up host names go to no name server
     done = subprocess.run(
@@ -184,15 +184,15 @@ class Hosts:
 
     Each host gets a copy of the cluster's folder when it first starts. Commands use the original."""
 
-    def __init__(self, folder, machines, env=None, racks=None):
+    def __init__(self, folder, machines, env=None, racks=None, memory="64M", options=()):
         self.folder = Path(folder)
         self.file = self.folder / "config" / "cluster.json"
         self.env = {"PREFIXSORT_CLUSTER": str(self.file)} | (env or {})
         self.processes = {}
         self.network = own_network()
         hosts = ",".join(self.host(at) + (f" rack={racks[at]}" if racks else "") for at in range(machines))
-        options = ["--data-dir", self.folder / "data", "--memory", "64M", "--threads", 1]
-        run("cluster", "init", "--dir", self.file.parent, "--hosts", hosts, *options)
+        options = ["--data-dir", self.folder / "data", "--memory", memory, "--threads", 1, *options]
+        self.run("cluster", "init", "--dir", self.file.parent, "--hosts", hosts, *options)
 
     def __enter__(self):
         return self
@@ -224,12 +224,15 @@ class Hosts:
     def log(self, machine):
         return (self.folder / f"n{machine}.log").read_text()
 
+    def node_program(self, machine):
+        return [str(BINARY)]
+
     def start(self, *machines):
         for machine in machines:
             file = self.file_of(machine)
             if not file.exists():
                 shutil.copytree(self.file.parent, file.parent)
-            words = [str(BINARY), "node", "--cluster", str(file), "--name", f"n{machine}"]
+            words = [*self.node_program(machine), "node", "--cluster", str(file), "--name", f"n{machine}"]
             with (self.folder / f"n{machine}.log").open("a") as log:
                 self.processes[machine] = subprocess.Popen(
                     words, env=os.environ | self.env, stderr=log, start_new_session=True

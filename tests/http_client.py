@@ -29,7 +29,7 @@ class Api:
     def __init__(self, cluster, node=0):
         config = json.loads(cluster.file.read_text())
         self.address = config["nodes"][node]["http_address"]
-        secrets = cluster.folder / config["secrets"]
+        secrets = cluster.file.parent / config["secrets"]
         self.token = (secrets / "token").read_text().strip()
         self.tls = ssl.create_default_context(cafile=secrets / "ca.pem") if config["tls"] else None
 

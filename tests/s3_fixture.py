@@ -146,7 +146,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
     server: Proxy
 
     def relay(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path, self.headers.get("Range")))
         fault = self.server.meddle(self)
         if isinstance(fault, tuple):
@@ -156,10 +156,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         self.close_connection = fault in ("drop", "cut", "lose")
         if fault == "drop":
             return None
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.minio.port)) as upstream:
-            upstream.request(self.command, self.path, body, dict(self.headers))
-            response = upstream.getresponse()
-            data = response.read()
+        response, data = self.ask_server()
         if fault == "lose":
             return None
         self.send_response_only(response.status)
@@ -171,9 +168,25 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         return self.wfile.write(data[: len(data) // 2] if fault == "cut" else data)
 
+    def ask_server(self):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.minio.port)) as upstream:
+            upstream.request(self.command, self.path, self.body, dict(self.headers))
+            response = upstream.getresponse()
+            return response, response.read()
+
+    def forward(self):
+        """The server's own status, headers and body, for `meddle` to change and return."""
+        response, data = self.ask_server()
+        headers = {name.lower(): value for name, value in response.getheaders()}
+        headers.pop("transfer-encoding", None)
+        if self.command != "HEAD":
+            headers.pop("content-length", None)
+        return response.status, headers, data
+
     def answer(self, status, headers, body):
         self.send_response_only(status)
-        for name, value in (headers | {"Content-Length": str(len(body))}).items():
+        length = {} if "content-length" in headers else {"Content-Length": str(len(body))}
+        for name, value in (headers | length).items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else body)
