@@ -39,7 +39,7 @@ class LeaderEnv {
   NodeId self = kNoNode;
   NodeId silent_leader = kNoNode;              // the last one, if it has not been heard from for seconds
   std::shared_ptr<const ClusterFile> cluster;  // replaced only between two steps of the leader
-  std::string catalog_gaps;                    // see Catalog::Term::gaps
+  std::string catalog_lineage;                 // see Catalog::Term::lineage
   // Tests also cut ranges that the planner never would.
   std::function<decltype(make_plan)> planner = make_plan;
 };

@@ -30,8 +30,10 @@ void Inventories::ask(NodeId node) {
   state.asked = std::exchange(state.waiting, {});
   pb::Request request;
   request.mutable_get_inventory()->set_since(state.version);
-  if (state.version == 0)
+  if (state.version == 0) {
     request.mutable_get_inventory()->mutable_open_jobs()->Assign(open_jobs_.begin(), open_jobs_.end());
+    request.mutable_get_inventory()->set_catalog_lineage(env_.catalog_lineage);
+  }
   const auto answered = [this, node, generation = calls_.session(node).generation,
                          asked_ms = env_.steady_ms()](const Reply& reply) {
     if (calls_.session(node).generation != generation) return;
@@ -128,7 +130,7 @@ void Inventories::remove(const std::vector<PlacedFile>& files, Charge charge) {
 void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) {
   order.mutable_delete_files()->set_fence(nodes_[node].fence);
   order.mutable_delete_files()->set_since(nodes_[node].version);
-  order.mutable_delete_files()->set_catalog_gaps(env_.catalog_gaps);
+  order.mutable_delete_files()->set_catalog_gaps(env_.catalog_lineage);
   expect_changes(node, 1);
   ++deletions_[charge.job].orders;
   std::vector<FileKey> files;

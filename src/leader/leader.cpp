@@ -5,10 +5,10 @@
 
 namespace prefixsort {
 
-NodeEnv::NodeEnv(LeaderHost host, std::string gaps) : host_(std::move(host)) {
+NodeEnv::NodeEnv(LeaderHost host, std::string lineage) : host_(std::move(host)) {
   self = host_.self;
   silent_leader = host_.silent_leader;
-  catalog_gaps = std::move(gaps);
+  catalog_lineage = std::move(lineage);
   follow_cluster();
 }
 

@@ -25,7 +25,7 @@ struct LeaderHost {
 // The real clock and network.
 class NodeEnv : public LeaderEnv {
  public:
-  explicit NodeEnv(LeaderHost host, std::string gaps = {});
+  explicit NodeEnv(LeaderHost host, std::string lineage = {});
   ~NodeEnv() override { NodeEnv::take_memory(0); }
 
   void follow_cluster() { cluster = host_.cluster.get(); }
