@@ -1,0 +1,38 @@
+import os
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from cases.runner import is_stress, longest_first, run_case
+
+CORES = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--control", action="store_true", help="leave each case's trigger out")
+    parser.addoption("--variant", action="append", default=[], help="set this argument of the case's `show`")
+    parser.addoption("--at-once", type=int, default=max(3, CORES), help="how many cases run side by side")
+
+
+@pytest.fixture(scope="session")
+def outcome_of(request):
+    """Most cases mostly wait, so all that were chosen start ahead of their tests. Stress cases go last."""
+    control, variants, at_once = map(request.config.getoption, ("--control", "--variant", "--at-once"))
+    if "PYTEST_XDIST_WORKER" in os.environ:  # which cannot know its share of the tests
+        yield lambda name: run_case(name, control, variants)
+        return
+    chosen = [item for item in request.session.items if item.get_closest_marker("case")]
+    names = longest_first(item.callspec.params["name"] for item in chosen)
+    light, heavy = ThreadPoolExecutor(at_once), ThreadPoolExecutor(min(3, max(1, at_once // 8)))
+    others = {name: light.submit(run_case, name, control, variants) for name in names if not is_stress(name)}
+
+    def run_after_the_others(name):
+        wait(others.values())
+        return run_case(name, control, variants)
+
+    futures = others | {name: heavy.submit(run_after_the_others, name) for name in names if is_stress(name)}
+    yield lambda name: futures[name].result()
+    for future in futures.values():
+        future.cancel()
+    light.shutdown()
+    heavy.shutdown()

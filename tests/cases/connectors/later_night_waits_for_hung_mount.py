@@ -1,0 +1,36 @@
+"""A follower's mount of the shared input hangs on a later night. The control is that night --from-scratch."""
+
+import time
+from pathlib import Path
+
+from cases.rig.basics import ROOT
+from cases.rig.disks import Mount
+from cases.rig.inputs import url_text
+from cases.rig.local import LocalCluster
+
+
+def show(control):
+    folder = Path(ROOT)
+    shared = folder / "shared"
+    shared.mkdir()
+    for number in range(3):
+        (shared / f"f{number}").write_bytes(url_text(str(number), 20_000))
+    mount = Mount(shared, folder / "view")
+    cluster = LocalCluster(4, memory="256M", inputs=[shared])
+    victim = next(name for name in ("n0", "n1") if name != cluster.leader())
+    cluster.restart_gently(victim, [(mount.place, shared)])
+    night = ["submit", "t", "--shared", f"{shared}/*", "--patience", "20s"]
+    cluster.must(*night, "--mirror", "before-commit")
+    (shared / "f3").write_bytes(url_text("3", 1000))
+    if cluster.leader() == victim:
+        raise RuntimeError("the wrong node leads")
+    mount.hang()
+    began = time.time()
+    status, _, said = cluster.attempt(*night, *["--from-scratch"] * control, timeout=180)
+    if status is None:
+        return True, "no verdict after 180 s, with --patience 20s: " + cluster.must(
+            "job", "list"
+        ).decode().splitlines()[-1]
+    if status != 0 or cluster.must("cat", "t").count(b"\n") != 61_000:
+        return True, f"exit {status}: {said}"
+    return False, f"committed in {time.time() - began:.1f} s"

@@ -1,0 +1,79 @@
+"""Finds the cases and their marks, and runs each in network, mount and pid namespaces of its own."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from cluster_fixture import BINARY, REPOSITORY
+from faults.network import isolated
+
+HERE = Path(__file__).resolve().parent
+MARKS = HERE / "open"
+OLD_RELEASE = Path(os.environ.get("PREFIXSORT_0_4_0", REPOSITORY / "build" / "releases" / "0.4.0"))
+
+
+class Outcome(NamedTuple):
+    verdict: str  # "held", "bug", "skipped" or "broken"
+    saw: str
+    log: str
+    seconds: float
+    folder: Path
+
+
+class Mark(NamedTuple):
+    issue: str
+    can_miss: bool
+
+
+def all_cases():
+    """Each as AREA/CASE."""
+    paths = sorted(path for path in HERE.glob("*/[!_]*.py") if path.parent.name != "rig")
+    return [f"{path.parent.name}/{path.stem.replace('_', '-')}" for path in paths]
+
+
+def is_stress(name):
+    return name.startswith("stress/")
+
+
+def mark_of(name):
+    path = MARKS / name.partition("/")[2]
+    if not path.exists():
+        return None
+    issue, *rest = path.read_text().splitlines()
+    return Mark(issue, "can miss" in rest)
+
+
+def longest_first(names):
+    seconds = json.loads((HERE / "seconds.json").read_text())
+    return sorted(names, key=lambda name: -seconds.get(name, float("inf")))
+
+
+def run_case(name, control=False, variants=()):
+    # Not under pytest's folder, which other accounts may not enter.
+    folder = Path(tempfile.mkdtemp(prefix="case-")).resolve()
+    environment = {key: value for key, value in os.environ.items() if not key.startswith("AWS_")} | {
+        "PYTHONPATH": str(HERE.parent),
+        "PREFIXSORT_BINARY": str(BINARY.absolute()),
+        "PREFIXSORT_0_4_0": str(OLD_RELEASE.absolute()),
+    }
+    # The shell stays, as the first process, to reap orphans.
+    shell = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
+    began = time.monotonic()
+    with tempfile.NamedTemporaryFile() as result, tempfile.TemporaryFile() as log:
+        words = [result.name, name, "control" if control else "trigger", *variants]
+        command = isolated(*shell, sys.executable, "-u", "-m", "cases", *words)
+        subprocess.call(
+            command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
+        verdict, saw = json.loads(result.read() or '["broken", "it left no verdict"]')
+        log.seek(0)
+        text = log.read().decode(errors="replace")
+    if verdict in ("held", "skipped") or verdict == "bug" and mark_of(name) and not control:
+        shutil.rmtree(folder, ignore_errors=True)
+    return Outcome(verdict, saw, text, time.monotonic() - began, folder)
