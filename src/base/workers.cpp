@@ -14,7 +14,8 @@ thread_local int own_waits = 0;
 
 }  // namespace
 
-Workers::Workers(unsigned max_threads, int niceness) : max_threads_(max_threads), niceness_(niceness) {
+Workers::Workers(unsigned max_threads, int niceness, std::optional<Rank> rank)
+    : max_threads_(max_threads), niceness_(niceness), rank_(rank) {
   ::sem_init(&wake_, 0, 0);
 }
 
@@ -64,6 +65,8 @@ void Workers::Waiting::shift(int running) {
 
 void Workers::run() {
   own_pool = this;
+  std::optional<Holding> holding;
+  if (rank_) holding.emplace(*rank_);
   ::pthread_setname_np(::pthread_self(), niceness_ > 0 ? "job" : "pool");
   // On Linux each thread has its own, and the process's id names its first thread.
   ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()),

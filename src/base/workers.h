@@ -6,10 +6,13 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "base/wait_order.h"
 
 namespace prefixsort {
 
@@ -21,7 +24,8 @@ constexpr int kJobNiceness = 5;
 class Workers {
  public:
   // Threads with a higher `niceness` get the cores only when the process's others do not want them.
-  explicit Workers(unsigned max_threads, int niceness = 0);
+  // A pool has a `rank` if other threads of a node wait for its work.
+  explicit Workers(unsigned max_threads, int niceness = 0, std::optional<Rank> rank = std::nullopt);
   ~Workers();  // drops what has not started, and waits for the rest
 
   // Urgent work starts before all other work that has not started. Work of one `group` never takes all of
@@ -54,6 +58,7 @@ class Workers {
 
   unsigned max_threads_;
   int niceness_;
+  std::optional<Rank> rank_;
   std::mutex mutex_;
   // Not a condition variable: in glibc, signalling one can block until a thread that was woken earlier has
   // run, which takes long at a low priority.

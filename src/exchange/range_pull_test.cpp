@@ -141,7 +141,12 @@ TEST(SegmentWriter, KeepsItsTurnFromItsFirstLongKeyOn) {
   TestFolder folder;
   LongKeyTurns turns{.least_key_bytes = 5};
   const auto is_free = [&] {
-    return std::async([&] { return std::unique_lock(turns.mutex, std::try_to_lock).owns_lock(); }).get();
+    try {
+      std::async([&] { turns.turn.take([] { fail(Fault::kCancelled, "it is taken"); }); }).get();
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
   };
   {
     SegmentWriter::Options options{.turns = &turns};

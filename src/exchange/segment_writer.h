@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 
+#include "base/slots.h"
 #include "exchange/key_buffer.h"
 #include "exchange/order.h"
 #include "exchange/range_summary.h"
@@ -14,7 +14,7 @@ namespace prefixsort {
 // turns.
 struct LongKeyTurns {
   size_t least_key_bytes = 0;
-  std::mutex mutex;
+  Slots turn{1, Rank::kLongKeyTurn};
 };
 
 inline Codec segment_codec(const Packing& packing) {
@@ -33,7 +33,7 @@ class SegmentWriter {
     RecoveryWriter* recovery = nullptr;             // written in the same pass
     const pb::SegmentMetadata* original = nullptr;  // if it is rebuilt: it must come out with the same keys
     LongKeyTurns* turns = nullptr;
-    std::function<void()> check;  // called often; may throw to stop
+    std::function<void()> check = [] {};  // called often; may throw to stop
   };
   SegmentWriter(File file, Options options);
 
@@ -49,19 +49,19 @@ class SegmentWriter {
   [[gnu::always_inline]] void add_key(Padded key, uint32_t lcp, uint64_t count) {
     const Entry entry{key, lcp, options_.layout.unique() ? 1 : count};
     if (options_.turns != nullptr && key.size() >= options_.turns->least_key_bytes && !turn_) [[unlikely]]
-      turn_ = std::unique_lock(options_.turns->mutex);
+      turn_ = options_.turns->turn.take(options_.check);
     file_.add<Padded>(entry);
     if (options_.recovery != nullptr) options_.recovery->add(entry);
     summary_.add({key, lcp, count});
-    if (summary_.distinct_keys() % 4096 == 0 && options_.check) options_.check();
+    if (summary_.distinct_keys() % 4096 == 0) options_.check();
   }
 
   // Completes `metadata` with the totals, edges and parts, and stores it. Does not sync.
   pb::SegmentMetadata finish(pb::SegmentMetadata metadata);
-  bool has_long_keys() const { return turn_.owns_lock(); }
+  bool has_long_keys() const { return turn_ != nullptr; }
 
  private:
-  std::unique_lock<std::mutex> turn_;  // from the first long key on
+  std::shared_ptr<void> turn_;  // from the first long key on
   Options options_;
   KeyFileWriter file_;
   OrderWriter order_;

@@ -34,6 +34,11 @@ struct HeldInput {
   std::map<uint64_t, pb::FileDigests> digests;  // by source
 };
 
+struct HeldRemovals {
+  Slots turn{1, Rank::kRemovals};  // guards the lists, and can be waited for with a check
+  std::shared_ptr<const Removals> lists;
+};
+
 // What all of a node's services share.
 struct NodeContext {
   NodeContext(const ClusterFile& file, NodeId id);
@@ -68,7 +73,7 @@ struct NodeContext {
   Network network;
   Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2, limits.threads};
   // More ranges than that would only push each other out of the cache.
-  Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once)};
+  Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once), Rank::kMergeTurn};
   Tasks tasks;
   WriteBack write_back;
   Plans plans{network};
@@ -76,7 +81,7 @@ struct NodeContext {
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
   HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", limits.sieve_bytes, buffers,
                           [this](const Path& path) { return create_cold(path); }}};
-  PerJob<std::shared_ptr<const Removals>> removals;
+  PerJob<HeldRemovals> removals;
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<HeldInput> input_files;
 

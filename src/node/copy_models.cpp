@@ -26,12 +26,12 @@ std::shared_ptr<const CopyModels::Trained> CopyModels::find(const pb::FileName& 
 
 std::shared_ptr<const CopyModels::Trained> CopyModels::get(const pb::FileName& name) {
   const std::lock_guard turn(training_);
-  const std::unique_lock memory(sort_memory_, std::try_to_lock);
+  const SortMemory::Token memory = sort_memory_.try_take();
   auto known = find(name);
   const uint64_t most_bytes = most_sample_bytes_ / kSampleBytesPerModelByte;
   // Files may be copied as they come, and then the first few cannot pay for a good model.
   const auto is_good_enough = [&](uint64_t bytes) { return known && bytes <= 3 * known->allowed_bytes; };
-  if (!memory.owns_lock() || is_good_enough(most_bytes)) return known;
+  if (!memory || is_good_enough(most_bytes)) return known;
   const std::vector<pb::FileInfo> held = store_.infos(name.job(), name.kind());
   uint64_t held_bytes = 0;
   std::vector<pb::FileName> sampled;

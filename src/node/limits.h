@@ -28,7 +28,8 @@ struct Limits {
     window_bytes = std::clamp<uint64_t>(shared_bytes / 7, 8 << 20, 128 << 20);
     constexpr uint64_t kTrainingBytesPerSampleByte = 40;  // on random bytes; text takes about ten
     training_bytes = std::min<uint64_t>(sort_bytes / kTrainingBytesPerSampleByte, 5 << 20);
-    training_beside_sort_bytes = std::min(training_bytes, shared_bytes / 8 / kTrainingBytesPerSampleByte);
+    beside_sort_bytes = shared_bytes / 8;
+    training_beside_sort_bytes = std::min(training_bytes, beside_sort_bytes / kTrainingBytesPerSampleByte);
     sample_bytes = std::max<uint64_t>(5 << 20, shared_bytes / 32);
     merge_bytes = shared_bytes / 8 / ranges_at_once;
     long_key_bytes = merge_bytes / 12;
@@ -57,6 +58,7 @@ struct Limits {
   bool may_bypass_cache;  // which takes a few MiB of buffers a thread
   uint64_t sort_bytes;
   uint64_t sieve_bytes;  // of those; the rest sorts the new keys
+  uint64_t beside_sort_bytes;  // for training or a list of removals, while that memory is in use
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input
   uint64_t training_bytes;  // the sample for a text model, if training can borrow the sort's memory

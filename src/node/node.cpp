@@ -309,12 +309,12 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       });
       return true;
     case pb::Request::kTrainModels:
-      answer_on(training_, call, [=, this] {
+      answer_on(training_, call, [=, this, task = context_.tasks.add(job)] {
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
-        const std::unique_lock memory(context_.sort_memory, std::try_to_lock);
+        const SortMemory::Room room = context_.sort_memory.take_any([&] { task->check(); });
         const Limits& limits = context_.limits;
         return train_models(context_.store.open_runs(source), request->train_models(),
-                            memory ? limits.training_bytes : limits.training_beside_sort_bytes);
+                            room.is_whole ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;
     default:

@@ -57,8 +57,8 @@ class Node {
   int64_t next_hashes_check_ms_ = 0;
 
   // Work waits only for pools further down this list, on any node, so the pools cannot deadlock. Two also
-  // wait for their own pool on other nodes, along a tree and with a timeout. Any work may wait for
-  // `sort_memory`, so whoever holds that waits for no pool above `files_`.
+  // wait for their own pool on other nodes, along a tree and with a timeout. base/wait_order.h puts locks and
+  // loans into the same order, and asserts it.
   Workers exporting_{export_slots(*context_.cluster.get()), 19};  // jobs get the cores first
   Workers sorting_{1, kJobNiceness};
   // Any node can own a range, but only this one can serve its slices, so serving gets the cores first.
@@ -66,9 +66,9 @@ class Node {
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
   Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
   Workers training_{1, kJobNiceness};
-  Workers serving_{context_.limits.serving_threads, kJobNiceness};
-  Workers syncing_{3};  // needs the plan to unpack a recovery file
-  Workers files_{context_.limits.serving_threads};
+  Workers serving_{context_.limits.serving_threads, kJobNiceness, Rank::kServing};
+  Workers syncing_{3, 0, Rank::kSyncing};  // needs the plan to unpack a recovery file
+  Workers files_{context_.limits.serving_threads, 0, Rank::kFiles};
   Workers reads_{context_.limits.serving_threads};  // so that no look-up queues behind an upload
   Workers planning_{kJobsAtOnce};                   // waits for its parent's plan
   Workers records_{1};

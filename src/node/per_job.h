@@ -23,6 +23,10 @@ class PerJob {
     if (!found) found = std::make_shared<Locked>();
     return found;
   }
+  bool has(uint64_t job) {
+    const std::lock_guard lock(mutex_);
+    return values_.contains(job);
+  }
   void forget(uint64_t job) {
     const std::lock_guard lock(mutex_);
     values_.erase(job);

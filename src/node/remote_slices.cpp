@@ -207,6 +207,7 @@ bool RemoteSlices::take_piece(size_t position, pb::SliceReply& piece) {
 }
 
 SliceChannel::Answer RemoteSlices::next() {
+  Holding::before_wait(Rank::kServing);
   for (auto lock = node_.puller.lock();; changed_.wait_for(lock, std::chrono::milliseconds(kTickMs))) {
     if (error_) throw Error(*error_);
     if (update_ != nullptr) update_->wait();

@@ -14,6 +14,7 @@ using Check = std::function<void()>;
 std::string ask(NodeContext& node, uint64_t job, NodeId peer, const pb::Request& request,
                 const Check& check) {
   constexpr int64_t kReplyTimeoutMs = 30'000;
+  Holding::before_wait(Rank::kFiles);
   Calls calls(node.network, check);
   calls.start(0, peer, request, {{job, Counter::kLoad}, kReplyTimeoutMs});
   return calls.next_success().reply.body;
@@ -51,7 +52,7 @@ File fetch_chunk(NodeContext& node, uint64_t job, const pb::RemovalChunks::Place
 }
 
 SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks& chunks, pb::Chunk::Role role,
-                       const Check& check) {
+                       uint64_t memory_bytes, const Check& check) {
   std::vector<const pb::RemovalChunks::Placed*> left;
   Totals expected;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks()) {
@@ -68,7 +69,7 @@ SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks&
     left.pop_back();
     return piece;
   });
-  const Runs runs = write_runs(lines, {.memory_bytes = node.limits.sort_bytes,
+  const Runs runs = write_runs(lines, {.memory_bytes = memory_bytes,
                                        .expected_bytes = expected.bytes,
                                        .cursors_bytes = node.limits.merge_bytes,
                                        .file = kSourceRunOptions,
@@ -84,12 +85,13 @@ SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks&
 std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
                                               const pb::RemovalChunks& chunks, bool hashes_matches,
                                               const Check& check) {
-  std::unique_lock memory(node.sort_memory, std::defer_lock);
-  if (!chunks.chunks().empty()) memory.lock();
+  // Slices may be waiting for these lists, and loans for those slices.
+  const auto room = chunks.chunks().empty() ? SortMemory::Room() : node.sort_memory.take_any(check);
+  const uint64_t memory_bytes = room.is_whole ? node.limits.sort_bytes : node.limits.beside_sort_bytes;
   try {
     return std::make_shared<const Removals>(
-        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_KEYS, check),
-        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, check), HiddenKeys(chunks.taken_down()),
+        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_KEYS, memory_bytes, check),
+        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, memory_bytes, check), HiddenKeys(chunks.taken_down()),
         hashes_matches);
   } catch (const Error& error) {
     // Chunks are our own files, so this is damage, and the next try may fare better.
@@ -99,15 +101,19 @@ std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
 
 }  // namespace
 
-std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job, const Check& check) {
+std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job, const Check& callers_check) {
   const auto held = node.removals.of(job);
-  const std::lock_guard lock(held->mutex);
-  if (held->value) return held->value;
+  const auto check = [&] {
+    callers_check();
+    if (!node.removals.has(job)) fail(Fault::kCancelled, "the job has ended");
+  };
+  const auto turn = held->value.turn.take(check);
+  if (held->value.lists) return held->value.lists;
   const pb::RemovalChunks chunks = locate(node, job, true, check);
   uint64_t listed_keys = 0;
   for (const pb::RemovalChunks::Placed& placed : chunks.chunks())
     listed_keys += placed.chunk().role() == pb::Chunk::REMOVED_KEYS ? placed.chunk().totals().keys() : 0;
-  return held->value = sort_removals(node, job, chunks, listed_keys <= kMostHashedKeys, check);
+  return held->value.lists = sort_removals(node, job, chunks, listed_keys <= kMostHashedKeys, check);
 }
 
 std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job, const Check& check) {

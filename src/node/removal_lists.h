@@ -4,10 +4,10 @@
 
 namespace prefixsort {
 
-// A job's removals. The first call fetches their chunks, as `load` bytes, and sorts them, so the caller must
-// not hold the sort's memory. `check` is called often, and may throw to stop.
+// A job's removals. The first call fetches their chunks, as `load` bytes, and sorts them. It waits for no other
+// sort, and ends with the job. The check is called often, and may throw to stop.
 std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
-                                               const std::function<void()>& check);
+                                               const std::function<void()>& callers_check);
 
 // Where the lists are applied by range: only the job's takedowns, or only some chunks of the lists.
 std::shared_ptr<const Removals> fetch_takedowns(NodeContext& node, uint64_t job,

@@ -36,6 +36,7 @@ pb::Receipt send_draft(NodeContext& node, const Draft& draft, const pb::FileName
   if (parcel != nullptr) pack_draft(node, charge.job, draft, *parcel, packed);
   const File file = File::open((parcel != nullptr ? packed : draft).path());
   const auto check = [&] { task.check(target); };
+  Holding::before_wait(Rank::kSyncing);
   return with_metadata(draft, send_file(node.network, file, target, name, charge, check, parcel));
 }
 

@@ -107,7 +107,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   SourceDigester digester(node, command, pieces, reading);
   const uint64_t free_bytes = usable_memory_bytes();
   const ReadAheadOptions ahead = read_ahead_for(node.limits, expected_bytes, free_bytes);
-  std::unique_lock memory(node.sort_memory);
+  SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
   trim_heap();  // the sort maps pages of its own, and so cannot use what others have freed
   std::optional<Sieve> sieve;
   uint64_t memory_bytes = node.limits.sort_bytes;
@@ -132,7 +132,7 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   if (sieve) *metadata.mutable_sifted() = sieve->finish(File::create(dropped.path()));
   const Totals known = sieve ? sieve->known() : Totals();
   sieve.reset();
-  memory.unlock();
+  memory.reset();
   const Draft filtered(node.store.draft_path());
   if (command.has_removals() && runs.totals.keys > 0) {
     // Beside this much input the whole lists are cheap, and the keys that stay then prove their share of D.
@@ -176,7 +176,7 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
         metadata, [&](const Totals&) { files.check_unchanged(shares, count); }, kept);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
-    const std::lock_guard memory(node.sort_memory);
+    const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
     return Sieve::would_find_keys(kept, [&](uint32_t share, uint32_t of) {
       return std::make_unique<LineReader>(files.shares({share}, of),
                                           LineReaderOptions{.max_window_bytes = node.limits.window_bytes});
