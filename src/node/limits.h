@@ -57,7 +57,7 @@ struct Limits {
   size_t copy_models;     // of other nodes
   bool may_bypass_cache;  // which takes a few MiB of buffers a thread
   uint64_t sort_bytes;
-  uint64_t sieve_bytes;  // of those; the rest sorts the new keys
+  uint64_t sieve_bytes;        // of those; the rest sorts the new keys
   uint64_t beside_sort_bytes;  // for training or a list of removals, while that memory is in use
   uint64_t spill_bytes;
   uint64_t window_bytes;    // of zstd input

@@ -91,8 +91,8 @@ std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
   try {
     return std::make_shared<const Removals>(
         sort_chunks(node, job, chunks, pb::Chunk::REMOVED_KEYS, memory_bytes, check),
-        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, memory_bytes, check), HiddenKeys(chunks.taken_down()),
-        hashes_matches);
+        sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, memory_bytes, check),
+        HiddenKeys(chunks.taken_down()), hashes_matches);
   } catch (const Error& error) {
     // Chunks are our own files, so this is damage, and the next try may fare better.
     throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());

@@ -4,8 +4,8 @@
 
 namespace prefixsort {
 
-// A job's removals. The first call fetches their chunks, as `load` bytes, and sorts them. It waits for no other
-// sort, and ends with the job. The check is called often, and may throw to stop.
+// A job's removals. The first call fetches their chunks, as `load` bytes, and sorts them. It waits for no
+// other sort, and ends with the job. The check is called often, and may throw to stop.
 std::shared_ptr<const Removals> fetch_removals(NodeContext& node, uint64_t job,
                                                const std::function<void()>& callers_check);
 

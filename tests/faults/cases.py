@@ -20,6 +20,7 @@ from . import (
     stalls,
     takedowns,
     tended,
+    unlike,
     waiting,
 )
 
@@ -35,6 +36,6 @@ CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
 SCENARIOS |= {f"{name}_on_four": play for name, play in SCENARIOS.items() if name.startswith(TWO_LOST)}
 CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained_keeper_hands_over": (7, 7)}
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
-SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES
+SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)

@@ -30,7 +30,8 @@ def flood(client: Client, turn: int) -> str:
 
 def start_anew(client: Client, turn: int) -> str:
     recipe = ("url", 60 + turn, 4 << 20)
-    return str(client.submit("anew", recipe, "shared", "--from-scratch", removed=make_keys(recipe)[::9])["job"])
+    removed = make_keys(recipe)[::9]
+    return str(client.submit("anew", recipe, "shared", "--from-scratch", removed=removed)["job"])
 
 
 USERS = {"rewritten": rewrite, "flooded": flood, "anew": start_anew}
