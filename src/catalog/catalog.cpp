@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "catalog/keeper.h"
 #include "catalog/keeper_feed.h"
+#include "catalog/number_file.h"
 #include "catalog/recovery.h"
 
 namespace prefixsort {
@@ -48,11 +49,12 @@ class LeaderTerm final : public Catalog::Term {
     --shared_->terms;
   }
 
-  void begin() {
-    Recovered recovered = recover(keepers_, store_, shared_->options.cluster()->keepers);
+  void begin(Founding own) {
+    Recovered recovered = recover(keepers_, store_, *shared_->options.cluster(), own);
     records_ = std::move(recovered.records);
     config_ = recovered.config;
-    *gaps_.mutable_gaps() = config_.gaps();
+    *lineage_.mutable_gaps() = config_.gaps();
+    lineage_.set_founding(config_.founding());
     head_ = recovered.head;
     epoch_ = head_.epoch;
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
@@ -65,7 +67,7 @@ class LeaderTerm final : public Catalog::Term {
 
   uint64_t epoch() const override { return epoch_; }
   Catalog::Records take_records() override { return std::move(records_); }
-  std::string gaps() const override { return gaps_.SerializeAsString(); }
+  std::string lineage() const override { return lineage_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
   bool falters() const override { return lease_->falters(); }
 
@@ -136,7 +138,7 @@ class LeaderTerm final : public Catalog::Term {
   EtcdStore store_;
   Stamp head_;
   keeper::Config config_;
-  keeper::Config gaps_;  // has nothing else
+  keeper::Config lineage_;  // has only the founding and the gaps
   std::unique_ptr<KeeperFeed> feed_;
   std::jthread config_thread_;
 };
@@ -145,7 +147,11 @@ class LeaderTerm final : public Catalog::Term {
 
 struct Catalog::State {
   explicit State(Options options)
-      : keeper(options.folder), shared(std::make_shared<Shared>(std::move(options))) {}
+      : keeper(options.folder), shared(std::make_shared<Shared>(std::move(options))) {
+    if (const Founding founding = keeper.founding(); founding == served()) joined = founding;
+  }
+
+  Founding served() const { return read_founding(served_file(*shared->options.cluster())); }
 
   // A key that this node left behind, in an earlier term or life, need not be waited out.
   bool is_left_over(const LeaderKey& key) const {
@@ -161,6 +167,8 @@ struct Catalog::State {
 
   Keeper keeper;
   std::shared_ptr<Shared> shared;
+  std::atomic<Founding> joined = kNoFounding;  // both the folder and the host are on record for it
+  std::atomic<Founding> refused = kNoFounding;
   std::mutex campaign_mutex;
   int64_t rest_until_ms = 0;
   std::mutex obstacle_mutex;
@@ -194,7 +202,7 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
     if (!lease) return nullptr;
     won_ms = steady_ms();
     auto term = std::make_unique<LeaderTerm>(state.shared, access, std::move(lease));
-    term->begin();
+    term->begin(state.keeper.founding());
     state.note_obstacle({});
     return term;
   } catch (const Error& error) {
@@ -207,8 +215,30 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
 
 uint64_t Catalog::scrub() { return state_->keeper.scrub(); }
 
-void Catalog::keep_if_given_up(const std::string& gaps) {
-  if (!gaps.empty()) state_->keeper.keep_if_in_gap(gaps);
+bool Catalog::has_joined(const std::string& lineage) const {
+  return parse_config(lineage).founding() == state_->joined;
+}
+
+void Catalog::join(const std::string& lineage) {
+  if (has_joined(lineage)) return;
+  const Options& options = state_->shared->options;
+  const Founding founding = parse_config(lineage).founding();
+  if (!state_->keeper.join(founding)) {
+    const std::string cause = fmt::format("{} belongs to another catalogue, and is not used: {}",
+                                          options.folder.parent_path().string(), kForeignFolderAdvice);
+    if (state_->refused.exchange(founding) != founding) write_log("foreign_folder", cause);
+    throw Error(Fault::kFailed, cause);
+  }
+  try {
+    if (state_->served() != founding) write_number_file(served_file(*options.cluster()), founding, 0644);
+  } catch (const Error& error) {
+    log("founding_not_noted", "{}", error.what());  // any other keeper's host will do
+  }
+  state_->joined = founding;
+}
+
+void Catalog::keep_if_given_up(const std::string& lineage) {
+  if (parse_config(lineage).gaps_size() > 0) state_->keeper.keep_if_given_up(lineage);
 }
 
 void Catalog::forget_obstacle() { state_->note_obstacle({}); }
@@ -222,7 +252,9 @@ std::string Catalog::serve_peer(std::string_view request) {
   keeper::Request message;
   if (!message.ParseFromArray(request.data(), static_cast<int>(request.size())))
     fail(Fault::kCorrupt, "a request to the catalogue's keeper does not parse");
-  return state_->keeper.serve(message).SerializeAsString();
+  keeper::Answer answer = state_->keeper.serve(message);
+  if (answer.standing() != keeper::SOUND) answer.set_served(state_->served());
+  return answer.SerializeAsString();
 }
 
 }  // namespace prefixsort

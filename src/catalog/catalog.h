@@ -38,8 +38,8 @@ class Catalog {
     virtual uint64_t epoch() const = 0;
     // Everything ever confirmed, as of the election. Call once.
     virtual Records take_records() = 0;
-    // Names the writes that `cluster recover` has given up, for `keep_if_given_up`. Empty if there are none.
-    virtual std::string gaps() const { return {}; }
+    // Names the founding, for `join`, and the writes that it has gone on without, for `keep_if_given_up`.
+    virtual std::string lineage() const { return {}; }
     // False for good once the lease may have run out.
     virtual bool holds() const = 0;
     // Whether the lease has gone unrenewed for over half of its time.
@@ -63,9 +63,13 @@ class Catalog {
   void forget_obstacle();
   // Reads this node's copy against its checksums, and returns its size. The leader replaces a damaged one.
   uint64_t scrub();
+  // Call before serving a leader. Makes this node's folder part of its catalogue, or throws if the folder is
+  // of another. It waits for the disk unless the node `has_joined`.
+  void join(const std::string& lineage);
+  bool has_joined(const std::string& lineage) const;
   // Call before deleting files for a leader. If this disk has writes that were given up, it may have the only
   // trace of a confirmed commit, so all of its files are first linked into another folder.
-  void keep_if_given_up(const std::string& gaps);
+  void keep_if_given_up(const std::string& lineage);
   // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
   std::string serve_peer(std::string_view request);
 

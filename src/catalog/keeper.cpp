@@ -1,16 +1,14 @@
-// The folder holds `records` (see record_log.cpp), `reserve` (see reserve.h) and `promise`, one line of text:
-//
-//   promise = "1 " | the highest epoch that fenced this keeper | " " | checksum of that number | LF
+// The folder holds `records` (see record_log.cpp), `reserve` (see reserve.h) and `promise`, the highest epoch
+// that fenced this keeper (see number_file.h).
 //
 // An empty file `kept-EPOCH.SEQUENCE` says that the disk's state at that write has been kept.
 #include "catalog/keeper.h"
 
-#include <charconv>
 #include <random>
 
-#include "base/checksum.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "catalog/number_file.h"
 
 namespace prefixsort {
 namespace {
@@ -26,18 +24,6 @@ uint64_t random_incarnation() {
   return std::uniform_int_distribution<uint64_t>()(source);
 }
 
-std::string promise_text(uint64_t epoch) {
-  return fmt::format("1 {} {:016x}\n", epoch, checksum(std::to_string(epoch)));
-}
-
-std::optional<uint64_t> read_promise(const Path& path) {
-  if (!std::filesystem::exists(path)) return 0;
-  const std::string text = read_file(path);
-  uint64_t epoch = 0;
-  std::from_chars(text.data() + std::min<size_t>(2, text.size()), text.data() + text.size(), epoch);
-  return text == promise_text(epoch) ? std::optional(epoch) : std::nullopt;
-}
-
 }  // namespace
 
 Keeper::Keeper(Path folder) : folder_(std::move(folder)), incarnation_(random_incarnation()) {}
@@ -51,6 +37,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.set_standing(standing_);
   set_stamp(answer.mutable_stamp(), stamp());
   if (log_) answer.set_config(log_->config());
+  answer.set_founding(founding_);
   answer.set_incarnation(incarnation_);
   verified_ = verified_ && standing_ == keeper::SOUND;
   answer.set_verified(verified_);
@@ -66,7 +53,7 @@ uint64_t Keeper::scrub() {
   if (!log_ || standing_ != keeper::SOUND) return 0;
   try {
     log_->check();
-    const std::optional<uint64_t> promise = read_promise(folder_ / kPromiseName);
+    const std::optional<uint64_t> promise = read_number_file(folder_ / kPromiseName);
     if (!promise || *promise < fenced_epoch_)
       fail(Fault::kCorrupt, "{} is damaged", (folder_ / kPromiseName).string());
   } catch (const Error& error) {
@@ -76,20 +63,36 @@ uint64_t Keeper::scrub() {
   return log_->size_bytes();
 }
 
-void Keeper::keep_if_in_gap(const std::string& config) {
+void Keeper::keep_if_given_up(const std::string& config) {
   const std::scoped_lock lock(mutex_);
   if (!exists(folder_ / kLogName)) return;
   if (!loaded_) load();
   keep_later_records(config);
 }
 
+bool Keeper::join(Founding founding) {
+  const std::scoped_lock lock(mutex_);
+  if (!loaded_ && exists(folder_ / kLogName)) load();
+  if (!may_join(founding_, founding)) return false;
+  write_founding(founding);
+  return true;
+}
+
+void Keeper::write_founding(Founding founding) {
+  if (founding_ == founding) return;
+  reserve_.draw_for([&] { write_number_file(founding_file(folder_.parent_path()), founding); });
+  founding_ = founding;
+}
+
 void Keeper::load() {
   make_folder(folder_);
-  const std::optional<uint64_t> promise = read_promise(folder_ / kPromiseName);
+  const std::optional<uint64_t> promise = read_number_file(folder_ / kPromiseName);
   fenced_epoch_ = promise.value_or(0);
   if (std::filesystem::exists(folder_ / kLogName)) {
     log_ = RecordLog::open(folder_ / kLogName);
     standing_ = log_->is_intact() && promise ? keeper::SOUND : keeper::DOUBTFUL;
+    if (const Founding named = parse_config(log_->config()).founding(); named != kNoFounding)
+      founding_ = named;
   }
   if (standing_ == keeper::DOUBTFUL)
     log("keeper_doubtful", "{} is a copy or is damaged, so it counts only once it has caught up",
@@ -103,9 +106,10 @@ bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
     lost_.insert(request.give_up());
     return true;
   }
-  if (request.epoch() < promised_epoch()) return false;
+  if (!may_join(founding_, request.founding()) || request.epoch() < promised_epoch()) return false;
   if (request.has_verify()) return verify(request.verify());
   if (request.has_fence()) return fence(request.epoch());
+  if (request.has_append() || request.has_install()) write_founding(request.founding());
   if (request.has_append()) return append(request.append());
   if (request.has_install()) return install(request.install());
   if (log_) answer.set_log_piece(log_->read(request.fetch_offset(), kFetchBytes));
@@ -127,7 +131,7 @@ bool Keeper::verify(uint64_t incarnation) {
 }
 
 void Keeper::write_promise(uint64_t epoch) {
-  reserve_.draw_for([&] { write_file(folder_ / kPromiseName, promise_text(epoch)); });
+  reserve_.draw_for([&] { write_number_file(folder_ / kPromiseName, epoch); });
   fenced_epoch_ = epoch;
 }
 
@@ -166,8 +170,9 @@ bool Keeper::install(const keeper::Request::Install& request) {
 // This disk may have the only trace of a confirmed commit. Links keep its files from the leader's clearing.
 void Keeper::keep_later_records(const std::string& config_bytes) {
   using enum std::filesystem::copy_options;
-  keeper::Config config;
-  if (!config.ParseFromString(config_bytes) || !is_in_gap(config, stamp())) return;
+  const keeper::Config config = parse_config(config_bytes);
+  if (!log_ || !may_join(founding_, config.founding()) || !is_given_up(config, stamp(), log_->config()))
+    return;
   const Path kept = kept_folder_ / fmt::format("{}.{}", stamp().epoch, stamp().sequence);
   const Path mark = folder_ / fmt::format("kept-{}", kept.filename().string());
   if (exists(mark)) return;
@@ -181,7 +186,7 @@ void Keeper::keep_later_records(const std::string& config_bytes) {
   sync_folder(kept);
   write_file(mark, "");
   log("later_records_kept",
-      "this disk has writes that `cluster recover` gave up; they and its files are in {}", kept.string());
+      "this disk has writes that the cluster went on without; they and its files are in {}", kept.string());
 }
 
 void Keeper::compact() {

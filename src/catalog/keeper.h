@@ -1,26 +1,32 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
-#include "catalog/quorum.h"
+#include "catalog/founding.h"
 #include "catalog/record_log.h"
 #include "catalog/reserve.h"
 
 namespace prefixsort {
 
 // One node's copy of the catalogue, on its data disk. It takes writes only in order, and only from the
-// latest leader that it has heard of.
+// latest leader that it has heard of. It also knows which founding the whole data folder belongs to.
 class Keeper {
  public:
   explicit Keeper(Path folder);
+  static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
   keeper::Answer serve(const keeper::Request& request);
   // Reads its files back, and returns their size. If they are damaged it becomes doubtful. Thread-safe.
   uint64_t scrub();
-  // If its last write lies in a gap of the config, links this disk's files into another folder. Thread-safe.
-  void keep_if_in_gap(const std::string& config);
+  // If the config does not descend from its last write, links this disk's files into another folder.
+  // Thread-safe.
+  void keep_if_given_up(const std::string& config);
+  // Makes the data folder part of this founding, or returns false if it is of another. Thread-safe.
+  bool join(Founding founding);
+  Founding founding() const { return founding_; }  // never waits for the disk
 
  private:
   void load();
@@ -30,6 +36,7 @@ class Keeper {
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
   void keep_later_records(const std::string& config_bytes);
+  void write_founding(Founding founding);
   void write_promise(uint64_t epoch);
   void compact();
   void adopt_draft();
@@ -38,7 +45,8 @@ class Keeper {
 
   Path folder_;
   Path kept_folder_ = folder_.parent_path() / "later-records";
-  Reserve reserve_{folder_ / "reserve"};
+  Reserve reserve_ = reserve_of(folder_);
+  std::atomic<Founding> founding_ = read_founding(founding_file(folder_.parent_path()));
   std::mutex mutex_;
   bool loaded_ = false;
   keeper::Standing standing_ = keeper::EMPTY;

@@ -23,7 +23,12 @@ constexpr size_t kPageBytes = size_t{256} << 10;
 }  // namespace
 
 KeeperFeed::KeeperFeed(const KeeperGroup& group, EtcdAccess& access, Lease& lease, const Recovered& start)
-    : group_(group), access_(access), lease_(lease), epoch_(start.head.epoch), head_(start.previous) {
+    : group_(group),
+      access_(access),
+      lease_(lease),
+      epoch_(start.head.epoch),
+      founding_(start.config.founding()),
+      head_(start.previous) {
   add(start.head, start.changes, {});
   set_config(start.config);
 }
@@ -68,8 +73,7 @@ KeeperHealth KeeperFeed::await_health() {
 }
 
 void KeeperFeed::add(Stamp stamp, const RecordMap& changes, Charge charge) {
-  const auto request = std::make_shared<keeper::Request>();
-  request->set_epoch(epoch_);
+  const auto request = std::make_shared<keeper::Request>(new_request());
   keeper::Entry* entry = request->mutable_append()->mutable_entry();
   set_stamp(entry->mutable_stamp(), stamp);
   for (const auto& [key, value] : changes) add_change(entry, key, value);
@@ -145,8 +149,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
     follower.failed = false;
     // The lease is checked after the answer came, so no later leader can have confirmed a write before it.
     if (!follower.verified && lease_.holds()) {
-      keeper::Request verify;
-      verify.set_epoch(epoch_);
+      keeper::Request verify = new_request();
       verify.set_verify(follower.incarnation);
       lock.unlock();
       ask(keeper, verify);
@@ -171,11 +174,20 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   }
 }
 
+keeper::Request KeeperFeed::new_request() const {
+  keeper::Request request;
+  request.set_epoch(epoch_);
+  request.set_founding(founding_);
+  return request;
+}
+
 keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Charge charge) {
   std::unique_lock lock(mutex_);
   const uint64_t failures = failures_;
   lock.unlock();
   keeper::Answer answer = group_.ask(keeper, request, charge);
+  if (!may_join(answer.founding(), founding_))
+    fail(Fault::kFailed, "the data folder of keeper {} belongs to another catalogue", group_.name(keeper));
   if (answer.promised_epoch() > epoch_) {
     lease_.end(fmt::format("keeper {} knows a later leader", group_.name(keeper)));
     fail(Fault::kStale, "this node no longer leads");
@@ -200,8 +212,7 @@ void KeeperFeed::send_everything(NodeId keeper) {
     lease_.end("etcd has lost writes");
     return;
   }
-  keeper::Request request;
-  request.set_epoch(epoch_);
+  keeper::Request request = new_request();
   keeper::Request::Install* page = request.mutable_install();
   set_stamp(page->mutable_entry()->mutable_stamp(), snapshot.head);
   size_t page_bytes = 0;

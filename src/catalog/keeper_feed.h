@@ -46,6 +46,7 @@ class KeeperFeed {
   void start_followers();
   void follow(NodeId keeper);
   void step(NodeId keeper, bool& known);
+  keeper::Request new_request() const;
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {});
   void send_everything(NodeId keeper);
   void note_progress(NodeId keeper);
@@ -56,6 +57,7 @@ class KeeperFeed {
   EtcdAccess& access_;
   Lease& lease_;
   const uint64_t epoch_;
+  const Founding founding_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

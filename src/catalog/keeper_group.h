@@ -14,6 +14,7 @@ class KeeperGroup {
   KeeperGroup(const Catalog::Options& options, const Lease& lease) : options_(options), lease_(lease) {}
 
   std::string name(NodeId keeper) const;
+  std::string own_name() const { return name(options_.self); }
   // Throws kUnreachable if no answer comes.
   keeper::Answer ask(NodeId keeper, const keeper::Request& request, Charge charge = {}) const;
   // Asks all at once. Returns when all have answered or failed, or soon after there are enough answers.

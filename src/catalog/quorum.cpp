@@ -56,6 +56,12 @@ struct Witnesses {
 
 }  // namespace
 
+keeper::Config parse_config(const std::string& bytes) {
+  keeper::Config config;
+  if (!config.ParseFromString(bytes)) config.Clear();
+  return config;
+}
+
 keeper::Config majority_config(std::span<const NodeId> keepers) {
   const NodeSet sorted(keepers.begin(), keepers.end());
   keeper::Config config;
@@ -85,6 +91,13 @@ bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) 
          is_write_quorum(without_lost_keepers(config, answers), witnesses.present);
 }
 
+bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& answers) {
+  KeeperAnswers sound = answers;
+  std::erase_if(sound, [](const auto& entry) { return entry.second.standing() != keeper::SOUND; });
+  for (auto& [node, answer] : sound) answer.clear_lost();
+  return is_read_quorum(config, sound);
+}
+
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers) {
   const Witnesses witnesses(answers);
   for (keeper::Rule& rule : *config.mutable_rules()) {
@@ -101,10 +114,17 @@ keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& 
   return config;
 }
 
-bool is_in_gap(const keeper::Config& config, Stamp stamp) {
-  return std::ranges::any_of(config.gaps(), [&](const keeper::Gap& gap) {
-    return stamp > to_stamp(gap.after()) && stamp.epoch < gap.epoch();
-  });
+bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config) {
+  if (own_config.empty()) {
+    return std::ranges::any_of(config.gaps(), [&](const keeper::Gap& gap) {
+      return stamp > to_stamp(gap.after()) && stamp.epoch < gap.epoch();
+    });
+  }
+  // Gaps are where histories fork, so it must have taken each of its own, and stopped before the next.
+  const keeper::Config own = parse_config(own_config);
+  const auto [own_gap, gap] =
+      std::ranges::mismatch(own.gaps(), config.gaps(), {}, &keeper::Gap::epoch, &keeper::Gap::epoch);
+  return own_gap != own.gaps().end() || (gap != config.gaps().end() && stamp > to_stamp(gap->after()));
 }
 
 std::optional<keeper::Config> next_config(const keeper::Config& config, std::span<const NodeId> wanted,

@@ -19,6 +19,8 @@ using KeeperAnswers = std::map<NodeId, keeper::Answer>;
 // The catalogue holds its own keeper::Config under this key. The leader's records never use it.
 constexpr const char* kConfigKey = "(keepers)";
 
+// Empty if the bytes are, or if they are damaged.
+keeper::Config parse_config(const std::string& bytes);
 // The config whose only rule is a majority of these keepers.
 keeper::Config majority_config(std::span<const NodeId> keepers);
 // The keepers of every rule.
@@ -28,11 +30,14 @@ NodeSet members_of(const keeper::Config& config);
 bool is_write_quorum(const keeper::Config& config, const NodeSet& keepers);
 // Whether these keepers are sure to show the last confirmed write, and to stop any earlier leader.
 bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers);
+// Whether they also leave no doubt of it. Keepers that are empty, restored or given up do.
+bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& answers);
 // The config, but not waiting for the absent keepers that an operator has given up.
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers);
 
-// Whether a keeper with this stamp has writes that the catalogue has gone on without.
-bool is_in_gap(const keeper::Config& config, Stamp stamp);
+// Whether a keeper with this stamp and this config of its own has writes that the catalogue has gone on
+// without.
+bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config);
 
 // What a leader knows of the keepers.
 struct KeeperHealth {

@@ -6,44 +6,74 @@
 
 #include "base/log.h"
 #include "catalog/record_log.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
 
-// Keepers that were given up may have seen more elections than the others. Should they return, their records
-// must still count as older, and share no epoch with those that are written now.
+// Disks that were given up or are missing may have seen more elections than the others. Should they return,
+// their records must still count as older, and share no epoch with those that are written now.
 constexpr uint64_t kEpochsInGap = 1000;
+// Half of the epochs that fit in an id, so that elections which keep failing cannot use them up.
+constexpr uint64_t kLastEpochOfGap = epoch_of(UINT64_MAX) / 2;
+
+// Orders the states of one founding. It begins after all that was written before it had a name.
+struct Age {
+  Age() = default;
+  Age(Stamp last, const std::string& config)
+      : is_named(parse_config(config).founding() != kNoFounding), stamp(last) {}
+  explicit Age(const keeper::Answer& answer) : Age(to_stamp(answer.stamp()), answer.config()) {}
+  auto operator<=>(const Age&) const = default;
+
+  bool is_named = false;
+  Stamp stamp;
+};
 
 // The config of the newest state that has been seen so far. It says who must be asked for a newer one.
 struct KnownConfig {
   // Returns whether the config has changed.
-  bool learn(Stamp seen, const std::string& bytes) {
-    if (seen <= stamp) return false;
-    stamp = seen;
+  bool learn(Age seen, const std::string& bytes) {
+    if (seen <= age) return false;
+    age = seen;
     if (bytes.empty() || bytes == config.SerializeAsString()) return false;
     if (!config.ParseFromString(bytes)) fail(Fault::kCorrupt, "the catalogue's list of keepers is damaged");
     return true;
   }
   bool learn(const KeeperAnswers& answers) {
     bool changed = false;
-    for (const auto& [node, answer] : answers) changed |= learn(to_stamp(answer.stamp()), answer.config());
+    for (const auto& [node, answer] : answers) changed |= learn(Age(answer), answer.config());
     return changed;
   }
 
   keeper::Config config;
-  Stamp stamp;
+  Age age;
 };
+
+std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(keepers.name(node));
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+[[noreturn]] void fail_for_strangers(const KeeperGroup& keepers, const KeeperAnswers& answers,
+                                     Founding founding) {
+  NodeSet strangers;
+  for (const auto& [node, answer] : answers)
+    if (!may_join(answer.founding(), founding)) strangers.insert(node);
+  fail(Fault::kUnreachable, "the data folder of {} belongs to another catalogue: {}",
+       names_of(keepers, strangers), kForeignFolderAdvice);
+}
 
 [[noreturn]] void fail_for_absent(const KeeperGroup& keepers, const keeper::Config& config,
                                   KeeperAnswers answers) {
-  std::vector<std::string> absent;
+  NodeSet absent;
   for (const NodeId keeper : members_of(config)) {
     if (answers.contains(keeper) && answers[keeper].accepted()) continue;
-    absent.push_back(keepers.name(keeper));
+    absent.insert(keeper);
     // As if it were given up, to see whether that would help.
     for (auto& [node, answer] : answers) answer.add_lost(keeper);
   }
-  const std::string names = fmt::format("{}", fmt::join(absent, ","));
+  const std::string names = names_of(keepers, absent);
   const bool is_one = absent.size() == 1;
   fail(Fault::kUnreachable, "the catalogue's latest records may be on {}: start {}{}", names,
        is_one ? "it, even with an empty disk" : "them, even with empty disks",
@@ -53,21 +83,68 @@ struct KnownConfig {
            : "");
 }
 
+// A keeper of another founding counts as absent.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
                               KnownConfig& known) {
-  const auto is_enough = [&](const KeeperAnswers& answers) { return is_read_quorum(known.config, answers); };
+  const auto without_strangers = [&](KeeperAnswers answers) {
+    std::erase_if(answers,
+                  [&](const auto& entry) { return !may_join(entry.second.founding(), request.founding()); });
+    return answers;
+  };
+  const auto is_enough = [&](const KeeperAnswers& all) {
+    return is_read_quorum(known.config, without_strangers(all));
+  };
+  KeeperAnswers all;
   KeeperAnswers answers;
   do {
-    answers = keepers.ask_all(members_of(known.config), request, is_enough);
+    all = keepers.ask_all(members_of(known.config), request, is_enough);
+    answers = without_strangers(all);
   } while (known.learn(answers));
   if (is_enough(answers)) return answers;
+  if (answers.size() < all.size()) fail_for_strangers(keepers, all, request.founding());
   fail_for_absent(keepers, known.config, std::move(answers));
 }
 
-RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, uint64_t epoch, Stamp stamp) {
+// The founding to lead, and an epoch that no leader of another has used.
+std::pair<Founding, uint64_t> find_founding(const KeeperGroup& keepers, const ClusterFile& cluster,
+                                            Founding own, Founding in_etcd) {
+  if (own == in_etcd && own > kUnnamedFounding) return {own, 0};
+  const size_t size = cluster.keepers.size();
+  const KeeperAnswers answers =
+      keepers.ask_all({cluster.keepers.begin(), cluster.keepers.end()}, {}, [&](const KeeperAnswers& some) {
+        return std::ranges::any_of(some, [&](const auto& entry) {
+          const Founding one = entry.second.founding();
+          return one != kNoFounding && 2 * count_founding(some, one) > size;
+        });
+      });
+  const Founding founding = choose_founding(answers, size, in_etcd);
+  if (founding == kNoFounding) fail_for_strangers(keepers, answers, founding);
+  if (!may_join(own, founding))
+    fail(Fault::kUnreachable, "the data folder of {} belongs to another catalogue: {}", keepers.own_name(),
+         kForeignFolderAdvice);
+  uint64_t epoch = 0;
+  for (const auto& [node, answer] : answers) epoch = std::max(epoch, answer.promised_epoch() + 1);
+  return {founding, epoch};
+}
+
+// Disks that are not mounted look like those of a new cluster.
+void require_new_cluster(const KeeperGroup& keepers, const ClusterFile& cluster,
+                         const KeeperAnswers& answers) {
+  const bool has_served =
+      read_founding(served_file(cluster)) != kNoFounding ||
+      std::ranges::any_of(answers, [](const auto& entry) {
+        return entry.second.served() != kNoFounding || entry.second.founding() != kNoFounding;
+      });
+  if (!has_served) return;
+  fail(Fault::kUnreachable,
+       "this cluster has served, but its catalogue is neither in etcd nor on {}: mount or restore their data "
+       "folders, "
+       "and restart them. To begin again with no tables, empty all data folders and delete {} on every host",
+       names_of(keepers, {cluster.keepers.begin(), cluster.keepers.end()}), served_file(cluster).string());
+}
+
+RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Request request, Stamp stamp) {
   std::string bytes;
-  keeper::Request request;
-  request.set_epoch(epoch);
   for (;;) {
     request.set_fetch_offset(bytes.size());
     const keeper::Answer answer = keepers.ask(keeper, request);
@@ -78,32 +155,46 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, uint64_t epoc
 
 }  // namespace
 
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const NodeId> first_keepers) {
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own) {
   const EtcdStore::Snapshot in_etcd = store.snapshot();
-  KnownConfig known{majority_config(first_keepers), {}};
-  known.learn(in_etcd.head, store.read(in_etcd, kConfigKey));
-  uint64_t epoch = in_etcd.head.epoch + 1;
-  const KeeperAnswers asked = ask_read_quorum(keepers, {}, known);
-  bool has_given_up = false;
-  for (const auto& [node, answer] : asked)
-    has_given_up |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
-  for (const auto& [node, answer] : asked)
-    epoch = std::max(
-        {epoch, answer.promised_epoch() + 1, has_given_up ? answer.stamp().epoch() + kEpochsInGap : 0});
+  const std::string etcd_config = store.read(in_etcd, kConfigKey);
+  const Founding etcd_founding = in_etcd.head.epoch == 0
+                                     ? kNoFounding
+                                     : std::max(parse_config(etcd_config).founding(), kUnnamedFounding);
+  auto [founding, epoch] = find_founding(keepers, cluster, own, etcd_founding);
+  const bool is_own_etcd = may_join(etcd_founding, founding);
+  const Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
+  KnownConfig known{majority_config(cluster.keepers), {}};
+  known.learn(etcd_age, etcd_config);
 
-  keeper::Request fence;
-  fence.set_epoch(epoch);
-  fence.set_fence(true);
-  const KeeperAnswers fenced = ask_read_quorum(keepers, fence, known);
+  keeper::Request request;
+  request.set_founding(founding);
+  const KeeperAnswers asked = ask_read_quorum(keepers, request, known);
+  const bool is_new = known.age.stamp.epoch == 0;
+  if (is_new) require_new_cluster(keepers, cluster, asked);
+  bool has_gap = !known.age.is_named || !is_sure_of_last_write(known.config, asked);
+  for (const auto& [node, answer] : asked) {
+    has_gap |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
+    epoch = std::max(epoch, answer.promised_epoch() + 1);
+  }
+  epoch = std::max(epoch, in_etcd.head.epoch + 1);
+  // The random part tells two gaps after the same write apart.
+  if (has_gap && !is_new && epoch < kLastEpochOfGap)
+    epoch = std::max(epoch, known.age.stamp.epoch + kEpochsInGap + (random_id() % kEpochsInGap));
+
+  request.set_epoch(epoch);
+  request.set_fence(true);
+  const KeeperAnswers fenced = ask_read_quorum(keepers, request, known);
   // A keeper that has found rot still names its last write, but could not hand it over.
   const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
-    return std::pair(to_stamp(entry.second.stamp()), entry.second.standing() == keeper::SOUND);
+    return std::pair(Age(entry.second), entry.second.standing() == keeper::SOUND);
   });
 
-  Recovered result{.previous = std::max(to_stamp(newest.stamp()), in_etcd.head),
+  Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,
                    .config = without_lost_keepers(known.config, fenced)};
+  result.config.set_founding(founding);
   result.head = {epoch, result.previous.sequence + 1};
-  if (has_given_up && epoch > result.previous.epoch + kEpochsInGap / 2) {
+  if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2) {
     keeper::Gap& gap = *result.config.add_gaps();
     set_stamp(gap.mutable_after(), result.previous);
     gap.set_epoch(epoch);
@@ -112,7 +203,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const 
     const std::string config = result.config.SerializeAsString();
     if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
   };
-  if (result.previous == in_etcd.head) {
+  if (is_own_etcd && etcd_age >= Age(newest)) {
     const auto keep = [&](std::string key, std::string value) {
       result.records.emplace(std::move(key), std::move(value));
     };
@@ -123,7 +214,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const 
     log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
         in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
         result.previous.sequence);
-    result.records = fetch_records(keepers, source, epoch, result.previous);
+    result.records = fetch_records(keepers, source, request, result.previous);
     add_config();
     // No earlier head was this one, so no delayed request can take effect in the emptied store.
     const Stamp emptied{0, epoch};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/etcd_store.h"
+#include "catalog/founding.h"
 #include "catalog/keeper_group.h"
 
 namespace prefixsort {
@@ -15,7 +16,8 @@ struct Recovered {
 
 // A new leader's first act: fences the keepers, finds the newest state among them and etcd, and leaves
 // it in etcd under a new epoch. Throws kUnreachable if too few keepers answer. A catalogue
-// that does not name its keepers yet has the `first_keepers`.
-Recovered recover(const KeeperGroup& keepers, EtcdStore& store, std::span<const NodeId> first_keepers);
+// that does not name its keepers yet has those of the cluster file. `own` is the founding of this node's
+// folder.
+Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own);
 
 }  // namespace prefixsort

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/size.h"
+#include "catalog/founding.h"
 #include "cli/arguments.h"
 #include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"
@@ -105,9 +106,13 @@ void print_survey(const Json& survey) {
   for (const Json& node : survey["nodes"])
     if (!node["later_records"].is_null())
       fmt::print(stderr,
-                 "{} came back with records that `cluster recover` had given up, which may be of confirmed "
+                 "{} came back with records that the cluster had gone on without, which may be of confirmed "
                  "commits. They and its files are kept in {}.\n",
                  node["name"].get<std::string>(), node["later_records"].get<std::string>());
+  for (const Json& node : survey["nodes"])
+    if (node["foreign_folder"])
+      fmt::print(stderr, "{} of {} belongs to another catalogue: {}.\n", node["dir"].get<std::string>(),
+                 node["name"].get<std::string>(), kForeignFolderAdvice);
   if (survey["leader"].is_null())
     fmt::print(stderr,
                "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "catalog/etcd_client.h"
+#include "catalog/founding.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
 #include "cluster/keeper_calls.h"
@@ -31,13 +32,20 @@ std::optional<pb::StatusReply> ask_leader(ClusterClient& client) {
   }
 }
 
-// Where the node has writes that `cluster recover` gave up, if it has any.
+// Whether the keepers that have the last write are of another founding.
+bool is_foreign(const keeper::Answer& own, const KeeperAnswers& keepers) {
+  return std::ranges::any_of(keepers, [&](const auto& entry) {
+    return entry.second.verified() && !may_join(own.founding(), entry.second.founding());
+  });
+}
+
+// Where the node has writes that the cluster went on without, if it has any.
 Json find_later_records(const NodeConfig& node, const keeper::Answer& own, const KeeperAnswers& keepers) {
   if (!own.kept_folder().empty()) return own.kept_folder();
-  if (!own.has_stamp()) return {};
+  if (!own.has_stamp() || is_foreign(own, keepers)) return {};
   for (const auto& [keeper, answer] : keepers)
-    if (keeper::Config config; answer.verified() && config.ParseFromString(answer.config()) &&
-                               is_in_gap(config, to_stamp(own.stamp())))
+    if (answer.verified() && !own.verified() &&
+        is_given_up(parse_config(answer.config()), to_stamp(own.stamp()), own.config()))
       return node.dir.string();
   return {};
 }
@@ -60,6 +68,7 @@ Json describe_node(const ClusterFile& cluster, NodeId node, const pb::NodeStatus
           {"keeper", std::ranges::count(cluster.keepers, node) > 0},
           {"caught_up", has_caught_up(node, keepers[node])},
           {"later_records", find_later_records(config, keepers[node], keepers)},
+          {"foreign_folder", is_foreign(keepers[node], keepers)},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
 }

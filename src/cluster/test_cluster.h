@@ -83,7 +83,7 @@ class TestCluster {
     const std::scoped_lock lock(mutex_);
     catalogs_[node] = std::make_shared<Catalog>(
         Catalog::Options{[this] { return std::make_shared<const ClusterFile>(file); }, node,
-                         file.nodes[node].dir, &meter, call_peer});
+                         file.nodes[node].dir / "catalog", &meter, call_peer});
   }
   void stop_node(NodeId node) {
     const std::scoped_lock lock(mutex_);

@@ -3,8 +3,25 @@
 #include <sys/file.h>
 
 #include "base/error.h"
+#include "catalog/founding.h"
+#include "catalog/keeper.h"
+#include "catalog/number_file.h"
 
 namespace prefixsort {
+namespace {
+
+// Raise it with every change to what a folder holds that the last release would misread or destroy.
+constexpr int kFolderVersion = 2;
+
+std::string identity_text(int version, const std::string& node_name) {
+  return fmt::format("prefixsort data folder, version {}, of node {}\n", version, node_name);
+}
+
+bool has_served(const Path& folder) {
+  return exists(folder / "catalog" / "records") || (exists(folder / "data") && !is_empty(folder / "data"));
+}
+
+}  // namespace
 
 File claim_folder(const Path& folder, const std::string& node_name) {
   make_folder(folder);
@@ -13,12 +30,18 @@ File claim_folder(const Path& folder, const std::string& node_name) {
     fail(Fault::kFailed, "another node is running in {}; stop it first", folder.string());
   }
   const Path path = folder / "identity";
-  const std::string identity = fmt::format("prefixsort data folder, version 1, of node {}\n", node_name);
-  if (!exists(path)) write_file(path, identity);
-  if (read_file(path) != identity) {
+  const std::string found = exists(path) ? read_file(path) : "";
+  if (found == identity_text(kFolderVersion, node_name)) return lock;
+  const bool is_upgrade = found == identity_text(1, node_name);
+  if (!is_upgrade && exists(path)) {
     fail(Fault::kFailed, "{} belongs to another node or a later version; give {} a folder of its own",
          path.string(), node_name);
   }
+  Keeper::reserve_of(folder / "catalog").draw_for([&] {
+    if (is_upgrade && !exists(founding_file(folder)) && has_served(folder))
+      write_number_file(founding_file(folder), kUnnamedFounding);
+    write_file(path, identity_text(kFolderVersion, node_name));
+  });
   return lock;
 }
 

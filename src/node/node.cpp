@@ -184,6 +184,16 @@ void Node::receive(Call call) {
   }
 }
 
+// The leader deletes only what a node has listed, so another catalogue's folder is never listed.
+void Node::answer_inventory(const Call& call, const pb::GetInventory& request) {
+  if (request.since() != 0 || catalog_.has_joined(request.catalog_lineage()))
+    return answer(call, [&] { return take_inventory(request, call->from.node); });
+  answer_on(records_, call, [=, this] {
+    catalog_.join(request.catalog_lineage());
+    return take_inventory(request, call->from.node);
+  });
+}
+
 void Node::check_epoch(uint64_t epoch, NodeId sender) {
   if (epoch < epoch_) fail(Fault::kStale, "{} has seen a later leader", context_.name);
   epoch_ = epoch;
@@ -250,7 +260,7 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
   const uint64_t job = charge.job;
   switch (request->body_case()) {
     case pb::Request::kGetInventory:
-      answer(call, [&] { return take_inventory(request->get_inventory(), call->from.node); });
+      answer_inventory(call, request->get_inventory());
       return true;
     case pb::Request::kListInput:
       answer_on(sampling_, call, [=, this] { return list_input(context_, job, request->list_input()); });

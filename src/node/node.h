@@ -29,6 +29,7 @@ class Node {
   pb::AuditReply audit(uint64_t job, const pb::Audit& request);
   void give_back_memory();
   void receive(Call call);
+  void answer_inventory(const Call& call, const pb::GetInventory& request);
   void check_epoch(uint64_t epoch, NodeId sender);
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
