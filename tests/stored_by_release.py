@@ -5,11 +5,12 @@ PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 
 import json
 import random
+import signal
 import tarfile
 import tempfile
 from pathlib import Path
 
-from cluster_fixture import PIN_SECONDS, Cluster, run, wait_until
+from cluster_fixture import PIN_SECONDS, Cluster, freeze_when, run, wait_until
 from sorted_keys import as_lines
 
 ARCHIVES = Path(__file__).resolve().parent / "stored"
@@ -98,6 +99,52 @@ def fill_takedowns(cluster):
     cluster.run("takedown", "add", "taken-down", "--keys", "-", stdin=b"org,hot)/\n")
 
 
+SHORTENED = {"a": [b"org,disputed)/", b"org,old)/"], "b": [b"org,uploaded)/"], "c": [b"org,merged)/"]}
+
+
+def write_shortened(cluster):
+    """Returns the folder with that table's input."""
+    (folder := cluster.inputs / "shortened").mkdir()
+    for name, keys in SHORTENED.items():
+        (folder / name).write_bytes(as_lines(keys))
+    return folder
+
+
+def fill_shortened(cluster):
+    """The last job has fewer takedowns than its base. In 0.6.0 no `submit` then brought the keys back."""
+    folder = write_shortened(cluster)
+    cluster.run("submit", "shortened", "--shared", folder / "a")
+    with cluster.start("merge", "shortened", folder / "b") as upload:
+        freeze_when([upload.pid], lambda: b"loading" in cluster.run("job", "list").stdout, "the upload")
+        job = cluster.run("merge", "shortened", "--shared", folder / "c", "--detach").stdout.decode().strip()
+        cluster.run("takedown", "add", "shortened", "--prefix", "org,disputed)")
+        upload.send_signal(signal.SIGCONT)
+        upload.communicate()
+    cluster.run("job", "wait", job)
+    cluster.run("takedown", "lift", "shortened", 1)
+    assert b"disputed" not in cluster.run("cat", "shortened").stdout
+
+
+# A block that no text model shortens stays as it is in a tight copy, which then has version 4.
+TIGHT_KEYS = sorted(
+    b"org,odd)/%s 20260101000000 http://odd.org/%s text/html 200 DIGEST - - 1 a.warc.gz" % (path, path[::-1])
+    for at in range(1000)
+    for path in [bytes(random.Random(at).choices(range(128, 256), k=100))]
+)
+
+
+def fill_tight_cdx(cluster):
+    """Key files of version 4, got as in `fill_nights`."""
+    bulk = run("gen", "cdx", "--bytes", "100M").stdout.splitlines()
+    (cluster.inputs / "bulk").write_bytes(as_lines([b"bulk," + key for key in bulk] + TIGHT_KEYS))
+    cluster.run("submit", "cdx-tight", "--shared", cluster.inputs / "bulk", "--keep", 1)
+    first = cluster.json("ls", "cdx-tight", "--json")["job"]
+    cluster.run("job", "wait", first, "--mirrored")
+    cluster.run("merge", "cdx-tight", "--remove-prefix", "bulk,")
+    wait_until(lambda: not list(cluster.folder.glob(f"*/data/{first}/*")), "flattening", 4 * PIN_SECONDS)
+    print("versions", {path.read_bytes()[-8:] for path in cluster.folder.glob("*/data/*/segment-*")})
+
+
 def fill(cluster):
     for at, node in enumerate(NODES):
         (cluster.inputs / node).write_bytes(as_lines(KEYS[at :: len(NODES)]))
@@ -124,7 +171,9 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
             fill_nights(cluster)
+            fill_tight_cdx(cluster)
             fill_takedowns(cluster)
+            fill_shortened(cluster)
             fill(cluster)
         cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
         # etcd's folders are large and name their ports. The keepers have the same records.

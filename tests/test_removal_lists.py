@@ -84,7 +84,7 @@ def pages(count, seed, host=b"h"):
     return [b"%s%d/%s" % (host, rng.randrange(50), rng.randbytes(20).hex().encode()) for _ in range(count)]
 
 
-@pytest.mark.parametrize("case", "few flood all_listed takedown prefix unique rolled_back".split())
+@pytest.mark.parametrize("case", "few flood all_listed takedown prefix unique other_base".split())
 def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, name, tmp_path, case):
     cluster, keys = shared_cluster, pages(100_000, 1)
     added = pages(60_000, 2, b"h7/8") + pages(500, 3) if case == "flood" else pages(3000, 2)
@@ -96,13 +96,13 @@ def test_a_list_that_is_cut_by_range_removes_just_what_it_names(shared_cluster, 
     (tmp_path / "list").write_bytes(as_lines(listed))
     words = ["merge", name, "--local", place(cluster, name, deal(added, 4)), "--remove", tmp_path / "list"]
     words += {"prefix": ["--remove-prefix=h3"], "unique": ["-u"]}.get(case, [])
-    if case == "rolled_back":
+    if case == "other_base":
         # The list is cut for a version whose ranges are not those of the base.
         submit(cluster, name, "--mirror=before-commit", keys=pages(100_000, 4, b"h2"))
-        with cluster.start("submit", name, stdin=subprocess.PIPE) as ahead:
+        with cluster.start("submit", name, "--from-scratch", stdin=subprocess.PIPE) as ahead:
             ahead.stderr.readline()
             job = cluster.run(*words, "--detach").stdout.decode().strip()
-            cluster.run("rollback", name)
+            ahead.communicate(as_lines(keys + keys[:900]))
         cluster.run("job", "wait", job)
     else:
         job = job_of(cluster.run(*words))

@@ -7,7 +7,19 @@ import tarfile
 import pytest
 from cluster_fixture import wait_until
 from sorted_keys import as_lines, read, table_names
-from stored_by_release import ARCHIVES, CDX_KEYS, CDX_TABLES, KEYS, NIGHTS, TABLES, keys_of, submit_files
+from stored_by_release import (
+    ARCHIVES,
+    CDX_KEYS,
+    CDX_TABLES,
+    KEYS,
+    NIGHTS,
+    SHORTENED,
+    TABLES,
+    TIGHT_KEYS,
+    keys_of,
+    submit_files,
+    write_shortened,
+)
 
 WITH_TAKEDOWNS = ["0.6.0"]
 WITH_NIGHTS = ["0.4.0", "0.5.0", *WITH_TAKEDOWNS]
@@ -36,7 +48,8 @@ def restore(cluster, archive, lost):
 def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
     tables = RELEASES[release]
-    others = ["nightly"] * (release in WITH_NIGHTS) + ["taken-down"] * (release in WITH_TAKEDOWNS)
+    others = ["nightly"] * (release in WITH_NIGHTS)
+    others += ["cdx-tight", "shortened", "taken-down"] * (release in WITH_TAKEDOWNS)
     assert sorted(table_names(cluster)) == sorted([*tables, *others])
     for table, (_, keys) in tables.items():
         assert read(cluster, table) == keys
@@ -49,6 +62,7 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
         )
         assert cluster.json("job", "report", listing["job"])["state"] == "committed"
         assert listing["version"] == 1
+    assert "cdx-tight" not in others or read(cluster, "cdx-tight") == TIGHT_KEYS
     cluster.run("submit", "again", "--dataset", "loaded")
     assert read(cluster, "again") == sorted(KEYS)
     if release != "0.1.0":
@@ -95,3 +109,10 @@ def test_takedowns_stay_in_force_or_lifted(cluster, release):
     assert read(cluster, "taken-down") == [key for key in shown if not key.startswith(b"org,host1")]
     cluster.run("submit", "taken-down", stdin=as_lines(KEYS))
     assert read(cluster, "taken-down") == shown
+
+
+def test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals(cluster):
+    restore(cluster, ARCHIVES / "0.6.0.tar.xz", None)
+    assert read(cluster, "shortened") != keys_of(SHORTENED)
+    cluster.run("submit", "shortened", "--shared", write_shortened(cluster) / "*")
+    assert read(cluster, "shortened") == keys_of(SHORTENED)

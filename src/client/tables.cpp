@@ -129,14 +129,22 @@ pb::TableList list_tables(ClusterClient& client) {
   return client.ask<pb::TableList>(request);
 }
 
+uint64_t take_ticket(ClusterClient& client) {
+  pb::Request request;
+  request.mutable_get_ticket();
+  return client.ask<pb::Ticket>(request).number();
+}
+
 void remove_table(ClusterClient& client, const std::string& name, bool is_dataset,
-                  std::optional<uint64_t> if_version) {
+                  std::optional<uint64_t> if_version, const pb::Conditions& conditions) {
   check_name(is_dataset ? "dataset" : "table", name);
   pb::Request request;
   request.mutable_remove()->set_name(name);
   request.mutable_remove()->set_dataset(is_dataset);
   if (if_version) request.mutable_remove()->set_if_version(*if_version);
+  *request.mutable_remove()->mutable_conditions() = conditions;
   request.mutable_remove()->set_request(random_id());
+  request.mutable_remove()->set_ticket(take_ticket(client));
   client.ask(request);
 }
 

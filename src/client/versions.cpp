@@ -19,6 +19,7 @@ pb::VersionList roll_back(ClusterClient& client, const std::string& table, uint6
   request.mutable_rollback()->set_name(table);
   request.mutable_rollback()->set_version(version);
   request.mutable_rollback()->set_request(random_id());
+  request.mutable_rollback()->set_ticket(take_ticket(client));
   return client.ask<pb::VersionList>(request);
 }
 

@@ -60,6 +60,13 @@ std::string to_option(const std::string& name, const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+// An empty guard would pass for none.
+void set_option(std::string_view name, const std::string& text, std::string& value) {
+  if (text.empty() && name != "request_id")
+    fail(Fault::kUsage, "'{}' is empty; give it a value, or leave it out", name);
+  value = text;
+}
+
 void take_field(HttpJob& job, const std::string& name, const Json& value) {
   const std::map<std::string, pb::InputKind> inputs = {
       {"dataset", pb::INPUT_DATASET}, {"shared", pb::INPUT_SHARED}, {"local", pb::INPUT_LOCAL}};
@@ -80,7 +87,7 @@ void take_field(HttpJob& job, const std::string& name, const Json& value) {
     if (!value.is_boolean()) fail(Fault::kUsage, "'{}' must be true or false", name);
     *flags.at(name) = value;
   } else if (texts.contains(name)) {
-    *texts.at(name) = to_option(name, value);
+    set_option(name, to_option(name, value), *texts.at(name));
   } else if (lists.contains(name)) {
     for (const Json& item : value.is_array() ? value : Json::array({value}))
       lists.at(name)->push_back(to_option(name, item));
@@ -136,11 +143,16 @@ void submit_body(const ApiCall& call, bool merge) {
               call.target.texts("remove"),
               call.target.texts("remove_prefix")};
   JobRequest& request = job.request;
-  for (const auto& [name, value] : text_options(request))
-    *value = call.target.text(std::string(name)).value_or(*value);
+  for (const auto& [name, value] : text_options(request)) {
+    if (const auto text = call.target.text(std::string(name))) set_option(name, *text, *value);
+  }
   for (const auto& [name, value] : flag_options(request)) *value = call.target.flag(std::string(name));
   pb::JobSpec spec = request.to_spec();
-  if (const auto version = expected_version(call)) spec.set_if_version(*version);
+  if (is_conditional(call.connection.request())) {
+    *spec.mutable_conditions() = conditions_of_change(call);
+    // A retry's conditions were meant for the table as the first try found it.
+    if (spec.request_id().empty()) check_in_advance(call, spec.conditions());
+  }
 
   const Gateway::Slot turn = call.gateway.take_turn();
   uint64_t started = 0;

@@ -2,33 +2,27 @@
 
 #include "client/versions.h"
 #include "http/http_error.h"
-#include "protocol/ids.h"
+#include "protocol/conditions.h"
 
 namespace prefixsort {
 namespace {
 
-// The tag is empty if there is no table.
-bool lists(const RequestHead& request, const std::string& field, const std::string& tag, bool weak_will_do) {
-  const std::vector<std::string> items = request.items(field);
+std::vector<std::string> tags_in(const RequestHead& request, const std::string& field) {
+  std::vector<std::string> items = request.items(field);
   for (const std::string& item : items) {
     // A tag without its quotes would match nothing, and so pass every If-None-Match.
     if (item != "*" && !item.starts_with('"') && !item.starts_with("w/\"") && !item.ends_with('"'))
       throw HttpError(400, fmt::format("{} takes * or a table's ETag, with its quotes", field));
   }
-  return !tag.empty() && std::ranges::any_of(items, [&](const std::string& item) {
-    return item == "*" || item == tag || (weak_will_do && item == "w/" + tag);
-  });
+  if (items.empty() && request.field(field)) items.emplace_back();  // which no tag matches
+  return items;
 }
 
-[[noreturn]] void refuse(std::string_view header, const std::string& tag) {
-  throw HttpError(412, fmt::format("{} does not hold: {}", header,
-                                   tag.empty() ? "there is no such table" : "the table's ETag is " + tag));
-}
-
-// False if If-None-Match fails.
-bool passes(const RequestHead& request, const std::string& tag) {
-  if (request.field("if-match") && !lists(request, "if-match", tag, false)) refuse("If-Match", tag);
-  return !lists(request, "if-none-match", tag, true);
+pb::Conditions conditions_of(const RequestHead& request) {
+  pb::Conditions conditions;
+  for (const std::string& tag : tags_in(request, "if-match")) conditions.add_match(tag);
+  for (const std::string& tag : tags_in(request, "if-none-match")) conditions.add_none_match(tag);
+  return conditions;
 }
 
 std::optional<pb::TableSummary> fetch_current(const ApiCall& call) {
@@ -45,8 +39,7 @@ std::optional<pb::TableSummary> fetch_current(const ApiCall& call) {
 }  // namespace
 
 std::string entity_tag(const pb::TableSummary& version) {
-  const std::string hiding = version.takedowns() == 0 ? "" : fmt::format("-{:x}", version.takedowns());
-  return fmt::format("\"{}-{}{}\"", version.version(), job_name(version.job()), hiding);
+  return entity_tag(version.version(), version.job(), version.takedowns());
 }
 
 bool is_conditional(const RequestHead& request) {
@@ -54,18 +47,25 @@ bool is_conditional(const RequestHead& request) {
 }
 
 bool is_not_modified(const RequestHead& request, const pb::TableSummary& version) {
-  return !passes(request, entity_tag(version));
+  const pb::Conditions conditions = conditions_of(request);
+  check_match(conditions, entity_tag(version));
+  return fails_none_match(conditions, entity_tag(version));
 }
 
-std::optional<uint64_t> expected_version(const ApiCall& call) {
+pb::Conditions conditions_of_change(const ApiCall& call) {
+  constexpr size_t kMaxBytes = 4 << 10;  // they are kept with the job
   const RequestHead& request = call.connection.request();
-  const std::optional<uint64_t> asked = call.target.number("if_version");
-  if (!is_conditional(request)) return asked;
-  if (asked) fail(Fault::kUsage, "give if_version or an If- header, not both");
+  if (is_conditional(request) && call.target.text("if_version"))
+    fail(Fault::kUsage, "give if_version or an If- header, not both");
+  pb::Conditions conditions = conditions_of(request);
+  if (conditions.ByteSizeLong() > kMaxBytes)
+    fail(Fault::kUsage, "the If- headers are longer than {} bytes; list fewer tags", kMaxBytes);
+  return conditions;
+}
+
+void check_in_advance(const ApiCall& call, const pb::Conditions& conditions) {
   const std::optional<pb::TableSummary> current = fetch_current(call);
-  const std::string tag = current ? entity_tag(*current) : "";
-  if (!passes(request, tag)) refuse("If-None-Match", tag);
-  return current ? current->version() : 0;
+  check_conditions(conditions, current ? entity_tag(*current) : "");
 }
 
 }  // namespace prefixsort

@@ -17,7 +17,8 @@ void list_parts(const ApiCall& call) {
 }
 
 void remove(const ApiCall& call) {
-  remove_table(call.client, call.names[0], false, expected_version(call));
+  remove_table(call.client, call.names[0], false, call.target.number("if_version"),
+               conditions_of_change(call));
   call.answer({{"removed", call.names[0]}});
 }
 

@@ -17,6 +17,7 @@ Ids numbers_of(const pb::Table& table) {
   return numbers;
 }
 
+// No other kept version will do in its place: that one may have been rolled back, or be much older.
 uint64_t version_before(const pb::Table& table, const std::string& name) {
   const pb::Table::Version current = current_version(table);
   const Ids kept = numbers_of(table);
@@ -25,7 +26,8 @@ uint64_t version_before(const pb::Table& table, const std::string& name) {
     fail(Fault::kMissing, "no version of {} before {} is kept; `prefixsort versions {}` lists them", name,
          current.number(), name);
   }
-  return *std::prev(std::ranges::lower_bound(kept, current.number()));
+  fail(Fault::kMissing, "version {} of {}, which {} replaced, is no longer kept; name one of {}",
+       current.replaced(), name, current.number(), fmt::join(kept, ", "));
 }
 
 // Those that came before it, but that it does not follow from.

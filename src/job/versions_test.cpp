@@ -47,6 +47,16 @@ TEST(Versions, ARollbackReturnsToTheOneThatWasReplaced) {
   EXPECT_EQ(current_version(table).job(), 3);
 }
 
+TEST(Versions, NoOtherVersionStandsInForTheOneThatWasReplaced) {
+  pb::Table table;
+  for (uint64_t job = 1; job <= 3; ++job) add_version(table, job, 1);
+  drop_old_versions(table, [](uint64_t job) { return job == 1 ? kDone : pb::MIRROR_STATE_RUNNING; });
+  ASSERT_EQ(kept(table), Ids({1, 3}));
+  EXPECT_THROW(roll_back(table, "t", 0), Error);
+  roll_back(table, "t", 1);
+  EXPECT_EQ(current_version(table).job(), 1);
+}
+
 TEST(Versions, ShrinkageIsAllowedUpToItsLimit) {
   pb::JobSpec spec;
   check_shrinkage(spec, 0, 0);

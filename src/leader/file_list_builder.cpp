@@ -1,5 +1,7 @@
 #include "leader/file_list_builder.h"
 
+#include <algorithm>
+
 namespace prefixsort {
 
 // A job that cannot afford the list may afford its sum.
@@ -55,6 +57,10 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
     if (!base || base->secret() != input_.secret()) return std::nullopt;
     list = std::move(*base);
   }
+  Ids takedowns;
+  std::ranges::set_union(to_ids(list.takedowns()), to_ids(record_.takedowns()),
+                         std::back_inserter(takedowns));
+  *list.mutable_takedowns() = to_id_set(takedowns);
   // A merge's report counts its base's keys, but not the lines that the base had dropped.
   *list.mutable_input() =
       record_.spec().merge() ? with_dropped_lines(report.input(), list.input()) : report.input();
@@ -86,8 +92,11 @@ std::string FileListBuilder::why_unused() const {
     return "it has no list of them, as after input from a pipe, a node's restart in mid-job or release 0.3.0";
   }
   if (files->skip_cdx_header() != spec.skip_cdx_header()) return "--skip-cdx-header differs";
-  if (!job_.base_files())
+  const std::optional<pb::InputFiles> alike = job_.base_files();
+  if (!alike || has_lifted_takedown(job_.context.records, spec.table(), *alike))
     return "it lacks removed keys that tonight keeps, by other --remove options or a lifted takedown";
+  if (hides_matches(*alike, spec))
+    return "tonight's --remove may list keys that a takedown has dropped from it";
   if (spec.input_kind() == pb::INPUT_DATASET) return "the dataset was stored anew";
   if (input_.secret().empty()) return "tonight's input came from a pipe";
   if (has_sum(*files)) return "they are not the oldest of tonight's, as a client needs among so many";

@@ -13,7 +13,7 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
     if (!input_.listings().empty()) generation_ = input_.listings(0).generation();
   } else if (kind != pb::INPUT_UPLOAD) {
     start_lineage();
-    if (auto base = job.base_files()) {
+    if (auto base = reusable_files(job.context.records, record_.base_job(), record_.spec())) {
       // An earlier leader may have spent the allowance for digests.
       if (job.inherited && kind != pb::INPUT_DATASET && !record_.spec().merge()) {
         input_.set_files_unused("the leader changed before it had found them");

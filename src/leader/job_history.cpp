@@ -21,8 +21,8 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
   const pb::JobSpec& first = job.spec();
   if (first.merge() != spec.merge()) return first.merge() ? "was a merge" : "was a submit";
   nodes.resize(job.nodes());
-  const bool same_nodes =
-      spec.input_kind() != pb::INPUT_LOCAL || select_nodes(nodes, spec.nodes()) == to_ids(job.local_nodes());
+  const bool same_nodes = spec.input_kind() != pb::INPUT_LOCAL || spec.nodes() == first.nodes() ||
+                          select_nodes(nodes, spec.nodes()) == to_ids(job.local_nodes());
   const bool same_upload = first.upload_digest().empty() || spec.upload_digest().empty() ||
                            first.upload_digest() == spec.upload_digest();
   if (first.input_kind() != spec.input_kind() || inputs_of(first) != inputs_of(spec) || !same_nodes ||
@@ -30,6 +30,7 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
     return "had other input";
   if (first.removals_digest() != spec.removals_digest()) return "had other removals";
   spec.clear_nodes();
+  if (first.has_nodes()) spec.set_nodes(first.nodes());
   spec.set_upload_digest(first.upload_digest());
   // A merge is given its base's part size when it starts.
   if (spec.layout().part_bytes() == 0) spec.mutable_layout()->set_part_bytes(first.layout().part_bytes());
@@ -37,7 +38,8 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
 }
 
 [[noreturn]] void refuse(const pb::JobSpec& spec, const std::string& job, std::string_view why) {
-  fail(Fault::kTaken, "nothing was done: {} with the --request-id '{}' {}; use another id", job,
+  fail(Fault::kTaken,
+       "nothing was done: {} with the --request-id '{}' {}; use another id if this is new work", job,
        spec.request_id(), why);
 }
 
@@ -49,16 +51,24 @@ uint64_t JobHistory::find_request(const pb::JobSpec& spec, std::vector<std::stri
     if (job.spec().request_id() != spec.request_id() || job.spec().table() != spec.table()) continue;
     const std::string name = "job " + job_name(id);
     if (const std::string_view why = difference(job, spec, std::move(nodes)); !why.empty())
-      refuse(spec, name, why);
+      refuse(spec, name,
+             fmt::format("{}{}", why, job.state() == pb::JOB_COMMITTED ? ", and has committed" : ""));
     if (is_undone(job))
       refuse(spec, name, "has already committed, and its version was then rolled back or removed");
     return id;
   }
-  visit_forgotten([&](const pb::ForgottenJobs& batch) {
-    if (std::ranges::count(batch.requests(), hash_of_request(spec)) > 0)
-      refuse(spec, "a job", "ended too long ago for its record to be kept");
-  });
+  for (const std::string_view kind : {"forgotten", "taken"}) {
+    visit_batches(kind, [&](const pb::ForgottenJobs& batch) {
+      if (std::ranges::count(batch.requests(), hash_of_request(spec)) > 0)
+        refuse(spec, "a job", "ended too long ago for its record to be kept");
+    });
+  }
   return 0;
+}
+
+void JobHistory::check_known(uint64_t job) const {
+  if (records_.job(job).submitted_unix_ms() == 0)
+    fail(Fault::kMissing, "there is no job {} any more; it ended too long ago", job_name(job));
 }
 
 // A table that was removed counts its versions from 1 again.
@@ -73,9 +83,13 @@ bool JobHistory::is_undone(const pb::JobRecord& job) const {
           std::ranges::any_of(records_.jobs(), restarts_table));
 }
 
-void JobHistory::visit_forgotten(const std::function<void(const pb::ForgottenJobs&)>& visit) const {
-  for (const uint64_t number : records_.jobs_with("forgotten"))
-    visit(records_.get<pb::ForgottenJobs>("forgotten", number).value_or(pb::ForgottenJobs()));
+pb::ForgottenJobs JobHistory::batch_of(std::string_view kind, uint64_t number) const {
+  return records_.get<pb::ForgottenJobs>(kind, number).value_or(pb::ForgottenJobs());
+}
+
+void JobHistory::visit_batches(std::string_view kind,
+                               const std::function<void(const pb::ForgottenJobs&)>& visit) const {
+  for (const uint64_t number : records_.jobs_with(kind)) visit(batch_of(kind, number));
 }
 
 void JobHistory::advance(const std::function<std::set<uint64_t>()>& in_use) {
@@ -87,14 +101,14 @@ void JobHistory::advance(const std::function<std::set<uint64_t>()>& in_use) {
 }
 
 // Only a record that says that a job has ended lets its files go, and a node that was away may bring some
-// back.
+// back. The verdict is made up, so `check_known` keeps it from clients.
 void JobHistory::recall_jobs_with_files() {
   std::set<uint64_t> unknown;
   for (const auto& [job, files] : files_.jobs()) {
     if (!records_.jobs().contains(job) && !strangers_.contains(job)) unknown.insert(job);
   }
   if (unknown.empty()) return;
-  visit_forgotten([&](const pb::ForgottenJobs& batch) {
+  visit_batches("forgotten", [&](const pb::ForgottenJobs& batch) {
     for (const uint64_t job : batch.jobs()) {
       if (unknown.erase(job) == 0) continue;
       pb::JobRecord record;
@@ -145,8 +159,21 @@ void JobHistory::forget(std::span<const pb::JobRecord* const> jobs) {
   std::ranges::sort(numbers);
   change.put("forgotten", numbers.empty() ? 0 : numbers.back() + 1, batch);
   if (numbers.size() * Records::memory_bytes_of("forgotten/", 16 * kBatchJobs) > memory_bytes_ / 16)
-    change.drop("forgotten", numbers.front());
+    keep_only_requests(numbers.front(), change);
   records_.write(change, {});
+}
+
+// An id that became free would let a late retry of a merge add its keys again.
+void JobHistory::keep_only_requests(uint64_t number, Records::Change& change) const {
+  constexpr int kBatchRequests = 512;
+  change.drop("forgotten", number);
+  const pb::ForgottenJobs oldest = batch_of("forgotten", number);
+  if (oldest.requests().empty()) return;
+  uint64_t last = records_.jobs_with("taken").size();
+  if (last == 0 || batch_of("taken", last).requests_size() >= kBatchRequests) ++last;
+  pb::ForgottenJobs taken = batch_of("taken", last);
+  taken.mutable_requests()->MergeFrom(oldest.requests());
+  change.put("taken", last, taken);
 }
 
 }  // namespace prefixsort

@@ -10,7 +10,7 @@ namespace prefixsort {
 
 // The jobs that have been submitted: recognises a repeated request, and keeps the records of ended jobs
 // within a share of the leader's memory. Of the oldest, only the id and a hash of the request id stay, 16
-// bytes in all, and in the end not even those.
+// bytes in all, and in the end only that hash.
 class JobHistory {
  public:
   JobHistory(Records& records, const FileIndex& files, uint64_t memory_bytes)
@@ -21,15 +21,20 @@ class JobHistory {
   // names of the cluster's.
   uint64_t find_request(const pb::JobSpec& spec, std::vector<std::string> nodes) const;
 
+  // Throws kMissing unless the job has its true record.
+  void check_known(uint64_t job) const;
+
   // `in_use` is asked for the jobs that must stay, beside those that have files or other records.
   void advance(const std::function<std::set<uint64_t>()>& in_use);
 
  private:
   bool is_undone(const pb::JobRecord& job) const;
-  void visit_forgotten(const std::function<void(const pb::ForgottenJobs&)>& visit) const;
+  pb::ForgottenJobs batch_of(std::string_view kind, uint64_t number) const;
+  void visit_batches(std::string_view kind, const std::function<void(const pb::ForgottenJobs&)>& visit) const;
   void recall_jobs_with_files();
   std::vector<const pb::JobRecord*> surplus(std::set<uint64_t> in_use) const;
   void forget(std::span<const pb::JobRecord* const> jobs);
+  void keep_only_requests(uint64_t number, Records::Change& change) const;
 
   Records& records_;
   const FileIndex& files_;

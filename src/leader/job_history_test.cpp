@@ -1,32 +1,24 @@
 #include "leader/job_history.h"
 
-#include <gtest/gtest.h>
+#include "leader/test_records.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kMemoryBytes = 1 << 20;
 
-class EmptyTerm : public Catalog::Term {
- public:
-  uint64_t epoch() const override { return 1; }
-  Catalog::Records take_records() override { return {}; }
-  bool holds() const override { return true; }
-  bool falters() const override { return false; }
-  uint64_t write(const Catalog::Records& /*changes*/, Charge /*charge*/) override { return 0; }
-};
-
-class JobHistoryTest : public testing::Test {
+class JobHistoryTest : public RecordsTest {
  protected:
   // Each builds on the one before.
-  void commit_jobs(uint64_t count) {
+  void commit_jobs(uint64_t count, bool with_ids = false) {
     for (; count > 0; --count) {
       pb::JobRecord record;
       record.set_base_job(last_job_);
       record.set_id(++last_job_);
       record.set_state(pb::JOB_COMMITTED);
       record.set_ended_unix_ms(static_cast<int64_t>(last_job_));
-      record.mutable_spec()->set_request_id(std::to_string(last_job_));
+      record.set_submitted_unix_ms(record.ended_unix_ms());
+      record.mutable_spec()->set_request_id(with_ids ? std::to_string(last_job_) : "");
       records_.write(Records::Change().put_job(record), {});
       advance();
     }
@@ -40,9 +32,6 @@ class JobHistoryTest : public testing::Test {
     files_.add(0, info);
   }
 
-  std::mutex mutex_;
-  std::lock_guard<std::mutex> lock_{mutex_};
-  Records records_{std::make_unique<EmptyTerm>(), mutex_};
   FileIndex files_;
   JobHistory history_{records_, files_, kMemoryBytes};
   uint64_t last_job_ = 0;
@@ -59,6 +48,18 @@ TEST_F(JobHistoryTest, MemoryStaysBoundedAndWhatIsNeededStays) {
   EXPECT_EQ(job, 5U);
 }
 
+TEST_F(JobHistoryTest, ARequestIdStaysTakenForGoodAtNineBytes) {
+  commit_jobs(20'000, true);
+  EXPECT_LT(records_.memory_bytes(), (kMemoryBytes * 3 / 16) + (9 * 20'000) + (32 << 10));
+  pb::JobSpec spec;
+  for (uint64_t id = 1; id < 19'000; id += 97) {
+    spec.set_request_id(std::to_string(id));
+    EXPECT_THROW(history_.find_request(spec, {}), Error) << id;
+  }
+  spec.set_request_id("new");
+  EXPECT_EQ(history_.find_request(spec, {}), 0U);
+}
+
 TEST_F(JobHistoryTest, FilesThatComeBackFindTheirJobEndedUnlessItIsUnheardOf) {
   commit_jobs(1000);
   ASSERT_FALSE(records_.jobs().contains(7));
@@ -66,6 +67,8 @@ TEST_F(JobHistoryTest, FilesThatComeBackFindTheirJobEndedUnlessItIsUnheardOf) {
   add_file(5000);
   advance();
   EXPECT_GT(records_.job(7).state(), pb::JOB_RUNNING);
+  EXPECT_THROW(history_.check_known(7), Error) << "its verdict is made up";
+  history_.check_known(1000);
   EXPECT_FALSE(records_.jobs().contains(5000));
 }
 

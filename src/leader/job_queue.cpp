@@ -5,6 +5,7 @@
 #include "job/listed_keys.h"
 #include "job/versions.h"
 #include "leader/counting.h"
+#include "leader/table_changes.h"
 #include "leader/takedowns.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
@@ -15,10 +16,6 @@ namespace {
 // Jobs of release 0.3.0 have no sequence number.
 auto place_of(const pb::JobRecord* record) {
   return std::tuple(record->sequence(), record->submitted_unix_ms(), record->id());
-}
-
-const std::string& table_of(const pb::JobRecord& record) {
-  return record.has_spec() ? record.spec().table() : record.loading_for();
 }
 
 pb::Accepted accepted(uint64_t job) {
@@ -104,7 +101,8 @@ uint64_t JobQueue::job_ahead_of(const pb::JobRecord& record) const {
 
 // Spares the client the wait, and the upload. The check that counts is at the commit.
 void JobQueue::check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const {
-  if (job_ahead_of(record) == 0) check_expectations(context_.records.table_or_empty(spec.table()), spec);
+  check_not_upset(record, spec);
+  if (job_ahead_of(record) == 0) check_table(context_.records, spec);
 }
 
 // Spares the client the sort. A night has about as many ranges as its base, and a first one about one a node.
@@ -113,6 +111,20 @@ void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) 
       spec.from_scratch() ? 0 : current_version(context_.records.table_or_empty(spec.table())).job();
   const uint64_t ranges = base == 0 ? context_.host.cluster->nodes.size() : tables_.repairer(base).items();
   context_.memory.check(context_.memory.job_bytes(ranges) + MemoryBudget::dataset_bytes(upload));
+}
+
+// A node that is down or drained may have files too, so only the user can leave it out or retire it.
+Ids JobQueue::local_nodes(const pb::JobSpec& spec) const {
+  return select_nodes(node_names(context_.world), context_.host.cluster->without_retired(spec.nodes()));
+}
+
+// Files are listed when a job starts, and by then a retired node's may have moved to any other. But a node
+// that has merely been added may have none yet.
+void JobQueue::follow_retirements(pb::JobRecord& record) const {
+  const Ids now = local_nodes(record.spec());
+  if (Ids(now.begin(), std::ranges::lower_bound(now, record.nodes())) == to_ids(record.local_nodes())) return;
+  *record.mutable_local_nodes() = to_id_set(now);
+  record.set_nodes(static_cast<uint32_t>(context_.world.nodes.size()));
 }
 
 // The base is fixed once, so that a later leader goes on from the same one whatever was rolled back
@@ -125,6 +137,13 @@ void JobQueue::start(Open& open) {
                      spec.input_kind() != pb::INPUT_UPLOAD;
   const uint64_t base =
       record.base_job() == 0 && record.sequence() != 0 && !begun ? tables_.choose_base(spec) : 0;
+  const bool is_changed = base != 0 || record.unstarted();
+  try {
+    if (record.unstarted()) follow_retirements(record);
+  } catch (const Error& error) {
+    return end_unstarted(open.job, pb::JOB_FAILED, error.what());
+  }
+  record.clear_unstarted();
   if (base != 0) {
     record.set_base_job(base);
     choose_to_apply_by_range(
@@ -134,8 +153,8 @@ void JobQueue::start(Open& open) {
     if (spec.layout().part_bytes() == 0)
       record.mutable_spec()->mutable_layout()->set_part_bytes(
           context_.records.job(base).spec().layout().part_bytes());
-    context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
   }
+  if (is_changed) context_.records.write(Records::Change().put_job(record), {open.job, Counter::kSort});
   open.run = std::make_shared<JobRun>(context_, tables_, record, open.inherited);
 }
 
@@ -238,8 +257,7 @@ void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string
   open_.remove_if([&](const Open& open) { return open.job == job; });
 }
 
-uint64_t JobQueue::find_request(pb::JobSpec spec) const {
-  spec.set_nodes(context_.host.cluster->without_retired(spec.nodes()));
+uint64_t JobQueue::find_request(const pb::JobSpec& spec) const {
   return history_.find_request(spec, node_names(context_.registry.world()));
 }
 
@@ -321,15 +339,13 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
-  record.mutable_spec()->clear_nodes();
   record.clear_loading_for();
   check_expected_version(record, spec);
   check_memory(spec, request.upload());
   record.set_state(pb::JOB_QUEUED);
   const World& world = context_.registry.world();
   record.set_nodes(static_cast<uint32_t>(world.nodes.size()));
-  if (const Ids takedowns = takedowns_of_job(context_.records, spec.table(), request.base_job());
-      !takedowns.empty())
+  if (const Ids takedowns = takedowns_in_force(context_.records, spec.table()); !takedowns.empty())
     *record.mutable_takedowns() = to_id_set(takedowns);
   if (spec.input_kind() == pb::INPUT_UPLOAD && upload) {
     record.set_chunks_job(job);
@@ -341,9 +357,8 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
         record.add_more_chunks_jobs(load);
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
-    // A node that is down or drained may have files too, so only the user can leave it out or retire it.
-    *record.mutable_local_nodes() =
-        to_id_set(select_nodes(node_names(world), context_.host.cluster->without_retired(spec.nodes())));
+    *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
+    record.set_unstarted(true);
   } else if (spec.input_kind() != pb::INPUT_SHARED) {
     fail(Fault::kUsage, "there is no such kind of input");
   }
@@ -379,6 +394,7 @@ JobRun& JobQueue::run_of(const Call& call) {
 }
 
 void JobQueue::cancel(uint64_t job, const Call& call) {
+  history_.check_known(job);
   const Open* open = find_open(job);
   if (open != nullptr && open->run) {
     open->run->cancel();
@@ -426,6 +442,7 @@ pb::JobList JobQueue::list() {
 }
 
 void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
+  history_.check_known(request.job());
   const pb::JobView now = view(request.job(), false);
   const auto wait = [=, this] {
     watchers_.push_back({request, call, context_.host.steady_ms() + request.wait_ms()});

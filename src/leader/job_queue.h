@@ -58,10 +58,12 @@ class JobQueue {
   void inform_registry();
   bool is_abandoned(uint64_t load, int64_t now_ms) const;
   pb::JobRecord new_record(uint64_t job);
-  uint64_t find_request(pb::JobSpec spec) const;
+  uint64_t find_request(const pb::JobSpec& spec) const;
   uint64_t job_ahead_of(const pb::JobRecord& record) const;
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
   void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
+  Ids local_nodes(const pb::JobSpec& spec) const;
+  void follow_retirements(pb::JobRecord& record) const;
   void start(Open& open);
   void start_jobs();
   Open* find_open(uint64_t job);

@@ -6,6 +6,7 @@
 #include "job/tally.h"
 #include "job/versions.h"
 #include "leader/counting.h"
+#include "leader/table_changes.h"
 #include "protocol/names.h"
 #include "protocol/timing.h"
 
@@ -81,7 +82,8 @@ void JobRun::confirm() {
 void JobRun::check_guards(std::optional<uint64_t> keys) {
   const pb::JobSpec& spec = record_.spec();
   const pb::Table table = context_.records.table_or_empty(spec.table());
-  check_expectations(table, spec);
+  check_not_upset(context_.records.job(record_.id()), spec);
+  check_table(context_.records, spec);
   if (spec.merge() && current_version(table).job() != record_.base_job())
     fail(Fault::kConflict, "table {} was rolled back while the merge ran; merge again", spec.table());
   if (keys) check_shrinkage(spec, job_.tables.keys_of(table), *keys);

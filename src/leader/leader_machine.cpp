@@ -1,6 +1,7 @@
 #include "leader/leader_machine.h"
 
-#include "job/versions.h"
+#include "leader/base_files.h"
+#include "leader/table_changes.h"
 #include "leader/table_views.h"
 #include "leader/takedowns.h"
 
@@ -168,13 +169,15 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
       return answer([&] { return list_versions(context_, tables_, request.list_versions()); });
     case pb::Request::kRollback:
       return answer([&] {
-        roll_back(request.rollback());
+        roll_back_once(context_.records, request.rollback());
         return list_versions(context_, tables_, request.rollback().name());
       });
     case pb::Request::kTakedown:
       return answer([&] { return serve_takedown(context_, request.takedown()); });
     case pb::Request::kRemove:
-      return answer([&] { remove(request.remove()); });
+      return answer([&] { remove_once(context_.records, request.remove()); });
+    case pb::Request::kGetTicket:
+      return answer([&] { return give_ticket(context_.records); });
     default:
       call->refuse({Fault::kUsage, "this node does not know that request; upgrade it"});
   }
@@ -183,7 +186,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
 pb::BaseFiles LeaderMachine::offer_base_files(const pb::JobSpec& spec) {
   pb::BaseFiles offer;
   const uint64_t base = tables_.choose_base(spec);
-  if (std::optional<pb::InputFiles> files = tables_.reusable_files(base, spec)) {
+  if (std::optional<pb::InputFiles> files = reusable_files(context_.records, base, spec)) {
     offer.set_job(base);
     *offer.mutable_files() = std::move(*files);
     tables_.pin(base);
@@ -196,37 +199,6 @@ void LeaderMachine::pin(uint64_t job) {
   if (state == pb::JOB_QUEUED) return;
   if (state != pb::JOB_LOADING) tables_.repairer(job);
   tables_.pin(job);
-}
-
-void LeaderMachine::write_once(uint64_t request, const std::function<Records::Change()>& make_change) {
-  constexpr int kRequestsKept = 64;
-  pb::Removals seen = context_.records.get<pb::Removals>("removals", 0).value_or(pb::Removals());
-  if (std::ranges::count(seen.requests(), request) > 0) return;
-  if (seen.requests_size() == kRequestsKept) seen.mutable_requests()->ExtractSubrange(0, 1, nullptr);
-  seen.add_requests(request);
-  context_.records.write(make_change().put("removals", 0, seen), {});
-}
-
-void LeaderMachine::remove(const pb::Remove& request) {
-  write_once(request.request(), [&] {
-    const std::string& name = request.name();
-    if (request.dataset()) {
-      context_.records.dataset(name);
-      return Records::Change().put_dataset(name, 0);
-    }
-    if (request.has_if_version())
-      check_version(context_.records.table_or_empty(name), name, request.if_version());
-    context_.records.table(name);
-    return Records::Change().put_table(name, {});
-  });
-}
-
-void LeaderMachine::roll_back(const pb::Rollback& request) {
-  write_once(request.request(), [&] {
-    pb::Table table = context_.records.table(request.name());
-    prefixsort::roll_back(table, request.name(), request.version());
-    return Records::Change().put_table(request.name(), table);
-  });
 }
 
 }  // namespace prefixsort

@@ -37,10 +37,6 @@ class LeaderMachine {
   void turn(int64_t now_ms);
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
-  void remove(const pb::Remove& request);
-  void roll_back(const pb::Rollback& request);
-  // Makes the change, unless the request has come before.
-  void write_once(uint64_t request, const std::function<Records::Change()>& make_change);
   void pin(uint64_t job);
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 

@@ -14,7 +14,7 @@ namespace prefixsort {
 
 // The catalogue's records, typed. Each value is the byte 1 (the version), then:
 //
-//   job/ID        JobRecord    forgotten/N   ForgottenJobs; see job_history.h
+//   job/ID        JobRecord    forgotten/N, taken/N   ForgottenJobs; see job_history.h
 //   plan/ID       Plan         manifest/ID   Manifest
 //   chunks/ID     Dataset      report/ID     Report
 //   input/ID      JobInput     files/ID      InputFiles

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/job_setting.h"
+#include "leader/base_files.h"
 #include "leader/table_manager.h"
 
 namespace prefixsort {
@@ -16,9 +17,10 @@ struct RunningJob : JobSetting {
   void call(NodeId node, pb::Request request, int64_t timeout_ms, std::function<void(const Reply&)> done) {
     context.calls.call(node, std::move(request), charge(), timeout_ms, until_verdict.bind(std::move(done)));
   }
-  // Those that its base was made from, if it may take the base's keys for theirs.
-  std::optional<pb::InputFiles> base_files() {
-    return tables.reusable_files(record.base_job(), record.spec());
+  // Those that its base was made from, if it reads files in the same way. It stays the same for the whole
+  // job.
+  std::optional<pb::InputFiles> base_files() const {
+    return files_read_alike(context.records, record.base_job(), record.spec());
   }
 
   LeaderContext& context;

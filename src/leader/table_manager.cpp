@@ -6,7 +6,6 @@
 #include "base/haste.h"
 #include "job/versions.h"
 #include "leader/counting.h"
-#include "leader/takedowns.h"
 
 namespace prefixsort {
 namespace {
@@ -204,15 +203,6 @@ uint64_t TableManager::add_version(const pb::JobRecord& job, Records::Change& ch
   });
   change.put_table(spec.table(), table);
   return table.last_number();
-}
-
-std::optional<pb::InputFiles> TableManager::reusable_files(uint64_t job, const pb::JobSpec& spec) {
-  std::optional<pb::InputFiles> files = context_.records.get<pb::InputFiles>("files", job);
-  if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
-  if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
-    return std::nullopt;
-  if (has_lifted_takedown(context_.records, context_.records.job(job))) return std::nullopt;
-  return files;
 }
 
 pb::BaseFiles TableManager::offer_dataset(const std::string& name) {

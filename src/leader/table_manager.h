@@ -39,8 +39,6 @@ class TableManager {
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // The job whose version a job with this spec would build on now; 0 for none.
   uint64_t choose_base(const pb::JobSpec& spec);
-  // The files that the version was made from, if a job with this spec may take its keys for theirs.
-  std::optional<pb::InputFiles> reusable_files(uint64_t job, const pb::JobSpec& spec);
   // The files that the dataset of this name holds, if a new load may add to it. Pins it.
   pb::BaseFiles offer_dataset(const std::string& name);
   // Adds to `change` that the job's output becomes its table's current version, and returns the number.

@@ -1,6 +1,5 @@
 #include "leader/table_views.h"
 
-#include "base/checksum.h"
 #include "exchange/plan.h"
 #include "job/listed_keys.h"
 #include "job/versions.h"
@@ -37,8 +36,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   summary.set_ranges_unreadable(repairer.health().unreadable);
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
   summary.set_stored_bytes(stored_bytes(context, subject));
-  if (const Ids hiding = takedowns_since(context.records, subject.record); !hiding.empty())
-    summary.set_takedowns(checksum(to_id_set(hiding).SerializeAsString()));
+  summary.set_takedowns(hash_of_takedowns_since(context.records, subject.record));
   return summary;
 }
 

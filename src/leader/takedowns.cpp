@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/checksum.h"
+
 namespace prefixsort {
 namespace {
-
-Ids takedowns_in_force(const Records& records, const std::string& table) {
-  Ids ids;
-  for (const auto& [id, takedown] : records.takedowns(table)) {
-    if (takedown.record.lifted_unix_ms() == 0) ids.push_back(id);
-  }
-  return ids;
-}
 
 void write(Records& records, const pb::Takedown& takedown) {
   records.write(Records::Change().put("takedown", takedown.request(), takedown), {});
@@ -70,10 +64,11 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   return list;
 }
 
-Ids takedowns_of_job(const Records& records, const std::string& table, uint64_t reused_job) {
-  const Ids inherited = reused_job == 0 ? Ids() : to_ids(records.job(reused_job).takedowns());
+Ids takedowns_in_force(const Records& records, const std::string& table) {
   Ids ids;
-  std::ranges::set_union(takedowns_in_force(records, table), inherited, std::back_inserter(ids));
+  for (const auto& [id, takedown] : records.takedowns(table)) {
+    if (takedown.record.lifted_unix_ms() == 0) ids.push_back(id);
+  }
   return ids;
 }
 
@@ -84,8 +79,9 @@ Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
   return ids;
 }
 
-bool has_lifted_takedown(const Records& records, const pb::JobRecord& job) {
-  return !std::ranges::includes(takedowns_in_force(records, job.spec().table()), to_ids(job.takedowns()));
+uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job) {
+  const Ids hiding = takedowns_since(records, job);
+  return hiding.empty() ? 0 : checksum(to_id_set(hiding).SerializeAsString());
 }
 
 pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,

@@ -12,12 +12,11 @@ namespace prefixsort {
 // Adds or lifts one, durably, and lists them all.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
 
-// Those in force, and those of the version whose keys stand for files that the client has not sent, if any.
-Ids takedowns_of_job(const Records& records, const std::string& table, uint64_t reused_job);
+Ids takedowns_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.
 Ids takedowns_since(const Records& records, const pb::JobRecord& job);
-// Whether the job has left out keys that later ones must not.
-bool has_lifted_takedown(const Records& records, const pb::JobRecord& job);
+// 0 for none.
+uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job);
 // What some takedowns hide between these bounds.
 pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,
                            const Bounds& bounds);

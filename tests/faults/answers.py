@@ -62,4 +62,5 @@ def found_no_table(event: Event) -> bool:
 
 
 def found_no_version(event: Event) -> bool:
-    return event["code"] == 1 and bool(re.search(r"has no version|no version of \S+ before", event["errors"]))
+    words = r"has no version|no version of \S+ before|replaced, is no longer kept"
+    return event["code"] == 1 and bool(re.search(words, event["errors"]))

@@ -30,15 +30,15 @@ BUGS = {
     ),
     "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
-    "removal-is-forgotten": ("leader/leader_machine.cpp", {".put_table(name, {})": ""}),
+    "removal-is-forgotten": ("leader/table_changes.cpp", {".put_table(name, {})": ""}),
     "input-is-not-fixed": ("node/input_files.cpp", {"(is_as_fixed(now))": "(true)"}),
     "jobs-overtake": ("leader/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
-    "rollback-acts-twice": ("leader/leader_machine.cpp", {"  seen.add_requests(request);": ""}),
+    "rollback-acts-twice": ("leader/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),
     "degraded-read-counts-twice": ("client/spread_cursor.cpp", {"if (!counted) ": ""}),
     "fold-mark-not-escaped": ("format/cdx_fold.cpp", {"} else if (cut == key.size()) {": "} else {"}),
     "job-keeps-taken-down-keys": ("leader/job_queue.cpp", {"!takedowns.empty())": "false)"}),
-    "lifted-keys-stay-out": ("leader/takedowns.cpp", {"return !std::": "return false && !std::"}),
+    "lifted-keys-stay-out": ("leader/base_files.cpp", {"return !std::": "return false && !std::"}),
     "any-request-is-the-same": ("leader/job_history.cpp", {"!why.empty())": "false)"}),
 }  # fmt: skip
 # For those that the seeds' usual keys do not reach.

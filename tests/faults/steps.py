@@ -74,7 +74,7 @@ class Steps:
         if found_no_table(event):
             return observing(event, lambda table: not table.current)
         if found_no_version(event) and number is None:
-            return observing(event, lambda table: table.current and table.current == min(table.kept))
+            return observing(event, lambda table: table.current and table.replaced() not in table.kept)
         if found_no_version(event):
             return observing(event, lambda table: number not in table.kept)
         if kind == "rm":
@@ -101,8 +101,8 @@ class Steps:
     @staticmethod
     def rollback(event: Event) -> Step:
         def outcomes(table: Table) -> list[Table]:
-            targets = table.earlier() if event["version"] is None else [event["version"]]
-            return [table.made_current(target) for target in targets if table.lineage(target)]
+            target = event["version"] or table.replaced()
+            return [table.made_current(target)] if target and table.lineage(target) else []
 
         return changing(event, outcomes)
 

@@ -47,10 +47,9 @@ class Table:
     def made_current(self, number: int) -> "Table":
         return replace(self, kept=(*(one for one in self.kept if one != number), number)[-self.keep :])
 
-    def earlier(self) -> list[int]:
-        """What "the version before" may be: the one that the current one replaced, if that is kept."""
-        replaced = [one.replaced for one in self.commits if one.number == self.current]
-        return [one for one in replaced if one in self.kept] or [*range(1, self.current)]
+    def replaced(self) -> int:
+        """The version that was current before the current one was committed, or 0."""
+        return next((one.replaced for one in self.commits if one.number == self.current), 0)
 
     def removed(self) -> "Table":
         return Table(highest=self.highest, takedowns=self.takedowns)

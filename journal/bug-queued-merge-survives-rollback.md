@@ -1,0 +1,12 @@
+# A queued `merge` committed across a `rollback` or `rm`
+
+**Found by** independent testing of 0.6.0, by a model. It added its keys to the rolled-back version, or to a new table of that name.
+
+**Cause.** The guard compared with the base, which is chosen only when the job starts.
+
+**Fix.** The write that removes or rolls back a table also marks the records of its open jobs, uploads included. A marked merge fails.
+One test relied on the bug, to get a removal list that was cut for another version than the base. It now gets that from a `submit` ahead of the merge.
+
+**Test.** `tests/cases`, and `tests/test_conditions.py`.
+
+**Cost.** Two new fields in a record. A merge also fails if its table is rolled back and then forward again.

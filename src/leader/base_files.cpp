@@ -1,0 +1,39 @@
+#include "leader/base_files.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "leader/takedowns.h"
+
+namespace prefixsort {
+
+std::optional<pb::InputFiles> files_read_alike(const Records& records, uint64_t job,
+                                               const pb::JobSpec& spec) {
+  std::optional<pb::InputFiles> files = records.get<pb::InputFiles>("files", job);
+  if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
+  if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
+    return std::nullopt;
+  // Releases up to 0.6.0 did not note them, and their jobs' records can lack those of earlier versions.
+  if (!files->has_takedowns()) {
+    const auto all = std::views::keys(records.takedowns(spec.table()));
+    *files->mutable_takedowns() = to_id_set(Ids(all.begin(), all.end()));
+  }
+  return files;
+}
+
+std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t job, const pb::JobSpec& spec) {
+  std::optional<pb::InputFiles> files = files_read_alike(records, job, spec);
+  if (!files || spec.merge()) return files;
+  return has_lifted_takedown(records, spec.table(), *files) || hides_matches(*files, spec) ? std::nullopt
+                                                                                           : files;
+}
+
+bool has_lifted_takedown(const Records& records, const std::string& table, const pb::InputFiles& files) {
+  return !std::ranges::includes(takedowns_in_force(records, table), to_ids(files.takedowns()));
+}
+
+bool hides_matches(const pb::InputFiles& files, const pb::JobSpec& spec) {
+  return files.removals_digest() != spec.removals_digest() && files.input().removed_lines() > 0;
+}
+
+}  // namespace prefixsort

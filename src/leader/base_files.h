@@ -1,0 +1,18 @@
+#pragma once
+
+#include "leader/records.h"
+
+// Whether a job may take a version's keys for those of the files that it was made from.
+namespace prefixsort {
+
+// The files of that job's version, if a job with this spec drops the same headers and listed keys.
+std::optional<pb::InputFiles> files_read_alike(const Records& records, uint64_t job, const pb::JobSpec& spec);
+// The same, if a job that begins now need not read them again.
+std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t job, const pb::JobSpec& spec);
+
+// Whether their version lacks keys that later ones must have.
+bool has_lifted_takedown(const Records& records, const std::string& table, const pb::InputFiles& files);
+// Whether it lacks keys that the job's removals might have matched.
+bool hides_matches(const pb::InputFiles& files, const pb::JobSpec& spec);
+
+}  // namespace prefixsort

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "leader/records.h"
+
+// Removals and rollbacks, and what they mean for the jobs that have not committed.
+//
+// A client repeats such a request until it is answered, so the latest ones are remembered by a random id.
+// Each also has a *ticket*: how many had been carried out before it was first sent. If any of those after it
+// are no longer remembered, it may have been among them, and is refused.
+namespace prefixsort {
+
+pb::Ticket give_ticket(const Records& records);
+void remove_once(Records& records, const pb::Remove& request);
+void roll_back_once(Records& records, const pb::Rollback& request);
+
+// Throws unless the table is as the job expects, by `check_expectations` and by its conditions.
+void check_table(const Records& records, const pb::JobSpec& spec);
+// Throws kConflict if the job was meant for a table that has since been rolled back or removed.
+void check_not_upset(const pb::JobRecord& job, const pb::JobSpec& spec);
+
+// That of a job, or of the job that an upload will become.
+const std::string& table_of(const pb::JobRecord& record);
+
+}  // namespace prefixsort
