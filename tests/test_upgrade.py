@@ -1,5 +1,6 @@
 """What each release has stored must open whole in today's code."""
 
+import glob
 import json
 import shutil
 import tarfile
@@ -98,7 +99,7 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     cluster.run("verify", "nightly")
     cluster.run("submit", "again", "--dataset", "grown")
     assert read(cluster, "again") == keys_of(NIGHTS[3])
-    assert not list(cluster.folder.glob("*/data/*/damaged-*"))
+    assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
 
 
 @pytest.mark.parametrize("release", WITH_TAKEDOWNS)
