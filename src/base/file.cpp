@@ -133,11 +133,14 @@ void publish_file(const Path& from, const Path& to) {
   sync_folder(folder_of(to));
 }
 
-void write_file(const Path& path, std::string_view bytes, unsigned mode) {
+void write_file(const Path& path, std::string_view bytes, unsigned mode, std::optional<Owner> owner) {
   static std::atomic<uint64_t> serial;
   const Path draft = fmt::format("{}.{}-{}.tmp", path.string(), ::getpid(), serial++);
   try {
-    File::create(draft, mode).write_at(0, bytes);
+    const File file = File::create(draft, mode);
+    if (owner && ::fchown(file.descriptor(), owner->user, owner->group) != 0)
+      fail_on("keep the owner of", path);
+    file.write_at(0, bytes);
     publish_file(draft, path);
   } catch (const Error&) {
     ::unlink(draft.c_str());

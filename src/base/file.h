@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -58,8 +59,13 @@ void sync_folder(const Path& folder);
 void make_folder(const Path& folder);
 // Syncs `from`, renames it and syncs the folder: `to` then survives a power cut, whole.
 void publish_file(const Path& from, const Path& to);
+struct Owner {
+  unsigned user = 0;
+  unsigned group = 0;
+};
 // Replaces the file atomically and durably.
-void write_file(const Path& path, std::string_view bytes, unsigned mode = 0600);
+void write_file(const Path& path, std::string_view bytes, unsigned mode = 0600,
+                std::optional<Owner> owner = {});
 std::string read_file(const Path& path);
 
 }  // namespace prefixsort

@@ -9,6 +9,7 @@
 #include "catalog/cluster_file.h"
 
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -136,6 +137,7 @@ class Field {
     return (folder / text()).lexically_normal();
   }
 
+  bool is_relative_path() const { return !is_s3_url(text()) && Path(text()).is_relative(); }
   Path root_from(const Path& folder) const {
     return is_s3_url(text()) ? Path(S3Url::parse_folder(text()).text()) : path_from(folder);
   }
@@ -151,12 +153,6 @@ class Field {
   std::string place_;
 };
 
-// Paths inside the file's folder are stored relative to it, so that the folder can be copied or moved.
-std::string shorten(const Path& folder, const Path& path) {
-  const Path relative = path.lexically_relative(folder);
-  return relative.empty() || *relative.begin() == ".." ? path.string() : relative.string();
-}
-
 bool leaves_loopback(const ClusterFile& cluster) {
   const auto is_remote = [](const std::string& address) { return !HostPort::parse(address).is_loopback(); };
   return std::ranges::any_of(addresses_of(cluster), is_remote);
@@ -171,22 +167,28 @@ void read_fields(const Field& file, ClusterFile& cluster) {
   for (const Field& node : file["nodes"].items())
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
                              node.text_or_empty("http_address"), node["dir"].path_from(folder),
-                             node.flag("drained"), node.text_or_empty("rack"), node.flag("retired")});
+                             node.flag("drained"), node.text_or_empty("rack"), node.flag("retired"),
+                             node["dir"].is_relative_path()});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
                             member["dir"].path_from(folder), member["beacon_address"].text(),
-                            member.number_or_zero("since_revision")});
+                            member.number_or_zero("since_revision"), member["dir"].is_relative_path()});
   for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
-  for (const Field& root : file["input_roots"].items()) cluster.input_roots.push_back(root.root_from(folder));
+  const auto note = [&](const Field& field, const Path& path) {
+    if (field.is_relative_path()) cluster.relative_paths.insert(path);
+    return path;
+  };
+  for (const Field& root : file["input_roots"].items())
+    cluster.input_roots.push_back(note(root, root.root_from(folder)));
   if (file.has("output_roots")) {
     for (const Field& root : file["output_roots"].items())
-      cluster.output_roots.push_back(root.root_from(folder));
+      cluster.output_roots.push_back(note(root, root.root_from(folder)));
   }
   cluster.memory_bytes = file["memory_bytes"].whole_number();
   cluster.names_threads = file.has("threads");
   cluster.threads = static_cast<unsigned>(std::min<uint64_t>(
       cluster.names_threads ? file["threads"].whole_number() : share_of_cores(cluster), UINT32_MAX));
-  cluster.secrets = file["secrets"].path_from(folder);
+  cluster.secrets = note(file["secrets"], file["secrets"].path_from(folder));
   cluster.local = file.flag("local");
   cluster.tls = file.flag("tls") || leaves_loopback(cluster);
 }
@@ -239,26 +241,32 @@ void ClusterFile::save() {
   check();
   even_out_keepers(*this);
   ++revision;
-  const Path folder = path.parent_path();
+  write_for_owner(path, text(), 0644);
+}
+
+std::string ClusterFile::text() const {
+  check();
+  const auto spell = [&](const Path& place, bool is_relative) {
+    return (is_relative ? place.lexically_relative(path.parent_path()) : place).string();
+  };
+  const auto as_written = [&](const Path& place) { return spell(place, relative_paths.contains(place)); };
   Json json = {{"version", kVersion},
                {"revision", revision},
                {"local", local},
                {"tls", tls || leaves_loopback(*this)},
-               {"secrets", shorten(folder, secrets)},
+               {"secrets", as_written(secrets)},
                {"memory_bytes", memory_bytes},
                {"input_roots", Json::array()}};
   if (names_threads) json["threads"] = threads;
-  for (const Path& root : input_roots) json["input_roots"].push_back(root.string());
-  for (const Path& root : output_roots) json["output_roots"].push_back(root.string());
+  for (const Path& root : input_roots) json["input_roots"].push_back(as_written(root));
+  for (const Path& root : output_roots) json["output_roots"].push_back(as_written(root));
   for (const NodeId keeper : keepers) json["keepers"].push_back(nodes[keeper].name);
-  // On real hosts a data folder stays where it is, wherever the file is copied to.
-  const auto place = [&](const Path& dir) { return local ? shorten(folder, dir) : dir.string(); };
   for (const EtcdConfig& member : etcd)
     json["etcd"].push_back({{"machine", member.machine},
                             {"address", member.address},
                             {"peer_address", member.peer_address},
                             {"beacon_address", member.beacon_address},
-                            {"dir", place(member.dir)},
+                            {"dir", spell(member.dir, member.dir_is_relative)},
                             {"since_revision", member.since_revision}});
   for (const NodeConfig& node : nodes)
     json["nodes"].push_back({{"name", node.name},
@@ -266,10 +274,10 @@ void ClusterFile::save() {
                              {"rack", node.rack},
                              {"address", node.address},
                              {"http_address", node.http_address},
-                             {"dir", place(node.dir)},
+                             {"dir", spell(node.dir, node.dir_is_relative)},
                              {"drained", node.drained},
                              {"retired", node.retired}});
-  write_file(path, json.dump(2) + "\n", 0644);
+  return json.dump(2) + "\n";
 }
 
 std::string ClusterFile::without_retired(std::string list) const {
@@ -302,6 +310,13 @@ File lock_folder(const Path& folder) {
   if (::flock(file.descriptor(), LOCK_EX) != 0)
     fail(Fault::kDisk, "cannot lock {}: {}", folder.string(), describe_errno(errno));
   return file;
+}
+
+void write_for_owner(const Path& path, std::string_view bytes, unsigned mode) {
+  struct stat owner{};
+  const bool hands_over = ::geteuid() == 0 && (::stat(path.c_str(), &owner) == 0 ||
+                                               ::stat(path.parent_path().c_str(), &owner) == 0);
+  write_file(path, bytes, mode, hands_over ? std::optional(Owner{owner.st_uid, owner.st_gid}) : std::nullopt);
 }
 
 }  // namespace prefixsort

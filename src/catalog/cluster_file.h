@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,15 +14,23 @@ namespace prefixsort {
 constexpr size_t kLeastMachines = 3;
 constexpr uint64_t kLeastNodeMemoryBytes = uint64_t{64} << 20;
 
+// The files in the folder of secrets.
+constexpr const char* kAuthorityName = "ca.pem";
+constexpr const char* kCertificateName = "cert.pem";
+constexpr const char* kKeyName = "key.pem";
+constexpr const char* kTokenName = "token";
+constexpr const char* kReadOnlyTokenName = "read-only-token";
+
 struct NodeConfig {
   std::string name;
   std::string machine;       // the failure domain
   std::string address;       // host:port
   std::string http_address;  // host:port
   Path dir;
-  bool drained = false;  // takes no new data, and its copies move elsewhere
-  std::string rack{};    // machines that may fail together; empty if none was given
-  bool retired = false;  // drained, and its own files are no longer input
+  bool drained = false;          // takes no new data, and its copies move elsewhere
+  std::string rack{};            // machines that may fail together; empty if none was given
+  bool retired = false;          // drained, and its own files are no longer input
+  bool dir_is_relative = false;  // as written, so on each host it counts from that host's folder
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -33,6 +42,7 @@ struct EtcdConfig {
   Path dir;
   std::string beacon_address;   // host:port; open only while the member has no disk to vote from
   uint64_t since_revision = 0;  // of the file, if it has replaced another member
+  bool dir_is_relative = false;
 
   bool operator==(const EtcdConfig&) const = default;
 };
@@ -53,6 +63,7 @@ struct ClusterFile {
   bool tls = false;           // always on if any address is off loopback
   // True if `cluster up` starts and stops the processes. Otherwise etcd runs under the nodes.
   bool local = false;
+  std::set<Path> relative_paths;  // those of the roots and `secrets` that are written as relative ones
 
   bool operator==(const ClusterFile&) const = default;
 
@@ -61,6 +72,7 @@ struct ClusterFile {
   static ClusterFile parse(const Path& path, const std::string& text);
   void check_follows(const ClusterFile& earlier) const;  // throws kUsage if it drops or reorders nodes
   void check() const;                                    // what `load` checks; throws kUsage
+  std::string text() const;                              // as it is stored; throws what `check` does
   void save();                                           // as the next revision
   // A list for `select_nodes` that also leaves out the retired nodes, unless it names those that it wants.
   std::string without_retired(std::string list) const;
@@ -71,14 +83,16 @@ struct ClusterFile {
   bool supervises_etcd(NodeId node) const;
 
   // PEM files. One certificate serves etcd, its clients and the nodes' HTTPS.
-  Path authority_file() const { return secrets / "ca.pem"; }
-  Path certificate_file() const { return secrets / "cert.pem"; }
-  Path key_file() const { return secrets / "key.pem"; }
-  Path token_file() const { return secrets / "token"; }
-  Path read_only_token_file() const { return secrets / "read-only-token"; }
+  Path authority_file() const { return secrets / kAuthorityName; }
+  Path certificate_file() const { return secrets / kCertificateName; }
+  Path key_file() const { return secrets / kKeyName; }
+  Path token_file() const { return secrets / kTokenName; }
+  Path read_only_token_file() const { return secrets / kReadOnlyTokenName; }
 };
 
 // Waits for the folder's lock, which is held until the result is destroyed.
 File lock_folder(const Path& folder);
+// Like `write_file`, but what root writes belongs to the file's last owner, or else to its folder's.
+void write_for_owner(const Path& path, std::string_view bytes, unsigned mode = 0600);
 
 }  // namespace prefixsort

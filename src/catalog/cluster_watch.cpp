@@ -24,6 +24,8 @@ void ClusterWatch::poll() {
   try {
     auto file = std::make_shared<const ClusterFile>(ClusterFile::load(old->path));
     file->check_follows(*old);
+    if (file->revision < old->revision)
+      fail(Fault::kStale, "{} has gone back to revision {}", old->path.string(), file->revision);
     const std::lock_guard lock(mutex_);
     current_ = std::move(file);
   } catch (const Error& problem) {

@@ -1,4 +1,13 @@
+// Beside the secrets, each as one message of messages.proto:
+//
+//   installed   the ConfigBundle that was last installed; a local cluster has only one folder, and needs none
+//   pending     the ConfigBundle that is being installed
+//   claim       the highest ConfigClaim that a keeper has granted
 #include "catalog/config_bundle.h"
+
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "base/checksum.h"
 #include "base/error.h"
@@ -6,6 +15,8 @@
 
 namespace prefixsort {
 namespace {
+
+constexpr int kMostAncestors = 256;
 
 // In an order in which no token that stays valid is ever missing.
 std::vector<Path> shared_secrets(const ClusterFile& cluster) {
@@ -15,59 +26,178 @@ std::vector<Path> shared_secrets(const ClusterFile& cluster) {
   return paths;
 }
 
+Path record_file(const ClusterFile& cluster) { return cluster.secrets / "installed"; }
 Path pending_file(const ClusterFile& cluster) { return cluster.secrets / "pending"; }
+Path unsent_file(const ClusterFile& cluster) { return cluster.path.string() + ".unsent"; }
 
-void unpack(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
-  for (const Path& path : shared_secrets(cluster)) {
-    const auto found = bundle.secrets().find(path.filename().string());
-    if (found == bundle.secrets().end()) {
-      remove(path);
-    } else if (!exists(path) || read_file(path) != found->second) {
-      write_file(path, found->second);
-    }
-  }
-  write_file(cluster.path, bundle.cluster_file(), 0644);
-  remove(pending_file(cluster));
+template <typename Message>
+std::optional<Message> read_message(const Path& path) {
+  if (!exists(path)) return std::nullopt;
+  Message message;
+  if (!message.ParseFromString(read_file(path)))
+    fail(Fault::kCorrupt, "{} is damaged: delete it, and run `prefixsort cluster sync`", path.string());
+  return message;
 }
 
-}  // namespace
-
-pb::ConfigBundle read_bundle(const Path& cluster_path, uint64_t known_revision) {
-  const File lock = lock_folder(cluster_path.parent_path());
-  const std::string text = read_file(cluster_path);
-  const ClusterFile cluster = ClusterFile::parse(cluster_path, text);
-  pb::ConfigBundle bundle;
-  bundle.set_revision(cluster.revision);
-  bundle.set_checksum(checksum(text));
-  if (cluster.revision <= known_revision) return bundle;
+void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, const Secrets& secrets) {
+  std::string all = text;
+  for (const auto& [name, bytes] : secrets) all += fmt::format("{} {} {}", name, bytes.size(), bytes);
+  bundle.set_revision(revision);
+  bundle.set_checksum(checksum(all));
   bundle.set_cluster_file(text);
-  for (const Path& path : shared_secrets(cluster))
-    if (exists(path)) (*bundle.mutable_secrets())[path.filename().string()] = read_file(path);
-  return bundle;
+  bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
 }
 
-void install_bundle(const Path& cluster_path, const pb::ConfigBundle& bundle) {
-  if (bundle.cluster_file().empty()) return;
-  const File lock = lock_folder(cluster_path.parent_path());
-  const ClusterFile cluster = ClusterFile::load(cluster_path);
-  if (bundle.revision() <= cluster.revision) return;
-  ClusterFile::parse(cluster_path, bundle.cluster_file()).check_follows(cluster);
+void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
   for (const Path& path :
        {cluster.token_file(), cluster.authority_file(), cluster.key_file(), cluster.certificate_file()})
     if (!bundle.secrets().contains(path.filename().string()))
       fail(Fault::kMissing, "the sender has no {}: run this where all the secrets are",
            path.filename().string());
-  write_file(pending_file(cluster), bundle.SerializeAsString());
-  unpack(cluster, bundle);
 }
 
-void finish_install(const ClusterFile& cluster) {
-  if (!exists(pending_file(cluster))) return;
-  const File lock = lock_folder(cluster.path.parent_path());
-  pb::ConfigBundle bundle;
-  if (exists(pending_file(cluster)) && bundle.ParseFromString(read_file(pending_file(cluster))) &&
-      bundle.revision() > ClusterFile::load(cluster.path).revision)
-    unpack(cluster, bundle);
+void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600) {
+  if (::access(path.c_str(), R_OK) != 0 || read_file(path) != bytes) write_for_owner(path, bytes, mode);
+}
+
+void write_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
+  if (!exists(cluster.secrets)) {
+    make_folder(cluster.secrets);
+    permissions(cluster.secrets, std::filesystem::perms::owner_all);
+  }
+  for (const Path& path : shared_secrets(cluster)) {
+    const auto found = bundle.secrets().find(path.filename().string());
+    if (found != bundle.secrets().end()) {
+      write_if_changed(path, found->second);
+    } else if (remove(path)) {
+      sync_folder(cluster.secrets);
+    }
+  }
+}
+
+}  // namespace
+
+bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
+  return std::pair(one.confirmed(), one.revision()) > std::pair(other.confirmed(), other.revision());
+}
+
+bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file) {
+  return bundle.cluster_file() == cluster_file ||
+         std::ranges::count(bundle.ancestors(), checksum(cluster_file)) > 0;
+}
+
+pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
+                             const ClusterFile& cluster, const Secrets& secrets) {
+  pb::ConfigBundle next;
+  fill(next, cluster.revision, cluster.text(), secrets);
+  require_secrets(cluster, next);
+  next.set_confirmed(base.confirmed());
+  next.mutable_ancestors()->Add(base.ancestors().end() - std::min(base.ancestors_size(), kMostAncestors),
+                                base.ancestors().end());
+  next.add_ancestors(checksum(base.cluster_file()));
+  if (edited != base.cluster_file()) next.add_ancestors(checksum(edited));
+  return next;
+}
+
+pb::ConfigBundle without_files(pb::ConfigBundle bundle) {
+  bundle.clear_cluster_file();
+  bundle.clear_secrets();
+  bundle.clear_ancestors();
+  return bundle;
+}
+
+ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster_path.parent_path())) {
+  cluster_.path = cluster_path;
+  read();
+  if (const auto pending = read_message<pb::ConfigBundle>(pending_file(cluster_))) {
+    if (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)) unpack(*pending);
+    remove(pending_file(cluster_));
+  }
+  // As when an editor has saved what it had opened before the last change came.
+  if (cluster_.revision < bundle_.revision()) install(pb::ConfigBundle(bundle_));
+}
+
+void ConfigFolder::read() {
+  text_ = read_file(cluster_.path);
+  cluster_ = ClusterFile::parse(cluster_.path, text_);
+  auto record = cluster_.local ? std::nullopt : read_message<pb::ConfigBundle>(record_file(cluster_));
+  // A later file has been copied here without its record.
+  has_record_ = record && record->revision() >= cluster_.revision;
+  bundle_.Clear();
+  if (has_record_) return bundle_.Swap(&*record);
+  Secrets secrets;
+  for (const Path& path : shared_secrets(cluster_))
+    if (exists(path)) secrets[path.filename()] = read_file(path);
+  fill(bundle_, cluster_.revision, text_, secrets);
+}
+
+std::optional<Path> ConfigFolder::find_edited_secret() const {
+  for (const Path& path : shared_secrets(cluster_)) {
+    const auto found = bundle_.secrets().find(path.filename().string());
+    if (path == cluster_.token_file()) continue;  // the nodes judge that one
+    if (found != bundle_.secrets().end() && exists(path) && read_file(path) != found->second) return path;
+  }
+  return std::nullopt;
+}
+
+void ConfigFolder::install(const pb::ConfigBundle& bundle) {
+  require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
+  if (is_edited() && !includes(bundle_, text_) && !includes(bundle, text_)) set_edit_aside();
+  const Path pending = pending_file(cluster_);
+  write_for_owner(pending, bundle.SerializeAsString());
+  unpack(bundle);
+  remove(pending);
+  sync_folder(pending.parent_path());
+}
+
+void ConfigFolder::unpack(const pb::ConfigBundle& bundle) {
+  const ClusterFile next = ClusterFile::parse(cluster_.path, bundle.cluster_file());
+  write_secrets(next, bundle);
+  if (!next.local) write_for_owner(record_file(next), bundle.SerializeAsString());
+  write_if_changed(next.path, bundle.cluster_file(), 0644);
+  read();
+}
+
+void ConfigFolder::install_under_edit(const pb::ConfigBundle& bundle) {
+  require_secrets(cluster_, bundle);
+  write_secrets(cluster_, bundle);
+  if (cluster_.local || (has_record_ && !outranks(bundle, bundle_))) return;
+  write_for_owner(record_file(cluster_), bundle.SerializeAsString());
+  read();
+}
+
+void ConfigFolder::set_edit_aside() const { write_for_owner(unsent_file(cluster_), text_, 0644); }
+
+std::optional<Path> ConfigFolder::take_unsent_edit() const {
+  if (!exists(unsent_file(cluster_))) return std::nullopt;
+  Path kept = cluster_.path.string() + ".rejected";
+  publish_file(unsent_file(cluster_), kept);
+  return kept;
+}
+
+pb::ConfigClaim ConfigFolder::claim(const pb::ConfigClaim& wanted) const {
+  const Path path = cluster_.secrets / "claim";
+  pb::ConfigClaim granted = read_message<pb::ConfigClaim>(path).value_or(pb::ConfigClaim());
+  if (wanted.revision() <= granted.revision()) return granted;
+  write_for_owner(path, wanted.SerializeAsString());
+  return wanted;
+}
+
+std::vector<Path> bundle_files(const ClusterFile& cluster) { return {cluster.path, record_file(cluster)}; }
+
+bool finish_install(const ClusterFile& cluster) {
+  if (::access(pending_file(cluster).c_str(), R_OK) != 0) return false;
+  const ConfigFolder folder(cluster.path);
+  return true;
+}
+
+void check_secrets(const ClusterFile& cluster) {
+  for (const Path& path : shared_secrets(cluster))
+    if (::access(path.c_str(), R_OK) != 0 && errno != ENOENT)
+      fail(Fault::kFailed, "cannot read {}: {}; give the cluster's folder to the account that runs the node",
+           path.string(), describe_errno(errno));
+  watch_tokens(cluster.token_file());
+  watch_tokens(cluster.read_only_token_file(), false);
 }
 
 }  // namespace prefixsort

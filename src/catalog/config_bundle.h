@@ -1,18 +1,71 @@
 #pragma once
 
+#include <map>
+
 #include "catalog/cluster_file.h"
 #include "protocol/messages.pb.h"
 
 namespace prefixsort {
 
-// A bundle is what every host needs: the cluster file and the secrets, but never the authority's key. Hosts
-// hand it to one another, and the higher revision wins. Each function takes the lock of the file's folder.
+// A bundle is one revision of what every host needs: the cluster file and the secrets, but never the
+// authority's key. cluster/edit.cpp says how the keepers agree on the next one.
 
-// What this host has on disk. The files are left out unless its revision is above `known_revision`.
-pb::ConfigBundle read_bundle(const Path& cluster_path, uint64_t known_revision = 0);
-// Replaces this host's files, unless they are as new. Throws if the bundle drops or reorders nodes.
-void install_bundle(const Path& cluster_path, const pb::ConfigBundle& bundle);
-// Completes an install that a crash has cut short, and may have left a key without its certificate.
-void finish_install(const ClusterFile& cluster);
+using Secrets = std::map<std::string, std::string>;  // by file name
+
+// Of two bundles, hosts keep the one that outranks the other.
+bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
+// Whether the bundle has this text of the cluster file, or was made from it.
+bool includes(const pb::ConfigBundle& bundle, std::string_view cluster_file);
+// The bundle after `base`, as yet unconfirmed. `edited` is the text from which `cluster` was read.
+pb::ConfigBundle next_bundle(const pb::ConfigBundle& base, std::string_view edited,
+                             const ClusterFile& cluster, const Secrets& secrets);
+pb::ConfigBundle without_files(pb::ConfigBundle bundle);
+
+// One host's copy of the cluster's folder, which is locked while this exists.
+class ConfigFolder {
+ public:
+  // Completes an install that a crash has cut short.
+  explicit ConfigFolder(const Path& cluster_path);
+
+  // The last one that was installed, whatever has been edited since. With no record of that, the files.
+  const pb::ConfigBundle& bundle() const { return bundle_; }
+  bool has_record() const { return has_record_; }
+  // The cluster file as it is on disk.
+  const ClusterFile& cluster() const { return cluster_; }
+  const std::string& text() const { return text_; }
+  bool is_edited() const { return text_ != bundle_.cluster_file(); }
+  // A secret that is on disk, but not as it was installed.
+  std::optional<Path> find_edited_secret() const;
+
+  // Replaces the files, in one step as far as a crash can tell, and keeps their owners. An edit that the
+  // bundle lacks is set aside.
+  void install(const pb::ConfigBundle& bundle);
+  // The same, but leaves the cluster file as it is, which is then an edit of the bundle's.
+  void install_under_edit(const pb::ConfigBundle& bundle);
+  void set_edit_aside() const;
+  // Where an edit that was set aside now is. Each is reported once.
+  std::optional<Path> take_unsent_edit() const;
+
+  // Records the claim, unless that revision or a later one has been claimed. Returns the one that stands.
+  pb::ConfigClaim claim(const pb::ConfigClaim& wanted) const;
+
+ private:
+  void read();
+  void unpack(const pb::ConfigBundle& bundle);
+
+  File lock_;
+  ClusterFile cluster_;
+  std::string text_;
+  pb::ConfigBundle bundle_;
+  bool has_record_ = false;
+};
+
+// The files that a ConfigFolder's bundle is read from, once there is a record.
+std::vector<Path> bundle_files(const ClusterFile& cluster);
+// Completes an install that a crash has cut short, which may have left a key without its certificate.
+// Returns whether there was one.
+bool finish_install(const ClusterFile& cluster);
+// Throws unless this process can read all the secrets.
+void check_secrets(const ClusterFile& cluster);
 
 }  // namespace prefixsort

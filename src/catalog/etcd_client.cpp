@@ -99,6 +99,11 @@ bool EtcdClient::member_serves_after_election(size_t member) {
   return false;
 }
 
+bool EtcdClient::member_serves_without_old_authorities(size_t member) {
+  connection_.reset();
+  return member_serves(member) && connection_->trusts_no_other_authority();
+}
+
 bool EtcdClient::member_reads(size_t member, bool needs_quorum, int64_t timeout_ms) {
   try {
     const Json request = {{"key", to_base64("health")}, {"serializable", !needs_quorum}};

@@ -48,6 +48,8 @@ class EtcdClient {
   bool member_serves(size_t member, int64_t timeout_ms = kEtcdProbeMs);
   // The same, but a member that runs gets the time to elect a new leader.
   bool member_serves_after_election(size_t member);
+  // Whether it serves, and has restarted since an authority was last dropped from ca.pem.
+  bool member_serves_without_old_authorities(size_t member);
 
   uint64_t wire_bytes() const { return wire_bytes_; }
 

@@ -116,6 +116,17 @@ EtcdConnection::Response EtcdConnection::post(const std::string& target, std::st
   return {parser.get().result_int(), std::move(parser.get().body())};
 }
 
+// In asking for a client's certificate, a server names the authorities that it trusts.
+bool EtcdConnection::trusts_no_other_authority() const {
+  SSL* session = state_->stream.native_handle();
+  const STACK_OF(X509_NAME)* names = SSL_get_client_CA_list(session);
+  STACK_OF(X509_OBJECT)* own = X509_STORE_get0_objects(SSL_CTX_get_cert_store(SSL_get_SSL_CTX(session)));
+  for (int at = 0; at < sk_X509_NAME_num(names); ++at)
+    if (X509_OBJECT_retrieve_by_subject(own, X509_LU_X509, sk_X509_NAME_value(names, at)) == nullptr)
+      return false;
+  return sk_X509_NAME_num(names) > 0;
+}
+
 EtcdConnection::WireBytes EtcdConnection::take_wire_bytes() {
   SSL* session = state_->stream.native_handle();
   const WireBytes total{BIO_number_written(SSL_get_wbio(session)), BIO_number_read(SSL_get_rbio(session))};

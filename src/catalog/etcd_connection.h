@@ -38,6 +38,8 @@ class EtcdConnection {
   // Connects first if need be. Throws kUnreachable if the member is silent for `timeout_ms`, after which
   // the connection is of no more use.
   Response post(const std::string& target, std::string body, int64_t timeout_ms);
+  // After a post: whether the member takes clients' certificates only from authorities that this end trusts.
+  bool trusts_no_other_authority() const;
   // Since the last call, TLS included.
   WireBytes take_wire_bytes();
 

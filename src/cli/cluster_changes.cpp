@@ -22,13 +22,16 @@ namespace {
 ClusterFile report(const Edited& edited) {
   const std::string folder = edited.cluster.path.parent_path().string();
   if (!edited.refusals.empty())
-    fail(Fault::kFailed,
-         "{} has changed, but {} nodes could not store that ({}): mend that and run `prefixsort cluster "
-         "sync`, or copy the folder to their hosts",
-         folder, edited.refusals.size(), edited.refusals[0]);
+    fail(
+        Fault::kFailed,
+        "the cluster is at revision {}, but {} nodes refuse that ({}): mend that and run `prefixsort cluster "
+        "sync`, or copy {} to their hosts",
+        edited.cluster.revision, edited.refusals.size(), edited.refusals[0], folder);
   if (edited.cluster.local || edited.absent.empty()) return edited.cluster;
   if (edited.absent.size() == edited.cluster.nodes.size()) {
-    fmt::print(stderr, "No node answers. Copy {} to one of the hosts, and the others fetch it from there.\n",
+    fmt::print(stderr,
+               "No node answers, so only {} has changed. Copy it to the hosts, or run `prefixsort cluster "
+               "sync` once they are up.\n",
                folder);
   } else {
     fmt::print(stderr, "Not running: {}. They fetch the change when they start.\n",
@@ -45,9 +48,14 @@ void define_add(CLI::App& parent) {
   command->add_option("--rack", host->rack, "Its rack, if the others have one")->type_name("NAME");
   add_authority_option(*command, *key);
   command->callback([host, key, load_cluster = add_cluster_option(*command)] {
-    Edited edited =
-        edit_cluster(load_cluster().path, [&](ClusterFile& file) { add_host(file, *host, *key); });
-    const std::string name = edited.cluster.nodes.back().name;
+    std::string name;
+    Edited edited = edit_cluster(
+        load_cluster().path,
+        [&](ClusterFile& file, Secrets& secrets) {
+          add_host(file, secrets, *host, *key);
+          name = file.nodes.back().name;
+        },
+        Consent::kOfThoseThatAnswer);
     std::erase(edited.absent, name);
     const Path path = report(edited).path;
     fmt::print(stderr, "Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}\n",
@@ -69,10 +77,13 @@ void refound_etcd_without(const Path& path, const NodeSet& lost) {
   const ClusterFile before = pull_config(path);
   ClusterFile moved = before;
   if (!move_lost_members(moved, lost)) return;
-  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
-    if (file != before) fail(Fault::kFailed, "{} has just changed: run this again", path.string());
-    file = moved;
-  }));
+  const ClusterFile cluster = report(edit_cluster(
+      path,
+      [&](ClusterFile& file, Secrets&) {
+        if (file.etcd != before.etcd || !move_lost_members(file, lost))
+          fail(Fault::kFailed, "etcd has just changed: run this again");
+      },
+      Consent::kOfThoseThatAnswer));
   fmt::print(stderr, "etcd has no quorum, so it starts anew on running machines.\n");
   tell_of_drained(before, cluster);
   start_moved_members(before, cluster);
@@ -105,7 +116,7 @@ void recover(const Path& path, const std::vector<std::string>& names) {
 void replace(const Path& path, const std::string& old_name, const std::string& new_name) {
   refound_etcd_without(path, {pull_config(path).find_node(old_name)});
   ClusterFile before;
-  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+  const ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
     before = file;
     move_catalog_roles(file, file.find_node(old_name),
                        new_name.empty() ? std::nullopt : std::optional(file.find_node(new_name)));
@@ -125,13 +136,14 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
 
 void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   const NodeId node = pull_config(path).find_node(name);
-  ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file) {
+  ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
     set_drained(file, node, !undo);
     if (undo) top_up_keepers(file);
   }));
   if (undo) return;
   if (retire || !is_running(cluster, node))
-    cluster = report(edit_cluster(path, [&](ClusterFile& file) { file.nodes[node].retired = true; }));
+    cluster =
+        report(edit_cluster(path, [&](ClusterFile& file, Secrets&) { file.nodes[node].retired = true; }));
   if (cluster.nodes[node].retired)
     fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
   else
@@ -204,9 +216,7 @@ void define_rotate(CLI::App& parent) {
   command->callback([key, finish, load_cluster = add_cluster_option(*command)] {
     if (finish->count() > 0) {
       report(finish_rotation(load_cluster().path));
-      fmt::print(
-          stderr,
-          "The old tokens are invalid. etcd's members now restart in turn, to forget the old authority.\n");
+      fmt::print(stderr, "The old tokens and certificates are invalid.\n");
       return;
     }
     fmt::print(stderr,
@@ -218,15 +228,15 @@ void define_rotate(CLI::App& parent) {
 
 void define_sync(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
-      "sync", "Fetch the nodes' cluster file and secrets if they are newer, or else send these");
+      "sync", "Fetch the nodes' cluster file and secrets, or send an edit of this cluster file");
   command->callback([load_cluster = add_cluster_option(*command)] {
     const ClusterFile cluster = load_cluster();
-    if (const uint64_t revision = pull_config(cluster.path).revision; revision > cluster.revision) {
+    const Synced synced = sync_cluster(cluster.path);
+    const uint64_t revision = report(synced.edited).revision;
+    if (synced.has_sent)
+      fmt::print(stderr, "Sent revision {}.\n", revision);
+    else
       fmt::print(stderr, "Fetched revision {} into {}.\n", revision, cluster.path.parent_path().string());
-      return;
-    }
-    fmt::print(stderr, "Sent revision {}.\n",
-               report(edit_cluster(cluster.path, [](ClusterFile&) {})).revision);
   });
 }
 

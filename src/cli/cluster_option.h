@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/error.h"
-#include "catalog/cluster_file.h"
+#include "catalog/config_bundle.h"
 
 namespace prefixsort {
 
@@ -21,7 +21,8 @@ inline std::function<ClusterFile()> add_cluster_option(CLI::App& command) {
       fail(Fault::kUsage,
            "no cluster is named: pass --cluster FILE or set PREFIXSORT_CLUSTER "
            "(`prefixsort cluster up` makes a local one)");
-    return ClusterFile::load(*path);
+    const ClusterFile cluster = ClusterFile::load(*path);
+    return finish_install(cluster) ? ClusterFile::load(*path) : cluster;
   };
 }
 

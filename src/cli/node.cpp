@@ -8,7 +8,6 @@
 #include "base/block_cache.h"
 #include "base/borrowed.h"
 #include "base/usage.h"
-#include "catalog/config_bundle.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "client/cluster_client.h"
@@ -33,6 +32,13 @@ void prepare_process(const ClusterFile& cluster) {
   // NOLINTEND(concurrency-mt-unsafe)
   block_cache.keep_up_to(std::min<uint64_t>(cluster.memory_bytes / 40, 48 << 20));
   most_workspaces = codec_workspaces(cluster);
+}
+
+// This node's own address, folder and memory may have been changed while it was down.
+ClusterFile fetch_newest(const ClusterFile& cluster) {
+  if (cluster.local) return cluster;
+  catch_up_with_keepers(ClusterClient(cluster).network(), cluster);
+  return ClusterFile::load(cluster.path);
 }
 
 sigset_t stop_signals() {
@@ -64,10 +70,11 @@ const Command command([](CLI::App& program) {
   node.add_option("--name", *name, "The node's name in the cluster file")->required()->type_name("NAME");
   node.callback([=] {
     ClusterClient::report_obstacle = nullptr;  // the log has it already, and not once a request
-    finish_install(load_cluster());
-    const ClusterFile cluster = load_cluster();
+    ClusterFile cluster = load_cluster();
     const NodeId id = cluster.find_node(*name);
     prepare_process(cluster);
+    if (ClusterFile newest = fetch_newest(cluster); newest != cluster)
+      prepare_process(cluster = std::move(newest));
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     Node server(cluster, id);

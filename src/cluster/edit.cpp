@@ -1,53 +1,280 @@
+// The keepers hold the bundle as one register, which commands change by Paxos, with the revision as its
+// ballot. It cannot be in the catalogue, since mending that takes changes to the bundle.
+//
+//   1. Fetch the keepers' highest bundle, and make the next from it.
+//   2. Claim a revision above all that they know of. Each grants it to one command, and says what it has now.
+//   3. Have them install the bundle, which each does only while that claim is its highest.
+//   4. Install it here, and send it to all nodes.
+//
+// A command that is overtaken at any keeper starts again.
 #include "cluster/edit.h"
 
-#include "catalog/config_bundle.h"
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "catalog/topology.h"
+#include "client/status.h"
 #include "cluster/call_nodes.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr int64_t kPullMs = 2000;
 constexpr int64_t kPushMs = 5000;
+constexpr int64_t kLeaderMs = 10'000;
+constexpr int64_t kRivalryMs = 60'000;
+constexpr int64_t kRetryMs = 200;
+
+// What some nodes have said.
+struct Answers {
+  std::map<NodeId, pb::ConfigExchange> of;
+  std::vector<std::string> errors;  // of those that run
+
+  std::vector<NodeId> nodes() const { return {std::views::keys(of).begin(), std::views::keys(of).end()}; }
+  const pb::ConfigBundle* newest() const {
+    const pb::ConfigBundle* best = nullptr;
+    for (const auto& [node, answer] : of)
+      if (best == nullptr || outranks(answer.bundle(), *best)) best = &answer.bundle();
+    return best;
+  }
+  uint64_t highest_revision() const {
+    uint64_t highest = 0;
+    for (const auto& [node, answer] : of)
+      highest = std::max({highest, answer.bundle().revision(), answer.claim().revision()});
+    return highest;
+  }
+  bool has_most_of(const std::vector<NodeId>& keepers) const {
+    const size_t count = std::ranges::count_if(keepers, [&](NodeId node) { return of.contains(node); });
+    return 2 * count > keepers.size();
+  }
+};
+
+template <typename Nodes>
+Answers exchange(const ClusterFile& cluster, const Nodes& nodes, const pb::ConfigExchange& offer,
+                 int64_t timeout_ms) {
+  ClusterClient client(cluster);
+  pb::Request request;
+  *request.mutable_exchange_config() = offer;
+  Answers answers;
+  for (const auto& [node, reply] : call_nodes(client, nodes, request, timeout_ms)) {
+    if (!reply.error) {
+      answers.of[node] = parse<pb::ConfigExchange>(reply.body);
+    } else if (reply.refused || reply.error->fault() != Fault::kUnreachable) {
+      answers.errors.emplace_back(reply.error->what());
+    }
+  }
+  return answers;
+}
+
+// Makes the cluster's bundle this folder's, unless the folder's is ahead of it.
+void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
+  const pb::ConfigBundle& own = folder.bundle();
+  if (own.checksum() == newest.checksum()) {
+    if (const std::optional<Path> secret = folder.find_edited_secret())
+      fail(Fault::kFailed,
+           "{} has been changed by hand, but only `prefixsort cluster rotate` changes secrets: move it away, "
+           "and run this again",
+           secret->string());
+    return folder.install_under_edit(newest);
+  }
+  if (own.cluster_file() == newest.cluster_file()) return folder.install(newest);
+  if (folder.has_record()) {
+    if (own.confirmed() > newest.confirmed() || includes(own, newest.cluster_file())) return;
+    if (own.confirmed() < own.revision() && own.ancestors_size() > 0 && !includes(newest, own.cluster_file()))
+      folder.set_edit_aside();
+  } else if (own.revision() == newest.revision() && own.revision() <= 1) {
+    return folder.install_under_edit(newest);  // no command has changed either, so this one was edited
+  } else if (own.revision() >= newest.revision()) {
+    folder.set_edit_aside();
+  }
+  folder.install(newest);
+}
+
+Answers pull(const Path& path) {
+  Answers answers;
+  for (bool has_changed = true; has_changed;) {
+    const ClusterFile cluster = ConfigFolder(path).cluster();
+    if (cluster.local) return {};
+    answers = exchange(cluster, cluster.keepers, {}, kPullMs);
+    // This copy may be so old that the keepers are others by now.
+    if (answers.of.empty() && cluster.nodes.size() > cluster.keepers.size())
+      answers = exchange(cluster, all_nodes(cluster), {}, kPullMs);
+    if (answers.of.empty() && !answers.errors.empty())
+      fail(Fault::kFailed, "the nodes refuse {}, so nothing has changed ({})", path.parent_path().string(),
+           answers.errors[0]);
+    ConfigFolder folder(path);
+    if (const pb::ConfigBundle* newest = answers.newest()) adopt(folder, *newest);
+    if (const std::optional<Path> kept = folder.take_unsent_edit())
+      fail(Fault::kFailed,
+           "{} had a change that was not made on the cluster's latest revision, so nothing was sent. It now "
+           "has "
+           "revision {}: make the change again, from {}",
+           path.string(), folder.cluster().revision, kept->string());
+    has_changed = folder.cluster().keepers != cluster.keepers;
+  }
+  return answers;
+}
+
+// A change in the making.
+struct Proposal {
+  explicit Proposal(const ConfigFolder& folder)
+      : base(folder.bundle()), text(folder.text()), cluster(folder.cluster()) {}
+
+  pb::ConfigBundle make(uint64_t revision, const ConfigChange& change) const {
+    ClusterFile next = cluster;
+    Secrets secrets(base.secrets().begin(), base.secrets().end());
+    next.revision = revision - 1;
+    change(next, secrets);
+    next.revision = revision;
+    next.check_follows(before());
+    even_out_keepers(next);
+    return next_bundle(base, text, next, secrets);
+  }
+  ClusterFile before() const { return ClusterFile::parse(cluster.path, base.cluster_file()); }
+
+  pb::ConfigBundle base;
+  std::string text;
+  ClusterFile cluster;
+};
+
+bool has_leader(const ClusterFile& cluster) try {
+  ClusterClient client(cluster);
+  fetch_status(client, {.patience_ms = kLeaderMs});
+  return true;
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+  return false;
+}
+
+// Steps 2 and 3. False if another command has got ahead, or if the answers are no longer enough.
+bool agree(const ClusterFile& cluster, const Answers& pulled, const pb::ConfigBundle& base,
+           const pb::ConfigBundle& next) {
+  pb::ConfigExchange offer;
+  offer.mutable_claim()->set_revision(next.revision());
+  offer.mutable_claim()->set_command(random_id());
+  const auto all_grant = [&](const auto& is_expected) {
+    const Answers answers = exchange(cluster, pulled.nodes(), offer, kPushMs);
+    const bool are_enough = answers.has_most_of(cluster.keepers) || answers.of.size() == pulled.of.size();
+    if (!are_enough && !answers.errors.empty())
+      fail(Fault::kFailed, "too few keepers can store the change ({}): mend that, and run this again",
+           answers.errors[0]);
+    return are_enough && std::ranges::all_of(answers.of, [&](const auto& entry) {
+             return entry.second.claim().command() == offer.claim().command() &&
+                    is_expected(entry.first, entry.second.bundle().checksum());
+           });
+  };
+  *offer.mutable_bundle() = without_files(next);
+  if (!all_grant([&](NodeId node, uint64_t has) {
+        return has == base.checksum() || has == pulled.of.at(node).bundle().checksum();
+      }))
+    return false;
+  *offer.mutable_bundle() = next;
+  return all_grant([&](NodeId, uint64_t has) { return has == next.checksum(); });
+}
+
+// Steps 1 to 3. Returns the bundle on which the keepers have agreed.
+pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, Consent consent) {
+  std::vector<std::string> offered;
+  const int64_t deadline_ms = steady_ms() + kRivalryMs;
+  for (; steady_ms() < deadline_ms;
+       std::this_thread::sleep_for(std::chrono::milliseconds(jittered(kRetryMs)))) {
+    const Answers pulled = pull(path);
+    const Proposal proposal{ConfigFolder(path)};
+    // An earlier try may have taken effect after all, and must then only be confirmed.
+    const bool is_made =
+        std::ranges::any_of(offered, [&](const std::string& text) { return includes(proposal.base, text); });
+    const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) + 1;
+    pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
+    ClusterFile cluster = proposal.cluster;
+    cluster.keepers = proposal.before().keepers;
+    const bool needs_most = consent == Consent::kOfMostKeepers;
+    if (pulled.has_most_of(cluster.keepers) || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
+      next.set_confirmed(revision);
+    } else if (needs_most) {
+      fail(Fault::kUnreachable,
+           "too few keepers answer, so the cluster has not been changed: start them, or see `prefixsort "
+           "cluster "
+           "status`");
+    }
+    offered.push_back(next.cluster_file());
+    if (agree(cluster, pulled, proposal.base, next)) return next;
+  }
+  fail(Fault::kFailed,
+       "other commands keep changing the cluster: see `prefixsort cluster status`, and run this again");
+}
 
 }  // namespace
 
 ClusterFile pull_config(const Path& path) {
-  const ClusterFile cluster = ClusterFile::load(path);
-  ClusterClient client(cluster);
-  pb::Request request;
-  request.mutable_exchange_config()->set_revision(cluster.revision);
-  for (const auto& [node, reply] : call_nodes(client, cluster.keepers, request, kPullMs))
-    if (!reply.error) install_bundle(cluster.path, parse<pb::ConfigBundle>(reply.body));
+  pull(path);
   return ClusterFile::load(path);
 }
 
 Edited push_config(const Path& path) {
-  Edited edited{.cluster = ClusterFile::load(path), .absent = {}, .refusals = {}};
-  ClusterClient client(edited.cluster);
+  const Proposal own{ConfigFolder(path)};
+  Edited edited{.cluster = own.before(), .absent = {}, .refusals = {}};
   pb::Request request;
-  *request.mutable_exchange_config() = read_bundle(edited.cluster.path);
-  for (const auto& [node, reply] : call_nodes(client, all_nodes(edited.cluster), request, kPushMs)) {
-    if (reply.error && reply.error->fault() == Fault::kUnreachable) {
-      if (!edited.cluster.nodes[node].drained) edited.absent.push_back(client.node_name(node));
-    } else if (reply.error) {
-      edited.refusals.emplace_back(reply.error->what());
-    } else if (parse<pb::ConfigBundle>(reply.body).checksum() != request.exchange_config().checksum()) {
-      edited.refusals.push_back(client.node_name(node) + " has another change, made at the same time");
+  *request.mutable_exchange_config()->mutable_bundle() = own.base;
+  ClusterClient client(edited.cluster);
+  const int64_t deadline_ms = steady_ms() + kPushMs;
+  std::vector<NodeId> left(all_nodes(edited.cluster).begin(), all_nodes(edited.cluster).end());
+  while (!left.empty()) {
+    for (const auto& [node, reply] : call_nodes(client, std::exchange(left, {}), request, kPushMs)) {
+      if (!reply.error) {
+        const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(reply.body).bundle();
+        if (theirs.checksum() != own.base.checksum() && !includes(theirs, own.base.cluster_file()) &&
+            !edited.cluster.local)
+          edited.refusals.push_back(client.node_name(node) + " has another change");
+        continue;
+      }
+      const bool is_unreachable = reply.error->fault() == Fault::kUnreachable;
+      if (is_unreachable && edited.cluster.nodes[node].drained) continue;
+      if (is_unreachable && !reply.refused) {
+        edited.absent.push_back(client.node_name(node));
+      } else if (reply.refused && steady_ms() < deadline_ms) {
+        left.push_back(node);  // it may have just started, and be fetching new secrets
+      } else {
+        edited.refusals.emplace_back(reply.error->what());
+      }
     }
+    if (!left.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
   }
   return edited;
 }
 
-Edited edit_cluster(const Path& path, const std::function<void(ClusterFile&)>& change) {
-  const Path whole_path = pull_config(path).path;
-  {
-    // The file is read again under the lock, so that two edits cannot lose one another.
-    const File lock = lock_folder(whole_path.parent_path());
-    ClusterFile cluster = ClusterFile::load(whole_path);
-    change(cluster);
-    cluster.save();
+Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
+  if (ClusterFile::load(path).local) {
+    // All nodes share this folder, so its lock is enough.
+    ConfigFolder folder(path);
+    folder.install(Proposal(folder).make(folder.bundle().revision() + 1, change));
+  } else {
+    const pb::ConfigBundle agreed = change_register(path, change, consent);
+    ConfigFolder folder(path);
+    if (!includes(folder.bundle(), agreed.cluster_file()) && !outranks(folder.bundle(), agreed))
+      folder.install(agreed);
   }
-  return push_config(whole_path);
+  return push_config(path);
+}
+
+Synced sync_cluster(const Path& path) {
+  const Answers pulled = pull(path);
+  const Proposal own{ConfigFolder(path)};
+  if (!own.cluster.local && pulled.of.empty())
+    fail(Fault::kUnreachable,
+         "no node answers, so nothing was fetched or sent: start the nodes, or copy {} to every host",
+         path.parent_path().string());
+  // Only a new revision settles two bundles of one rank.
+  const bool needs_revision = std::ranges::any_of(pulled.of, [&](const auto& entry) {
+    const pb::ConfigBundle& theirs = entry.second.bundle();
+    return !outranks(own.base, theirs) && !outranks(theirs, own.base) &&
+           theirs.checksum() != own.base.checksum();
+  });
+  if (own.text == own.base.cluster_file() && !needs_revision)
+    return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
+  return {edit_cluster(path, [](ClusterFile&, Secrets&) {}), true};
 }
 
 }  // namespace prefixsort

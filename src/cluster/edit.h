@@ -2,22 +2,43 @@
 
 #include <functional>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config_bundle.h"
 
 namespace prefixsort {
 
-// Takes the cluster file and secrets from the running keepers if theirs are newer. Returns the file.
+// Brings this host's cluster file and secrets up to the running keepers', and returns the file. Throws if the
+// nodes refuse this host, or if the cluster has changed since an edit here was begun, which is then set
+// aside.
 ClusterFile pull_config(const Path& path);
 
 struct Edited {
   ClusterFile cluster;
   std::vector<std::string> absent;    // nodes that did not answer; they fetch it when they return
-  std::vector<std::string> refusals;  // why others could not store it
+  std::vector<std::string> refusals;  // why others that run do not have it
 };
 
-// Sends this host's cluster file and secrets to every node.
+// Sends the revision that this host has to the nodes that lack it.
 Edited push_config(const Path& path);
-// Applies `change` to the newest cluster file, saves that as the next revision, and sends it to every node.
-Edited edit_cluster(const Path& path, const std::function<void(ClusterFile&)>& change);
+
+enum class Consent : uint8_t {
+  kOfMostKeepers,  // or of those that are left, if they have a leader
+  // For changes that a cluster needs in order to get a leader again. They give way to any that had more.
+  kOfThoseThatAnswer,
+};
+
+// Is called again if another command gets ahead of this one, so it must write nothing that cannot be redone.
+using ConfigChange = std::function<void(ClusterFile&, Secrets&)>;
+
+// Applies `change`, and any edit of this host's file, to the newest revision, and sends the result to every
+// node. Of two commands at once, one goes on from the other's result.
+Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfMostKeepers);
+
+struct Synced {
+  Edited edited;
+  bool has_sent = false;
+};
+
+// Fetches, and makes a new revision only if this host's file was edited.
+Synced sync_cluster(const Path& path);
 
 }  // namespace prefixsort

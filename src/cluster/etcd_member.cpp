@@ -24,7 +24,6 @@ constexpr int64_t kRetryMs = 500;
 constexpr int kMostRetryDoublings = 3;
 constexpr int64_t kFirstAuditMs = 1000;
 constexpr int64_t kAuditGapMs = 4000;
-constexpr int64_t kRestartGapMs = 2 * kAuditGapMs;
 // Members that are just starting still show their beacons, and must be given time to elect.
 constexpr int64_t kAbandonAfterMs = 5000;
 constexpr const char* kRemoved = "it is no longer in etcd's member list";
@@ -146,9 +145,10 @@ class EtcdMember::Supervisor {
   }
 
   End run_etcd(const EtcdSetup::Command& command) {
+    const std::string authorities = read_file(cluster_.authority_file());
     EtcdRun etcd(command);
     if (cluster_.local && exists(pid_folder(cluster_))) etcd.process().save(etcd_pid_file(cluster_, index_));
-    const std::optional<int> status = watch(etcd);
+    const std::optional<int> status = watch(etcd, authorities);
     if (status && WIFSIGNALED(*status)) {
       last_end_ = fmt::format("was killed by signal {}", WTERMSIG(*status));
       log("etcd_killed", "{}", last_end_);
@@ -164,12 +164,11 @@ class EtcdMember::Supervisor {
   }
 
   // Returns etcd's wait status, or nothing if it is to be ended.
-  std::optional<int> watch(EtcdRun& etcd) {
+  std::optional<int> watch(EtcdRun& etcd, const std::string& authorities) {
     bool has_served = false;
     int vain_audits = 0;
     int64_t hopeful_ms = steady_ms();
     int64_t next_audit_ms = steady_ms() + kFirstAuditMs;
-    const std::string authorities = read_file(cluster_.authority_file());
     while (pause(has_served ? kSlowPollMs : kPollMs)) {
       if (const std::optional<int> status = etcd.poll()) return status;
       // A member that is being replaced serves on, until its successor removes it.
@@ -180,9 +179,10 @@ class EtcdMember::Supervisor {
         beacon_.reset();
       }
       if (has_served) setup_->reserve_space();
+      if (has_served && must_restart_to_distrust(authorities)) break;
       if (steady_ms() >= next_audit_ms && setup_->disk() == EtcdDisk::kOwn) {
         disk_fault_ = audit();
-        if (!disk_fault_.empty() || must_restart_to_distrust(authorities)) break;
+        if (!disk_fault_.empty()) break;
         setup_->clear_space_alarm();
         vain_audits = setup_->leads_in_vain() ? vain_audits + 1 : 0;
         if (vain_audits > 1) {
@@ -216,11 +216,7 @@ class EtcdMember::Supervisor {
   // etcd reads its authorities only when it starts. Members restart in turn, and only while all serve.
   bool must_restart_to_distrust(const std::string& authorities) {
     const bool is_dropped = read_file(cluster_.authority_file()).find(authorities) == std::string::npos;
-    if (!is_dropped || !setup_->all_serve())
-      restart_due_ms_ = INT64_MAX;
-    else if (restart_due_ms_ == INT64_MAX)
-      restart_due_ms_ = steady_ms() + static_cast<int64_t>(index_) * kRestartGapMs;
-    if (steady_ms() < restart_due_ms_) return false;
+    if (!is_dropped || !setup_->has_turn_to_restart()) return false;
     log("etcd_restarting", "so that it no longer trusts the old authority");
     setup_->hand_over();
     return true;
@@ -238,7 +234,6 @@ class EtcdMember::Supervisor {
   ClusterFile cluster_;
   size_t index_ = 0;
   std::unique_ptr<EtcdSetup> setup_;
-  int64_t restart_due_ms_ = INT64_MAX;
   std::optional<Beacon> beacon_;
   int minor_version_ = 0;
   int failed_starts_ = 0;  // exits since it last served

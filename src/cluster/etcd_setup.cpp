@@ -171,9 +171,11 @@ bool EtcdSetup::leads_in_vain() {
   return false;
 }
 
-bool EtcdSetup::all_serve() {
+bool EtcdSetup::has_turn_to_restart() {
   for (size_t member = 0; member < cluster_.etcd.size(); ++member)
-    if (!etcd_.member_serves(member)) return false;
+    if (!(member < index_ ? etcd_.member_serves_without_old_authorities(member)
+                          : etcd_.member_serves(member)))
+      return false;
   return true;
 }
 

@@ -37,7 +37,8 @@ class EtcdSetup {
   void expel();
   // Whether another member takes this one for its leader, although none serves.
   bool leads_in_vain();
-  bool all_serve();
+  // Whether all members serve, and those before this one have restarted to forget an old authority.
+  bool has_turn_to_restart();
   // If this member leads etcd, lets another take over.
   void hand_over();
 

@@ -24,6 +24,7 @@ ClusterFile blank_cluster(const Path& folder) {
   ClusterFile cluster;
   cluster.path = folder / "cluster.json";
   cluster.secrets = folder / "secrets";
+  cluster.relative_paths = {cluster.secrets};
   cluster.input_roots = {std::filesystem::current_path()};
   return cluster;
 }
@@ -54,6 +55,8 @@ void add_node(ClusterFile& cluster, const std::string& machine, const Path& pare
               NextAddress next_address) {
   const std::string name = fmt::format("n{}", cluster.nodes.size());
   cluster.nodes.push_back({name, machine, next_address(), next_address(), parent / name});
+  // A local cluster's folder can be moved whole. On real hosts a data folder is where the first node's is.
+  cluster.nodes.back().dir_is_relative = cluster.local || cluster.nodes[0].dir_is_relative;
 }
 
 std::string loopback_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
@@ -201,12 +204,14 @@ EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node) {
     for (unsigned port = place.port; addresses.size() < kPortsPerMember;)
       addresses.push_back(unused_address(cluster, place.host, port));
   }
-  return {beside.machine, addresses[0],
-          addresses[1],   beside.dir.parent_path() / ("etcd-" + beside.machine),
-          addresses[2],   cluster.revision + 1};
+  return {beside.machine,        addresses[0],
+          addresses[1],          beside.dir.parent_path() / ("etcd-" + beside.machine),
+          addresses[2],          cluster.revision + 1,
+          beside.dir_is_relative};
 }
 
-void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>& authority_key) {
+void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
+              const std::optional<Path>& authority_key) {
   if (cluster.local)
     fail(Fault::kUsage, "this cluster is local: grow it with `prefixsort cluster up --nodes N`");
   const NodeConfig first = cluster.nodes[0];
@@ -224,7 +229,7 @@ void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>&
          host.name);
   top_up_keepers(cluster);
   cluster.check();
-  issue_certificate(cluster, find_authority_key(cluster, authority_key));
+  issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
 }
 
 }  // namespace prefixsort

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "catalog/cluster_file.h"
+#include "catalog/config_bundle.h"
 
 namespace prefixsort {
 
@@ -43,7 +43,8 @@ struct HostsRequest {
 ClusterFile lay_out_hosts(const HostsRequest& request);
 // Appends a node on that host, with ports and a folder like the first node's, and names it in the
 // certificate.
-void add_host(ClusterFile& cluster, const Host& host, const std::optional<Path>& authority_key);
+void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
+              const std::optional<Path>& authority_key);
 // An etcd member beside that node, with ports and a folder of its own.
 EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node);
 

@@ -71,10 +71,16 @@ std::string key_text(const Key& key) {
   });
 }
 
-// Returns the first key in the file that `fits`.
+const std::string& text_of(const Secrets& secrets, const char* name) {
+  if (!secrets.contains(name))
+    fail(Fault::kMissing, "there is no {}: run this where all the secrets are", name);
+  return secrets.at(name);
+}
+
+// Returns the first key in the file's text that `fits`.
 Key load_key(
-    const Path& path, const std::function<bool(const Key&)>& fits = [](const Key&) { return true; }) {
-  const std::string text = read_file(path);
+    const Path& path, const std::string& text,
+    const std::function<bool(const Key&)>& fits = [](const Key&) { return true; }) {
   const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
   while (Key key{PEM_read_bio_PrivateKey(buffer.get(), nullptr, nullptr, nullptr)})
     if (fits(key)) return key;
@@ -82,8 +88,7 @@ Key load_key(
 }
 
 // Up to `count` of the file's certificates, from number `first` on.
-std::string read_certificates(const Path& path, size_t first, size_t count) {
-  const std::string text = read_file(path);
+std::string read_certificates(const std::string& text, size_t first, size_t count) {
   std::string chosen;
   for (size_t at = 0, number = 0; at < text.size() && number < first + count; ++number) {
     const size_t end = std::min(text.find("-----BEGIN", at + 1), text.size());
@@ -93,14 +98,14 @@ std::string read_certificates(const Path& path, size_t first, size_t count) {
   return chosen;
 }
 
-Authority load_authority(const ClusterFile& cluster, const Path& key_file) {
-  const std::string text = read_file(cluster.authority_file());
+Authority load_authority(const Secrets& secrets, const Path& key_file) {
+  const std::string& text = text_of(secrets, kAuthorityName);
   const Buffer buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
   const Certificate certificate(PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr));
   std::array<char, 128> name{};
   require(certificate && X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName,
                                                    name.data(), name.size()) > 0);
-  return {name.data(), load_key(key_file, [&](const Key& key) {
+  return {name.data(), load_key(key_file, read_file(key_file), [&](const Key& key) {
             return X509_check_private_key(certificate.get(), key.get()) == 1;
           })};
 }
@@ -180,7 +185,7 @@ Path key_beside_folder(const ClusterFile& cluster) {
 
 }  // namespace
 
-void create_token(const Path& path) { write_file(path, random_hex(32) + "\n"); }
+std::string create_token() { return random_hex(32) + "\n"; }
 
 void create_secrets(const ClusterFile& cluster, const std::optional<Path>& authority_key) {
   make_folder(cluster.secrets);
@@ -194,8 +199,8 @@ void create_secrets(const ClusterFile& cluster, const std::optional<Path>& autho
   } catch (const Error& error) {
     fail(error.fault(), "{}: say with --authority-key where the authority's key may go", error.what());
   }
-  create_token(cluster.token_file());
-  create_token(cluster.read_only_token_file());
+  write_file(cluster.token_file(), create_token());
+  write_file(cluster.read_only_token_file(), create_token());
   const Key key = create_key();
   write_file(cluster.authority_file(), sign_authority(authority, authority));
   write_file(cluster.key_file(), key_text(key));
@@ -209,33 +214,33 @@ Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& g
     fail(Fault::kMissing,
          "the authority's key is not at {}: run this where `cluster init` was run, or give --authority-key",
          path.string());
-  load_authority(cluster, path);
   return path;
 }
 
-void issue_certificate(const ClusterFile& cluster, const Path& authority_key) {
-  const std::string certificate =
-      sign_hosts(cluster, load_key(cluster.key_file()), load_authority(cluster, authority_key));
-  write_file(cluster.certificate_file(),
-             certificate + read_certificates(cluster.certificate_file(), 1, kMostCrossSigned));
+void check_authority_key(const Secrets& secrets, const Path& authority_key) {
+  load_authority(secrets, authority_key);
 }
 
-void renew_authority(const ClusterFile& cluster, const Path& authority_key) {
-  const Authority old = load_authority(cluster, authority_key);
+void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
+  const Key key = load_key(cluster.key_file(), text_of(secrets, kKeyName));
+  secrets[kCertificateName] = sign_hosts(cluster, key, load_authority(secrets, authority_key)) +
+                              read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned);
+}
+
+void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {
+  const Authority old = load_authority(secrets, authority_key);
   const Authority authority = create_authority();
   const Key key = create_key();
-  // Earlier keys stay in the file, so that no crash leaves ca.pem without its key.
-  write_file(authority_key, key_text(authority.key) + read_file(authority_key));
-  write_file(cluster.authority_file(),
-             sign_authority(authority, authority) + read_file(cluster.authority_file()));
-  write_file(cluster.key_file(), key_text(key));
-  write_file(cluster.certificate_file(),
-             sign_hosts(cluster, key, authority) + sign_authority(authority, old) +
-                 read_certificates(cluster.certificate_file(), 1, kMostCrossSigned - 1));
+  // Earlier keys stay in the file, so that it has the right one whether or not this change takes effect.
+  write_for_owner(authority_key, key_text(authority.key) + read_file(authority_key));
+  secrets[kAuthorityName].insert(0, sign_authority(authority, authority));
+  secrets[kKeyName] = key_text(key);
+  secrets[kCertificateName] = sign_hosts(cluster, key, authority) + sign_authority(authority, old) +
+                              read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned - 1);
 }
 
-void drop_old_authorities(const ClusterFile& cluster) {
-  write_file(cluster.authority_file(), read_certificates(cluster.authority_file(), 0, 1));
+void drop_old_authorities(Secrets& secrets) {
+  secrets[kAuthorityName] = read_certificates(text_of(secrets, kAuthorityName), 0, 1);
 }
 
 }  // namespace prefixsort

@@ -43,6 +43,11 @@ void Connection::watch(int64_t now_ms) {
         Outage::kSilence);
 }
 
+void Connection::require_secret(const std::vector<std::string>& valid) {
+  if (established() && std::ranges::count(valid, secret_) == 0)
+    close("its token has been ended", Outage::kBreak);
+}
+
 void Connection::guarded(void (Connection::*step)()) {
   if (closed_) return;
   try {
@@ -51,6 +56,7 @@ void Connection::guarded(void (Connection::*step)()) {
     // Strangers are not logged: they could fill the disk.
     if (error.fault() == Fault::kCorrupt && peer().node != kNoNode)
       log("connection_damaged", "closed a connection with node {}: {}", peer().node, error.what());
+    was_refused_ = dynamic_cast<const HandshakeRefused*>(&error) != nullptr;
     close(error.what(), Outage::kBreak);
   }
 }
@@ -115,6 +121,7 @@ void Connection::shake_hands(std::string_view& input) {
   if (!finished && uncounted_bytes_ > kMaxHandshakeBytes) fail(Fault::kCorrupt, "the handshake is too long");
   if (!finished) return;
   peer_ = handshake_->peer();
+  secret_ = handshake_->secret();
   const Charge charge = handshake_->charge();
   records_ = handshake_->make_records();
   handshake_.reset();

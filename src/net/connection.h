@@ -46,6 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const std::string& reason, Outage outage = Outage::kNone);
   bool closed() const { return closed_; }
   bool connected() const { return begun_; }
+  // Closes the connection unless it was made with one of these.
+  void require_secret(const std::vector<std::string>& valid);
   // Called a few times a second. Closes the connection if it is stuck.
   virtual void watch(int64_t now_ms);
 
@@ -72,6 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Outbox& outbox() { return outbox_; }
   Peer peer() const { return handshake_ ? handshake_->peer() : peer_; }
   int64_t round_trip_ms() const { return round_trip_ms_; }
+  bool was_refused() const { return was_refused_; }
   bool established() const { return !handshake_; }
 
  private:
@@ -91,12 +94,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Role role_;
   bool closed_ = false;
   bool begun_ = false;
+  bool was_refused_ = false;
   bool write_scheduled_ = false;
   bool inside_frame_ = false;
   int64_t deadline_ms_ = 0;    // for the connect, the handshake, or more of the frame being read
   int64_t round_trip_ms_ = 0;  // of the connect
   size_t wake_bytes_ = 1;
   Peer peer_;
+  std::string secret_;            // that the handshake proved
   Charge frame_charge_;           // upkeep, until a header has said whose bytes are arriving
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame
   std::unique_ptr<Handshake> handshake_;

@@ -57,6 +57,7 @@ void DialedConnection::end(Call& call, const std::string& reason, Outage outage)
   call.reply.error.emplace(Fault::kUnreachable,
                            fmt::format("cannot reach node {}{}: {}", peer().node, place, reason));
   call.reply.outage = outage;
+  call.reply.refused = was_refused();
   end(call);
 }
 

@@ -119,7 +119,7 @@ bool Handshake::greet(std::string_view& input, std::string& output) {
   }
   fill_to(transcript_, kWelcomeEnd, input);
   const auto welcome = read<Welcome>(std::string_view(transcript_).substr(kHelloEnd));
-  if (welcome.refusal != Refusal::kNone) throw Error(Fault::kUnreachable, describe(welcome.refusal));
+  if (welcome.refusal != Refusal::kNone) throw HandshakeRefused(describe(welcome.refusal));
   if (!await_proof(kForWelcome, kWelcomeEnd, input)) return false;
   peer_.incarnation = welcome.incarnation;
   return true;

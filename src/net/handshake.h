@@ -9,6 +9,10 @@
 
 namespace prefixsort {
 
+struct HandshakeRefused : Error {
+  explicit HandshakeRefused(const char* why) : Error(Fault::kUnreachable, why) {}
+};
+
 // The start of a connection, in which each end proves that it knows the secret and says who it is.
 // Bytes in, bytes out: it never touches a socket.
 class Handshake {
@@ -30,6 +34,7 @@ class Handshake {
   // Filled in as far as known: a listener learns both from a hello with a valid proof.
   Peer peer() const { return peer_; }
   Charge charge() const { return charge_; }
+  const std::string& secret() const { return secret_; }
   // Once it has finished.
   RecordLayer make_records() const { return tls_ ? tls_->make_records() : RecordLayer({}, {}); }
 

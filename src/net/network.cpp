@@ -178,8 +178,12 @@ void Network::State::accept() try {
 void Network::State::tick() {
   if (stopping) return;
   const int64_t now_ms = steady_ms();
-  for (const auto& connection : std::vector(context.connections.begin(), context.connections.end()))
+  const bool listens = !context.options.listen.empty();
+  const std::vector<std::string> secrets = listens ? context.options.secrets() : std::vector<std::string>();
+  for (const auto& connection : std::vector(context.connections.begin(), context.connections.end())) {
     connection->watch(now_ms);
+    if (listens) connection->require_secret(secrets);
+  }
   relays.tick(now_ms);
   context.connect_ms *= 0.87;  // so it halves each second without a new connection
   if (std::exchange(accept_paused, false)) accept();

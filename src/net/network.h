@@ -18,6 +18,7 @@ struct NetworkOptions {
   Peer self;           // a client has kNoNode; its traffic is never metered
   std::string listen;  // host:port, or empty for a client
   // The cluster's tokens, which prove membership and key TLS. A dialer shows the first; a listener takes any.
+  // It closes the connections of one that is no longer among them.
   std::function<std::vector<std::string>()> secrets;
   bool tls = false;
   std::function<std::string(NodeId)> address_of;  // host:port; may throw
@@ -47,6 +48,7 @@ struct Reply {
   uint64_t reply_wire_bytes = 0;
   int64_t round_trip_ms = 0;  // of its connection, when that was made
   Outage outage = Outage::kNone;
+  bool refused = false;   // the peer runs, but has other secrets, settings or another release
   bool rerouted = false;  // it failed, but the next call takes another way
   bool relayed = false;   // so it cost as much again on a second hop
 };

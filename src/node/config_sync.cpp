@@ -2,43 +2,110 @@
 
 #include "base/log.h"
 #include "catalog/config_bundle.h"
+#include "catalog/reloading.h"
+#include "protocol/calls.h"
 
 namespace prefixsort {
+namespace {
 
-pb::ConfigBundle ConfigSync::exchange(const pb::ConfigBundle& offer) {
+pb::Request offer_of(pb::ConfigBundle bundle) {
+  pb::Request request;
+  *request.mutable_exchange_config()->mutable_bundle() = std::move(bundle);
+  return request;
+}
+
+void take(ConfigFolder& folder, const pb::ConfigBundle& bundle) {
+  if (bundle.cluster_file().empty() || folder.cluster().local) return;
+  if (bundle.checksum() == folder.bundle().checksum()) return folder.install_under_edit(bundle);
+  if (outranks(bundle, folder.bundle())) folder.install(bundle);
+}
+
+void take(const Path& cluster_path, const pb::ConfigBundle& bundle) {
+  if (bundle.cluster_file().empty()) return;
+  ConfigFolder folder(cluster_path);
+  take(folder, bundle);
+}
+
+}  // namespace
+
+pb::ConfigBundle ConfigSync::own_summary() {
   const auto cluster = node_.cluster.get();
+  const std::scoped_lock lock(mutex_);
+  if (std::vector<uint64_t> versions = file_versions(bundle_files(*cluster)); versions != versions_) {
+    summary_ = without_files(ConfigFolder(cluster->path).bundle());
+    versions_ = std::move(versions);
+  }
+  return summary_;
+}
+
+pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
+  const pb::ConfigBundle& theirs = offer.bundle();
+  pb::ConfigExchange answer;
   // The usual case, which must be cheap for the leader of thousands.
-  if (offer.revision() == cluster->revision && offer.cluster_file().empty()) return offer;
-  install_bundle(cluster->path, offer);
+  if (!offer.has_claim() && theirs.cluster_file().empty() && offer.has_bundle()) {
+    *answer.mutable_bundle() = own_summary();
+    if (!outranks(answer.bundle(), theirs)) return answer;
+  }
+  const Path path = node_.cluster.get()->path;
+  ConfigFolder folder(path);
+  *answer.mutable_claim() = folder.claim(offer.claim());
+  if (!offer.has_claim() || answer.claim().command() == offer.claim().command()) take(folder, theirs);
+  // The command may be cut off from the leader, or be killed before it gets there.
+  if (offer.has_claim()) next_ms_ = 0;
+  const bool is_news = !offer.has_bundle() || outranks(folder.bundle(), theirs);
+  *answer.mutable_bundle() = is_news ? folder.bundle() : without_files(folder.bundle());
+  if (theirs.cluster_file().empty()) return answer;
+  check_secrets(folder.cluster());
   node_.cluster.poll();
-  return read_bundle(cluster->path, offer.revision());
+  if (node_.cluster.get()->revision != folder.cluster().revision)
+    fail(Fault::kFailed, "it cannot change to revision {} of {} while it runs: restart it",
+         folder.cluster().revision, path.string());
+  return answer;
 }
 
 void ConfigSync::step(NodeId leader) {
   constexpr int64_t kHeartbeatsPerCheck = 25;
   const auto cluster = node_.cluster.get();
+  finish_install(*cluster);  // of a command that was run in this folder
   const size_t nodes = cluster->nodes.size();
   // The leader may be a node that this file does not have yet.
   const NodeId peer = leader < nodes ? leader : static_cast<NodeId>(random_id() % nodes);
   if (peer == node_.self.node || steady_ms() < next_ms_) return;
   next_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
   const auto send = [&](pb::ConfigBundle offer) {
-    pb::Request request;
-    *request.mutable_exchange_config() = std::move(offer);
-    return parse<pb::ConfigBundle>(
-        node_.network.call(peer, request.SerializeAsString(), {{}, silence_limit_ms(nodes), Lane::kControl})
-            .body);
+    return call<pb::ConfigExchange>(node_.network, peer, offer_of(std::move(offer)),
+                                    {{}, silence_limit_ms(nodes), Lane::kControl});
   };
   try {
-    pb::ConfigBundle own;
-    own.set_revision(cluster->revision);
-    const pb::ConfigBundle theirs = send(own);
-    next_ms_ = steady_ms() + kHeartbeatsPerCheck * heartbeat_gap_ms(nodes);
-    if (theirs.revision() < cluster->revision) send(read_bundle(cluster->path));
-    install_bundle(cluster->path, theirs);
+    const pb::ConfigBundle own = own_summary();
+    const pb::ConfigBundle theirs = send(own).bundle();
+    if (outranks(own, theirs)) {
+      pb::ConfigBundle whole = ConfigFolder(cluster->path).bundle();
+      send(std::move(whole));
+    }
+    take(cluster->path, theirs);
+    if (next_ms_ != 0) next_ms_ = steady_ms() + kHeartbeatsPerCheck * heartbeat_gap_ms(nodes);
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
   }
+}
+
+void catch_up_with_keepers(Network& network, const ClusterFile& cluster) try {
+  constexpr int64_t kAnswerMs = 1000;
+  if (cluster.local) return;
+  const pb::Request request = offer_of(without_files(ConfigFolder(cluster.path).bundle()));
+  Calls calls(network, [] {});
+  for (const NodeId keeper : cluster.keepers)
+    calls.start(keeper, keeper, request, {{}, kAnswerMs, Lane::kControl});
+  size_t answers = 0;
+  for (size_t open = cluster.keepers.size(); open > 0 && 2 * answers <= cluster.keepers.size(); --open) {
+    const Reply reply = calls.next().reply;
+    if (reply.error) continue;
+    take(cluster.path, parse<pb::ConfigExchange>(reply.body).bundle());
+    ++answers;
+  }
+} catch (const Error& error) {
+  log("cluster_file_not_shared", "{}", error.what());
 }
 
 }  // namespace prefixsort

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
+
 #include "node/context.h"
 
 namespace prefixsort {
@@ -10,14 +13,23 @@ class ConfigSync {
  public:
   explicit ConfigSync(NodeContext& node) : node_(node) {}
 
-  // Takes the offer if it is newer, and answers with this host's bundle. Thread-safe.
-  pb::ConfigBundle exchange(const pb::ConfigBundle& offer);
+  // Takes the offer if it is newer, and answers with this host's bundle. Throws unless the node then runs
+  // with that. Thread-safe.
+  pb::ConfigExchange exchange(const pb::ConfigExchange& offer);
   // Now and then compares revisions with the leader, or with any node if there is none. Blocks.
   void step(NodeId leader);
 
  private:
+  pb::ConfigBundle own_summary();
+
   NodeContext& node_;
-  int64_t next_ms_ = 0;
+  std::atomic<int64_t> next_ms_ = 0;
+  std::mutex mutex_;
+  std::vector<uint64_t> versions_;  // of the files that `summary_` was read from
+  pb::ConfigBundle summary_;
 };
+
+// Takes any newer bundle from the keepers. Returns once most have answered, or after a second or so.
+void catch_up_with_keepers(Network& network, const ClusterFile& cluster);
 
 }  // namespace prefixsort

@@ -8,6 +8,8 @@
 
 #include "base/log.h"
 #include "base/usage.h"
+#include "catalog/config_bundle.h"
+#include "node/config_sync.h"
 #include "protocol/calls.h"
 
 namespace prefixsort {
@@ -116,12 +118,26 @@ void Membership::send_heartbeat() {
                      });
 }
 
+// A node that cannot goes on with the last that it read, which the others and the clients may no longer have.
+bool Membership::can_read_secrets(const ClusterFile& cluster) {
+  constexpr int64_t kCheckGapMs = 1000;
+  if (steady_ms() < next_secrets_check_ms_) return reads_secrets_;
+  next_secrets_check_ms_ = steady_ms() + kCheckGapMs;
+  try {
+    check_secrets(cluster);
+    reads_secrets_ = true;
+  } catch (const std::exception& error) {
+    if (std::exchange(reads_secrets_, false)) log("secrets_unreadable", "{}", error.what());
+  }
+  return reads_secrets_;
+}
+
 void Membership::follow_election() {
   const std::lock_guard electing(election_mutex_);
   if (stopping_) return;
   const auto cluster = node_.cluster.get();
   const int64_t period_ms = heartbeat_ms(pace(*cluster));
-  if (own_leader_ && own_leader_->running()) return;
+  if (can_read_secrets(*cluster) && own_leader_ && own_leader_->running()) return;
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
@@ -162,7 +178,7 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const NodeConfig& self = cluster.nodes[node_.self.node];
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
-  return !self.drained && steady_ms() >= next_campaign_ms_ &&
+  return !self.drained && reads_secrets_ && steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 
@@ -170,6 +186,9 @@ bool Membership::campaign(int64_t silence_ms) {
   std::unique_ptr<Catalog::Term> term = catalog_.campaign();
   if (!term) return false;
   log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
+  // It may have been down or cut off when a node was last retired or taken back.
+  catch_up_with_keepers(node_.network, *node_.cluster.get());
+  node_.cluster.poll();
   const bool silent = last_leader_ != node_.self.node && steady_ms() - heard_ms_ > silence_ms;
   LeaderHost host{.self = node_.self.node,
                   .network = node_.network,

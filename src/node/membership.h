@@ -38,6 +38,7 @@ class Membership {
  private:
   size_t pace(const ClusterFile& cluster) const;
   bool may_campaign(const ClusterFile& cluster) const;
+  bool can_read_secrets(const ClusterFile& cluster);
   void measure_usage();
   pb::Heartbeat take_heartbeat();
   bool campaign(int64_t silence_ms);
@@ -63,6 +64,8 @@ class Membership {
   std::atomic<pb::Bottleneck> bottleneck_ = pb::BOTTLENECK_NONE;
   std::mutex election_mutex_;
   int64_t next_campaign_ms_ = 0;
+  int64_t next_secrets_check_ms_ = 0;
+  bool reads_secrets_ = true;
   std::mutex mutex_;
   std::unique_ptr<Leader> own_leader_;
 };

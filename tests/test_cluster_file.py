@@ -1,0 +1,142 @@
+"""Copies of the cluster's folder that are stale, edited or used at once, and commands that are cut short."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from cluster_fixture import BINARY, run, wait_until
+
+
+def copy_of(hosts, name):
+    return shutil.copytree(hosts.file.parent, hosts.folder / name) / "cluster.json"
+
+
+def edit(file, **fields):
+    file.write_text(json.dumps(json.loads(file.read_text()) | fields))
+
+
+def on_hosts(hosts, field):
+    return [json.loads(hosts.file_of(machine).read_text())[field] for machine in sorted(hosts.processes)]
+
+
+def cluster_command(file, *words):
+    return run("cluster", *words, "--cluster", file, check=False)
+
+
+def test_relative_paths_stay_relative_and_a_new_host_gets_one(tmp_path):
+    run("cluster", "init", "--dir", tmp_path / "c", "--hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
+    file = tmp_path / "c" / "cluster.json"
+    written = json.loads(file.read_text())
+    (file.parent / "secrets").rename(tmp_path / "secrets")
+    paths = {"secrets": "../secrets", "input_roots": ["in", str(file.parent / "x")], "output_roots": ["../o"]}
+    edit(file, nodes=[node | {"dir": f"data/{node['name']}"} for node in written["nodes"]], **paths)
+    run("cluster", "add", "127.0.0.4", "--cluster", file)
+    after = json.loads(file.read_text())
+    assert {field: after[field] for field in paths} == paths
+    assert [node["dir"] for node in after["nodes"]] == [f"data/n{at}" for at in range(4)]
+    assert after["etcd"] == written["etcd"]
+
+
+def test_an_edit_is_sent_only_on_top_of_the_revision_that_it_was_made_from(make_hosts):
+    hosts = make_hosts(4)
+    edit(hosts.file, threads=2)
+    assert b"Sent" in hosts.run("cluster", "sync").stderr
+    late, idle = copy_of(hosts, "late"), copy_of(hosts, "idle")
+    edit(late, threads=3)
+    edit(hosts.file_of(1), threads=4)
+    hosts.run("cluster", "drain", "n3", "--retire")
+    revisions = on_hosts(hosts, "revision")
+
+    for file, threads in ((late, 3), (hosts.file_of(1), 4)):
+        refused = cluster_command(file, "sync")
+        assert refused.returncode == 1 and b"cluster.json.rejected" in refused.stderr
+        assert json.loads(file.with_name("cluster.json.rejected").read_text())["threads"] == threads
+    for file in (late, idle, idle):
+        assert b"Fetched" in cluster_command(file, "sync").stderr
+    assert (on_hosts(hosts, "revision"), on_hosts(hosts, "threads")) == (revisions, [2] * 4)
+
+    edit(hosts.file_of(1), threads=4)
+    cluster_command(idle, "sync")
+    assert b"Sent" in cluster_command(hosts.file_of(1), "sync").stderr
+    assert on_hosts(hosts, "threads") == [4] * 4
+    assert all(nodes[3]["retired"] for nodes in on_hosts(hosts, "nodes"))
+
+
+def test_changes_made_without_the_keepers_undo_nothing(make_hosts):
+    hosts = make_hosts(4)
+    hosts.run("cluster", "drain", "n3", "--retire")
+    laptop = copy_of(hosts, "laptop")
+    hosts.kill(0, 1, 2, 3)
+    for words in (["sync"], ["drain", "--undo", "n3"]):
+        assert cluster_command(laptop, *words).returncode == 1
+    key = f"{hosts.file.parent}.ca-key.pem"
+    for machine in (4, 5, 6):
+        run("cluster", "add", hosts.host(machine), "--cluster", laptop, "--authority-key", key)
+    hosts.start(0, 1, 2, 3)
+    hosts.await_healthy()
+    hosts.run("cluster", "drain", "--undo", "n3")
+    assert cluster_command(laptop, "sync").returncode == 1
+    assert laptop.read_text() == hosts.file.read_text() == hosts.file_of(0).read_text()
+    assert [[node["retired"] for node in nodes] for nodes in on_hosts(hosts, "nodes")] == [[False] * 4] * 4
+
+
+def test_commands_at_once_each_take_effect_once(make_hosts):
+    hosts = make_hosts(6)
+    key = f"{hosts.file.parent}.ca-key.pem"
+    add = [BINARY, "cluster", "add", "--authority-key", key]
+    commands = [[*add, hosts.host(at), "--cluster", copy_of(hosts, f"copy{at}")] for at in range(6, 12)]
+    assert [process.wait(100) for process in [subprocess.Popen(words) for words in commands]] == [0] * 6
+    addresses = sorted(f"{hosts.host(at)}:7400" for at in range(12))
+    for nodes in on_hosts(hosts, "nodes"):
+        assert sorted(node["address"] for node in nodes) == addresses
+
+
+def test_a_node_starts_at_an_address_that_was_edited_while_it_was_down(make_hosts):
+    hosts = make_hosts(4)
+    hosts.kill(3)
+    nodes = json.loads(hosts.file.read_text())["nodes"]
+    nodes[3]["address"] = f"{hosts.host(3)}:7410"
+    edit(hosts.file, nodes=nodes)
+    hosts.run("cluster", "sync")
+    hosts.start(3)
+    wait_until(lambda: hosts.status()["nodes"][3]["state"] == "up", "n3 to be up")
+
+
+def secrets_of(file):
+    return [(file.parent / "secrets" / name).read_text() for name in ("token", "read-only-token", "key.pem")]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_a_rotation_that_is_killed_at_each_rename_in_turn_is_finished_by_the_same_command(make_hosts):
+    hosts = make_hosts(3)
+    calls = "rename,renameat,renameat2"
+
+    def repeat_until_done(*words):
+        for number in range(1, 60):
+            trace = ["strace", "-o", "/dev/null", "-e", f"inject={calls}:signal=KILL:when={number}"]
+            command = [*trace, BINARY, "cluster", *words, "--cluster", hosts.file]
+            done = subprocess.run(command, capture_output=True)
+            hosts.run("ls")
+            if done.returncode >= 0:
+                return number, done
+        raise AssertionError("it never ends")
+
+    old = copy_of(hosts, "old")
+    tries, done = repeat_until_done("rotate")
+    assert tries > 3 and done.returncode == 0, done.stderr
+    tries, done = repeat_until_done("rotate", "--finish")
+    assert tries > 3 and done.returncode == 0, done.stderr
+    assert not set(secrets_of(old)) & set(secrets_of(hosts.file))
+    assert [secrets_of(hosts.file_of(machine)) for machine in range(3)] == [secrets_of(hosts.file)] * 3
+    assert b"secret differs" in cluster_command(old, "sync").stderr
+    hosts.await_healthy()
+
+
+def test_a_leader_that_cannot_use_its_secrets_says_so_and_gives_way(make_hosts):
+    hosts = make_hosts(4)
+    leader = hosts.status()["leader"]
+    (hosts.file_of(int(leader[1:])).parent / "secrets" / "token").chmod(0o644)
+    wait_until(lambda: hosts.status()["leader"] not in (leader, None), "another leader")
+    assert "secrets_unreadable" in hosts.log(int(leader[1:]))
+    assert b"other users may read" in hosts.run("cluster", "sync", check=False).stderr
