@@ -125,26 +125,6 @@ def fill_shortened(cluster):
     assert b"disputed" not in cluster.run("cat", "shortened").stdout
 
 
-# A block that no text model shortens stays as it is in a tight copy, which then has version 4.
-TIGHT_KEYS = sorted(
-    b"org,odd)/%s 20260101000000 http://odd.org/%s text/html 200 DIGEST - - 1 a.warc.gz" % (path, path[::-1])
-    for at in range(1000)
-    for path in [bytes(random.Random(at).choices(range(128, 256), k=100))]
-)
-
-
-def fill_tight_cdx(cluster):
-    """Key files of version 4, got as in `fill_nights`."""
-    bulk = run("gen", "cdx", "--bytes", "100M").stdout.splitlines()
-    (cluster.inputs / "bulk").write_bytes(as_lines([b"bulk," + key for key in bulk] + TIGHT_KEYS))
-    cluster.run("submit", "cdx-tight", "--shared", cluster.inputs / "bulk", "--keep", 1)
-    first = cluster.json("ls", "cdx-tight", "--json")["job"]
-    cluster.run("job", "wait", first, "--mirrored")
-    cluster.run("merge", "cdx-tight", "--remove-prefix", "bulk,")
-    wait_until(lambda: not list(cluster.folder.glob(f"*/data/{first}/*")), "flattening", 4 * PIN_SECONDS)
-    print("versions", {path.read_bytes()[-8:] for path in cluster.folder.glob("*/data/*/segment-*")})
-
-
 def fill(cluster):
     for at, node in enumerate(NODES):
         (cluster.inputs / node).write_bytes(as_lines(KEYS[at :: len(NODES)]))
@@ -171,7 +151,6 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
             fill_nights(cluster)
-            fill_tight_cdx(cluster)
             fill_takedowns(cluster)
             fill_shortened(cluster)
             fill(cluster)

@@ -79,3 +79,15 @@ def test_an_empty_guard_is_refused_over_http(shared_cluster, name):
     api = Api(shared_cluster)
     api.call("PUT", f"/v1/tables/{name}?max_shrink=", b"put\n", status=400)
     api.call("POST", "/v1/jobs", {"table": name, "dataset": "d", "if_version": ""}, status=400)
+    api.call("PUT", f"/v1/tables/{name}?request_id=", b"put\n", status=400)
+
+
+def test_no_field_of_a_change_is_ignored(shared_cluster, name):
+    api = Api(shared_cluster)
+    shared_cluster.run("submit", name, stdin=b"second\n")
+    for body in {"if_version": 99}, b"if_version=99":
+        api.call("DELETE", f"/v1/tables/{name}", body, status=400)
+    api.call("POST", f"/v1/tables/{name}/rollback", {"version": 2}, status=400)
+    api.call("POST", f"/v1/tables/{name}/takedowns", b'{"prefixes": ["a"], "prefixes": ["s"]}', status=400)
+    assert read(shared_cluster, name) == [b"second"]
+    assert api.call("POST", f"/v1/tables/{name}/rollback", {})["current"] == 1

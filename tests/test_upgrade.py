@@ -16,7 +16,6 @@ from stored_by_release import (
     NIGHTS,
     SHORTENED,
     TABLES,
-    TIGHT_KEYS,
     keys_of,
     submit_files,
     write_shortened,
@@ -50,7 +49,7 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
     restore(cluster, ARCHIVES / f"{release}.tar.xz", lost)
     tables = RELEASES[release]
     others = ["nightly"] * (release in WITH_NIGHTS)
-    others += ["cdx-tight", "shortened", "taken-down"] * (release in WITH_TAKEDOWNS)
+    others += ["shortened", "taken-down"] * (release in WITH_TAKEDOWNS)
     assert sorted(table_names(cluster)) == sorted([*tables, *others])
     for table, (_, keys) in tables.items():
         assert read(cluster, table) == keys
@@ -63,7 +62,6 @@ def test_stored_tables_and_datasets_open_whole(cluster, release, lost):
         )
         assert cluster.json("job", "report", listing["job"])["state"] == "committed"
         assert listing["version"] == 1
-    assert "cdx-tight" not in others or read(cluster, "cdx-tight") == TIGHT_KEYS
     cluster.run("submit", "again", "--dataset", "loaded")
     assert read(cluster, "again") == sorted(KEYS)
     if release != "0.1.0":

@@ -1,4 +1,5 @@
 #include <malloc.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -96,6 +97,8 @@ void run(Arguments& arguments) {
   } else {
     sort_files(options);
   }
+  // A file is read by position, but the next command on the same input must find it used up.
+  if (std::ranges::count(options.inputs, "-") > 0) ::lseek(STDIN_FILENO, 0, SEEK_END);
 }
 
 // As in GNU sort, 1 is only for disorder, and any other trouble gives 2, as wrong usage does.
@@ -124,6 +127,7 @@ void define_sort(CLI::App& program) {
       "");
 
   CLI::App* command = program.add_subcommand("sort", "Sort lines on this machine, as LC_ALL=C sort does");
+  command->set_help_flag("--help", "Print this help message and exit");  // GNU's -h is an ordering
   command->set_version_flag("--version", PREFIXSORT_VERSION);
   CLI::Option* files =
       add_file_operands(*command, options.inputs, "Plain, gzip or zstd; none, or -, is standard input");

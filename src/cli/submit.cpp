@@ -163,7 +163,7 @@ void define_job_command(CLI::App& command, bool merge) {
   add_setting("--keep", request.keep, "N", "How many versions the table keeps from now on; at first, 2");
   add_setting("--max-shrink", request.max_shrink, "PERCENT", "Fail if the table would lose more of its keys");
   add_setting("--if-version", request.if_version, "N", "Fail unless this version is current; 0 for no table");
-  add_setting("--request-id", request.request_id, "TEXT",
+  add_setting("--request-id", request.request_id, "ID",
               "A repeat with this id follows the first job; another request is refused");
   add_setting("--priority", request.priority, "LEVEL", "high, normal or low: which queued job starts first");
   command.add_option("--remove", options->removed_keys, "Leave out every copy of the keys in this file")

@@ -7,6 +7,7 @@
 
 #include <cerrno>
 
+#include "base/access.h"
 #include "base/error.h"
 #include "export/file_output.h"
 
@@ -86,7 +87,7 @@ DraftFolder::DraftFolder(const Path& target) : target_(resolve_target(target)) {
       lock_draft(target_.parent_path() / fmt::format(".{}.prefixsort-draft", target_.filename().string()));
   for (const fs::directory_entry& leftover : fs::directory_iterator(path())) fs::remove_all(leftover.path());
   make_folder(notes());
-  if (fs::exists(target_)) fs::permissions(path(), fs::status(target_).permissions());
+  if (fs::exists(target_)) copy_access(target_, draft_);
 }
 
 DraftFolder::~DraftFolder() {

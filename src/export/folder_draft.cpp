@@ -2,6 +2,7 @@
 //   files/     becomes the target in one rename
 //   notes/
 //   partial/   what is being written
+#include "base/access.h"
 #include "base/error.h"
 #include "export/draft_folder.h"
 #include "export/file_output.h"
@@ -46,7 +47,7 @@ class FolderDraft final : public SharedDraft {
     for (const std::string& name : names) {
       if (!fs::exists(files() / name)) fail(Fault::kFailed, "{} has disappeared", (files() / name).string());
     }
-    if (fs::exists(target_)) fs::permissions(files(), fs::status(target_).permissions());
+    if (fs::exists(target_)) copy_access(target_, File::open(files()));
     rename_into_place(files(), target_);
   }
 

@@ -62,8 +62,7 @@ std::string to_option(const std::string& name, const Json& value) {
 
 // An empty guard would pass for none.
 void set_option(std::string_view name, const std::string& text, std::string& value) {
-  if (text.empty() && name != "request_id")
-    fail(Fault::kUsage, "'{}' is empty; give it a value, or leave it out", name);
+  if (text.empty()) fail(Fault::kUsage, "'{}' is empty; give it a value, or leave it out", name);
   value = text;
 }
 
@@ -179,6 +178,7 @@ void report(const ApiCall& call) {
 }
 
 void cancel(const ApiCall& call) {
+  call.refuse_fields();
   const pb::JobView job = cancel_job(call.client, parse_job_id(call.names[0]));
   if (job.record().state() == pb::JOB_COMMITTED) throw HttpError(409, "the job has already committed");
   call.answer(job_json(call.client, job));

@@ -1,5 +1,7 @@
 #include "http/routes.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
@@ -31,13 +33,26 @@ unsigned status_of(const std::exception& error) {
 Json ApiCall::read_fields(uint64_t max_bytes) const {
   std::string text;
   connection.read_body(max_bytes, [&](std::string_view piece) { text += piece; });
-  const auto refuse_nesting = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+  std::set<std::string> names;
+  const auto check = [&](int depth, Json::parse_event_t event, Json& value) {
     if (depth > 2) fail(Fault::kUsage, "the fields are not nested");
+    if (event == Json::parse_event_t::key && depth == 1 && !names.insert(value.get<std::string>()).second)
+      fail(Fault::kUsage, "'{}' is given twice", value.get<std::string>());
     return true;
   };
-  Json body = Json::parse(text, refuse_nesting, false);
+  Json body = Json::parse(text, check, false);
   if (!body.is_object()) fail(Fault::kUsage, "the body must be a JSON object; see docs/http.md");
   return body;
+}
+
+void ApiCall::refuse_fields() const {
+  constexpr uint64_t kMaxBytes = 16 << 10;
+  if (connection.stated_body_bytes().value_or(0) == 0 && !connection.request().field("transfer-encoding"))
+    return;
+  std::string text;
+  connection.read_body(kMaxBytes, [&](std::string_view piece) { text += piece; });
+  if (!text.empty() && Json::parse(text, nullptr, false).dump() != "{}")
+    fail(Fault::kUsage, "this request takes no body; give its parameters in the query");
 }
 
 namespace {

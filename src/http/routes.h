@@ -17,6 +17,8 @@ struct ApiCall {
 
   // A JSON object whose fields are plain values, or arrays of them.
   Json read_fields(uint64_t max_bytes) const;
+  // For a change that takes no body. One that was ignored might have held a guard.
+  void refuse_fields() const;
   void answer(const Json& json, unsigned status = 200) const {
     connection.respond({status}, to_text(json, -1));
   }

@@ -17,6 +17,7 @@ void list_parts(const ApiCall& call) {
 }
 
 void remove(const ApiCall& call) {
+  call.refuse_fields();
   remove_table(call.client, call.names[0], false, call.target.number("if_version"),
                conditions_of_change(call));
   call.answer({{"removed", call.names[0]}});

@@ -28,6 +28,7 @@ void add(const ApiCall& call) {
 }
 
 void lift(const ApiCall& call) {
+  call.refuse_fields();
   call.answer(
       takedown_json(lift_takedown(call.client, call.names[0], parse_number("a takedown", call.names[1]))));
 }

@@ -8,6 +8,7 @@ namespace {
 void list(const ApiCall& call) { call.answer(versions_json(list_versions(call.client, call.names[0]))); }
 
 void rollback(const ApiCall& call) {
+  call.refuse_fields();
   const std::optional<std::string> number = call.target.text("version");
   const uint64_t version = number ? VersionName::parse(call.names[0] + "@" + *number).number : 0;
   call.answer(versions_json(roll_back(call.client, call.names[0], version)));

@@ -31,6 +31,7 @@ class FileSource final : public Source {
 
   // The rest is for seekable files only.
   uint64_t begin() const { return begin_; }
+  bool is_before_end() const { return origin_ + position_ < file_.size(); }
   std::string peek(uint64_t offset, size_t size) const;
   // Where the first line starts in [offset, limit), or else the limit or the end of the file.
   uint64_t line_start(uint64_t offset, uint64_t limit) const;

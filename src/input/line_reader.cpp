@@ -87,7 +87,7 @@ class PieceReader {
     buffer.filled_bytes += got;
     if (got == 0 && known_bytes > 0) {
       // The piece was cut after a line end, which is gone.
-      if (is_cut_ && !decoder_ && file_.position() < file_.file().size()) refuse_changed(file_.name());
+      if (is_cut_ && !decoder_ && file_.is_before_end()) refuse_changed(file_.name());
       buffer.data[buffer.filled_bytes++] = '\n';
     }
 

@@ -12,8 +12,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <tuple>
+#include <utility>
 
+#include "base/access.h"
 #include "base/clock.h"
 #include "base/direct_io.h"
 #include "base/error.h"
@@ -70,6 +71,13 @@ bool copy_to_mapping(char* out, uint64_t offset, std::string_view bytes) {
   return is_ready;
 }
 
+bool is_among(const Path& file, const std::vector<Path>& inputs) {
+  return std::ranges::any_of(inputs, [&](const Path& input) {
+    std::error_code missing;
+    return std::filesystem::equivalent(input == "-" ? "/dev/stdin" : input, file, missing);
+  });
+}
+
 Path draft_name_for(const Path& target) {
   return target.parent_path() / fmt::format(".prefixsort-{}-{}.tmp", ::getpid(), unix_ms());
 }
@@ -81,31 +89,42 @@ OutputFile::OutputFile(const Path& path) {
     file_ = adopt(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0), "standard output");
     return;
   }
-  const Path target = follow_links(std::filesystem::absolute(path));
+  // The kernel follows the links first, since it refuses some that others have planted.
   struct stat old{};
-  const bool exists = ::lstat(target.c_str(), &old) == 0;
+  const bool exists = ::stat(path.c_str(), &old) == 0;
   if (!exists && errno != ENOENT) fail_to_write(path);
-  if (exists && !S_ISREG(old.st_mode)) {
-    file_ = adopt(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), path);
+  const Path target = follow_links(std::filesystem::absolute(path));
+  if (exists && (!S_ISREG(old.st_mode) || std::filesystem::is_symlink(target))) {
+    file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
+    has_old_content_ = S_ISREG(old.st_mode);
     return;
   }
   if (exists && ::faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) fail_to_write(path);
   target_ = target;
-  open_draft(path);
-  if (exists) {
-    // Only root may give a file away, but any member may keep its group.
-    if (::fchown(file_.descriptor(), old.st_uid, old.st_gid) != 0)
-      std::ignore = ::fchown(file_.descriptor(), static_cast<uid_t>(-1), old.st_gid);
-    ::fchmod(file_.descriptor(), old.st_mode & ACCESSPERMS);
+  open_draft(path, exists ? S_IRUSR | S_IWUSR : DEFFILEMODE);
+  try {
+    if (exists) copy_access(target, file_);
+  } catch (const Error&) {
+    remove_draft();
+    throw;
   }
 }
 
-void OutputFile::open_draft(const Path& path) {
+bool OutputFile::overwrites_any(const std::vector<Path>& inputs) const {
+  return has_old_content_ && is_among(file_.path(), inputs);
+}
+
+void OutputFile::drop_old_content() {
+  if (std::exchange(has_old_content_, false) && ::ftruncate(file_.descriptor(), 0) != 0)
+    fail_to_write(file_.path());
+}
+
+void OutputFile::open_draft(const Path& path, unsigned mode) {
   // A nameless draft vanishes even on SIGKILL. Network file systems have no such thing.
-  int descriptor = ::open(target_.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, DEFFILEMODE);
+  int descriptor = ::open(target_.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, mode);
   if (descriptor < 0 && errno == EOPNOTSUPP) {
     draft_name_ = draft_name_for(target_);
-    descriptor = ::open(draft_name_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, DEFFILEMODE);
+    descriptor = ::open(draft_name_.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, mode);
   }
   file_ = adopt(descriptor, path);
   // On these, write() admits one thread at a time, and a mapping admits all.
@@ -115,12 +134,15 @@ void OutputFile::open_draft(const Path& path) {
   can_map_ = allocates_ahead_ || system.f_type == TMPFS_MAGIC;
 }
 
-OutputFile::~OutputFile() {
+OutputFile::~OutputFile() { remove_draft(); }
+
+void OutputFile::remove_draft() const {
   if (!draft_name_.empty()) ::unlink(draft_name_.c_str());
 }
 
 OutputFile::Claim OutputFile::claim(std::string_view bytes) {
   if (target_.empty()) {
+    drop_old_content();
     write_stream(file_, bytes);
     return {};
   }
@@ -171,16 +193,17 @@ void OutputFile::fill(const Claim& claim) const {
 }
 
 void OutputFile::commit(const std::vector<Path>& inputs) {
-  if (target_.empty()) return;
+  if (target_.empty()) {
+    const bool replaces_input = file_.size() > 0 && is_among(file_.path(), inputs);
+    drop_old_content();
+    if (replaces_input) file_.sync();
+    return;
+  }
   mapping_.reset();
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
   // Closing a descriptor is when a network file system reports a failed write.
   if (::close(::dup(file_.descriptor())) != 0) fail_to_write(file_.path());
-  const auto is_target = [this](const Path& input) {
-    std::error_code missing;
-    return std::filesystem::equivalent(input == "-" ? "/dev/stdin" : input, target_, missing);
-  };
-  if (std::ranges::any_of(inputs, is_target)) file_.sync();
+  if (is_among(target_, inputs)) file_.sync();
   if (draft_name_.empty()) {
     draft_name_ = draft_name_for(target_);
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());

@@ -10,7 +10,8 @@
 namespace prefixsort {
 
 // Where sorted text goes. A regular file is written as a draft beside its final place and appears whole
-// or not at all. Standard output, a pipe or a device is written as it is.
+// or not at all. Standard output, a pipe or a device is written as it is. So is an open file that is named
+// through /dev/fd, which is emptied at the first write.
 class OutputFile {
  public:
   // An empty path is standard output. Symbolic links are followed, and stay.
@@ -29,13 +30,18 @@ class OutputFile {
   Claim claim(std::string_view bytes);
   void fill(const Claim& claim) const;
 
+  // If so, all of them must be read before the first write.
+  bool overwrites_any(const std::vector<Path>& inputs) const;
+
   // Puts the draft in place. If it replaces one of the inputs, it is first made to survive a power cut.
   void commit(const std::vector<Path>& inputs);
 
   static constexpr uint64_t kFillMemoryBytes = 2 << 20;  // resident during each `fill`
 
  private:
-  void open_draft(const Path& path);
+  void open_draft(const Path& path, unsigned mode);
+  void remove_draft() const;
+  void drop_old_content();
   void grow(uint64_t offset);
   void map(uint64_t begin);
 
@@ -46,6 +52,7 @@ class OutputFile {
   uint64_t file_bytes_ = 0;
   std::shared_ptr<char> mapping_;  // from `mapped_from_` to `file_bytes_`
   uint64_t mapped_from_ = 0;
+  bool has_old_content_ = false;
   bool can_map_ = false;
   bool allocates_ahead_ = false;
 };

@@ -117,7 +117,8 @@ void merge_files(const SortOptions& options) {
   OutputFile output(options.output);
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
-  if (options.inputs.size() <= std::min(most_open, options.batch_size)) {
+  if (options.inputs.size() <= std::min(most_open, options.batch_size) &&
+      !output.overwrites_any(options.inputs)) {
     auto cursors = open_sorted(input.whole_files(), most_open, options);
     Turns turns;
     LineWriter(output, turns, 0, options.unique).write_stretch(0, MergedCursor(pointers_to(cursors)));

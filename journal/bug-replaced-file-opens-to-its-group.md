@@ -1,0 +1,12 @@
+# `sort -o` opened a file with an ACL to its group
+
+**Found by** independent testing of 0.6.0, by a model. A file of mode 0600 with one named user became `rw-` for its group.
+
+**Cause.** With an ACL, the group bits of the mode are its mask. They were copied, and the ACL was not.
+
+**Fix.** `copy_access` (`src/base/access.cpp`) copies owner, group, ACLs and mode, for `sort -o` and for exports that replace an empty folder. It also closes two other ways to gain access:
+an ACL that the draft inherits from its folder, and a group that cannot be kept.
+
+**Test.** `tests/cases/connectors/sort_acl_widens_group.py`, and `tests/test_sort_files.py`.
+
+**Cost.** Where the group cannot be kept, the file is open to fewer people than before. ACLs of NFS version 4 are not copied.

@@ -1,0 +1,12 @@
+# `sort -o /dev/fd/N` appended
+
+**Found by** independent testing of 0.6.0, by a model. Sorting such a file in place left its lines twice.
+
+**Cause.** A link in `/proc` was taken for a pipe or device, and opened for appending.
+
+**Fix.** Such a file cannot be replaced by a rename, so it is emptied at the first write, when a sort has read all of its input. A merge whose output is one of its inputs goes through scratch runs first.
+The kernel now also resolves the path before the links are followed by hand, so `protected_symlinks` applies. That was a lead, and has no test.
+
+**Test.** `tests/cases/connectors/sort_dev_fd_output_doubles.py`, and `tests/test_sort_files.py`.
+
+**Cost.** `-o /dev/stdout >> FILE` now empties FILE, as GNU sort does.

@@ -1,0 +1,69 @@
+"""What `sort` does with files that are open already, and with the permissions of those that are replaced."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from cluster_fixture import BINARY, run
+
+NOBODY = 65534
+
+
+def shell(script, folder):
+    done = subprocess.run(["sh", "-ec", script, BINARY], cwd=folder, stdout=subprocess.PIPE, check=True)
+    return done.stdout
+
+
+@pytest.mark.parametrize("words", ["", "-m", "-m /dev/null"])
+def test_an_open_file_is_sorted_in_place(tmp_path, words):
+    lines = b"".join(b"%08d\n" % number for number in range(500_000))
+    (tmp_path / "file").write_bytes(lines)
+    shell(f'"$0" sort {words} /dev/fd/3 -o /dev/fd/3 3<>file', tmp_path)
+    assert (tmp_path / "file").read_bytes() == lines
+
+
+def test_an_open_file_is_emptied_only_by_a_sort_that_gets_to_its_output(tmp_path):
+    (tmp_path / "file").write_bytes(b"old\n")
+    (tmp_path / "bad.gz").write_bytes(b"\x1f\x8b\x08 damaged")
+    assert shell('"$0" sort bad.gz -o /dev/fd/3 3<>file || cat file', tmp_path) == b"old\n"
+    assert shell('"$0" sort /dev/null -o /dev/fd/3 3<>file; cat file', tmp_path) == b""
+
+
+def test_standard_input_is_used_up(tmp_path):
+    (tmp_path / "file").write_bytes(b"header\nb\na\n")
+    assert shell('{ read header; "$0" sort; cat; } < file', tmp_path) == b"a\nb\n"
+
+
+@pytest.mark.parametrize("flag", ["-h", "-ch", "-hu"])
+def test_the_human_ordering_is_refused(flag):
+    done = run("sort", flag, stdin=b"2K\n1G\n", check=False)
+    assert (done.returncode, done.stdout) == (2, b"")
+
+
+def test_a_replaced_file_inherits_no_acl_from_its_folder(tmp_path):
+    shell(f"echo a > file; chmod 660 file; setfacl -dm u:{NOBODY}:rw .", tmp_path)
+    before = shell("getfacl file", tmp_path)
+    assert shell('"$0" sort file -o file; getfacl file', tmp_path) == before
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to run as another user")
+def test_a_group_that_cannot_be_kept_passes_its_rights_to_no_other():
+    with tempfile.TemporaryDirectory() as name:
+        (file := Path(name) / "file").write_bytes(b"a\n")
+        file.chmod(0o664)
+        for path in Path(name), file:
+            os.chown(path, NOBODY, 0)
+        command = [shutil.copy(BINARY, name), "sort", str(file), "-o", str(file)]
+        subprocess.run(command, user=NOBODY, group=NOBODY, extra_groups=[], check=True)
+        assert (file.stat().st_gid, file.stat().st_mode & 0o777) == (NOBODY, 0o644)
+
+
+def test_an_export_keeps_the_acls_of_the_empty_folder(shared_cluster, tmp_path):
+    shared_cluster.run("submit", tmp_path.name, stdin=b"key\n")
+    shell(f"mkdir -m 700 out; setfacl -m u:{NOBODY}:rx,d:u:{NOBODY}:r out", tmp_path)
+    before = shell("getfacl out", tmp_path)
+    shared_cluster.run("export", tmp_path.name, tmp_path / "out")
+    assert shell("getfacl out", tmp_path) == before
