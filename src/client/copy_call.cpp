@@ -76,9 +76,15 @@ void CopyCall::concede() {
 }
 
 void CopyCall::ask(NodeId holder) {
-  pb::FileName& name = request_.has_read_blocks() ? *request_.mutable_read_blocks()->mutable_name()
-                                                  : *request_.mutable_read_parts()->mutable_name();
-  name = table_.range(range_).segment();
+  const auto aim = [view = table_.range(range_)](auto& read) {
+    *read.mutable_name() = view.segment();
+    read.set_digest(view.totals().digest());
+  };
+  if (request_.has_read_blocks()) {
+    aim(*request_.mutable_read_blocks());
+  } else {
+    aim(*request_.mutable_read_parts());
+  }
   // A hedge usually goes to a tight copy, which is dear to read, and usually loses.
   if (!asked_ms_.empty() && request_.has_read_blocks())
     request_.mutable_read_blocks()->set_max_bytes(std::min(request_.read_blocks().max_bytes(), kHedgeBytes));

@@ -37,6 +37,7 @@ void SpreadCursor::Pages::request(const std::string& from, size_t page_bytes) {
   pb::Request request;
   pb::ReadKeys& read = *request.mutable_read_keys();
   *read.mutable_name() = name_;
+  if (name_.kind() == pb::KIND_RECOVERY) read.set_digest(merge_.digest_);
   read.mutable_bounds()->set_from(from);
   if (const auto& to = merge_.options_.bounds.to) read.mutable_bounds()->set_to(*to);
   read.set_max_bytes(static_cast<uint32_t>(page_bytes_));
@@ -67,7 +68,9 @@ bool SpreadCursor::Pages::turn_page() {
 }
 
 SpreadCursor::SpreadCursor(OpenTable& table, Options options)
-    : options_(std::move(options)), memory_(table.client().read_budget()) {
+    : options_(std::move(options)),
+      digest_(table.range(options_.range).totals().digest()),
+      memory_(table.client().read_budget()) {
   const pb::SpreadView view = table.locate_spread(options_.range, options_.check);
   KeyBounds& bounds = options_.bounds;
   bounds.from = std::max(bounds.from, view.bounds().from());

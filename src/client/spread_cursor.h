@@ -61,6 +61,7 @@ class SpreadCursor {
   void open_files(OpenTable& table, const pb::SpreadView& view);
 
   Options options_;
+  uint64_t digest_;  // of the range
   MergeShare memory_;
   Sizes sizes_;
   bool ends_at_bound_ = false;

@@ -24,6 +24,7 @@ void DeltaWriter::finish(bool same_shape, pb::SegmentMetadata& metadata) {
   change.set_from(std::string(cut_below_.substr(0, kMostBoundBytes)));
   change.set_added_keys(added_keys_);
   change.set_none(same_shape && added_keys_ == 0 && metadata.kept().keys() == base_.keys());
+  metadata.set_parent_digest(base_.metadata().kept().digest());
   finish_segment(file_, metadata);
 }
 

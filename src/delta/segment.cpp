@@ -7,9 +7,13 @@
 
 namespace prefixsort {
 
-Segment::Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open)
-    : file_(open(name)), metadata_(read_metadata(file_).segment()) {
-  if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open);
+Segment::Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open,
+                 const std::function<void(const pb::FileInfo&)>& vet)
+    : file_(open(name)) {
+  pb::FileInfo info = read_metadata(file_);
+  if (vet) vet(info);
+  metadata_ = std::move(*info.mutable_segment());
+  if (metadata_.has_parent()) parent_ = std::make_unique<const Segment>(metadata_.parent(), open, vet);
 }
 
 uint64_t Segment::deltas_cursor_bytes() const {
@@ -71,6 +75,7 @@ void flatten(const Segment& segment, File out, const std::function<void()>& chec
   for (uint64_t record = 0; record < segment.top().records(Section::kParts); ++record)
     whole.add_record(Section::kParts, segment.top().record(Section::kParts, record));
   metadata.clear_parent();
+  metadata.clear_parent_digest();
   finish_segment(whole, metadata);
 }
 

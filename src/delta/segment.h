@@ -15,8 +15,10 @@ namespace prefixsort {
 // have the same keys at the same ordinals, whatever their layers.
 class Segment {
  public:
-  // `open` is called with `name`, and then with each parent's.
-  Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open);
+  // `open` is called with `name`, and then with each parent's. `vet` may throw to refuse the file just
+  // opened.
+  Segment(const pb::FileName& name, const std::function<File(const pb::FileName&)>& open,
+          const std::function<void(const pb::FileInfo&)>& vet = {});
 
   const KeyFile& top() const { return file_; }
   const KeyFile& bottom() const { return parent_ ? parent_->bottom() : file_; }

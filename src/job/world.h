@@ -20,6 +20,8 @@ struct NodeView {
   uint32_t machine = 0;  // numbered from 0
   bool up = false;
   bool drained = false;
+  bool disk_failed = false;
+  uint64_t admitted_version = 0;   // of the world, when it last came up
   int64_t started_ms = INT64_MIN;  // its latest process began no earlier than this
   // These change without a new version.
   NodeId waiting_on = kNoNode;
@@ -32,7 +34,7 @@ struct NodeView {
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
 
   // Whether a file here counts as a copy, and new work may go here.
-  bool keeps() const { return up && !drained; }
+  bool keeps() const { return up && !drained && !disk_failed; }
 };
 
 struct World {

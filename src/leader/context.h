@@ -12,7 +12,8 @@ struct LeaderContext {
   LeaderEnv& host;
   Records records;
   std::shared_ptr<Mailbox> mailbox;
-  NodeRegistry registry{host, mailbox, records.term().epoch()};
+  KeptDigests digests{records};
+  NodeRegistry registry{host, mailbox, records.term().epoch(), &digests};
   const World& world = registry.world();
   NodeCalls& calls = registry.calls();
   Inventories& inventories = registry.inventories();

@@ -4,10 +4,10 @@
 
 namespace prefixsort {
 
-void Inventories::catch_up(NodeId node, uint64_t version) {
+void Inventories::catch_up(NodeId node, uint64_t version, uint64_t news_version) {
   Node& state = nodes_[node];
-  // A running task's changes are fetched when it ends, and charged to its job.
-  const bool behind = version > state.version && state.changes_due == 0;
+  // A running task's changes are fetched when it ends, and charged to its job. Damage cannot wait for that.
+  const bool behind = news_version > state.version || (version > state.version && state.changes_due == 0);
   if (state.asking || (world_.up(node) && !behind)) return;
   state.next_charge = world_.up(node) && loading_job_ != 0 ? Charge{loading_job_, Counter::kLoad} : Charge();
   ask(node);
@@ -63,11 +63,43 @@ void Inventories::take(NodeId node, const pb::Inventory& inventory, int64_t aske
   for (const pb::FileInfo& info : inventory.added()) add_file(node, info);
 }
 
+std::optional<uint64_t> Inventories::digest_due(const pb::FileName& name) {
+  if (const auto digest = digests_ != nullptr ? digests_->of(name) : std::nullopt) return digest;
+  // Until a job commits, all files of an attempt must agree with the first.
+  const auto job = index_.jobs().find(name.job());
+  if (job == index_.jobs().end() || (name.kind() != pb::KIND_SEGMENT && name.kind() != pb::KIND_RECOVERY))
+    return std::nullopt;
+  const auto attempt = job->second.attempts.find(name.id());
+  if (attempt == job->second.attempts.end() || !attempt->second.metadata.has_kept()) return std::nullopt;
+  return attempt->second.metadata.kept().digest();
+}
+
+// Tells the node if it does not, or if a file without a name holds keys that have one.
+bool Inventories::holds_what_is_due(NodeId node, const pb::FileInfo& info) {
+  const std::optional<uint64_t> held = digest_of(info);
+  if (!held) return true;
+  const bool is_nameless = info.name().kind() == pb::KIND_DAMAGED;
+  const pb::Kind kind = info.has_segment() ? pb::KIND_SEGMENT : pb::KIND_CHUNK;
+  std::optional<pb::FileName> name = info.name();
+  if (is_nameless)
+    name = digests_ != nullptr ? digests_->name_for(info.name().job(), kind, *held) : std::nullopt;
+  const std::optional<uint64_t> due = name ? digest_due(*name) : std::nullopt;
+  if (!name || !due || (!is_nameless && due == held)) return true;
+  pb::Request request;
+  pb::ClaimFile& claim = *request.mutable_claim_file();
+  *claim.mutable_name() = *name;
+  claim.set_digest(*due);
+  if (is_nameless) *claim.mutable_found_as() = info.name();
+  calls_.call_with_retry(node, request, {}, [](const Reply&) {});
+  return is_nameless;
+}
+
 void Inventories::add_file(NodeId node, const pb::FileInfo& info) {
   if (Node& state = nodes_[node]; state.doomed.contains(to_key(info.name()))) {
     state.relisted[to_key(info.name())] = info;
     return;
   }
+  if (!holds_what_is_due(node, info)) return index_.remove(node, info.name());
   index_.add(node, std::ranges::count(open_jobs_, info.name().job()) > 0 ? info : abridged(info));
 }
 

@@ -5,26 +5,36 @@
 #include <set>
 
 #include "job/file_index.h"
+#include "leader/kept_digests.h"
 #include "leader/node_calls.h"
 
 namespace prefixsort {
 
 // Keeps the file index true to the nodes' disks, by their inventories and receipts, and has files deleted.
+// A file that holds other keys than the catalogue has for its name never enters the index.
 class Inventories {
  public:
   using Done = std::function<void()>;
   // Called when a node that was down has listed all of its files, as it was asked to at that time.
   using Listed = std::function<void(NodeId, const pb::Inventory&, int64_t asked_ms)>;
 
-  Inventories(LeaderEnv& env, Mailbox& mailbox, NodeCalls& calls, const World& world, Listed listed)
-      : env_(env), mailbox_(mailbox), calls_(calls), world_(world), listed_(std::move(listed)) {}
+  Inventories(LeaderEnv& env, Mailbox& mailbox, NodeCalls& calls, const World& world, KeptDigests* digests,
+              Listed listed)
+      : env_(env),
+        mailbox_(mailbox),
+        calls_(calls),
+        world_(world),
+        digests_(digests),
+        listed_(std::move(listed)) {}
 
   void add_nodes() { nodes_.resize(world_.nodes.size()); }
   FileIndex& index() { return index_; }
 
   bool asking(NodeId node) const { return nodes_[node].asking; }
   // Asks a node that is down, or that has got further than it has listed.
-  void catch_up(NodeId node, uint64_t version);
+  void catch_up(NodeId node, uint64_t version, uint64_t news_version);
+  // What a file of this name must hold, if that is known.
+  std::optional<uint64_t> digest_due(const pb::FileName& name);
   // Its next inventory will be a whole one.
   void forget(NodeId node);
   // Counts the orders under way that change the node's files, and will have them listed.
@@ -67,6 +77,7 @@ class Inventories {
   void ask(NodeId node);
   void take(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void add_file(NodeId node, const pb::FileInfo& info);
+  bool holds_what_is_due(NodeId node, const pb::FileInfo& info);
   void order_deletion(NodeId node, pb::Request order, Charge charge);
   void end_deletion(NodeId node, const std::vector<FileKey>& files);
 
@@ -74,6 +85,7 @@ class Inventories {
   Mailbox& mailbox_;
   NodeCalls& calls_;
   const World& world_;
+  KeptDigests* digests_;  // none without a catalogue
   Listed listed_;
   std::vector<Node> nodes_;
   FileIndex index_;

@@ -8,13 +8,14 @@
 
 namespace prefixsort {
 
-NodeRegistry::NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch)
+NodeRegistry::NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch,
+                           KeptDigests* digests)
     : env_(env),
       mailbox_(std::move(mailbox)),
       calls_(env, mailbox_, epoch, world_,
              {[this](Peer peer, int64_t at_ms) { hear(peer, at_ms); },
-              std::bind_front(&NodeRegistry::lose, this), std::bind_front(&Liveness::limit_ms, &liveness_)}) {
-}
+              std::bind_front(&NodeRegistry::lose, this), std::bind_front(&Liveness::limit_ms, &liveness_)}),
+      inventories_(env, *mailbox_, calls_, world_, digests, std::bind_front(&NodeRegistry::admit, this)) {}
 
 void NodeRegistry::follow(const ClusterFile& cluster) {
   world_.nodes.resize(cluster.nodes.size());
@@ -52,7 +53,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
-  inventories_.catch_up(peer.node, heartbeat.inventory_version());
+  inventories_.catch_up(peer.node, heartbeat.inventory_version(), heartbeat.news_version());
 }
 
 void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
@@ -65,6 +66,9 @@ void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
   view.sent_bytes = std::reduce(heartbeat.sent().begin(), heartbeat.sent().end());
   view.serving_wait_ms = heartbeat.serving_wait_ms();
   view.bottleneck = heartbeat.bottleneck();
+  if (std::exchange(view.disk_failed, heartbeat.disk_failed()) == view.disk_failed) return;
+  ++world_.version;
+  if (view.disk_failed) env_.log("disk_failed", "the disk of {} has failed or is not mounted", view.name);
 }
 
 void NodeRegistry::admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms) {
@@ -76,7 +80,7 @@ void NodeRegistry::admit(NodeId node, const pb::Inventory& inventory, int64_t as
   view.overdue = false;
   gathering_ms_ = liveness_.listened_ms();
   liveness_.note_delay(node, env_.steady_ms() - asked_ms, env_.steady_ms());
-  ++world_.version;
+  view.admitted_version = ++world_.version;
   take_report(node, inventory.heartbeat());
 }
 
@@ -84,7 +88,7 @@ void NodeRegistry::admit(NodeId node, const pb::Inventory& inventory, int64_t as
 void NodeRegistry::call_roll() {
   for (size_t calls = 0; calls < kRollCallsPerTick && next_in_roll_call_ < members_.size(); ++calls) {
     const NodeId node = next_in_roll_call_++;
-    if (node != env_.silent_leader) inventories_.catch_up(node, 0);
+    if (node != env_.silent_leader) inventories_.catch_up(node, 0, 0);
     gathering_ms_ = liveness_.listened_ms();
   }
 }
@@ -184,6 +188,10 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
     dependents_[serial] = {node, charge, needs_any ? kNoNode : command.target};
   for (const NodeId changed : {node, command.target}) inventories_.expect_changes(changed, 1);
   command.request.set_serial(serial);
+  if (const pb::FileName& copied = order.copy_file().name(); copied.kind() == pb::KIND_CHUNK) {
+    if (const auto digest = inventories_.digest_due(copied))
+      command.request.mutable_copy_file()->set_digest(*digest);
+  }
   const auto answered = [=, this, target = command.target,
                          settled = scope.bind(std::move(command.settled))](const Reply& reply) {
     dependents_.erase(serial);
@@ -214,6 +222,7 @@ void NodeRegistry::take_outcome(NodeId owner, const pb::RangeOutcome& range, Out
   if (range.has_heartbeat() && world_.up(owner)) {
     liveness_.hear_carried_heartbeat(owner, env_.steady_ms());
     take_report(owner, range.heartbeat());
+    inventories_.catch_up(owner, 0, range.heartbeat().news_version());
   }
   const auto fault = static_cast<Fault>(range.fault());
   if (!range.error().empty()) outcome.error.emplace(fault, range.error());

@@ -18,7 +18,8 @@ class NodeRegistry {
  public:
   using Done = std::function<void()>;
 
-  NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch);
+  NodeRegistry(LeaderEnv& env, std::shared_ptr<Mailbox> mailbox, uint64_t epoch,
+               KeptDigests* digests = nullptr);
 
   void follow(const ClusterFile& cluster);
   // Any request or reply.
@@ -78,7 +79,7 @@ class NodeRegistry {
   std::vector<Member> members_;
   Liveness liveness_{world_, env_.self, env_.steady_ms()};
   NodeCalls calls_;
-  Inventories inventories_{env_, *mailbox_, calls_, world_, std::bind_front(&NodeRegistry::admit, this)};
+  Inventories inventories_;
   std::map<uint64_t, Dependent> dependents_;  // by serial
   uint64_t last_serial_ = 0;
   NodeId next_in_roll_call_ = 0;

@@ -13,8 +13,42 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kTrailerStart("\x5c\x2a\x4d\x18\x08\0\0\0", 8);
+constexpr std::string_view kFrameStart("\x28\xb5\x2f\xfd");
 
 std::string trailer_of(uint64_t sum) { return std::string(kTrailerStart).append(bytes_of(sum)); }
+
+// Returns false if it has none.
+bool check_trailer(const File& chunk) {
+  const std::string damaged = fmt::format("{} is damaged", chunk.path().string());
+  if (chunk.size() == 0) throw Error(Fault::kCorrupt, damaged);
+  uint64_t sum = 0;
+  for (uint64_t offset = 0; offset < chunk.size();) {
+    const std::string frame = read_frame(chunk, offset);
+    if (is_trailer(frame)) {
+      if (frame == trailer_of(sum) && offset + frame.size() == chunk.size()) return true;
+      throw Error(Fault::kCorrupt, damaged);
+    }
+    sum += checksum(frame, offset);
+    offset += frame.size();
+  }
+  return false;
+}
+
+Totals unpack_chunk(File chunk) {
+  LineReader lines([&]() -> std::optional<InputPiece> {
+    if (!chunk.is_open()) return std::nullopt;
+    return InputPiece{.file = std::exchange(chunk, {}), .is_chunk = true};
+  });
+  Totals totals;
+  try {
+    std::string buffer(kMaxKeyBytes + 1, '\0');
+    while (const size_t size = lines.read(buffer.data(), buffer.size()))
+      totals += totals_of({buffer.data(), size});
+  } catch (const Error& error) {
+    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
+  }
+  return totals;
+}
 
 }  // namespace
 
@@ -63,29 +97,15 @@ std::string unpack_frame(std::string_view frame) {
 bool is_trailer(std::string_view frame) { return frame.substr(1).starts_with(kTrailerStart.substr(1, 3)); }
 
 void check_chunk(File chunk) {
-  const std::string damaged = fmt::format("{} is damaged", chunk.path().string());
-  if (chunk.size() == 0) throw Error(Fault::kCorrupt, damaged);
-  uint64_t sum = 0;
-  for (uint64_t offset = 0; offset < chunk.size();) {
-    const std::string frame = read_frame(chunk, offset);
-    if (is_trailer(frame)) {
-      if (frame == trailer_of(sum) && offset + frame.size() == chunk.size()) return;
-      throw Error(Fault::kCorrupt, damaged);
-    }
-    sum += checksum(frame, offset);
-    offset += frame.size();
-  }
-  LineReader lines([&]() -> std::optional<InputPiece> {
-    if (!chunk.is_open()) return std::nullopt;
-    return InputPiece{.file = std::exchange(chunk, {}), .is_chunk = true};
-  });
-  try {
-    std::string buffer(kMaxKeyBytes + 1, '\0');
-    while (lines.read(buffer.data(), buffer.size()) > 0) continue;
-  } catch (const Error& error) {
-    throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());
-  }
+  if (!check_trailer(chunk)) unpack_chunk(std::move(chunk));
 }
+
+uint64_t digest_chunk(File chunk) {
+  check_trailer(chunk);
+  return unpack_chunk(std::move(chunk)).digest;
+}
+
+bool starts_as_chunk(const File& file) { return file.read_at(0, kFrameStart.size()) == kFrameStart; }
 
 void ChunkFile::add(std::string_view lines) {
   const std::string_view frame = pack_frame(lines);

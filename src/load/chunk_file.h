@@ -18,6 +18,9 @@ std::string_view pack_frame(std::string_view lines);
 std::string read_frame(const File& chunk, uint64_t offset);
 std::string unpack_frame(std::string_view frame);
 void check_chunk(File chunk);
+// Checks it, and unpacks it too. Only this digest shows a chunk that is cut between frames, or is another.
+uint64_t digest_chunk(File chunk);
+bool starts_as_chunk(const File& file);
 bool is_trailer(std::string_view frame);
 
 // A chunk being built in a nameless file: whole lines, as zstd frames with checksums. The *trailer* lets a

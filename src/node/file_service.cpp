@@ -106,9 +106,18 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
 
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command,
                              const Task& task) {
+  if (command.has_digest()) {
+    node.store.claim(command.name(), command.digest());
+    node.store.check(command.name());
+  }
   const auto copy = node.store.info(command.name()).segment().has_parent() ? copy_delta : copy_whole;
   // The target checks what it gets, so the damage that it finds may be here.
   return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });
+}
+
+void claim_file(NodeContext& node, const pb::ClaimFile& claim) {
+  if (claim.has_found_as()) return node.store.restore_name(claim.found_as(), claim.name(), claim.digest());
+  node.store.claim(claim.name(), claim.digest());
 }
 
 void drop_upload(NodeContext& node, uint64_t upload) {

@@ -19,14 +19,16 @@
 namespace prefixsort {
 namespace {
 
-[[noreturn]] void repeat(std::chrono::milliseconds pause, const std::function<void()>& step) {
-  for (;; std::this_thread::sleep_for(pause)) {
-    try {
-      step();
-    } catch (const std::exception& error) {
-      log("upkeep_failed", "{}", error.what());
-    }
+void try_upkeep(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::exception& error) {
+    log("upkeep_failed", "{}", error.what());
   }
+}
+
+[[noreturn]] void repeat(std::chrono::milliseconds pause, const std::function<void()>& step) {
+  for (;; std::this_thread::sleep_for(pause)) try_upkeep(step);
 }
 
 }  // namespace
@@ -69,18 +71,16 @@ void Node::run() {
   std::jthread sharing;
   if (!context_.cluster.get()->local)
     sharing = std::jthread([&] { repeat(1s, [&] { config_sync_.step(membership_.leader()); }); });
+  // A check can take minutes, and neither it nor the probe may wait for other upkeep.
+  const std::jthread probing([&] { repeat(1s, [&] { context_.store.watch_disk(); }); });
   Scrubber scrubber(context_, catalog_);
+  const std::jthread scrubbing([&] { repeat(1s, [&] { scrubber.step(); }); });
   Compactor compactor(context_);
-  repeat(1s, [&] {
-    slices_.close_idle();
-    context_.restorer.close_idle();
-    uploads_.sweep();
-    check_kept_hashes();
-    context_.accounts.save_all();
-    give_back_memory();
-    compactor.step();
-    scrubber.step();
-  });
+  const std::vector<std::function<void()>> upkeep = {
+      [&] { slices_.close_idle(); }, [&] { context_.restorer.close_idle(); }, [&] { uploads_.sweep(); },
+      [&] { check_kept_hashes(); },  [&] { context_.accounts.save_all(); },   [&] { give_back_memory(); },
+      [&] { compactor.step(); }};
+  repeat(1s, [&] { std::ranges::for_each(upkeep, try_upkeep); });
 }
 
 void Node::check_kept_hashes() {
@@ -310,6 +310,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
             return rebuild_segment(context_, charge, request->rebuild(), *task);
           },
           true);
+      return true;
+    case pb::Request::kClaimFile:
+      answer_on(syncing_, call, [=, this] { claim_file(context_, request->claim_file()); });
       return true;
     case pb::Request::kDeleteFiles:
       answer_on(syncing_, call, [=, this] {

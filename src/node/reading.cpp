@@ -69,6 +69,7 @@ std::string read_layers(const Segment& segment, const pb::ReadBlocks& request, s
 
 std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
+  if (request.has_digest()) node.store.expect(request.name(), request.digest());
   return node.store.check_on_failure(request.name(), [&] {
     const Segment segment = node.store.open_segment(request.name());
     const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
@@ -88,6 +89,7 @@ std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
 }
 
 pb::PartSizes read_parts(NodeContext& node, const pb::ReadParts& request) {
+  if (request.has_digest()) node.store.expect(request.name(), request.digest());
   if (request.first() >= node.store.info(request.name()).segment().parts()) {
     fail(Fault::kUsage, "the segment has no part {}", request.first());
   }
@@ -100,6 +102,7 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   const pb::FileName& name = request.name();
   if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY && name.kind() != pb::KIND_SEGMENT)
     fail(Fault::kUsage, "that kind of file is not read by key");
+  if (request.has_digest()) node.store.expect(name, request.digest());
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.check_on_failure(name, [&] {

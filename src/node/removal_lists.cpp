@@ -130,6 +130,8 @@ std::string read_chunk(NodeContext& node, const pb::ReadFile& request) {
   return node.store.check_on_failure(request.name(), [&] {
     // A reader that is refused goes to the other copy.
     if (request.offset() == 0) check_file(node.store.open(request.name()), pb::KIND_CHUNK);
+    // The leader then learns what it holds, and has it replaced if that is another's keys.
+    if (!node.store.info(request.name()).has_chunk_digest()) node.store.check(request.name());
     const File file = node.store.open(request.name());
     const uint64_t offset = std::min(request.offset(), file.size());
     return file.read_at(offset, std::min<uint64_t>(node.limits.page_bytes, file.size() - offset));

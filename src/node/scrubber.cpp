@@ -9,15 +9,26 @@
 namespace prefixsort {
 
 void Scrubber::step() {
+  check_due_files();
+  if (!node_.store.disk().has_failed()) make_folder(node_.store.scratch());  // in case it was tidied away
+}
+
+void Scrubber::check_due_files() {
   constexpr int64_t kBytesPerMs = 4 << 10;  // 4 MB/s: a terabyte in three days
   constexpr int64_t kLeastRoundMs = 30'000;
   constexpr int64_t kCatalogRoundMs = 10'000;
+  constexpr int64_t kRescanMs = 15'000;
   constexpr int64_t kCatchUpMs = 1000;
   const int64_t now_ms = steady_ms();
   // The catalogue is small and matters most, so it waits neither for a round nor for an idle node.
   if (now_ms >= catalog_due_ms_)
     catalog_due_ms_ = now_ms + kCatalogRoundMs + (10 * static_cast<int64_t>(catalog_.scrub()) / kBytesPerMs);
-  make_folder(node_.store.scratch());  // in case someone has tidied it away
+  if (node_.store.disk().has_failed()) return;
+  node_.store.return_withheld();
+  if (now_ms - rescanned_ms_ >= hastened(kRescanMs)) {
+    rescanned_ms_ = now_ms;
+    node_.store.rescan();
+  }
   if (unchecked_.empty() && now_ms - round_started_ms_ >= hastened(kLeastRoundMs)) {
     unchecked_ = node_.store.names();
     round_started_ms_ = now_ms;

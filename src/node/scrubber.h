@@ -14,9 +14,12 @@ class Scrubber {
   void step();
 
  private:
+  void check_due_files();
+
   NodeContext& node_;
   Catalog& catalog_;
   int64_t catalog_due_ms_ = steady_ms();
+  int64_t rescanned_ms_ = steady_ms();
   std::vector<pb::FileName> unchecked_;
   int64_t stepped_ms_ = steady_ms();
   int64_t idle_ms_ = 0;  // not yet spent on a file

@@ -212,10 +212,10 @@ void sort_chunks(NodeContext& node, uint64_t job, const pb::SortSplits& command,
       if (totals.digest != command.expected_digest()) fail(Fault::kBadInput, "loaded input has changed");
     });
   } catch (const Error& error) {
-    if (error.fault() != Fault::kBadInput) throw;
-    // Chunks are our own files, so this is damage, and the other copy will do.
+    if (error.fault() != Fault::kBadInput && error.fault() != Fault::kDisk) throw;
+    // Chunks are our own files, so this may be damage, and the other copy will do.
     for (const pb::FileName& name : chunks) node.store.check(name);
-    throw Error(Fault::kCorrupt, error.what());
+    throw Error(error.fault() == Fault::kDisk ? Fault::kDisk : Fault::kCorrupt, error.what());
   }
 }
 

@@ -10,6 +10,8 @@
 #include "base/file.h"
 #include "delta/segment.h"
 #include "exchange/source_runs.h"
+#include "node/disk_health.h"
+#include "node/stored_file.h"
 #include "protocol/ids.h"
 #include "protocol/messages.pb.h"
 #include "sorter/machine.h"
@@ -32,15 +34,23 @@ class Draft {
   Path path_;
 };
 
-// A node's data folder (docs/formats.md), and the list of what it holds. A name always stands for the same
-// keys, so an old or empty disk can lack a file but never have a wrong one. Thread-safe.
+// One that stays is found again later.
+inline void try_to_delete(const Path& path) { const Draft deleted(path); }
+
+// A node's data folder (docs/formats.md), and the list of what it holds. Thread-safe.
 //
+// - A name always stands for the same keys, but a person or a file system can put any file under it. So each
+//   is listed with the digest that it holds, which the leader and readers compare with the catalogue's.
+// - What has no name that a node would write is never touched.
 // - A reader opens a file with all that it rests on in one step, and its descriptors keep those bytes. No
 //   later rename, replacement or deletion reaches it.
 // - A file that the leader removes stays, as a *layer*, while a delta here rests on it.
 // - Only `scrub` finds a file damaged. That file and the deltas on it are then *set aside*: they are listed
 //   under random names of KIND_DAMAGED, so the leader replaces them and only then removes them. They come
 //   back if the damaged file is replaced here, or passes a later check.
+// - While the disk has failed, all files are *withheld*: the leader is told that they are gone, so it
+// replaces
+//   them and removes none. Each is listed again after a check.
 class Store {
  public:
   // Throws if a file cannot be opened or has a newer format. It has then deleted no stored file.
@@ -81,24 +91,43 @@ class Store {
   void scrub(const pb::FileName& name);
   // Scrubs the file and all that it rests on. Throws kCorrupt for damage, and kMissing if it is not listed.
   void check(const pb::FileName& name);
+  // Holds the name to this digest from now on, and sets aside a file that is known to have another.
+  void claim(const pb::FileName& name, uint64_t digest);
+  // Stores a file that 0.4.0 set aside without its name, if it is sound and has this digest.
+  void restore_name(const pb::FileName& found_as, const pb::FileName& name, uint64_t digest);
+  // Throws kCorrupt if the file is listed with another digest.
+  void expect(const pb::FileName& name, uint64_t digest) const;
+  // Lists the folders. It checks the files that have gone, and takes those that someone has put back.
+  void rescan();
   // Runs `read`. An error that damage could cause is passed on after a `check` of the file.
   template <typename Read>
   auto check_on_failure(const pb::FileName& name, Read read) {
     try {
       return read();
     } catch (const Error& error) {
-      if (error.fault() == Fault::kCorrupt || error.fault() == Fault::kMissing) check(name);
+      const Fault fault = error.fault();
+      if (fault == Fault::kCorrupt || fault == Fault::kMissing || fault == Fault::kDisk) check(name);
       throw;
     }
   }
 
+  const DiskHealth& disk() const { return disk_; }
+  // Probes the disk, and withholds all files if it has failed. It waits for no lock that is held across the
+  // disk.
+  void watch_disk();
+  // Checks and lists them, for as long as the disk works.
+  void return_withheld();
+
   uint64_t version() const;
+  // The version after the last change that no order made, and which the leader would not ask about.
+  uint64_t news_version() const;
   pb::Inventory inventory(uint64_t since);
 
  private:
-  struct Stored {
-    pb::FileInfo info;  // with the name that it was published under, which is its key in `files_`
-    std::string file;   // in its job's folder; none for a source that is not durable
+  // Its `info` has the name that it was published under, which is its key in `files_`.
+  struct Stored : Content {
+    std::string file;                // in its job's folder; none for a source that is not durable
+    std::optional<uint64_t> digest;  // that its name stands for: as claimed, or else as first listed
     bool is_removed = false;
     bool is_damaged = false;
     bool is_readable = false;  // neither it nor any file that it rests on is damaged or gone
@@ -112,15 +141,27 @@ class Store {
     FileKey key() const { return to_key(info.name()); }
     std::optional<FileKey> parent() const;
     pb::FileInfo listed_info() const;
+    bool is_nameless() const { return info.name().kind() == pb::KIND_DAMAGED; }
+    const Content& content() const { return *this; }
+    void take(Content content) { static_cast<Content&>(*this) = std::move(content); }
+  };
+  struct Finding {
+    std::optional<Error> damage;
+    Content content;  // if there is none
   };
 
-  void load_job(const Path& folder, std::vector<Path>& strays);
-  void load_file(uint64_t job, const std::string& file, std::set<Path>& unclaimed_runs);
+  void load_job(uint64_t job, std::vector<Path>& strays);
+  void load_file(Stored stored, std::set<Path>& unclaimed_runs);
+  static std::optional<Stored> recognise(uint64_t job, const std::string& file);
+  void rescan_job(uint64_t job, std::map<Path, std::string>& seen);
+  bool take_put_back(Stored stored);
   Path folder_of(uint64_t job) const;
   Path run_path(const pb::FileName& source, uint32_t run) const;
   Path path_of(const Stored& stored) const;
   std::vector<Path> paths_of(const Stored& stored) const;
-  std::optional<Error> find_damage(const FileKey& key, bool from_disk) const;
+  std::vector<File> open_all(const Stored& stored) const;
+  Content examine(const Stored& stored, std::vector<File> files) const;  // throws kCorrupt
+  Finding find_damage(const FileKey& key) const;
   std::optional<Error> scrub(const FileKey& key);  // returns its damage
   void give_up(const pb::FileName& source, std::string_view event, const Error& error);
 
@@ -129,10 +170,14 @@ class Store {
   const Stored* find_listed(const pb::FileName& name) const;
   const Stored& listed(const pb::FileName& name) const;  // throws kMissing
   std::vector<FileKey> deltas_on(const FileKey& key) const;
+  bool rests_on_itself(const Content& content) const;
+  bool is_wanted(const FileKey& key) const;
+  bool needs_all_layers() const;
 
   // These need `changing_`.
   void put(Stored stored);
-  void mark(const FileKey& key, bool is_damaged);
+  void put_unasked(Stored stored);
+  void set_aside(const FileKey& key);
   void rename_to_match(Stored& stored);
   void delete_unused(std::optional<FileKey> key);
   void delete_unused_layers();
@@ -145,6 +190,7 @@ class Store {
   File lock_;
   Path data_;
   Path scratch_;
+  DiskHealth disk_;
   std::mutex changing_;                // held through each change, with its syncs
   mutable std::shared_mutex opening_;  // keeps files from coming, going or moving while a reader opens them
   mutable std::mutex mutex_;           // never held across the disk
@@ -153,15 +199,16 @@ class Store {
   std::map<FileKey, FileKey> set_aside_;          // by the name that the leader knows
   std::map<uint64_t, FileKey> added_;             // by version
   std::map<uint64_t, FileKey> removed_;           // by version, until the leader has seen it
-  size_t unknown_parents_ = 0;
+  std::set<FileKey> withheld_;                    // needs `mutex_`
+  std::set<FileKey> unknown_parents_;
+  // The size and time of each file that is not a copy, when `rescan` last looked at it. Only that uses it.
+  std::map<Path, std::string> looked_at_;
   bool holds_unused_layers_ = true;
   uint64_t stored_bytes_ = 0;
   const uint64_t memory_bytes_ = usable_memory_bytes();
   uint64_t version_ = 1;
+  uint64_t news_version_ = 0;
   uint64_t fence_ = random_id();
 };
-
-// Reads every byte of a file of the given kind against its checksums. Throws kCorrupt.
-void check_file(File file, pb::Kind kind);
 
 }  // namespace prefixsort

@@ -58,4 +58,9 @@ pb::Totals to_message(const Totals& totals) {
   return message;
 }
 
+std::optional<uint64_t> digest_of(const pb::FileInfo& info) {
+  if (info.segment().has_kept()) return info.segment().kept().digest();
+  return info.has_chunk_digest() ? std::optional(info.chunk_digest()) : std::nullopt;
+}
+
 }  // namespace prefixsort

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -48,5 +49,7 @@ inline pb::FileName to_name(const FileKey& key) { return std::apply(file_name, k
 
 inline Totals to_totals(const pb::Totals& totals) { return {totals.keys(), totals.bytes(), totals.digest()}; }
 pb::Totals to_message(const Totals& totals);
+// Of the keys that the catalogue has for a segment, a recovery file or a chunk, as the file itself has it.
+std::optional<uint64_t> digest_of(const pb::FileInfo& info);
 
 }  // namespace prefixsort

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/file.h"
+
+namespace prefixsort {
+
+// Judges whether a node's disk works at all, by reading one small file from it. A disk that is full or
+// read-only passes, since its files are still copies. One that has died or been unmounted does not.
+class DiskHealth {
+ public:
+  explicit DiskHealth(Path probed_file) : probed_file_(std::move(probed_file)) {}
+
+  // Takes one look. One thread calls it, once a second.
+  void probe();
+  // From two failed looks in a row, until one passes.
+  bool has_failed() const { return failed_looks_ >= 2; }
+  // Throws kDisk if it has failed.
+  void check() const;
+
+ private:
+  Path probed_file_;
+  std::atomic<uint64_t> failed_looks_ = 0;
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,181 @@
+// How the store decides which of its files count as copies.
+#include <ranges>
+
+#include "base/log.h"
+#include "node/store.h"
+
+namespace prefixsort {
+
+std::vector<File> Store::open_all(const Stored& stored) const {
+  std::vector<File> files;
+  for (const Path& path : paths_of(stored)) files.push_back(File::open(path));
+  return files;
+}
+
+Content Store::examine(const Stored& stored, std::vector<File> files) const {
+  // The cache may hold sound pages of a file that the disk has lost.
+  for (const File& file : files) file.drop_cache();
+  if (stored.file.empty()) {
+    uint64_t bytes = 0;
+    for (File& run : files) {
+      bytes += run.size();
+      check_file(std::move(run), pb::KIND_SOURCE);
+    }
+    if (bytes != stored.runs_bytes) fail_on_other_keys(path_of(stored.info.name()));
+    return stored.content();
+  }
+  Content content = check_content(std::move(files), stored.info.name());
+  // No version names a layer. Each delta on it says whether it is the right one.
+  const bool has_other_keys = stored.digest && !stored.is_removed && digest_of(content.info) != stored.digest;
+  if (const std::lock_guard lock(mutex_); has_other_keys || rests_on_itself(content))
+    fail_on_other_keys(path_of(stored));
+  return content;
+}
+
+Store::Finding Store::find_damage(const FileKey& key) const {
+  try {
+    std::shared_lock lock(opening_);
+    const Stored* found = find(key);
+    if (found == nullptr) return {};
+    const Stored stored = *found;
+    std::vector<File> files = open_all(stored);
+    lock.unlock();
+    return {std::nullopt, examine(stored, std::move(files))};
+  } catch (const Error& error) {
+    const Fault fault = error.fault();
+    if (fault != Fault::kCorrupt && fault != Fault::kDisk && fault != Fault::kMissing) throw;
+    return {Error(Fault::kCorrupt, error.what()), {}};
+  }
+}
+
+std::optional<Error> Store::scrub(const FileKey& key) {
+  std::unique_lock listing(mutex_);
+  const Stored* stored = find(key);
+  if (stored == nullptr) return std::nullopt;
+  const Stored before = *stored;
+  listing.unlock();
+  // Nothing can show that unsynced runs are on the disk.
+  if (before.is_damaged && before.file.empty()) return Error(Fault::kCorrupt, "the file has been set aside");
+  Finding finding = find_damage(key);
+  const auto is_news = [&](const Stored& known) {
+    if (finding.damage) return !known.is_damaged;
+    return known.is_damaged || digest_of(finding.content.info) != digest_of(known.info);
+  };
+  if (!is_news(before)) return finding.damage;
+
+  // A verdict comes from a second look, while no file can change.
+  const std::lock_guard lock(changing_);
+  stored = find(key);
+  if (stored == nullptr) return std::nullopt;
+  const bool is_first_digest = !finding.damage && !before.is_damaged && !digest_of(before.info);
+  if (!is_first_digest || stored->version != before.version) finding = find_damage(key);
+  if (!is_news(*stored) || (!finding.damage && stored->file.empty())) return finding.damage;
+  if (finding.damage) {
+    log("file_damaged", "{}", finding.damage->what());
+    set_aside(key);
+    return finding.damage;
+  }
+  Stored sound = *stored;
+  sound.take(std::move(finding.content));
+  sound.has_unknown_parent = false;
+  // One without a name is only listed anew, so that the leader looks for its name.
+  if (!sound.is_nameless() && std::exchange(sound.is_damaged, false))
+    log("file_taken_back", "{} passes its checks", path_of(sound).string());
+  put_unasked(std::move(sound));
+  return std::nullopt;
+}
+
+void Store::scrub(const pb::FileName& name) {
+  std::unique_lock lock(mutex_);
+  const FileKey key = listed(name).key();
+  lock.unlock();
+  scrub(key);
+}
+
+void Store::check(const pb::FileName& name) {
+  std::vector<FileKey> layers;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const Stored* layer = &listed(name); layer != nullptr; layer = find(layer->parent()))
+      layers.push_back(layer->key());
+  }
+  for (const FileKey& layer : layers) {
+    if (const std::optional<Error> damage = scrub(layer)) throw Error(*damage);
+  }
+  const std::lock_guard lock(mutex_);
+  if (const Stored* top = find(layers.front()); top != nullptr && !top->is_readable)
+    fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
+}
+
+void Store::set_aside(const FileKey& key) {
+  Stored stored = files_.at(key);
+  stored.is_damaged = true;
+  put_unasked(std::move(stored));
+}
+
+void Store::claim(const pb::FileName& name, uint64_t digest) {
+  const std::lock_guard lock(changing_);
+  if (find(to_key(name)) == nullptr) return;
+  Stored& stored = files_.at(to_key(name));
+  {
+    const std::lock_guard opening(opening_);
+    const std::lock_guard listing(mutex_);
+    stored.digest = digest;
+  }
+  if (stored.is_damaged || digest_of(stored.info).value_or(digest) == digest) return;
+  log("file_damaged", "{} does not hold the keys that the catalogue has for it", path_of(stored).string());
+  set_aside(to_key(name));
+}
+
+void Store::restore_name(const pb::FileName& found_as, const pb::FileName& name, uint64_t digest) {
+  std::unique_lock lock(mutex_);
+  if (find_listed(name) != nullptr) return;
+  const Path path = path_of(listed(found_as));
+  lock.unlock();
+  // A failure must not cost the only copy, so the old name stays until the leader has it removed.
+  const Draft draft(draft_path());
+  std::error_code error;
+  std::filesystem::copy_file(path, draft.path(), error);
+  if (error) fail(Fault::kDisk, "cannot copy {}: {}", path.string(), error.message());
+  std::vector<File> files;
+  files.push_back(File::open(draft.path()));
+  if (digest_of(check_content(std::move(files), name).info) != digest) fail_on_other_keys(path);
+  publish(draft.path(), name);
+  log("file_taken_back", "{} is {}, and passes its checks", path.string(), path_of(name).string());
+  lock.lock();
+  news_version_ = version_;
+}
+
+void Store::watch_disk() {
+  disk_.probe();
+  const std::lock_guard lock(mutex_);
+  if (!disk_.has_failed() || withheld_.size() == files_.size()) return;
+  for (const auto& [key, stored] : files_) {
+    if (withheld_.insert(key).second) removed_[++version_] = stored.listed_as;
+  }
+  news_version_ = version_;
+}
+
+void Store::return_withheld() {
+  std::multimap<size_t, FileKey> by_depth;  // a delta counts only after the layers below it
+  {
+    const std::lock_guard lock(mutex_);
+    for (const FileKey& key : withheld_) {
+      size_t depth = 0;
+      for (const Stored* layer = find(key); layer != nullptr; layer = find(layer->parent())) ++depth;
+      by_depth.emplace(depth, key);
+    }
+  }
+  for (const FileKey& key : by_depth | std::views::values) {
+    scrub(key);
+    const std::lock_guard lock(changing_);
+    const std::lock_guard opening(opening_);
+    const std::lock_guard listing(mutex_);
+    if (disk_.has_failed()) return;
+    if (withheld_.erase(key) == 0) continue;
+    list(files_.at(key));
+    news_version_ = version_;
+  }
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "base/file.h"
+#include "protocol/ids.h"
+
+// The names of the files in a data folder (docs/formats.md), and what a file itself says that it is.
+namespace prefixsort {
+
+constexpr std::string_view kDamagedPrefix = "damaged-";
+
+std::string to_text(const pb::FileName& name);
+std::string run_name(uint64_t source, uint32_t run);
+
+// These accept only what a node would write itself, letter for letter.
+std::optional<uint64_t> parse_job(std::string_view folder);
+std::optional<pb::FileName> parse_name(uint64_t job, std::string_view file);
+bool is_run_name(std::string_view file);
+
+pb::FileName as_kind(pb::FileName name, pb::Kind kind);
+// A layer's was that of a segment.
+pb::FileName published_name(const pb::FileName& name);
+
+struct Content {
+  pb::FileInfo info;
+  uint64_t runs_bytes = 0;   // of a source
+  uint64_t parent_keys = 0;  // of a delta
+
+  // Whether this delta was made from that segment.
+  bool fits(const pb::FileInfo& parent) const;
+};
+
+// Reads only the metadata. Throws kCorrupt if that is not of a file which could have this name.
+Content read_content(File file, const pb::FileName& name);
+// Reads every byte of a file, and of a source's runs after it. Throws kCorrupt.
+Content check_content(std::vector<File> files, const pb::FileName& name);
+// Reads every byte of a file of the given kind against its checksums. Throws kCorrupt.
+void check_file(File file, pb::Kind kind);
+
+[[noreturn]] void fail_on_other_keys(const Path& path);
+
+}  // namespace prefixsort
