@@ -9,6 +9,7 @@ constexpr int64_t kLookEveryMs = 1'000;
 constexpr int64_t kRestMs = 3'000;  // for a node that did not answer, so that others get its tasks
 constexpr int64_t kPatienceMs = 60'000;
 constexpr unsigned kLeastTries = 4;
+constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
 
 }  // namespace
 
@@ -27,21 +28,73 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   last_busy_ms_ = steady_ms();
   Calls calls(client_.network(), [] {});
   for (size_t left = tasks.size(); left > 0;) {
-    if (steady_ms() >= next_look_ms_) look_at_nodes();
-    hand_out(calls, make);
-    const std::optional<Calls::Finished> finished = calls.next_within(kLookEveryMs);
-    if (!finished) continue;
-    const auto [node, task] = calls_made_[finished->tag];
-    // A call that was given up may yet end, in any way.
-    if (workers_[node].running.erase(finished->tag) == 0) continue;
-    const Reply& reply = finished->reply;
-    if (reply.error) {
-      note_error(workers_[node], *reply.error);
-      take_back(task, reply.error->what());
-      continue;
+    turn(calls, make, [&](const std::string& body) {
+      --left;
+      take(body);
+    });
+    if (left > 0 && its_error_ && !has_workers()) throw Error(*its_error_);
+  }
+  for (Worker& worker : workers_) worker.running.clear();
+}
+
+bool NodeWork::admit_by(const pb::Request& test) {
+  test_ = test;
+  std::set<std::string> machines;
+  for (Worker& worker : workers_) {
+    worker.admission = Admission::kUntested;
+    machines.insert(worker.machine);
+  }
+  const size_t wanted = std::min<size_t>(2, machines.size());
+  const auto is_awaited = [](const Worker& worker) {
+    return worker.up && worker.admission == Admission::kUntested;
+  };
+  Calls calls(client_.network(), [] {});
+  std::set<std::string> passed;
+  const int64_t start_ms = last_busy_ms_ = steady_ms();
+  while (passed.size() < wanted && std::ranges::any_of(workers_, is_awaited) &&
+         steady_ms() - start_ms < kPatienceMs / 2) {
+    turn(calls, {}, {});
+    for (const Worker& worker : workers_) {
+      if (worker.admission == Admission::kPassed) passed.insert(worker.machine);
     }
-    --left;
-    take(reply.body);
+  }
+  for (Worker& worker : workers_) worker.running.clear();
+  if (passed.size() >= wanted) {
+    lone_machines_.clear();
+    return true;
+  }
+  test_.reset();
+  for (Worker& worker : workers_) worker.admission = Admission::kPassed;
+  lone_machines_.merge(passed);
+  return false;
+}
+
+bool NodeWork::may_work(const Worker& worker) const {
+  return worker.up && worker.admission != Admission::kFailed && worker.machine != faulty_machine_ &&
+         !lone_machines_.contains(worker.machine);
+}
+
+bool NodeWork::has_workers() const {
+  return std::ranges::any_of(workers_, [&](const Worker& worker) { return may_work(worker); });
+}
+
+void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take) {
+  if (steady_ms() >= next_look_ms_) look_at_nodes();
+  hand_out(calls, make);
+  const std::optional<Calls::Finished> finished = calls.next_within(kLookEveryMs);
+  if (!finished) return;
+  const auto [node, task] = calls_made_[finished->tag];
+  Worker& worker = workers_[node];
+  // A call that was given up may yet end, in any way.
+  if (worker.running.erase(finished->tag) == 0) return;
+  const std::optional<Error>& error = finished->reply.error;
+  if (task == kTest && (!error || error->fault() != Fault::kUnreachable)) {
+    worker.admission = error ? Admission::kFailed : Admission::kPassed;
+  } else if (error) {
+    note_error(worker, *error);
+    take_back(task, error->what());
+  } else {
+    take(finished->reply.body);
   }
 }
 
@@ -60,6 +113,7 @@ void NodeWork::look_at_nodes() {
       worker.up =
           node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
       if (worker.up) continue;
+      if (test_) worker.admission = Admission::kUntested;  // it may come back with other mounts
       for (const uint64_t tag : std::exchange(worker.running, {}))
         take_back(calls_made_[tag].second, fmt::format("node {} is down", client_.node_name(node)));
     }
@@ -74,16 +128,19 @@ void NodeWork::look_at_nodes() {
 void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   const int64_t now_ms = steady_ms();
   const auto has_room = [&](const Worker& worker, unsigned slots) {
-    return worker.up && worker.machine != faulty_machine_ && worker.rest_until_ms <= now_ms &&
+    return may_work(worker) && worker.admission == Admission::kPassed && worker.rest_until_ms <= now_ms &&
            worker.running.size() < slots;
   };
   const auto start = [&](NodeId node, uint64_t task) {
-    if (waiting_.erase(task) == 0) return;
+    if (task != kTest && waiting_.erase(task) == 0) return;
     workers_[node].running.insert(calls_made_.size());
-    calls.start(calls_made_.size(), node, make(task), {});
+    calls.start(calls_made_.size(), node, task == kTest ? *test_ : make(task), {});
     calls_made_.emplace_back(node, task);
   };
   for (NodeId node = 0; node < workers_.size(); ++node) {
+    if (const Worker& worker = workers_[node]; worker.up && worker.admission == Admission::kUntested &&
+                                               worker.running.empty() && worker.rest_until_ms <= now_ms)
+      start(node, kTest);
     for (auto& own = workers_[node].own; !own.empty() && has_room(workers_[node], slots_); own.pop_back())
       start(node, own.back());
   }
@@ -103,11 +160,15 @@ void NodeWork::note_error(Worker& worker, const Error& error) {
     worker.rest_until_ms = steady_ms() + kRestMs;
     return;
   }
-  if (!faulty_machine_) faulty_machine_ = worker.machine;
-  if (error.fault() == Fault::kBadInput || worker.machine != faulty_machine_) throw Error(error);
+  if (!faulty_machine_) {
+    faulty_machine_ = worker.machine;
+    its_error_ = error;
+  }
+  if (worker.machine != faulty_machine_) throw Error(error);
 }
 
 void NodeWork::take_back(uint64_t task, const std::string& reason) {
+  if (task == kTest) return;
   Failures& failures = failures_.try_emplace(task, Failures{0, steady_ms()}).first->second;
   if (++failures.count >= kLeastTries && steady_ms() - failures.first_ms > kPatienceMs)
     throw Error(Fault::kUnreachable, reason);

@@ -10,7 +10,7 @@ namespace prefixsort {
 
 // Shares out requests that any node can carry out, and that do no harm if two nodes do. Those of a node that
 // dies or falls silent go to another. The first machine to report another error may itself be at fault, as
-// with a full disk, so the others do the rest. Bad input, or an error on a second machine, is thrown.
+// with a full disk or a stale key, so the others do the rest. An error on a second machine is thrown.
 class NodeWork {
  public:
   using MakeRequest = std::function<pb::Request(uint64_t task)>;
@@ -21,11 +21,18 @@ class NodeWork {
   // Each task comes with the node that is best placed for it, or kNoNode. `take` gets one reply for each.
   void run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& make, const TakeReply& take);
   std::string run_one(const pb::Request& request);
+  // True once nodes of two machines, or of the only one, have carried out `test`. From then on a node gets
+  // tasks only after it has too. Otherwise the machines that have carried it out get no more tasks.
+  bool admit_by(const pb::Request& test);
+  // Whether some node is up that may yet get a task.
+  bool has_workers() const;
 
  private:
+  enum class Admission : uint8_t { kUntested, kPassed, kFailed };
   struct Worker {
     std::string machine;
     bool up = false;
+    Admission admission = Admission::kPassed;
     int64_t rest_until_ms = 0;
     std::set<uint64_t> running;  // tags of calls
     std::vector<uint64_t> own;   // tasks that it is best placed for
@@ -35,6 +42,8 @@ class NodeWork {
     int64_t first_ms = 0;
   };
 
+  void turn(Calls& calls, const MakeRequest& make, const TakeReply& take);
+  bool may_work(const Worker& worker) const;
   void look_at_nodes();
   void hand_out(Calls& calls, const MakeRequest& make);
   void note_error(Worker& worker, const Error& error);
@@ -44,6 +53,9 @@ class NodeWork {
   unsigned slots_;
   std::vector<Worker> workers_;  // by node
   std::optional<std::string> faulty_machine_;
+  std::optional<Error> its_error_;
+  std::optional<pb::Request> test_;
+  std::set<std::string> lone_machines_;  // passed a test that no other did
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Failures> failures_;
   std::vector<std::pair<NodeId, uint64_t>> calls_made_;  // node and task, by tag

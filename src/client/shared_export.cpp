@@ -42,6 +42,26 @@ NodeId first_holder(const OpenTable& table, const Slices& slices) {
   return range.holders().empty() ? kNoNode : range.holders(0);
 }
 
+// A node that lacks the mount writes to its own disk, and cannot tell. So a draft in a folder counts only if
+// a second machine finds a mark that was just put there, and only nodes that find it take part.
+std::string begin_draft(NodeWork& work, pb::Request request) {
+  constexpr int kMostOpeners = 8;
+  pb::ExportStep& step = *request.mutable_export_step();
+  for (int openers = 1;; ++openers) {
+    step.mutable_begin();
+    if (is_s3_url(step.target())) return work.run_one(request);
+    step.set_mark(random_id() | 1);
+    std::string reply = work.run_one(request);
+    step.mutable_find_mark();
+    if (work.admit_by(request)) return reply;
+    if (openers == kMostOpeners || !work.has_workers())
+      fail(Fault::kBadInput,
+           "no two machines that are up see the same {}; export to a folder that all nodes share, and check "
+           "that it is mounted",
+           step.target());
+  }
+}
+
 }  // namespace
 
 Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
@@ -57,9 +77,7 @@ Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
   common.mutable_export_step()->set_id(id_of(table, common.export_step(), parts));
   NodeWork work(table.client(), export_slots(cluster));
 
-  pb::Request begin = common;
-  begin.mutable_export_step()->mutable_begin();
-  const Ids kept = to_ids(parse<pb::IdSet>(work.run_one(begin)));
+  const Ids kept = to_ids(parse<pb::IdSet>(begin_draft(work, common)));
   std::map<uint64_t, NodeId> left;
   for (uint64_t number = 0; number < parts.size(); ++number) {
     if (!std::ranges::binary_search(kept, number)) left[number] = first_holder(table, parts[number]);

@@ -20,8 +20,11 @@ std::string receipt_name(const pb::ExportStep& step, uint64_t number) {
   return part_name(step, number) + ".totals";
 }
 
+std::string mark_name(const pb::ExportStep& step) { return fmt::format("mark-{:016x}", step.mark()); }
+
 Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
   const std::set<std::string> names = draft.begin();
+  if (step.mark() != 0) write_whole(draft.create_note(mark_name(step)), "");
   Ids finished;
   for (uint64_t number = 0; number < step.parts(); ++number) {
     const std::string name = part_name(step, number);
@@ -88,6 +91,7 @@ pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>&
                                        Roots(node_.cluster.get()->output_roots, "output"),
                                        {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));
+  if (step.has_find_mark()) draft->open_note(mark_name(step));
   if (step.has_part()) write(*client(), *draft, step, check);
   if (step.has_publish()) publish(*draft, step);
   return {};
