@@ -143,7 +143,7 @@ def test_headers_of_joined_files_are_dropped(shared_cluster, tmp_path, way, pack
     files = [MARK + HEADER + b"!first\n" + TEXT, b"\n" + HEADER + b"!key\n", MARK + b"!meta 0 {}\n" + TEXT]
     done = submit(shared_cluster, tmp_path, way, b"".join(map(pack, files * 3)), "--skip-cdx-header")
     assert done.returncode == 0, done.stderr
-    keys = (KEYS * 6 + [b"", b"!key"] * 3 + [b"!first"] * 2) * (4 if way == "local" else 1)
+    keys = KEYS * 6 + [b"", b"!key"] * 3 + [b"!first"] * 2
     assert shared_cluster.run("cat", tmp_path.name).stdout == as_lines(sorted(keys))
 
 

@@ -9,12 +9,12 @@ UploadOptions upload_options() {
 }
 
 ClientFiles::ClientFiles(const std::vector<std::string>& names)
-    : paths_(names.begin(), names.end()), regular_(!names.empty()), pieces_(open_files(paths_)) {
-  for (const Path& path : paths_) {
-    std::error_code not_a_regular_file;
-    const uint64_t bytes = std::filesystem::file_size(path, not_a_regular_file);
-    if (!not_a_regular_file) bytes_on_disk_ += bytes;
-    regular_ = regular_ && !not_a_regular_file && path != "-";
+    : files_(fix_files({names.begin(), names.end()})) {
+  for (const FixedFile& file : files_) {
+    if (file.state && file.path != "-")
+      bytes_on_disk_ += file.state->bytes;
+    else
+      regular_ = false;
   }
 }
 
@@ -22,7 +22,7 @@ UploadOptions ClientFiles::options(ProgressBar& bar) const {
   UploadOptions options = upload_options();
   options.expected_bytes = bytes_on_disk_;
   // Unpacking gzip is over twice as fast as packing.
-  if (regular_) options.readers = std::min(paths_.size(), options.threads / 2);
+  if (regular_) options.readers = std::min(files_.size(), options.threads / 2);
   options.stored = [&bar, total = bytes_on_disk_,
                     stored = std::make_shared<std::atomic<uint64_t>>()](uint64_t bytes) {
     const uint64_t done = *stored += bytes;
@@ -36,9 +36,9 @@ UploadOptions ClientFiles::options(ProgressBar& bar) const {
 void ClientFiles::store(Upload& upload) {
   ProgressBar bar;
   if (regular_) {
-    upload.store_files(paths_, options(bar));
+    upload.store_files(files_, options(bar));
   } else {
-    upload.store(std::move(pieces_), options(bar));
+    upload.store(open_fixed(files_), options(bar));
   }
 }
 

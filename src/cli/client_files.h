@@ -17,9 +17,8 @@ class ClientFiles {
  private:
   UploadOptions options(ProgressBar& bar) const;
 
-  std::vector<Path> paths_;
-  bool regular_ = false;  // all of them, so they can be read twice
-  InputPieces pieces_;
+  std::vector<FixedFile> files_;
+  bool regular_ = true;  // all of them, so they can be read twice
   uint64_t bytes_on_disk_ = 0;
 };
 

@@ -10,10 +10,10 @@ namespace prefixsort {
 namespace {
 
 // A sum does not say which files it has, and a client remembers nothing. They are likely the oldest.
-std::optional<Ids> guess_oldest(const FileEntry& sum, const std::vector<Path>& paths, const Ids& sizes) {
-  std::vector<std::pair<std::filesystem::file_time_type, uint64_t>> by_age;
-  for (uint64_t position = 0; position < paths.size(); ++position) {
-    if (sizes[position] > 0) by_age.emplace_back(last_write_time(paths[position]), position);
+std::optional<Ids> guess_oldest(const FileEntry& sum, const std::vector<FixedFile>& files, const Ids& sizes) {
+  std::vector<std::pair<uint64_t, uint64_t>> by_age;
+  for (uint64_t position = 0; position < files.size(); ++position) {
+    if (sizes[position] > 0) by_age.emplace_back(files[position].state->modified_ns, position);
   }
   if (by_age.size() < sum.count()) return std::nullopt;
   std::ranges::sort(by_age);
@@ -27,16 +27,16 @@ std::optional<Ids> guess_oldest(const FileEntry& sum, const std::vector<Path>& p
 }
 
 // The positions of the base's files, if all of them are there.
-std::set<uint64_t> find_base_files(const pb::InputFiles& base, const std::vector<Path>& paths,
+std::set<uint64_t> find_base_files(const pb::InputFiles& base, const std::vector<FixedFile>& files,
                                    const Ids& sizes, size_t threads) {
   const std::optional<Ids> candidates =
-      has_sum(base) ? guess_oldest(sum_of(base), paths, sizes) : find_candidates(base, sizes);
+      has_sum(base) ? guess_oldest(sum_of(base), files, sizes) : find_candidates(base, sizes);
   if (!candidates || candidates->empty()) return {};
   std::mutex mutex;
   DigestList digests(base.secret(), has_sum(base));
   Crew().share(candidates->size(), threads, [&](size_t at) {
     const uint64_t position = (*candidates)[at];
-    const InputFile file = File::open(paths[position]);
+    const InputFile file = files[position].open();
     const PieceDigest digest{position, file.size(), FileDigester(file, base.secret()).finish()};
     const std::lock_guard lock(mutex);
     digests.add(digest);
@@ -52,18 +52,19 @@ std::set<uint64_t> find_base_files(const pb::InputFiles& base, const std::vector
 
 }  // namespace
 
-NewFiles find_new_files(const pb::BaseFiles& base, const std::vector<Path>& paths, size_t threads) {
-  NewFiles files;
+NewFiles find_new_files(const pb::BaseFiles& base, const std::vector<FixedFile>& files, size_t threads) {
+  NewFiles added;
   Ids sizes;
-  for (const Path& path : paths) sizes.push_back(File::open(path).size());
-  const std::set<uint64_t> known = find_base_files(base.files(), paths, sizes, threads);
-  if (!known.empty()) files.base_job = base.job();
-  for (uint64_t position = 0; position < paths.size(); ++position) {
+  sizes.reserve(files.size());
+  for (const FixedFile& file : files) sizes.push_back(file.state->bytes);
+  const std::set<uint64_t> known = find_base_files(base.files(), files, sizes, threads);
+  if (!known.empty()) added.base_job = base.job();
+  for (uint64_t position = 0; position < files.size(); ++position) {
     if (known.contains(position)) continue;
-    files.paths.push_back(paths[position]);
-    files.bytes += sizes[position];
+    added.files.push_back(files[position]);
+    added.bytes += sizes[position];
   }
-  return files;
+  return added;
 }
 
 }  // namespace prefixsort

@@ -110,6 +110,7 @@ void check_prefix(const std::string& prefix) {
 void read_list(InputPiece list, const LineReaderOptions& reading,
                const std::function<void(std::string_view lines)>& take) {
   const std::string name = list.file.path().string();
+  list.file.fix_state();
   LineReader lines(only(std::move(list)), reading);
   std::string buffer(kMaxKeyBytes + 1, '\0');
   for (bool first = true; const size_t size = lines.read(buffer.data(), buffer.size()); first = false) {

@@ -9,6 +9,7 @@
 #include "client/known_files.h"
 #include "client/status.h"
 #include "client/upload_digest.h"
+#include "job/file_owners.h"
 #include "load/stall_watch.h"
 #include "load/store_chunks.h"
 #include "protocol/ids.h"
@@ -184,21 +185,21 @@ void Upload::list_files(const pb::FileDigests& digests) {
   }
 }
 
-void Upload::store_files(const std::vector<Path>& paths, UploadOptions options) {
+void Upload::store_files(const std::vector<FixedFile>& inputs, UploadOptions options) {
   if (!spec_.request_id().empty())
-    run_or_fail([&] { spec_.set_upload_digest(digest_files(paths, options.threads)); });
+    run_or_fail([&] { spec_.set_upload_digest(digest_files(inputs, options.threads)); });
   if (is_repeat()) return;
   NewFiles files;
   run_or_fail([&] {
     fetch_base();
-    files = find_new_files(base_, paths, options.threads);
+    files = find_new_files(base_, inputs, options.threads);
   });
   submit_.set_base_job(files.base_job);
   options.reading.secret = choose_lineage();
-  DigestList digests(options.reading.secret, paths.size() > most_files(client_.cluster()));
+  DigestList digests(options.reading.secret, inputs.size() > most_files(client_.cluster()));
   options.reading.take_digest = [&](const PieceDigest& file) { digests.add(file); };
   options.expected_bytes = files.bytes;
-  if (!files.paths.empty()) store(open_files(files.paths), options);
+  if (!files.files.empty()) store(open_fixed(files.files), options);
   list_files(digests.finish());
 }
 
@@ -303,13 +304,17 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
     matcher.prepare(list);
   }
   Listings listings;
-  uint64_t count = 0;
   call_nodes(requests, [&](NodeId node, const std::string& body) {
     const pb::ListedInput& listed = listings[node] = parse<pb::ListedInput>(body);
     if (!listed.unmatched().empty())
       throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
-    count += listed.listing().files();
   });
+  FileOwners owners;
+  uint64_t count = 0;
+  for (auto& [node, listed] : listings) {
+    owners.claim(cluster.nodes[node].name, listed);
+    count += listed.listing().files();
+  }
 
   pb::SortSplits files;
   files.mutable_patterns()->Assign(patterns.begin(), patterns.end());

@@ -39,7 +39,7 @@ class Upload {
   // If any of these throws, the load is recorded as failed.
   void store(InputPieces pieces, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
-  void store_files(const std::vector<Path>& paths, UploadOptions options);
+  void store_files(const std::vector<FixedFile>& inputs, UploadOptions options);
   // Waits up to `patience_ms` for a node that is away, and tells `waiting` so.
   void store_local(const std::vector<std::string>& patterns, std::string_view nodes, int64_t patience_ms,
                    std::function<void(const std::string& node)> waiting);

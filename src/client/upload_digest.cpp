@@ -9,11 +9,11 @@
 namespace prefixsort {
 
 // Only the user's own requests are compared, so the key is no secret.
-std::string digest_files(const std::vector<Path>& paths, size_t threads) {
+std::string digest_files(const std::vector<FixedFile>& files, size_t threads) {
   const std::string key(KeyedHash::kSecretBytes, 'k');
-  std::vector<Hash128> digests(paths.size());
-  Crew().share(paths.size(), threads, [&](size_t at) {
-    const InputFile file = File::open(paths[at]);
+  std::vector<Hash128> digests(files.size());
+  Crew().share(files.size(), threads, [&](size_t at) {
+    const InputFile file = files[at].open();
     digests[at] = KeyedHash(key)(to_bytes(FileDigester(file, key).finish()));
   });
   return to_bytes(std::accumulate(digests.begin(), digests.end(), Hash128{0}));

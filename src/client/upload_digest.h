@@ -8,7 +8,7 @@ namespace prefixsort {
 // These tell whether a request that is repeated has the same input. Neither depends on its order.
 
 // Of regular files as they are stored, so that those which the table holds already need not be unpacked.
-std::string digest_files(const std::vector<Path>& paths, size_t threads);
+std::string digest_files(const std::vector<FixedFile>& files, size_t threads);
 Totals total_lines(InputPieces pieces, const LineReaderOptions& reading);
 
 }  // namespace prefixsort

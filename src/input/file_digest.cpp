@@ -66,11 +66,13 @@ void FileDigester::add(uint64_t offset, std::string_view bytes) {
 
 Hash128 FileDigester::finish_taken() {
   takes_lines_ = true;
-  return finish();
+  read_up_to(end_, [] {});
+  return sum_;
 }
 
 Hash128 FileDigester::finish(const std::function<void()>& check) {
   read_up_to(end_, check);
+  file_.check_unchanged();
   return sum_;
 }
 

@@ -175,7 +175,7 @@ std::optional<FileHistory::Entry> FileHistory::before_reading(const InputPiece& 
   const bool settled = has_status &&
                        std::chrono::nanoseconds(file.changed_ns) + least_age_ <=
                            std::chrono::system_clock::now().time_since_epoch() &&
-                       await_writers(piece.file);
+                       await_writers(piece.file.descriptor());
   const std::lock_guard lock(mutex_);
   return Entry{.name = name_of(file), .status = settled ? status_of(file) : 0};
 }

@@ -30,6 +30,18 @@ uint64_t to_ns(const timespec& time) {
   return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + static_cast<uint64_t>(time.tv_nsec);
 }
 
+// Some file systems make up the numbers of inodes, so a file's size and times must agree too.
+auto inode_of(const ListedFile& file) {
+  return std::tie(file.device, file.inode, file.bytes, file.modified_ns, file.changed_ns);
+}
+
+bool precedes_by_path(const ListedFile& left, const ListedFile& right) { return left.path < right.path; }
+
+bool precedes_by_inode(const ListedFile& left, const ListedFile& right) {
+  const auto order = inode_of(left) <=> inode_of(right);
+  return order == 0 ? precedes_by_path(left, right) : order < 0;
+}
+
 }  // namespace
 
 ListedFile listed_file(std::string path, const struct stat& status) {
@@ -81,17 +93,34 @@ bool FileList::Reader::next() {
   return true;
 }
 
-void FileSorter::add(ListedFile file) {
+FileSorter::FileSorter(const Path& scratch)
+    : by_inode_(scratch, precedes_by_inode), by_path_(scratch, precedes_by_path) {}
+
+void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
+  ListedFile last;
+  by_inode_.finish([&](const ListedFile& file) {
+    // An object has no inode.
+    if (file.inode == 0 || inode_of(file) != inode_of(last)) by_path_.add(file);
+    last = file;
+  });
+  std::string last_path;
+  by_path_.finish([&](const ListedFile& file) {
+    if (file.path != last_path) take(file);
+    last_path = file.path;
+  });
+}
+
+void FileSorter::Pass::add(ListedFile file) {
   batch_bytes_ += sizeof file + file.path.size() + file.etag.size();
   batch_.push_back(std::move(file));
   if (batch_bytes_ >= kMaxBatchBytes) write_run();
 }
 
-void FileSorter::write_run() {
+void FileSorter::Pass::write_run() {
   std::vector<const ListedFile*> order;
   order.reserve(batch_.size());
   for (const ListedFile& file : batch_) order.push_back(&file);
-  std::ranges::sort(order, {}, &ListedFile::path);
+  std::ranges::sort(order, [&](const auto* left, const auto* right) { return precedes_(*left, *right); });
   const uint64_t begin = runs_.end();
   for (const ListedFile* file : order) runs_.append(*file);
   readers_.emplace_back(runs_, begin, runs_.end());
@@ -99,21 +128,19 @@ void FileSorter::write_run() {
   batch_bytes_ = 0;
 }
 
-void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
+void FileSorter::Pass::finish(const std::function<void(const ListedFile&)>& take) {
   write_run();
+  batch_.shrink_to_fit();
   std::vector<FileList::Reader*> heap;
   for (FileList::Reader& reader : readers_)
     if (reader.next()) heap.push_back(&reader);
-  const auto later = [](const auto* left, const auto* right) {
-    return left->file().path > right->file().path;
+  const auto later = [&](const auto* left, const auto* right) {
+    return precedes_(right->file(), left->file());
   };
   std::ranges::make_heap(heap, later);
-  std::string last_path;
   while (!heap.empty()) {
     std::ranges::pop_heap(heap, later);
-    const ListedFile& file = heap.back()->file();
-    if (file.path != last_path) take(file);
-    last_path = file.path;
+    take(heap.back()->file());
     if (heap.back()->next())
       std::ranges::push_heap(heap, later);
     else

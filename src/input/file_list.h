@@ -58,21 +58,35 @@ class FileList {
   std::string recent_;
 };
 
-// Sorts files by path in a few megabytes of memory, and drops repeats.
+// Sorts files by path in a few megabytes of memory. Of all the names of one file, it keeps the first.
 class FileSorter {
  public:
-  explicit FileSorter(const Path& scratch) : runs_(scratch) {}
+  explicit FileSorter(const Path& scratch);
 
-  void add(ListedFile file);
+  void add(ListedFile file) { by_inode_.add(std::move(file)); }
   void finish(const std::function<void(const ListedFile&)>& take);
 
  private:
-  void write_run();
+  class Pass {
+   public:
+    using Order = bool (*)(const ListedFile&, const ListedFile&);
+    Pass(const Path& scratch, Order precedes) : precedes_(precedes), runs_(scratch) {}
 
-  std::vector<ListedFile> batch_;
-  size_t batch_bytes_ = 0;
-  FileList runs_;
-  std::vector<FileList::Reader> readers_;  // one a run
+    void add(ListedFile file);
+    void finish(const std::function<void(const ListedFile&)>& take);
+
+   private:
+    void write_run();
+
+    Order precedes_;
+    std::vector<ListedFile> batch_;
+    size_t batch_bytes_ = 0;
+    FileList runs_;
+    std::vector<FileList::Reader> readers_;  // one a run
+  };
+
+  Pass by_inode_;
+  Pass by_path_;
 };
 
 }  // namespace prefixsort

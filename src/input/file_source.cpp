@@ -37,13 +37,19 @@ void FileSource::keep_lines(uint64_t begin, uint64_t end) {
 }
 
 size_t FileSource::read(char* out, size_t size) {
-  if (position_ >= end_) return 0;
+  if (position_ >= end_) {
+    file_.check_unchanged();
+    return 0;
+  }
   size = std::min(size, end_ - position_);
   const size_t got =
       position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size, end_);
   if (watcher_) watcher_(position_, {out, got});
   position_ += got;
-  if (got == 0) end_ = position_;
+  if (got == 0) {
+    file_.check_unchanged();
+    end_ = position_;
+  }
   if (note_read_) note_read_(origin_ + position_);
   return got;
 }

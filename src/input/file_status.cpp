@@ -6,8 +6,10 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 
@@ -21,24 +23,51 @@ bool has_no_writer(int descriptor) {
          ::fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
 }
 
+std::optional<FileState> ask_state(int descriptor, const char* path, int flags) {
+  const auto to_ns = [](statx_timestamp time) {
+    return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
+  };
+  struct statx now{};
+  if (::statx(descriptor, path, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &now) != 0 ||
+      !S_ISREG(now.stx_mode))
+    return std::nullopt;
+  return FileState{now.stx_size, to_ns(now.stx_mtime), to_ns(now.stx_ctime)};
+}
+
 }  // namespace
+
+std::optional<FileState> state_of(int descriptor) { return ask_state(descriptor, "", AT_EMPTY_PATH); }
+std::optional<FileState> state_of(const Path& path) { return ask_state(AT_FDCWD, path.c_str(), 0); }
+
+void await_next_tick(const FileState& state) {
+  constexpr std::chrono::milliseconds kLongestTick(10);
+  const auto age =
+      std::chrono::system_clock::now().time_since_epoch() - std::chrono::nanoseconds(state.changed_ns);
+  if (std::chrono::abs(age) < kLongestTick) std::this_thread::sleep_for(kLongestTick - age);
+}
 
 // A write sets the times as it begins, so this waits for the lock that a long one holds. A mapping sets them
 // only when it changes a clean page.
-bool await_writers(const InputFile& file) {
+bool await_writers(int descriptor) {
   constexpr unsigned kAllPages =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  if (has_no_writer(file.descriptor())) return true;
-  ::lseek(file.descriptor(), 0, SEEK_DATA);
-  return ::lseek(file.descriptor(), 0, SEEK_SET) == 0 &&
-         ::sync_file_range(file.descriptor(), 0, 0, kAllPages) == 0;
+  if (has_no_writer(descriptor)) return true;
+  const off_t offset = ::lseek(descriptor, 0, SEEK_CUR);
+  ::lseek(descriptor, 0, SEEK_DATA);
+  return ::lseek(descriptor, offset, SEEK_SET) == offset &&
+         ::sync_file_range(descriptor, 0, 0, kAllPages) == 0;
+}
+
+std::string boot_id() {
+  std::string boot;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  return boot;
 }
 
 // A copy of a disk has the same UUID, and may get the same device number. But each mount makes a new folder
 // in /sys/fs, and sysfs does not use an inode's number again until the next boot.
 std::string mount_of(uint64_t device) {
-  std::string boot;
-  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot);
+  const std::string boot = boot_id();
   std::error_code error;
   const Path block =
       std::filesystem::read_symlink(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)), error);

@@ -1,15 +1,34 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
-#include "input/input_file.h"
+#include "base/file.h"
 
 // What it takes for a file's status to tell whether its bytes have changed. See journal/digest-cache.md.
 namespace prefixsort {
 
+struct FileState {
+  uint64_t bytes = 0;
+  uint64_t modified_ns = 0;
+  uint64_t changed_ns = 0;
+
+  bool operator==(const FileState&) const = default;
+};
+
+// Nothing unless it is a regular file. A network file system asks its server.
+std::optional<FileState> state_of(int descriptor);
+std::optional<FileState> state_of(const Path& path);
+
+// File times advance in ticks, so a write in the tick of the last one may leave them as they are.
+void await_next_tick(const FileState& state);
+
 // Makes sure that any change from now on sets the file's times, on a file system that can. False if it fails.
-bool await_writers(const InputFile& file);
+bool await_writers(int descriptor);
+
+// Differs between any two hosts, and boots. Empty if the kernel does not tell.
+std::string boot_id();
 
 // Names the present mount of a device, and no other since the machine was made. Empty unless the file system
 // is ext4 or XFS: others may cache times, or not set them for a mapping.

@@ -11,6 +11,19 @@ InputFile::InputFile(const S3Object& object)
 
 uint64_t InputFile::size() const { return object_ ? object_->reader.object().bytes : file_.size(); }
 
+void InputFile::fix_state(std::optional<FileState> state) {
+  if (object_ || state_) return;
+  state_ = state ? state : state_of(descriptor());
+  if (!state_) return;
+  await_next_tick(*state_);
+  await_writers(descriptor());
+  check_unchanged();
+}
+
+void InputFile::check_unchanged() const {
+  if (state_ && state_of(descriptor()) != state_) refuse_changed(path().native());
+}
+
 void InputFile::read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const {
   if (!object_) return file_.read_at(offset, out, size);
   if (offset + size > kHeadBytes) return object_->reader.read(offset, out, size, read_on_to);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/file.h"
+#include "input/file_status.h"
 #include "s3/client.h"
 
 namespace prefixsort {
@@ -20,6 +22,12 @@ class InputFile {
   const Path& path() const { return file_.path(); }
   uint64_t size() const;
 
+  // Binds a regular file to one state: the given one, or else the present one, unless it is bound already.
+  // Throws kBadInput if it has another. An object needs none of this: each read names its version.
+  void fix_state(std::optional<FileState> state = std::nullopt);
+  // For whoever has read what it needs. Throws kBadInput if the file has left that state.
+  void check_unchanged() const;
+
   // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
   void read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to = 0) const;
   std::string read_at(uint64_t offset, size_t size) const;
@@ -31,6 +39,7 @@ class InputFile {
   };
 
   File file_;
+  std::optional<FileState> state_;
   std::unique_ptr<Object> object_;
 };
 

@@ -34,6 +34,18 @@ using InputPieces = std::function<std::optional<InputPiece>()>;
 // unreadable or a folder throws kBadInput at once, before any is read.
 InputPieces open_files(std::vector<Path> paths);
 
+// One of a client's own files, and the state that it is to be read in, if it is a regular one.
+struct FixedFile {
+  Path path;
+  std::optional<FileState> state;
+
+  InputFile open() const;
+};
+// As `open_files`, for input that is stored: a file that changes from now until it has been read throws
+// kBadInput.
+std::vector<FixedFile> fix_files(std::vector<Path> paths);
+InputPieces open_fixed(std::vector<FixedFile> files);
+
 struct PieceDigest {
   uint64_t position = 0;
   uint64_t file_bytes = 0;  // of the whole file

@@ -2,11 +2,9 @@
 // A share is an equal stretch of that scale.
 #include "input/listing.h"
 
-#include <fcntl.h>
 #include <fmt/compile.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/checksum.h"
@@ -50,17 +48,7 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
   return stretches;
 }
 
-// Like an open, this makes a network file system ask its server.
-bool has_status_still(const ListedFile& file) {
-  constexpr unsigned kFields = STATX_SIZE | STATX_MTIME | STATX_CTIME;
-  const auto to_ns = [](statx_timestamp time) {
-    return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
-  };
-  struct statx now{};
-  return ::statx(AT_FDCWD, file.path.c_str(), AT_STATX_FORCE_SYNC, kFields, &now) == 0 &&
-         (now.stx_mask & kFields) == kFields && now.stx_size == file.bytes &&
-         to_ns(now.stx_mtime) == file.modified_ns && to_ns(now.stx_ctime) == file.changed_ns;
-}
+FileState listed_state(const ListedFile& file) { return {file.bytes, file.modified_ns, file.changed_ns}; }
 
 }  // namespace
 
@@ -75,6 +63,7 @@ struct Listing::State {
   uint64_t newest_change_ns = 0;
   uint64_t newest_object_ns = 0;
   NameSketch sketch;
+  FileSamples samples;
   std::string unmatched;
   Path scratch;
 
@@ -95,13 +84,7 @@ struct Listing::State {
     if (is_s3_url(expected.path))
       return InputFile(S3Object{S3Url::parse(expected.path), expected.bytes, expected.etag});
     InputFile file = roots.open(expected.path);
-    await_writers(file);
-    struct stat status{};
-    if (::fstat(file.descriptor(), &status) != 0) refuse_unreadable(expected.path);
-    const ListedFile found = listed_file(expected.path, status);
-    if (std::tie(found.bytes, found.modified_ns, found.changed_ns) !=
-        std::tie(expected.bytes, expected.modified_ns, expected.changed_ns))
-      refuse_changed(expected.path);
+    file.fix_state(listed_state(expected));
     return file;
   }
 };
@@ -162,6 +145,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
       if (file.changed_ns > cutoff.files_ns) return;
       state->changes += checksum(path, file.changed_ns);
       state->newest_change_ns = std::max(state->newest_change_ns, file.changed_ns);
+      state->samples.add(&pattern - patterns.data(), file);
       sorter.add(std::move(file));
     };
     const auto add_object = [&](const S3Object& object) {
@@ -195,6 +179,7 @@ uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
 const NameSketch& Listing::sketch() const { return state_->sketch; }
+const FileSamples& Listing::samples() const { return state_->samples; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 
 std::string Listing::describe() const {
@@ -243,7 +228,7 @@ void Listing::check_unchanged(const std::vector<uint32_t>& numbers, uint32_t cou
   const ListedPieces all = pieces(numbers, count);
   while (const std::optional<ListedPiece> piece = all()) {
     // Opening a file checks it too, and says what is wrong, but takes ten system calls.
-    if (!is_s3_url(piece->file.path) && !has_status_still(piece->file)) open(*piece);
+    if (!is_s3_url(piece->file.path) && state_of(piece->file.path) != listed_state(piece->file)) open(*piece);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "input/file_list.h"
+#include "input/file_samples.h"
 #include "input/line_reader.h"
 #include "input/name_sketch.h"
 
@@ -45,6 +46,7 @@ class Listing {
   uint64_t newest_change_ns() const;
   uint64_t newest_object_ns() const;
   const NameSketch& sketch() const;
+  const FileSamples& samples() const;
   std::string describe() const;          // the first few names, and how many more
   const std::string& unmatched() const;  // a pattern that matches no file, or nothing
 

@@ -27,21 +27,41 @@ File open_standard_input() {
   return {descriptor, "standard input"};
 }
 
+std::vector<FixedFile> find_readable(std::vector<Path> paths) {
+  if (paths.empty()) paths.emplace_back("-");
+  std::vector<FixedFile> files;
+  for (Path& path : paths) {
+    if (path != "-") check_readable(path);
+    files.push_back({std::move(path)});
+  }
+  return files;
+}
+
 }  // namespace
 
-InputPieces open_files(std::vector<Path> paths) {
-  if (paths.empty()) paths.emplace_back("-");
-  for (const Path& path : paths)
-    if (path != "-") check_readable(path);
-  return [paths = std::move(paths), next = size_t{0},
+InputFile FixedFile::open() const {
+  InputFile file = path == "-" ? open_standard_input() : File::open(path);
+  if (state) file.fix_state(state);
+  return file;
+}
+
+std::vector<FixedFile> fix_files(std::vector<Path> paths) {
+  std::vector<FixedFile> files = find_readable(std::move(paths));
+  for (FixedFile& file : files) file.state = file.path == "-" ? state_of(STDIN_FILENO) : state_of(file.path);
+  return files;
+}
+
+InputPieces open_fixed(std::vector<FixedFile> files) {
+  return [files = std::move(files), next = size_t{0},
           input_taken = false]() mutable -> std::optional<InputPiece> {
-    while (next < paths.size()) {
-      const Path& path = paths[next++];
-      if (path != "-") return InputPiece{File::open(path)};
-      if (!std::exchange(input_taken, true)) return InputPiece{open_standard_input()};
+    while (next < files.size()) {
+      const FixedFile& file = files[next++];
+      if (file.path != "-" || !std::exchange(input_taken, true)) return InputPiece{file.open()};
     }
     return std::nullopt;
   };
 }
+
+InputPieces open_files(std::vector<Path> paths) { return open_fixed(find_readable(std::move(paths))); }
 
 }  // namespace prefixsort

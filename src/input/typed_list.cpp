@@ -16,6 +16,7 @@ std::string_view without_editor_marks(std::string_view line) {
 
 void for_each_typed_line(InputFile list, const std::function<void(std::string_view, uint64_t)>& take) {
   constexpr uint64_t kWindowBytes = 8 << 20;
+  list.fix_state();
   std::optional<InputPiece> piece = InputPiece{std::move(list)};
   LineReader reader([&] { return std::exchange(piece, std::nullopt); }, {.max_window_bytes = kWindowBytes});
   std::string buffer(kMaxKeyBytes + 1, '\0');

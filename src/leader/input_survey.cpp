@@ -26,7 +26,10 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
     if (kind == pb::INPUT_DATASET) fix_datasets();
   }
   for (const uint64_t node : to_ids(record_.local_nodes())) unlisted_.insert(static_cast<NodeId>(node));
-  for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
+  for (const pb::FileListing& listing : input_.listings()) {
+    unlisted_.erase(listing.node());
+    owners_.inherit(job_.world.nodes.at(listing.node()).name, listing);
+  }
   if (kind != pb::INPUT_SHARED || !input_.listings().empty()) return;
   for (NodeId node = 0; node < record_.nodes(); ++node) unlisted_.insert(node);
 }
@@ -66,6 +69,7 @@ void InputSurvey::fix_datasets() {
 void InputSurvey::advance() {
   if (open_calls_ > 0) return;
   check_matches();
+  if (job_.failure.empty()) give_files_owners();
   if (!job_.failure.empty()) return;
   if (!local() && !listed_.empty()) unlisted_.clear();
   // A file may have moved to any node, so none is known until all have listed theirs.
@@ -129,6 +133,14 @@ void InputSurvey::check_matches() {
   job_.failure =
       local() ? describe_unmatched(pattern, nodes)
               : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
+}
+
+void InputSurvey::give_files_owners() {
+  try {
+    for (auto& [node, listed] : listed_) owners_.claim(job_.world.nodes.at(node).name, listed);
+  } catch (const Error& error) {
+    job_.failure = error.what();
+  }
 }
 
 // Returns false if no digests are needed.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "job/file_owners.h"
 #include "leader/running_job.h"
 
 namespace prefixsort {
@@ -22,6 +23,7 @@ class InputSurvey {
   void ask(NodeId node);
   void take(NodeId node, const Reply& reply);
   void check_matches();
+  void give_files_owners();
   bool start_digests();
   void digest(NodeId node, const pb::SortSplits& command);
   void start_lineage();
@@ -35,6 +37,7 @@ class InputSurvey {
   std::set<NodeId> unlisted_;  // for shared files, any one of these will do
   std::set<NodeId> asked_;
   Listings listed_;  // and not yet stored
+  FileOwners owners_;
   bool guessed_ = false;
   size_t open_calls_ = 0;
   bool machine_failed_ = false;  // to list shared files

@@ -81,6 +81,8 @@ Listing recall(NodeContext& node, const Listing& files, const pb::ListInput& req
 Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplits& command) {
   const bool local = command.input_kind() == pb::INPUT_LOCAL;
   const pb::FileListing& fixed = command.listing();
+  // Another node reads the files that this one sees.
+  if (fixed.files() == 0) return list_files(node, {}, local);
   // Another node may see copies of the files, with other times of change. Those must precede the job.
   const auto is_as_fixed = [&](const Listing& files) {
     return files.fingerprint() == fixed.fingerprint() &&
@@ -141,6 +143,9 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
   listing.set_sketch(files.sketch().bytes());
   listing.set_names(shortened(files.describe()));
   listing.set_listed_ns(static_cast<uint64_t>(now.count()));
+  if (request.local()) {
+    for (const uint64_t sample : files.samples().hashes()) listed.add_samples(sample);
+  }
   if (files.files() <= request.most_sizes())
     files.for_each([&](const ListedFile& file) { listed.add_sizes(file.bytes); });
   if (const auto kept = node.kept_hashes.find(request.table(), request.base_job()))

@@ -1,0 +1,59 @@
+#include "input/file_digest.h"
+#include "input/listing.h"
+#include "input/test_support.h"
+#include "input/typed_list.h"
+
+namespace prefixsort {
+namespace {
+
+namespace fs = std::filesystem;
+
+class OneStateTest : public InputTest {
+ protected:
+  Listing list(const std::vector<std::string>& patterns) const {
+    std::vector<std::string> whole;
+    whole.reserve(patterns.size());
+    for (const std::string& pattern : patterns) whole.push_back(folder_ / pattern);
+    return {whole, {folder_}, folder_};
+  }
+
+  // Rewrites the file once it is open, under its old size and time.
+  InputPieces rewriting(const Path& path, InputPieces pieces) const {
+    return [=, this] {
+      std::optional<InputPiece> piece = pieces();
+      const auto time = fs::last_write_time(path);
+      if (piece) fs::last_write_time(write(path.filename(), "new\n"), time);
+      return piece;
+    };
+  }
+};
+
+TEST_F(OneStateTest, AFileThatIsRewrittenWhileItIsReadIsRefused) {
+  const Path path = write("a", "old\n");
+  expect_refusal("a changed", [&] { read_all(rewriting(path, open_fixed(fix_files({path})))); });
+  expect_refusal("a changed", [&] { read_all(rewriting(path, list({"a"}).shares({0}, 1))); });
+  write("a", std::string(3 << 20, '\n').insert(0, "first"));
+  expect_refusal("a changed", [&] {
+    for_each_typed_line(File::open(path), [&](std::string_view, uint64_t) { write("a", "cut\n"); });
+  });
+}
+
+TEST_F(OneStateTest, AClientsFileIsDigestedAndStoredInOneState) {
+  const std::vector<FixedFile> files = fix_files({write("a", "old\n")});
+  const InputFile open = files[0].open();
+  write("a", "new\n");
+  expect_refusal("a changed", [&] { FileDigester(open, KeyedHash::new_secret()).finish(); });
+  expect_refusal("a changed", [&] { read_all(open_fixed(files)); });
+}
+
+TEST_F(OneStateTest, AFileIsListedOnceUnderAllItsNames) {
+  fs::create_hard_link(write("day/a", "a\n"), folder_ / "day/b");
+  write("day/copy", "a\n");
+  fs::create_directory_symlink("day", folder_ / "latest");
+  const Listing listing = list({"*/*", "day/../day/a"});
+  EXPECT_EQ(listing.files(), 2);
+  EXPECT_EQ(read_all(listing.shares({0}, 1)), "a\na\n");
+}
+
+}  // namespace
+}  // namespace prefixsort

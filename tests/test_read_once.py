@@ -1,0 +1,21 @@
+"""Files that several nodes can see are read once, or the job says why it cannot tell."""
+
+from sorted_keys import read, submit
+
+
+def test_local_files_that_all_nodes_see_are_read_once(make_cluster):
+    cluster = make_cluster(nodes=3)
+    for night, keys in enumerate([[b"a"], [b"a", b"b"]]):
+        (cluster.inputs / f"day-{night}").write_bytes(keys[-1] + b"\n")
+        submit(cluster, "t", "--local", cluster.inputs / "day-*")
+        cluster.run("load", "d", "--local", cluster.inputs / "day-*")
+        submit(cluster, "loaded", "--dataset", "d")
+        assert read(cluster, "t") == read(cluster, "loaded") == keys
+
+    for node in range(3):
+        for number in range(200):
+            (cluster.inputs / f"n{node}-{number}").write_bytes(b"k\n")
+    for command in ["submit", "load"]:
+        words = ["--local", cluster.inputs / "{node}-*", "--local", cluster.inputs / "day-0"]
+        done = cluster.run(command, "t", *words, check=False)
+        assert done.returncode == 1 and b"would both read" in done.stderr
