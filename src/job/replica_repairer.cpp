@@ -109,6 +109,13 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
 }
 
 std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort) {
+  std::vector<NodeCommand> commands = advance_repairs(effort);
+  if (checks_.take_news()) swept_ = {};
+  if (idle()) checks_.start(commands, subject_.record.has_spec() ? Counter::kMirror : Counter::kLoad);
+  return commands;
+}
+
+std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   // Rebuilds get the links to themselves, since any second loss would be fatal to their ranges.
   if (work_.contains(Safety::kRebuildable)) effort = RepairLevel::kReadable;
   const Versions now(world_.version, subject_.files_version());
@@ -156,7 +163,9 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeCommand& command) {
   ++load_[command.node];
   ++incoming_[command.target];
   in_work_[item] = true;
-  command.settled = [this, item, node = command.node, target = command.target,
+  // Both ends of a mirror's copy read all of it.
+  const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
+  command.settled = [this, item, checks, node = command.node, target = command.target, began = world_.version,
                      work = work_.insert(safety)](const Outcome& outcome) {
     --load_[node];
     --incoming_[target];
@@ -164,9 +173,16 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeCommand& command) {
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
     if (!outcome.error) picker_->note_success(node);
+    for (const NodeId end : {node, target}) {
+      if (checks && !outcome.error) checks_.note_sound(end, subject_.file(item), began);
+    }
     to_visit_.insert(node);
     enqueue(item);
   };
+}
+
+bool ReplicaRepairer::are_checked(const pb::FileName& name, const std::vector<NodeId>& holders) {
+  return std::ranges::count_if(holders, [&](NodeId node) { return !checks_.require(node, name); }) == 0;
 }
 
 std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& in_transit) {
@@ -177,22 +193,31 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
   std::vector<PlacedFile> garbage;
   std::set<FileKey> wanted;
   std::map<uint64_t, Safety> unmirrored;  // by attempt
+  checks_.drop_waiting();
   for (size_t item = 0; item < items(); ++item) {
     const Assessment state = assess(item);
     if (state.safety == Safety::kMirrored && state.node == kNoNode) continue;
     const pb::FileName name = subject_.file(item);
     wanted.insert(to_key(name));
-    if (state.safety != Safety::kMirrored && name.job() == subject_.record.id())
-      unmirrored[name.id()] = state.safety;
+    const bool is_own = name.job() == subject_.record.id();
+    if (state.safety != Safety::kMirrored && is_own) unmirrored[name.id()] = state.safety;
     const bool moves = state.safety == Safety::kMirrored && in_transit.contains(to_key(name));
     spared_in_transit_ |= moves;
-    if (moves || state.safety > Safety::kSpread) continue;
+    if (state.safety > Safety::kSpread) continue;
     // A safe item can spare the copies on drained nodes, and all but one on each of two machines.
     const std::vector<NodeId> kept = best_holders(world_, subject_.holders(item));
     for (const NodeId node : subject_.holders(item)) {
-      if (std::ranges::count(kept, node) == 0) garbage.push_back({node, name});
+      if (!moves && world_.up(node) && std::ranges::count(kept, node) == 0 && are_checked(name, kept))
+        garbage.push_back({node, name});
     }
+    // A mirrored range can spare its spread copy.
+    if (state.safety == Safety::kMirrored && is_own && name.kind() == pb::KIND_SEGMENT &&
+        std::ranges::any_of(files_.attempts.at(name.id()).recovery_files,
+                            [&](const auto& file) { return world_.up(file.node); }) &&
+        !are_checked(name, kept))
+      unmirrored[name.id()] = Safety::kSpread;
   }
+  if (!checks_.are_due()) checks_.forget();
   for (PlacedFile& file : list_files(subject_.record.id(), files_)) {
     const pb::Kind kind = file.name.kind();
     bool needed = wanted.contains(to_key(file.name)) || (kind == pb::KIND_DAMAGED && health().at_risk > 0);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "job/copy_checks.h"
 #include "job/safety.h"
 #include "job/stored_version.h"
 
@@ -29,7 +30,8 @@ class ReplicaRepairer {
 
   std::vector<NodeCommand> advance(RepairLevel effort);
   // Files that can go at once, all together. Empty unless something has changed since the last call.
-  // Those `in_transit` keep all their copies.
+  // Those `in_transit` keep all their copies. No copy goes until those that stay in its place have been read
+  // since their nodes last came up, which the next `advance` sees to.
   std::vector<PlacedFile> take_garbage(const std::set<FileKey>& in_transit = {});
 
   const StoredVersion& subject() const { return subject_; }
@@ -37,14 +39,19 @@ class ReplicaRepairer {
   // Whether some of its work is for items at risk, and not only for the mirror.
   bool is_repairing() const { return !idle() && *work_.rbegin() >= Safety::kExposed; }
   // Whether it has nothing to do until something changes.
-  bool at_rest() const { return idle() && to_visit_.empty(); }
+  bool at_rest() const {
+    return idle() && to_visit_.empty() && !checks_.are_due() &&
+           swept_ == Versions(world_.version, subject_.files_version());
+  }
   size_t items() const { return subject_.items(); }
   Assessment assess(size_t item);
   const Health& health();
   bool mirrored() { return health().mirrored == items(); }
 
  private:
+  std::vector<NodeCommand> advance_repairs(RepairLevel effort);
   std::vector<NodeCommand> start_work();
+  bool are_checked(const pb::FileName& name, const std::vector<NodeId>& holders);
   void start(size_t item, Safety safety, NodeCommand& command);
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
@@ -56,6 +63,7 @@ class ReplicaRepairer {
   JobFiles& files_;
   std::optional<SafetyJudge> judge_;  // always has a value
   std::optional<NodePicker> picker_;  // only while there is work
+  CopyChecks checks_{world_};
   RepairLevel effort_ = RepairLevel::kReadable;
   std::map<NodeId, std::deque<size_t>> queues_;
   std::set<NodeId> to_visit_;  // may have both work and room for it

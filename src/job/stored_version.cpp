@@ -1,5 +1,7 @@
 #include "job/stored_version.h"
 
+#include <fmt/format.h>
+
 namespace prefixsort {
 
 Totals StoredVersion::totals() const {
@@ -25,6 +27,11 @@ uint64_t StoredVersion::files_version() const {
   uint64_t sum = 0;
   for (const auto& [job, held] : files) sum += held->version;
   return sum;
+}
+
+std::string describe(const pb::FileName& item) {
+  return fmt::format("data/{}/{}-{:x}-0", job_name(item.job()),
+                     item.kind() == pb::KIND_CHUNK ? "chunk" : "segment", item.id());
 }
 
 }  // namespace prefixsort

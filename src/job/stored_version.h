@@ -24,4 +24,7 @@ struct StoredVersion {
   uint64_t files_version() const;
 };
 
+// The path of a segment or a chunk in a node's folder.
+std::string describe(const pb::FileName& item);
+
 }  // namespace prefixsort

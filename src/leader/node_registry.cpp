@@ -179,8 +179,11 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
   const pb::Request& order = command.request;
   const bool is_range = order.has_run_range() || order.has_await_range();
   const bool is_audit = order.has_audit();
+  // A chunk that passes is listed anew, with a digest that may yet be wrong.
+  const bool checks_segments =
+      order.has_check_files() && order.check_files().names(0).kind() == pb::KIND_SEGMENT;
   // Only the first round of an audit needs the inventory, for attempts that ended unheard.
-  const bool changes_nothing = order.has_cancel() || order.audit().counts();
+  const bool changes_nothing = order.has_cancel() || order.audit().counts() || checks_segments;
   const uint64_t serial = ++last_serial_;
   // These pull from origins without waiting for them, or send to a node that an earlier leader chose.
   const bool needs_any = order.run_range().race() || order.has_rebuild() || order.has_await_range();

@@ -264,6 +264,7 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   is_repairing_ |= !entry.repairer.idle();
   if (!entry.repairer.idle()) return;
   remove(job, entry.repairer.take_garbage(rebalancer_.in_transit()));
+  name_lost_files(entry);
   const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
   if (!newly_mirrored && !entry.recount_due) return;
   has_work_ = true;
@@ -276,6 +277,18 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
     if (has(job)) kept(job).mirror_recorded |= newly_mirrored;
     may_drop_versions_ |= newly_mirrored;
   });
+}
+
+// A file that was gone when its node started is in no other log.
+void TableManager::name_lost_files(Kept& entry) {
+  if (!context_.registry.complete()) return;
+  const uint64_t lost = entry.repairer.health().unreadable;
+  if (std::exchange(entry.lost_items, lost) >= lost) return;
+  for (size_t item = 0; item < entry.repairer.items(); ++item) {
+    if (entry.repairer.assess(item).safety != Safety::kLost) continue;
+    context_.host.log("file_lost", "no node has a sound {}; put it back from a backup",
+                      describe(entry.repairer.subject().file(item)));
+  }
 }
 
 void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done) {

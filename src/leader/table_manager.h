@@ -55,11 +55,13 @@ class TableManager {
     bool recount_due = false;
     uint64_t files_version = 0;  // when it was last tended while idle
     int64_t next_scan_ms = 0;
+    uint64_t lost_items = 0;  // that the log has named
     Scope scope{};
   };
   Kept& kept(uint64_t job);
   void remove(uint64_t job, const std::vector<PlacedFile>& files);
   void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void name_lost_files(Kept& entry);
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
   void tend_all(int64_t now_ms, bool settled);
   void rebalance(int64_t now_ms, bool settled);

@@ -115,6 +115,18 @@ pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFil
   return node.store.check_on_failure(command.name(), [&] { return copy(node, charge, command, task); });
 }
 
+void check_files(NodeContext& node, const pb::CheckFiles& request) {
+  std::optional<Error> first_error;
+  for (const pb::FileName& name : request.names()) {
+    try {
+      node.store.check(name);
+    } catch (const Error& error) {
+      first_error = first_error.value_or(error);
+    }
+  }
+  if (first_error) throw Error(*first_error);
+}
+
 void claim_file(NodeContext& node, const pb::ClaimFile& claim) {
   if (claim.has_found_as()) return node.store.restore_name(claim.found_as(), claim.name(), claim.digest());
   node.store.claim(claim.name(), claim.digest());

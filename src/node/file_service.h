@@ -10,6 +10,7 @@ namespace prefixsort {
 pb::Written write_upload(NodeContext& node, const pb::WriteFile& request);
 pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request);
 pb::Receipt copy_stored_file(NodeContext& node, Charge charge, const pb::CopyFile& command, const Task& task);
+void check_files(NodeContext& node, const pb::CheckFiles& request);
 void claim_file(NodeContext& node, const pb::ClaimFile& claim);
 void drop_upload(NodeContext& node, uint64_t upload);
 

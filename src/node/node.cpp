@@ -176,7 +176,8 @@ void Node::receive(Call call) {
     if (!call) return;
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
     if (!route_peer_request(call, request) && !route_command(call, request) &&
-        !route_attempt_command(call, request) && !route_client_request(call, request)) {
+        !route_file_command(call, request) && !route_attempt_command(call, request) &&
+        !route_client_request(call, request)) {
       membership_.deliver(std::move(*request), call);
     }
   } catch (const Error& error) {
@@ -311,6 +312,25 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
           },
           true);
       return true;
+    case pb::Request::kTrainModels:
+      answer_on(training_, call, [=, this, task = context_.tasks.add(job)] {
+        const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
+        const SortMemory::Room room = context_.sort_memory.take_any([&] { task->check(); });
+        const Limits& limits = context_.limits;
+        return train_models(context_.store.open_runs(source), request->train_models(),
+                            room.is_whole ? limits.training_bytes : limits.training_beside_sort_bytes);
+      });
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool Node::route_file_command(const Call& call, const std::shared_ptr<const pb::Request>& request) {
+  switch (request->body_case()) {
+    case pb::Request::kCheckFiles:
+      answer_on(copies_, call, [=, this] { check_files(context_, request->check_files()); });
+      return true;
     case pb::Request::kClaimFile:
       answer_on(syncing_, call, [=, this] { claim_file(context_, request->claim_file()); });
       return true;
@@ -319,15 +339,6 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         catalog_.keep_if_given_up(request->delete_files().catalog_gaps());
         context_.store.remove(request->delete_files());
         return context_.store.inventory(request->delete_files().since());
-      });
-      return true;
-    case pb::Request::kTrainModels:
-      answer_on(training_, call, [=, this, task = context_.tasks.add(job)] {
-        const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
-        const SortMemory::Room room = context_.sort_memory.take_any([&] { task->check(); });
-        const Limits& limits = context_.limits;
-        return train_models(context_.store.open_runs(source), request->train_models(),
-                            room.is_whole ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;
     default:

@@ -34,6 +34,7 @@ class Node {
   void note_backlog(const Call& call, const pb::Request& request, bool may_refuse);
   bool route_peer_request(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
+  bool route_file_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   // Starting, stopping and counting attempts.
   bool route_attempt_command(const Call& call, const std::shared_ptr<const pb::Request>& request);
   bool route_client_request(const Call& call, const std::shared_ptr<const pb::Request>& request);

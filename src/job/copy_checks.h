@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "job/job_files.h"
+#include "job/world.h"
+
+namespace prefixsort {
+
+// Has listed copies read against their checksums, in one call to each node at a time. A copy that fails is
+// set aside by its node. What has passed counts until that node next comes up.
+class CopyChecks {
+ public:
+  explicit CopyChecks(const World& world) : world_(world) {}
+
+  // Whether the copy has passed. If not, its check is due.
+  bool require(NodeId node, const pb::FileName& name);
+  // For a copy that other work, begun at this version of the world, has read in full.
+  void note_sound(NodeId node, const pb::FileName& name, uint64_t world_version);
+  // Adds the checks that nodes have room for.
+  void start(std::vector<NodeCommand>& commands, Counter counter);
+  // Whether the owner should ask again: all checks have ended, or some did a while ago.
+  bool take_news();
+
+  bool are_due() const { return !due_.empty() || news_ms_.has_value(); }
+  void drop_waiting();
+  void forget() { passed_.clear(); }
+
+ private:
+  using Copy = std::pair<NodeId, FileKey>;
+  struct Queue {
+    std::deque<FileKey> waiting;
+    bool is_busy = false;
+    int64_t rest_until_ms = 0;
+  };
+
+  const World& world_;
+  std::map<Copy, uint64_t> passed_;  // with the world's version when the reading began
+  std::set<Copy> due_;               // waiting or running
+  std::map<NodeId, Queue> queues_;
+  std::optional<int64_t> news_ms_;  // when the first check ended that the owner has not heard of
+};
+
+}  // namespace prefixsort

@@ -1,0 +1,107 @@
+"""A stored file is what its content says, and counts as a copy only while it is sound."""
+
+import collections
+import random
+import shutil
+
+import pytest
+
+from cluster_fixture import Cluster, wait_until
+
+
+@pytest.fixture
+def five(tmp_path):
+    with Cluster(tmp_path, nodes=5) as cluster:
+        yield cluster
+
+
+def lines(count, seed=1):
+    rng = random.Random(seed)
+    return b"".join(sorted(b"%040x\n" % rng.getrandbits(160) for _ in range(count)))
+
+
+def copies(cluster, pattern):
+    """The paths of each file's copies, by its name."""
+    found = collections.defaultdict(list)
+    for path in sorted(cluster.folder.glob(f"n?/data/*/{pattern}")):
+        found[path.parent.name, path.name].append(path)
+    return found
+
+
+def node_of(path):
+    return path.parents[2].name
+
+
+def flip(path):
+    stored = bytearray(path.read_bytes())
+    stored[len(stored) // 3] ^= 1
+    path.write_bytes(stored)
+
+
+def mirrored_table(cluster):
+    keys = lines(200_000)
+    cluster.run("submit", "t", "-", "--mirror", "before-commit", stdin=keys)
+    wait_until(lambda: not copies(cluster, "run-*") and not copies(cluster, "chunk-*"), "the input to go")
+    return keys
+
+
+def shown(cluster):
+    return cluster.json("ls", "--json")["tables"][0]
+
+
+def test_a_chunk_under_anothers_name_is_replaced_and_not_copied(five):
+    keys, other = lines(2000), lines(3000, seed=2)
+    five.run("load", "d", "-", stdin=keys)
+    name, (wrong, sound) = next(iter(copies(five, "chunk-*").items()))
+    five.run("load", "e", "-", stdin=other)
+    stranger = next(paths[0] for key, paths in copies(five, "chunk-*").items() if key != name)
+    stored = sound.read_bytes()
+    five.down()
+    shutil.copy(stranger, wrong)
+    five.up()
+    five.kill(node_of(sound))
+    wait_until(lambda: "file_damaged" in five.log(node_of(wrong)), "the wrong chunk to be set aside")
+    assert all(path.read_bytes() == stored for path in copies(five, "chunk-*")[name])
+    five.up()
+    five.run("submit", "t", "--dataset", "d")
+    assert five.run("cat", "t").stdout == keys
+
+
+def test_a_returning_damaged_chunk_costs_no_sound_one(five):
+    five.run("load", "d", "-", stdin=lines(2000))
+    name, (away, sound) = next(iter(copies(five, "chunk-*").items()))
+    stored = sound.read_bytes()
+    five.kill(node_of(away))
+    wait_until(lambda: len(copies(five, "chunk-*")[name]) == 3, "the repair")
+    flip(away)
+    five.down()  # the next leader lists the copies in any order
+    five.up()
+    wait_until(lambda: len(copies(five, "chunk-*")[name]) == 2, "the third copy to go")
+    assert [path.read_bytes() for path in copies(five, "chunk-*")[name]] == [stored, stored]
+
+
+def test_files_that_were_set_aside_without_their_names_are_taken_back(five):
+    keys = mirrored_table(five)
+    five.down()
+    for number, path in enumerate(next(iter(copies(five, "segment-*").values()))):
+        path.rename(path.with_name(f"damaged-{0xABCDEF + number:x}-0"))  # as 0.4.0 did
+    five.up()
+    wait_until(lambda: shown(five)["mirrored"], "the range to return")
+    assert five.run("cat", "t").stdout == keys
+
+
+def test_the_files_of_a_disk_that_is_away_are_replaced_and_kept(five, tmp_path):
+    keys = mirrored_table(five)
+    sick = next(name for name in ("n4", "n3") if name != five.leader())
+    held = [name for name, paths in copies(five, "segment-*").items() if sick in map(node_of, paths)]
+    assert held
+    five.dir(sick).rename(tmp_path / "away")
+    wait_until(lambda: all(len(copies(five, "segment-*")[name]) == 2 for name in held), "new copies", 20)
+    assert len(list((tmp_path / "away").glob("data/*/segment-*"))) == len(held)
+    five.run("merge", "t", "-", stdin=b"zzz\n")
+
+    shutil.rmtree(five.dir(sick), ignore_errors=True)
+    (tmp_path / "away").rename(five.dir(sick))
+    wait_until(lambda: "disk_back" in five.log(sick), "the disk to be seen again")
+    assert five.run("cat", "t").stdout == keys + b"zzz\n"
+    assert "file_damaged" not in five.log(sick)
