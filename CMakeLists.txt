@@ -45,7 +45,7 @@ endif()
 
 # The binary is copied to hosts without packages, so all but libc is linked statically.
 set(libraries)
-foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium)
+foreach(name protobuf-lite zstd lz4 deflate z xxhash sodium pcre2-8 utf8proc)
   require(library ${name}_archive lib${name}.a)
   list(APPEND libraries ${${name}_archive})
 endforeach()

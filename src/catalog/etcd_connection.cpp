@@ -5,6 +5,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
+#include "base/capped_memory.h"
 #include "base/error.h"
 #include "catalog/host_port.h"
 #include "catalog/reloading.h"
@@ -19,6 +20,7 @@ namespace {
 
 // A request may still sit in socket buffers when its last byte is written, so a large one waits longer.
 constexpr size_t kSlowestBytesPerMs = 200;
+constexpr size_t kMostFieldsBytes = 64 << 10;
 
 std::shared_ptr<asio::ssl::context> load_context(const Path& authority, const Path& certificate,
                                                  const Path& key) {
@@ -107,7 +109,9 @@ EtcdConnection::Response EtcdConnection::post(const std::string& target, std::st
   request.set("Grpc-Metadata-hasleader", "true");
   request.prepare_payload();
   state.await(timeout_ms, [&](auto done) { http::async_write(state.stream, request, done); });
-  http::response_parser<http::string_body> parser;
+  CappedMemory fields(kMostFieldsBytes, [&] { state.check(http::error::header_limit); });
+  http::response_parser<http::string_body, std::pmr::polymorphic_allocator<char>> parser(
+      std::piecewise_construct, std::tuple(), std::tuple(&fields));
   parser.body_limit(UINT32_MAX);
   state.buffer.reserve(size_t{16} << 10);
   while (!parser.is_done())

@@ -70,7 +70,9 @@ bool BlockStream::next(Batch& batch) {
   if (!call_ && !spread_) request();
   started_ms_ = steady_ms();
   if (call_) call_->start_waiting(std::clamp<int64_t>(4 * last_wait_ms_, CopyCall::kLeastHedgeMs, 2'000));
-  while (!try_spread_copy() && !poll_segments(CopyCall::kLeastHedgeMs)) continue;
+  do {
+    table_.note_step(slice().range);
+  } while (!try_spread_copy() && !poll_segments(CopyCall::kLeastHedgeMs));
   call_.reset();
   last_wait_ms_ = steady_ms() - started_ms_;
   if (!spread_ && last_wait_ms_ < kGrowBelowWaitMs)

@@ -31,11 +31,14 @@ pb::Locate identify(const OpenTable& table, size_t range) {
 }  // namespace
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
-                     std::optional<uint64_t> part)
-    : OpenTable(client, open(client, name, bounds, part)) {}
+                     std::optional<uint64_t> part, ReadWatcher watcher)
+    : OpenTable(client, open(client, name, bounds, part), std::move(watcher)) {}
 
-OpenTable::OpenTable(ClusterClient& client, pb::TableView view)
-    : client_(client), view_(std::move(view)), pin_(client, view_.summary().job()) {}
+OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher)
+    : client_(client),
+      watcher_(std::move(watcher)),
+      view_(std::move(view)),
+      pin_(client, view_.summary().job()) {}
 
 pb::RangeView OpenTable::range(size_t range) const {
   const std::lock_guard lock(mutex_);
@@ -56,6 +59,13 @@ std::string OpenTable::describe(size_t range) const {
   if (view.parts() == 1) return fmt::format("part {} of table {}", view.first_part(), summary().name());
   return fmt::format("parts {} to {} of table {}", view.first_part(), view.first_part() + view.parts() - 1,
                      summary().name());
+}
+
+void OpenTable::note_step(size_t range, bool needs_segment) const {
+  if (!watcher_) return;
+  const pb::RangeView view = this->range(range);
+  if (view.unreadable()) return watcher_(ReadStep::kAwaitLostRange);
+  watcher_(needs_segment && view.holders().empty() ? ReadStep::kAwaitRebuild : ReadStep::kGoOn);
 }
 
 bool OpenTable::locate(size_t range) {

@@ -17,6 +17,11 @@ struct OrdinalSpan {
   uint64_t end = 0;
 };
 
+// What a read is about to do. Whoever watches it may throw, to end it, and may be called from several
+// threads.
+enum class ReadStep : uint8_t { kGoOn, kAwaitRebuild, kAwaitLostRange };
+using ReadWatcher = std::function<void(ReadStep)>;
+
 // One version of a table, which stays readable while this lives, even if the table is replaced or
 // removed. Thread-safe.
 class OpenTable {
@@ -24,10 +29,10 @@ class OpenTable {
   // Opens the ranges that overlap the bounds and have the part. Without bounds, it also lists the spread
   // copy.
   OpenTable(ClusterClient& client, const std::string& name,
-            const std::optional<KeyBounds>& bounds = KeyBounds{},
-            std::optional<uint64_t> part = std::nullopt);
+            const std::optional<KeyBounds>& bounds = KeyBounds{}, std::optional<uint64_t> part = std::nullopt,
+            ReadWatcher watcher = {});
   // Some ranges of a version that another client has opened.
-  OpenTable(ClusterClient& client, pb::TableView view);
+  OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher = {});
 
   ClusterClient& client() const { return client_; }
   const pb::TableSummary& summary() const { return view_.summary(); }
@@ -41,6 +46,9 @@ class OpenTable {
   OrdinalSpan whole(size_t range) const;
   std::vector<OrdinalSpan> everything() const;
   std::string describe(size_t range) const;  // "parts 3 to 5 of table urls"
+
+  // Tells the watcher, before each short wait for the range. `needs_segment` if its spread copy will not do.
+  void note_step(size_t range, bool needs_segment = false) const;
 
   // Asks the leader where the range is now. False if no leader answers at once.
   bool locate(size_t range);
@@ -58,6 +66,7 @@ class OpenTable {
 
  private:
   ClusterClient& client_;
+  ReadWatcher watcher_;
   mutable std::mutex mutex_;
   std::mutex cutting_;
   pb::TableView view_;

@@ -18,8 +18,10 @@ std::vector<OrdinalSpan> slices_of(OpenTable& table, const Selection& selection)
 
 }  // namespace
 
-TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection)
-    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part),
+TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
+                     ReadWatcher watcher)
+    : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part,
+             std::move(watcher)),
       cursor_(table_, {.slices = slices_of(table_, selection), .bounds = bounds_of(selection)}),
       lines_left_(selection.limit) {}
 

@@ -15,7 +15,8 @@ struct Selection {
 // An open table, and a cursor over the selected keys.
 class TableRead {
  public:
-  TableRead(ClusterClient& client, const std::string& name, const Selection& selection);
+  TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
+            ReadWatcher watcher = {});
 
   const pb::TableSummary& summary() const { return table_.summary(); }
   // Hands over the keys as lines, in small pieces however long a key is and however often it repeats.

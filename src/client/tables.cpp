@@ -70,6 +70,7 @@ class PartLister {
     CopyCall call(table_, range_, request, holder_);
     std::unique_lock cutting(table_.cutting(), std::defer_lock);
     for (call.start_waiting(); !call.wants_spread_copy() || !cutting.try_lock();) {
+      table_.note_step(range_);
       if (call.poll(accept)) return take(first, sizes);
     }
 

@@ -25,6 +25,12 @@ inline std::string_view take_word(std::string_view& text) {
   return word;
 }
 
+inline bool take_prefix(std::string_view& text, std::string_view prefix) {
+  const bool found = text.starts_with(prefix);
+  if (found) text.remove_prefix(prefix.size());
+  return found;
+}
+
 inline std::string_view trimmed(std::string_view text, std::string_view letters = " \t") {
   text.remove_prefix(std::min(text.find_first_not_of(letters), text.size()));
   return text.substr(0, text.find_last_not_of(letters) + 1);

@@ -1,28 +1,53 @@
 #include "http/cdx_line.h"
 
+#include <fmt/ranges.h>
+
+#include <boost/regex.hpp>
+
+#include "base/error.h"
 #include "http/ascii.h"
 
 namespace prefixsort {
 namespace {
 
-// A table keeps no header line, so a layout is known by its number of columns after the timestamp.
-const std::vector<const char*>* layout_of(size_t columns) {
-  static const std::vector<std::vector<const char*>> layouts = {
+using Layout = std::vector<const char*>;
+
+// A table keeps no header line, so a layout is known by its number of columns after the timestamp. These are
+// pywb's, with the widest first, and one of OpenWayback's.
+const std::vector<Layout>& layouts() {
+  static const std::vector<Layout> all = {
+      {"url", "mime", "status", "digest", "redirect", "robotflags", "length", "offset", "filename",
+       "orig.length", "orig.offset", "orig.filename"},
+      {"url", "mime", "status", "digest", "redirect", "robotflags", "offset", "filename", "orig.length",
+       "orig.offset", "orig.filename"},
+      {"url", "mime", "status", "digest", "redirect", "offset", "filename", "orig.length", "orig.offset",
+       "orig.filename"},
       {"url", "mime", "status", "digest", "redirect", "robotflags", "length", "offset", "filename"},
       {"url", "mime", "status", "digest", "redirect", "robotflags", "offset", "filename"},
       {"url", "mime", "status", "digest", "redirect", "offset", "filename"},
       {"url", "mime", "status", "digest", "offset", "filename"},
       {"url", "mime", "status", "digest", "length"}};
-  const auto found = std::ranges::find(layouts, columns, &std::vector<const char*>::size);
-  return found == layouts.end() ? nullptr : &*found;
+  return all;
 }
 
 Json parse_columns(std::string_view text) {
-  const auto* layout = layout_of(static_cast<size_t>(std::ranges::count(text, ' ')) + 1);
-  if (layout == nullptr) return {};
+  text = trimmed(text, "\r");
+  const auto layout =
+      std::ranges::find(layouts(), static_cast<size_t>(std::ranges::count(text, ' ')) + 1, &Layout::size);
+  if (layout == layouts().end()) return {};
   Json fields;
   for (const char* name : *layout) fields[name] = take_word(text);
   return fields;
+}
+
+// Python writes a byte that is not UTF-8 as half of a surrogate pair, and other indexers write the byte
+// itself.
+std::string with_valid_unicode(std::string_view text) {
+  static const boost::regex escapes(R"((\\ud[89ab]..\\ud[c-f]..|\\[^u])|\\ud[89a-f]..)", boost::regex::icase);
+  const auto mend = [](const boost::smatch& escape) {
+    return escape[1].matched ? escape.str() : R"(\ufffd)";
+  };
+  return boost::regex_replace(Json::parse(to_text(Json(text), -1)).get<std::string>(), escapes, mend);
 }
 
 // Lines come from the web, and a tree takes many times the memory of its text.
@@ -50,8 +75,11 @@ const Json& CdxLine::fields() const {
   if (!fields_.is_null()) return fields_;
   fields_ = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
   Json more = is_cdxj() ? parse_object(rest_) : parse_columns(rest_);
-  if (!more.is_object()) more = rest_.empty() ? Json::object() : Json{{"rest", rest_}};
-  for (const auto& [name, value] : more.items()) fields_.emplace(name, std::move(value));
+  if (more.is_discarded()) more = parse_object(with_valid_unicode(rest_));
+  is_understood_ = more.is_object();
+  if (!is_understood_) more = rest_.empty() ? Json::object() : Json{{"rest", rest_}};
+  for (const auto& [name, value] : more.items())
+    fields_.emplace(std::string(pywb_name(name)), std::move(value));
   return fields_;
 }
 
@@ -61,6 +89,19 @@ std::optional<std::string> CdxLine::field(std::string_view name) const {
   const auto found = fields().find(std::string(pywb_name(name)));
   if (found == fields().end()) return std::nullopt;
   return found->is_string() ? found->get<std::string>() : found->dump();
+}
+
+void CdxLine::check_can_have(std::string_view name) const {
+  constexpr size_t kShownBytes = 200;
+  if (name == "rest" || field(name)) return;
+  if (!is_understood_) {
+    fail(Fault::kUsage, "the field '{}' cannot be found in this line, which is neither CDX nor CDXJ: {}",
+         name, text_.substr(0, kShownBytes));
+  }
+  if (!is_cdxj() && std::ranges::count(layouts().front(), pywb_name(name)) == 0) {
+    fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
+         fmt::join(layouts().front(), ", "));
+  }
 }
 
 void CdxLine::set_field(const std::string& name, const std::string& value) {

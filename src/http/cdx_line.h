@@ -23,6 +23,8 @@ class CdxLine {
   const Json& fields() const;
   // Also by wayback's names.
   std::optional<std::string> field(std::string_view name) const;
+  // Throws kUsage if the field would seem empty only because its name, or this kind of line, is not known.
+  void check_can_have(std::string_view name) const;
   // Leaves `text` as it is.
   void set_field(const std::string& name, const std::string& value);
 
@@ -31,6 +33,7 @@ class CdxLine {
   std::string_view urlkey_;
   std::string_view timestamp_;
   std::string_view rest_;
+  mutable bool is_understood_ = false;
   mutable Json fields_;  // null until they are needed
 };
 

@@ -20,7 +20,9 @@ uint64_t keys_below(OpenTable& table, size_t range, const std::string& key) {
   };
   CopyCall call(table, range, std::move(request));
   call.start_waiting();
-  while (!call.poll(accept)) continue;
+  do {
+    table.note_step(range, true);
+  } while (!call.poll(accept));
   return below;
 }
 

@@ -11,9 +11,9 @@ namespace prefixsort {
 namespace {
 
 constexpr std::string_view kLatest = "29991231235959";
-constexpr size_t kMostUrlBytes = 16 << 10;
-constexpr size_t kMostItems = 32;  // filters, collapses or fields
-constexpr size_t kMostFilterBytes = 1 << 10;
+constexpr size_t kMostUrlBytes = 16 << 10;   // but a POST's body may fill the request
+constexpr size_t kMostItems = 32;            // filters, collapses or fields
+constexpr size_t kMostTimestampDigits = 17;  // with milliseconds
 
 // pywb fills in a template, so it sends an option that is not set as an empty one.
 std::string option(const Target& target, const std::string& name) { return target.text(name).value_or(""); }
@@ -27,8 +27,8 @@ std::vector<std::string> repeated_option(const Target& target, const std::string
 
 std::string timestamp_option(const Target& target, const std::string& name) {
   std::string text = option(target, name);
-  if (!text.empty() && (!is_digits(text) || text.size() > kLatest.size()))
-    fail(Fault::kUsage, "{} must be the first 1 to 14 digits of YYYYMMDDhhmmss, not '{}'", name, text);
+  if (!text.empty() && (!is_digits(text) || text.size() > kMostTimestampDigits))
+    fail(Fault::kUsage, "{} must be the first digits of YYYYMMDDhhmmssSSS, not '{}'", name, text);
   return text;
 }
 
@@ -48,46 +48,18 @@ int64_t seconds_of(std::string_view timestamp) {
   return time.time_since_epoch().count();
 }
 
-bool take_prefix(std::string_view& text, std::string_view prefix) {
-  const bool found = text.starts_with(prefix);
-  if (found) text.remove_prefix(prefix.size());
-  return found;
+// pywb's key for a form leaves out line ends, tabs and trailing spaces, but its request has them escaped,
+// just as it has the escapes in a JSON body, which the key keeps.
+std::string without_white_space(const std::string& url) {
+  static const boost::regex breaks("%0[9AD]", boost::regex::icase);
+  std::string rest = boost::regex_replace(url, breaks, "");
+  while (rest.ends_with("%20")) rest.resize(rest.size() - 3);
+  return rest;
 }
 
-// The two servers disagree. With a tilde, pywb matches a regular expression and wayback looks for the text.
-// With no sign it is the other way round, and here either will do unless the filter is known to be wayback's.
-std::function<bool(const CdxLine&)> parse_filter(const std::string& filter, bool is_from_wayback) {
-  if (filter.size() > kMostFilterBytes) fail(Fault::kUsage, "a filter may have {} bytes", kMostFilterBytes);
-  std::string_view rest = filter;
-  bool negated = take_prefix(rest, "!");
-  const bool equals = take_prefix(rest, "=");
-  const bool has_tilde = !equals && take_prefix(rest, "~");
-  if (has_tilde && !negated && take_prefix(rest, "!")) negated = is_from_wayback = true;
-  const size_t colon = rest.find(':');
-  const std::string field(colon == std::string_view::npos ? "" : rest.substr(0, colon));
-  const std::string wanted(rest.substr(colon + 1));
-  if (is_digits(field)) fail(Fault::kUsage, "the filter '{}' must name its field, not number it", filter);
-  is_from_wayback |= pywb_name(field) != field;
-  const bool contains = !equals && has_tilde == is_from_wayback;
-  const bool starts = has_tilde && !contains;
-  const boost::regex pattern(wanted, boost::regex::perl | boost::regex::no_except);
-  const bool is_pattern = !equals && !(has_tilde && contains) && pattern.status() == 0;
-  if (!equals && !contains && !is_pattern)
-    fail(Fault::kUsage, "the filter '{}' has no valid regular expression", filter);
-
-  const auto holds = [=](const std::string& value) {
-    if (equals) return value == wanted;
-    if (starts) return boost::regex_search(value, pattern, boost::match_continuous);
-    return (contains && value.find(wanted) != std::string::npos) ||
-           (is_pattern && boost::regex_match(value, pattern));
-  };
-  return [=](const CdxLine& line) {
-    try {
-      return holds(field.empty() ? std::string(line.text()) : line.field(field).value_or("")) != negated;
-    } catch (const std::runtime_error&) {
-      fail(Fault::kUsage, "the filter '{}' takes too long to match; simplify it", filter);
-    }
-  };
+// As pywb does. Its clients would take other bytes for Latin-1, and some of them for line ends.
+std::string to_ascii_line(const Json& json) {
+  return json.dump(-1, ' ', true, Json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace
@@ -99,22 +71,23 @@ std::vector<std::string_view> CdxQuery::parameters() {
       ' ');
 }
 
-CdxQuery::CdxQuery(const Target& target)
+CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
     : from_(timestamp_option(target, "from")),
       to_(timestamp_option(target, "to")),
       resolves_revisits_(target.flag("resolveRevisits")),
       gzip_(target.flag("gzip")) {
-  take_scope(target);
+  take_scope(target, takes_other_key);
   take_order(target);
   take_window(target);
   take_collapses(target);
   take_output(target);
   for (const std::string& filter : repeated_option(target, "filter"))
-    filters_.push_back(parse_filter(filter, window_.shows_resume_key));
+    filters_.emplace_back(filter, window_.shows_resume_key);
 }
 
-void CdxQuery::take_scope(const Target& target) {
-  const std::string text = option(target, option(target, "alt_url").empty() ? "url" : "alt_url");
+void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
+  const bool has_body = !option(target, "alt_url").empty();
+  const std::string text = option(target, has_body ? "alt_url" : "url");
   std::string_view url = text;
   std::string type = option(target, "matchType");
   if ((type.empty() || type == "domain") && take_prefix(url, "*.")) {
@@ -123,12 +96,19 @@ void CdxQuery::take_scope(const Target& target) {
     type = "prefix";
     url.remove_suffix(1);
   }
-  if (url.empty() || url.size() > kMostUrlBytes)
+  if (url.empty() || (url.size() > kMostUrlBytes && !has_body))
     fail(Fault::kUsage, "url must be a URL of up to {} bytes, as in url=example.org/*", kMostUrlBytes);
 
   std::string key = to_surt(url);
   const std::string host = key.substr(0, key.find(")/"));
   if (type.empty() || type == "exact") {
+    // Java indexers give a DNS record the key of its host's home page.
+    const bool is_dns = key.starts_with("dns:");
+    const std::string other = is_dns ? java_dns_key(url.substr(url.find(':') + 1))
+                                     : (has_body ? to_surt(without_white_space(text)) : key);
+    if (other != key) usual_prefix_ = key + " ";
+    if (takes_other_key) key = other;
+    if (takes_other_key && is_dns) filters_.emplace_back("~url:(?i)dns:", false);
     bounds_.from = key + " " + from_;
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
     bounds_.keep_prefix(key + " ");
@@ -186,6 +166,8 @@ void CdxQuery::take_window(const Target& target) {
 void CdxQuery::take_collapses(const Target& target) {
   for (const std::string& text : repeated_option(target, "collapse")) {
     const size_t colon = text.find(':');
+    if (is_digits(text.substr(0, colon)))
+      fail(Fault::kUsage, "collapse={} must name its field, not number it", text);
     collapser_.add_field(text.substr(0, colon),
                          colon == std::string::npos
                              ? SIZE_MAX
@@ -218,8 +200,9 @@ void CdxQuery::take_output(const Target& target) {
 }
 
 bool CdxQuery::matches(const CdxLine& line) const {
+  MatchTime time;
   return line.timestamp() >= from_ && line.timestamp().substr(0, to_.size()) <= to_ &&
-         std::ranges::all_of(filters_, [&](const auto& filter) { return filter(line); });
+         std::ranges::all_of(filters_, [&](const CdxFilter& filter) { return filter.passes(line, time); });
 }
 
 CdxQuery::Rank CdxQuery::rank(const CdxLine& line, int64_t position) const {
@@ -233,14 +216,14 @@ std::string CdxQuery::format(const CdxLine& line) const {
     Json rest = line.fields();
     rest.erase("urlkey");
     rest.erase("timestamp");
-    return fmt::format("{} {} {}", line.urlkey(), line.timestamp(), to_text(rest, -1));
+    return fmt::format("{} {} {}", line.urlkey(), line.timestamp(), to_ascii_line(rest));
   }
   if (output_ == Output::kJson) {
     Json chosen = Json::object();
     for (const std::string& name : fields_) {
       if (const auto value = line.field(name)) chosen[name] = *value;
     }
-    return to_text(fields_.empty() ? line.fields() : chosen, -1);
+    return to_ascii_line(fields_.empty() ? line.fields() : chosen);
   }
   std::vector<std::string> values;
   for (const std::string& name : fields_) values.push_back(line.field(name).value_or("-"));

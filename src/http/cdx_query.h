@@ -1,8 +1,7 @@
 #pragma once
 
-#include <functional>
-
 #include "client/key_bounds.h"
+#include "http/cdx_filter.h"
 #include "http/cdx_scan.h"
 #include "http/target.h"
 
@@ -13,7 +12,10 @@ class CdxQuery {
  public:
   static std::vector<std::string_view> parameters();
   // Throws kUsage, naming the parameter.
-  explicit CdxQuery(const Target& target);
+  explicit CdxQuery(const Target& target, bool takes_other_key = false);
+
+  // Set if an indexer may have given the URL another key. That is to be taken if no line starts with this.
+  const std::optional<std::string>& usual_prefix() const { return usual_prefix_; }
 
   // The lines that may match.
   const KeyBounds& bounds() const { return bounds_; }
@@ -47,7 +49,7 @@ class CdxQuery {
  private:
   enum class Output : uint8_t { kStored, kJson, kCdxj, kText };
 
-  void take_scope(const Target& target);
+  void take_scope(const Target& target, bool takes_other_key);
   void take_order(const Target& target);
   void take_window(const Target& target);
   void take_collapses(const Target& target);
@@ -56,7 +58,8 @@ class CdxQuery {
   KeyBounds bounds_;
   std::string from_;
   std::string to_;
-  std::vector<std::function<bool(const CdxLine&)>> filters_;
+  std::optional<std::string> usual_prefix_;
+  std::vector<CdxFilter> filters_;
   CdxCollapser collapser_;
   Window window_;
   bool reverse_ = false;

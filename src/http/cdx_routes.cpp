@@ -1,6 +1,6 @@
 #include <map>
 
-#include "client/table_cursor.h"
+#include "client/table_read.h"
 #include "http/cdx_pages.h"
 #include "http/cdx_query.h"
 #include "http/gzip_writer.h"
@@ -49,11 +49,14 @@ class BestLines {
 class CdxSearch {
  public:
   CdxSearch(const ApiCall& call, const CdxQuery& query, ReadResponse& response)
-      : query_(query), response_(response), table_(call.client, call.names[0], query.bounds()) {}
+      : query_(query),
+        response_(response),
+        table_(call.client, call.names[0], query.bounds(), std::nullopt, response.watcher()) {}
 
   void run() {
     ResponseHead head;
-    if (!window_.shows_pages) head.content_type = query_.wants_json() ? "text/x-ndjson" : "text/plain";
+    if (!window_.shows_pages)
+      head.content_type = query_.wants_json() ? "text/x-ndjson" : "text/plain; charset=utf-8";
     if (query_.wants_gzip()) {
       head.fields["Content-Encoding"] = "gzip";
       gzip_.emplace([this](std::string_view packed) { response_.write(packed); });
@@ -101,7 +104,8 @@ class CdxSearch {
       const uint64_t passed = skipped + write_copies(query_.format(line), count - skipped);
       if (!window_.shows_resume_key) return lines_left_ > 0;
       // The key names the next line of the answer, so the last answer has none.
-      if (passed < count) write(fmt::format("\n{}\n", ResumeKey{place_.from, place_.skip + passed}.text()));
+      if (passed < count)
+        write(fmt::format("\n{}\n", ResumeKey::of(line.text(), resumed_copies_ + passed).text()));
       return passed == count;
     });
   }
@@ -134,19 +138,18 @@ class CdxSearch {
     TableCursor cursor(table_, read_);
     CdxCollapser collapser = query_.collapser();
     RevisitResolver resolver;
-    place_ = {};
+    ResumeKey start = window_.start;
     while (cursor.next()) {
       CdxLine line(cursor.entry().key);
       response_.count_read(line.text().size());
-      place_.move_to(line);
-      const uint64_t end = place_.skip + cursor.entry().count;
-      if (place_.from == window_.start.from) place_.skip = std::clamp(window_.start.skip, place_.skip, end);
-      if (place_.skip < end && query_.matches(line) && collapser.keeps(line)) {
-        if (query_.resolves_revisits()) resolver.resolve(line);
-        if (!take(line, collapser.is_active() ? 1 : end - place_.skip)) return;
-      }
-      place_.skip = end;
+      resumed_copies_ = start.pass(line.text(), cursor.entry().count);
+      const uint64_t count = cursor.entry().count - resumed_copies_;
+      // First, as in pywb, so that filters see what the answer shows.
+      if (query_.resolves_revisits()) resolver.resolve(line);
+      if (count == 0 || !query_.matches(line) || !collapser.keeps(line)) continue;
+      if (!take(line, collapser.is_active() ? 1 : count)) return;
     }
+    start.check_passed();
   }
 
   // Returns how many the limit allows.
@@ -164,17 +167,27 @@ class CdxSearch {
   ReadResponse& response_;
   OpenTable table_;
   ReadOptions read_{.slices = table_.everything(), .bounds = query_.bounds()};
-  ResumeKey place_;  // of the line that is being taken
+  uint64_t resumed_copies_ = 0;  // of the line that is being taken, those that earlier answers had
   uint64_t lines_left_ = window_.limit;
   std::optional<GzipWriter> gzip_;
 };
 
+bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& response) {
+  bool found = false;
+  TableRead(call.client, call.names[0], {.prefix = prefix, .limit = 1}, response.watcher())
+      .write_lines([&](std::string_view) { found = true; });
+  return found;
+}
+
 void search(const ApiCall& call) {
   const CdxQuery query(call.target);
   serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
+    std::optional<CdxQuery> other;
     std::optional<CdxSearch> search;
     try {
-      search.emplace(call, query, response);
+      if (const auto& prefix = query.usual_prefix(); prefix && !has_lines(call, *prefix, response))
+        other.emplace(call.target, true);
+      search.emplace(call, other ? *other : query, response);
     } catch (const Error& error) {
       // After each 404, cdx_toolkit would ask for the next page.
       if (error.fault() == Fault::kMissing && query.window().page > 0)

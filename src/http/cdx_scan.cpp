@@ -4,15 +4,30 @@
 #include <charconv>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "http/ascii.h"
 
 namespace prefixsort {
+namespace {
+
+constexpr size_t kMostResumeBytes = 1 << 10;  // it has to fit into a request
+
+// A field may have a megabyte.
+Hash128 hash_of(std::string_view value) {
+  static const KeyedHash hash(KeyedHash::new_secret());
+  return hash(value);
+}
+
+}  // namespace
 
 bool CdxCollapser::keeps(const CdxLine& line) {
   for (Field& field : fields_) {
-    const std::string value = line.field(field.name).value_or("").substr(0, field.bytes);
-    if (std::exchange(field.last, value) == value) return false;
+    line.check_can_have(field.name);
+    const std::optional<std::string> value = line.field(field.name);
+    const auto hash =
+        value ? std::optional(hash_of(std::string_view(*value).substr(0, field.bytes))) : std::nullopt;
+    if (std::exchange(field.last, hash) == hash && hash) return false;
   }
   if (time_digits_ == 0) return true;
   const std::string time = fmt::format("{} {}", line.urlkey(), line.timestamp().substr(0, time_digits_));
@@ -33,7 +48,7 @@ void RevisitResolver::resolve(CdxLine& line) {
   for (const std::string name : {"mime", "status"})
     if (const auto value = original.field(name)) line.set_field(name, *value);
   for (const std::string name : {"length", "offset", "filename"})
-    line.set_field("orig." + name, original.field(name).value_or("-"));
+    line.set_field("orig." + name, original.field(name).value_or(line.field("orig." + name).value_or("-")));
 
   if (is_revisit || digest == "-" || found != originals_.end()) return;
   if (bytes_ > kMostBytes) *this = {};
@@ -42,25 +57,41 @@ void RevisitResolver::resolve(CdxLine& line) {
 }
 
 ResumeKey ResumeKey::parse(std::string_view text) {
+  const std::vector<std::string_view> parts = split(text.substr(0, 4 * kMostResumeBytes), '-');
+  const auto read = [](std::string_view digits, uint64_t& number) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    return error == std::errc() && end == digits.end();
+  };
   ResumeKey key;
-  const auto [dash, error] = std::from_chars(text.begin(), text.end(), key.skip);
-  const std::string_view rest(dash, text.end());
-  if (error != std::errc() || !rest.starts_with('-') || rest.size() % 2 == 0 ||
-      rest.find_first_not_of("0123456789abcdef", 1) != std::string_view::npos)
+  if (parts.size() < 2 || parts.size() > 3 || !read(parts[0], key.copies) || parts[1].size() % 2 != 0 ||
+      parts[1].find_first_not_of("0123456789abcdef") != std::string_view::npos ||
+      (parts.size() == 3 && !read(parts[2], key.long_line.emplace())))
     fail(Fault::kUsage, "resumeKey must be the last line of an answer to showResumeKey=true");
-  key.from = boost::algorithm::unhex(std::string(rest.substr(1)));
+  key.from = boost::algorithm::unhex(std::string(parts[1]));
   return key;
 }
 
-std::string ResumeKey::text() const { return fmt::format("{}-{}", skip, boost::algorithm::hex_lower(from)); }
+ResumeKey ResumeKey::of(std::string_view line, uint64_t copies) {
+  return {std::string(line.substr(0, kMostResumeBytes)), copies,
+          line.size() > kMostResumeBytes ? std::optional(checksum(line)) : std::nullopt};
+}
 
-void ResumeKey::move_to(const CdxLine& line) {
-  constexpr size_t kMostBytes = 1 << 10;  // it has to fit into a request
-  const std::string_view start =
-      line.text().substr(0, std::min(line.urlkey().size() + 1 + line.timestamp().size(), kMostBytes));
-  if (start == from) return;
-  from = start;
-  skip = 0;
+std::string ResumeKey::text() const {
+  return fmt::format("{}-{}{}", copies, boost::algorithm::hex_lower(from),
+                     long_line ? fmt::format("-{}", *long_line) : "");
+}
+
+uint64_t ResumeKey::pass(std::string_view line, uint64_t count) {
+  if (long_line && !line.starts_with(from)) check_passed();
+  if (long_line && checksum(line) != *long_line) return count;
+  const bool is_named = std::exchange(long_line, std::nullopt) || line == from;
+  return is_named ? std::min(copies, count) : 0;
+}
+
+void ResumeKey::check_passed() const {
+  if (long_line)
+    fail(Fault::kUsage,
+         "the long line that resumeKey names is no longer in the table; repeat the query from its start");
 }
 
 }  // namespace prefixsort

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/keyed_hash.h"
 #include "http/cdx_line.h"
 
 namespace prefixsort {
@@ -13,7 +14,8 @@ namespace prefixsort {
 // `collapse` and `collapseTime`, as in wayback-cdx-server.
 class CdxCollapser {
  public:
-  // Of neighbours that agree in the first `bytes` of the field, only the first is kept.
+  // Of neighbours that agree in the first `bytes` of the field, only the first is kept. Lines that lack it
+  // stay.
   void add_field(std::string name, size_t bytes) { fields_.push_back({std::move(name), bytes, {}}); }
   // Of a URL's captures that agree in so many digits, the first and each with a lower status than all before.
   void set_time_digits(size_t digits) { time_digits_ = digits; }
@@ -25,7 +27,7 @@ class CdxCollapser {
   struct Field {
     std::string name;
     size_t bytes;
-    std::optional<std::string> last;
+    std::optional<Hash128> last;
   };
   std::vector<Field> fields_;
   size_t time_digits_ = 0;
@@ -44,17 +46,23 @@ class RevisitResolver {
   size_t bytes_ = 0;
 };
 
-// A place among lines: `skip` lines after the first from `from` on. It is as good in a later version.
+// A place among lines: a line, less some of its copies. It is as good in a later version, which need not have
+// that line, unless it is too long to be spelt out.
 struct ResumeKey {
   // Throws kUsage.
   static ResumeKey parse(std::string_view text);
+  static ResumeKey of(std::string_view line, uint64_t copies);
   // Needs no escapes in a URL.
   std::string text() const;
-  // Names the place of this line. The caller then adds the lines that it passes to `skip`.
-  void move_to(const CdxLine& line);
+
+  // Takes each line from `from` on, once, and returns how many of its copies lie before the place.
+  uint64_t pass(std::string_view line, uint64_t count);
+  // At the end of the lines. Both throw kUsage if the place cannot be found.
+  void check_passed() const;
 
   std::string from;
-  uint64_t skip = 0;
+  uint64_t copies = 0;
+  std::optional<uint64_t> long_line;  // its checksum, if `from` is only its start
 };
 
 }  // namespace prefixsort

@@ -4,7 +4,7 @@
 #include "client/status.h"
 #include "client/tables.h"
 #include "http/metrics.h"
-#include "http/routes.h"
+#include "http/read_response.h"
 
 namespace prefixsort {
 namespace {
@@ -37,8 +37,7 @@ Json node_json(const ClusterClient& client, const std::vector<NodeConfig>& confi
           {"received", last.received()}};
 }
 
-Json cluster_json(ClusterClient& client) {
-  const pb::StatusReply status = fetch_status(client, {.patience_ms = kStatusPatienceMs});
+Json cluster_json(const ClusterClient& client, const pb::StatusReply& status) {
   const ClusterFile cluster = client.cluster();
   Json nodes = Json::array();
   for (int id = 0; id < status.nodes_size(); ++id)
@@ -47,7 +46,10 @@ Json cluster_json(ClusterClient& client) {
       {"leader", client.node_name(status.leader())}, {"epoch", status.epoch()}, {"nodes", std::move(nodes)}};
 }
 
-void describe(const ApiCall& call) { call.answer(cluster_json(call.client)); }
+void describe(const ApiCall& call) {
+  const pb::StatusReply status = fetch_status(call.client, {.patience_ms = kStatusPatienceMs});
+  serve_listing(call, [&] { return cluster_json(call.client, status); });
+}
 
 std::optional<std::set<std::string>> fetch_etcd_alarms(const ClusterFile& cluster) {
   try {
@@ -63,32 +65,31 @@ std::optional<std::set<std::string>> fetch_etcd_alarms(const ClusterFile& cluste
   }
 }
 
-std::optional<std::string> fetch_cluster_metrics(ClusterClient& client) {
-  try {
-    const Json cluster = cluster_json(client);
-    return format_cluster_metrics(cluster, list_jobs(client), tables_json(list_tables(client)));
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable) throw;
-    return std::nullopt;
-  }
-}
+ResponseHead metrics_head() { return {.content_type = "text/plain; version=0.0.4; charset=utf-8"}; }
 
-void answer_metrics(const ApiCall& call, const std::string& others) {
+std::string own_metrics(const ApiCall& call) {
   Gateway& gateway = call.gateway;
-  call.connection.respond(
-      {.content_type = "text/plain; version=0.0.4; charset=utf-8"},
-      format_node_metrics(call.client.node_name(gateway.self()), gateway.lookups(), gateway.scratch()) +
-          others);
+  return format_node_metrics(call.client.node_name(gateway.self()), gateway.lookups(), gateway.scratch());
 }
 
 // It answers without a leader too, since that is when etcd's alarms matter.
 void metrics(const ApiCall& call) {
-  const auto alarms = fetch_etcd_alarms(call.client.cluster());
-  const std::optional<std::string> cluster = fetch_cluster_metrics(call.client);
-  answer_metrics(call, format_health_metrics(cluster.has_value(), alarms) + cluster.value_or(""));
+  ClusterClient& client = call.client;
+  const auto alarms = fetch_etcd_alarms(client.cluster());
+  try {
+    const pb::StatusReply status = fetch_status(client, {.patience_ms = kStatusPatienceMs});
+    serve_listing(call, metrics_head(), [&] {
+      return own_metrics(call) + format_health_metrics(true, alarms) +
+             format_cluster_metrics(cluster_json(client, status), list_jobs(client),
+                                    tables_json(list_tables(client)));
+    });
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kUnreachable) throw;
+    call.connection.respond(metrics_head(), own_metrics(call) + format_health_metrics(false, alarms));
+  }
 }
 
-void node_metrics(const ApiCall& call) { answer_metrics(call, ""); }
+void node_metrics(const ApiCall& call) { call.connection.respond(metrics_head(), own_metrics(call)); }
 
 }  // namespace
 

@@ -78,6 +78,8 @@ Gateway::Slot Gateway::take_turn() {
 
 Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTurn, "look-ups"); }
 
+Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
+
 Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
 
 // While some threads pack, others wait for the chunks that they send.

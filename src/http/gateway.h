@@ -33,6 +33,8 @@ class Gateway {
   Slot take_turn();
   // The memory to read a few keys. It is never held while waiting for a client.
   Slot take_lookup_turn();
+  // The memory to list jobs, tables or the like, which is a share of the leader's.
+  Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
   Slot take_long_stay();
 
@@ -64,6 +66,7 @@ class Gateway {
   size_t max_connections_;
   Quota turns_;
   Quota lookup_turns_;
+  Quota listing_turns_{2};
   Quota long_stays_;
   Quota transfers_;  // that have a turn or wait for one
   size_t most_upload_threads_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -9,6 +10,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/capped_memory.h"
 #include "base/clock.h"
 #include "base/size.h"
 #include "http/http_error.h"
@@ -22,15 +24,20 @@ using Code = boost::system::error_code;
 using Tcp = asio::ip::tcp;
 
 constexpr uint32_t kMaxHeadBytes = 64 << 10;
+// Beast takes about 64 bytes more for each field, so this allows 500 even in the longest head.
+constexpr size_t kMaxFieldsBytes = kMaxHeadBytes + (32 << 10);
 constexpr size_t kBodyPieceBytes = 64 << 10;
 constexpr int64_t kHeadLimitMs = 10'000;
 constexpr int64_t kPieceLimitMs = 60'000;
 constexpr int64_t kLingerMs = 2'000;
 
+[[noreturn]] void refuse_head() {
+  throw HttpError(431,
+                  "the request's line and headers are over " + format_size(kMaxHeadBytes) + ", or too many");
+}
+
 void check_parsed(const Code& code) {
-  if (code == http::error::header_limit || code == http::error::buffer_overflow) {
-    throw HttpError(431, "the request's line and headers are over " + format_size(kMaxHeadBytes));
-  }
+  if (code == http::error::header_limit || code == http::error::buffer_overflow) refuse_head();
   const bool ended = code == http::error::end_of_stream || code == http::error::partial_message;
   if (code.category() == Code(http::error::bad_method).category() && !ended) {
     throw HttpError(400, "this is not valid HTTP: " + code.message());
@@ -113,7 +120,8 @@ struct HttpConnection::State {
   Tcp::socket socket{io};
   std::optional<asio::ssl::stream<Tcp::socket&>> tls;
   boost::beast::flat_buffer input{kMaxHeadBytes + kBodyPieceBytes};
-  std::optional<http::request_parser<http::buffer_body>> parser;
+  CappedMemory fields_memory{kMaxFieldsBytes, refuse_head};
+  std::optional<http::request_parser<http::buffer_body, std::pmr::polymorphic_allocator<char>>> parser;
   RequestHead request;
   bool ending = false;
   bool responded = false;
@@ -141,12 +149,18 @@ const RequestHead& HttpConnection::read_head() {
   state.responded = false;
   state.request = {};
   state.ending = true;  // unless it is clear where the next request starts
-  auto& parser = state.parser.emplace();
+  auto& parser =
+      state.parser.emplace(std::piecewise_construct, std::tuple(), std::tuple(&state.fields_memory));
   parser.header_limit(kMaxHeadBytes);
   parser.body_limit(UINT64_MAX);
+  size_t head_bytes = 0;
   check_parsed(state.wait_on_stream(kHeadLimitMs, [&](auto& stream, auto done) {
-    http::async_read_header(stream, state.input, parser, done);
+    http::async_read_header(stream, state.input, parser, [&head_bytes, done](Code code, size_t bytes) {
+      head_bytes = bytes;
+      done(code);
+    });
   }));
+  if (head_bytes > kMaxHeadBytes) refuse_head();
   const auto& request = parser.get();
   state.request = {std::string(request.method_string()), std::string(request.target()), request.version()};
   for (const auto& field : request) state.request.add_field(field.name_string(), field.value());
@@ -195,6 +209,15 @@ void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
   state_->write(std::array{asio::buffer(text), asio::buffer(body)});
 }
 
+void HttpConnection::respond(const ResponseHead& head, const File& body) {
+  const uint64_t bytes = body.size();
+  state_->streaming = true;
+  state_->write(asio::buffer(state_->format_head(head, bytes)));
+  for (uint64_t at = 0; at < bytes && !state_->omits_body(); at += kBodyPieceBytes)
+    state_->write(asio::buffer(body.read_at(at, std::min<uint64_t>(kBodyPieceBytes, bytes - at))));
+  state_->streaming = false;
+}
+
 void HttpConnection::start_stream(const ResponseHead& head) {
   if (state_->request.version < 11) {
     throw HttpError(505, "a long answer needs HTTP/1.1: in 1.0 a broken stream looks like a whole one");
@@ -213,6 +236,11 @@ void HttpConnection::end_stream() {
 }
 
 void HttpConnection::end_after_response() { state_->ending = true; }
+
+bool HttpConnection::has_client_left() const {
+  pollfd closed{state_->socket.native_handle(), POLLRDHUP, 0};
+  return ::poll(&closed, 1, 0) > 0;
+}
 
 bool HttpConnection::has_responded() const { return state_->responded; }
 

@@ -37,6 +37,7 @@ class HttpConnection {
 
   // A response to HEAD loses its body here. Either one whole response,
   void respond(const ResponseHead& head, std::string_view body);
+  void respond(const ResponseHead& head, const File& body);
   // or a chunked one. Without `end_stream` it lacks its last chunk, which every client takes for an error.
   void start_stream(const ResponseHead& head);
   void write_chunk(std::string_view bytes);
@@ -44,6 +45,8 @@ class HttpConnection {
 
   // The next response will say that it is the last.
   void end_after_response();
+  // Or has closed its sending side, which looks the same until something is written. Any thread may ask.
+  bool has_client_left() const;
   bool has_responded() const;
   // Whether another request may follow. If not, call `close`.
   bool is_reusable() const;

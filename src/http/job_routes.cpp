@@ -7,6 +7,7 @@
 #include "client/upload.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
+#include "http/read_response.h"
 #include "http/streamed_body.h"
 #include "protocol/ids.h"
 
@@ -127,7 +128,7 @@ void answer_accepted(const ApiCall& call, uint64_t job) {
 }
 
 void submit(const ApiCall& call) {
-  const Json body = call.read_fields(kMaxJsonBytes);
+  const Json body = parse_fields(call.read_text(kMaxJsonBytes));
   HttpJob job;
   for (const auto& [name, value] : body.items()) take_field(job, name, value);
   const bool removes = !job.removed_keys.empty() || !job.removed_prefixes.empty();
@@ -164,7 +165,9 @@ void submit_body(const ApiCall& call, bool merge) {
 void replace(const ApiCall& call) { submit_body(call, false); }
 void merge(const ApiCall& call) { submit_body(call, true); }
 
-void list(const ApiCall& call) { call.answer(jobs_json(call.client, list_jobs(call.client))); }
+void list(const ApiCall& call) {
+  serve_listing(call, [&] { return jobs_json(call.client, list_jobs(call.client)); });
+}
 
 void status(const ApiCall& call) {
   const uint64_t wait_ms = std::min(parse_duration_ms(call.target.text("wait").value_or("0")), kMaxWaitMs);
@@ -174,7 +177,8 @@ void status(const ApiCall& call) {
 }
 
 void report(const ApiCall& call) {
-  call.answer(report_json(call.client, fetch_report(call.client, parse_job_id(call.names[0]))));
+  const pb::JobView job = fetch_report(call.client, parse_job_id(call.names[0]));
+  serve_listing(call, [&] { return report_json(call.client, job); });
 }
 
 void cancel(const ApiCall& call) {

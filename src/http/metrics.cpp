@@ -97,7 +97,7 @@ void add_table_times(Exposition& out, const pb::JobList& jobs, const Json& table
     if (table.empty()) continue;
     if (record.state() <= pb::JOB_RUNNING) {
       open_since_ms.emplace(table, record.submitted_unix_ms());
-    } else {
+    } else if (!last_ended.contains(table) || last_ended[table]->ended_unix_ms() <= record.ended_unix_ms()) {
       last_ended[table] = &record;
     }
   }

@@ -1,9 +1,12 @@
 #include "http/punycode.h"
 
+#include <utf8proc.h>
+
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/locale/encoding_utf.hpp>
-#include <clocale>
-#include <cwctype>
+#include <cstdlib>
+#include <memory>
 #include <set>
 #include <utility>
 
@@ -69,16 +72,27 @@ std::string encode(const std::wstring& letters) {
 
 }  // namespace
 
+std::string normalize_host(const std::string& host) {
+  constexpr auto kNameprep =
+      UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE;
+  constexpr size_t kMostHostBytes = 4 * kMostLabelBytes;
+  if (host.size() > kMostHostBytes) return host;
+  utf8proc_uint8_t* mapped = nullptr;
+  const utf8proc_ssize_t bytes =
+      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(host.data()), std::ssize(host), &mapped,
+                   static_cast<utf8proc_option_t>(
+                       kNameprep));  // NOLINT(clang-analyzer-optin.core.EnumCastOutOfRange): flags
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(mapped, &std::free);
+  if (bytes < 0) return host;
+  return boost::algorithm::replace_all_copy(std::string(mapped, mapped + bytes), "\u3002", ".");
+}
+
 std::string to_punycode(std::string_view label) {
   namespace conv = boost::locale::conv;
   const auto is_ascii = [](char byte) { return static_cast<uint8_t>(byte) < kFirstCode; };
   if (label.size() > kMostLabelBytes || std::ranges::all_of(label, is_ascii)) return std::string(label);
-  std::wstring letters = conv::utf_to_utf<wchar_t>(label.begin(), label.end());
+  const std::wstring letters = conv::utf_to_utf<wchar_t>(label.begin(), label.end());
   if (conv::utf_to_utf<char>(letters) != label) return std::string(label);
-  static locale_t unicode = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  for (wchar_t& letter : letters) {
-    if (unicode != nullptr) letter = static_cast<wchar_t>(::towlower_l(letter, unicode));
-  }
   return encode(letters);
 }
 

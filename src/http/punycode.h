@@ -5,8 +5,12 @@
 
 namespace prefixsort {
 
-// One label of a host name as DNS has it: "Bücher" gives "xn--bcher-kva" (RFC 3492). Letters are put in
-// lower case, but not normalised. A label that is ASCII, too long or not UTF-8 is returned as it is.
+// Folds case and normalises, as RFC 3491 does: "Straße。ORG" gives "strasse.org". A name that is too long or
+// not UTF-8 is returned as it is.
+std::string normalize_host(const std::string& host);
+
+// One label of such a name as DNS has it: "bücher" gives "xn--bcher-kva" (RFC 3492). A label that is ASCII,
+// too long or not UTF-8 is returned as it is.
 std::string to_punycode(std::string_view label);
 
 }  // namespace prefixsort

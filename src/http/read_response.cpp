@@ -1,5 +1,10 @@
 #include "http/read_response.h"
 
+#include <thread>
+
+#include "base/clock.h"
+#include "base/usage.h"
+#include "http/http_error.h"
 #include "http/preconditions.h"
 #include "protocol/ids.h"
 
@@ -8,10 +13,20 @@ namespace {
 
 constexpr size_t kPieceBytes = 64 << 10;
 constexpr uint64_t kMostLookupBytes = 4 << 20;
+constexpr uint64_t kMostLookupCpuMs = 500;
+constexpr int64_t kLookEveryMs = 100;
+// A client that has only stopped sending still gets an answer that keeps coming.
+constexpr int64_t kQuietMs = 2'000;
+constexpr int64_t kRetryMs = 250;
+constexpr int64_t kMostWaitMs = 15'000;
 
 // These end a read early.
 struct TooLarge : std::exception {};
 struct NoBodyWanted : std::exception {};
+struct MustWait : std::exception {
+  explicit MustWait(ReadStep awaited) : step(awaited) {}
+  ReadStep step;
+};
 
 // Gathers the body into pieces.
 class PieceWriter : public ReadResponse {
@@ -29,65 +44,82 @@ class PieceWriter : public ReadResponse {
 
   void write(std::string_view bytes) final {
     if (rest_.size() + bytes.size() > kPieceBytes && !rest_.empty()) {
-      take(rest_);
+      pass_on(rest_);
       rest_.clear();
     }
-    if (bytes.size() < kPieceBytes / 2 || !rest_.empty()) {
+    // An answer that fits in one piece must get a length, for HTTP/1.0.
+    if (bytes.size() <= (is_long_ ? kPieceBytes / 2 : kPieceBytes) || !rest_.empty()) {
       rest_ += bytes;
     } else {
-      take(bytes);
+      pass_on(bytes);
     }
   }
 
  protected:
   virtual void take(std::string_view piece) = 0;
 
+  // True every so often. A lost client is otherwise noticed only by writing, which a scan may not do for
+  // hours.
+  bool look_up_from_work() {
+    const int64_t now_ms = steady_ms();
+    if (now_ms < next_look_ms_) return false;
+    next_look_ms_ = now_ms + kLookEveryMs;
+    if (now_ms - sent_ms_ > kQuietMs && connection_.has_client_left()) throw ClientGone("it has hung up");
+    return true;
+  }
+
   // The head waits for the first piece, so that a read that cannot start gets a status that says so.
   void send(std::string_view piece) {
     if (!connection_.has_responded()) connection_.start_stream(head_);
     connection_.write_chunk(piece);
+    sent_ms_ = steady_ms();
   }
 
   void send_rest() {
+    if (is_long_ && is_head()) send({});
     if (!connection_.has_responded()) return connection_.respond(head_, rest_);
     connection_.write_chunk(rest_);
     connection_.end_stream();
   }
 
  private:
+  bool is_head() const { return connection_.request().method == "HEAD"; }
+
+  void pass_on(std::string_view piece) {
+    is_long_ = true;
+    if (is_head()) throw NoBodyWanted();
+    take(piece);
+  }
+
   HttpConnection& connection_;
+  bool is_long_ = false;
+  std::atomic<int64_t> next_look_ms_ = 0;
+  std::atomic<int64_t> sent_ms_ = steady_ms();
   ResponseHead head_;
   std::string rest_;
 };
 
 class BulkResponse final : public PieceWriter {
  public:
-  explicit BulkResponse(const ApiCall& call) : PieceWriter(call.connection), call_(call) {}
+  explicit BulkResponse(const ApiCall& call) : PieceWriter(call.connection), gateway_(call.gateway) {}
 
-  void count_read(uint64_t /*bytes*/) override {}
+  void count_read(uint64_t /*bytes*/) override { look_up_from_work(); }
 
   void run(const std::function<void(ReadResponse&)>& read) {
     try {
-      // A HEAD ends at the first piece, so it is no more work than a look-up.
-      const Gateway::Slot turn = is_head() ? call_.gateway.take_lookup_turn() : call_.gateway.take_turn();
+      const Gateway::Slot turn = gateway_.take_turn();
       read(*this);
     } catch (const NoBodyWanted&) {
-      if (is_long_) send({});
+      // The head is all that there is to send.
     }
     send_rest();
   }
 
  private:
-  bool is_head() const { return call_.connection.request().method == "HEAD"; }
+  void watch(ReadStep /*step*/) override { look_up_from_work(); }
+  void take(std::string_view piece) override { send(piece); }
 
-  void take(std::string_view piece) override {
-    is_long_ = true;
-    if (is_head()) throw NoBodyWanted();
-    send(piece);
-  }
-
-  bool is_long_ = false;
-  const ApiCall& call_;
+  Gateway& gateway_;
 };
 
 // All but its last piece waits on the disk, so that a connection holds little memory.
@@ -98,6 +130,7 @@ class LookupResponse final : public PieceWriter {
   void count_read(uint64_t bytes) override {
     read_bytes_ += bytes;
     if (read_bytes_ > kMostLookupBytes) throw TooLarge();
+    watch(ReadStep::kGoOn);
   }
 
   // False if it is too large. Nothing has been sent then.
@@ -110,7 +143,7 @@ class LookupResponse final : public PieceWriter {
       return false;
     } catch (const NoBodyWanted&) {
       // The head is all that there is to send.
-    } catch (const std::exception& error) {
+    } catch (const Error& error) {
       if (status_of(error) >= 500) ++gateway_.lookups().errors;
       throw;
     }
@@ -124,6 +157,13 @@ class LookupResponse final : public PieceWriter {
   }
 
  private:
+  void watch(ReadStep step) override {
+    if (step != ReadStep::kGoOn) throw MustWait(step);
+    if (look_up_from_work() && std::this_thread::get_id() == thread_ &&
+        thread_cpu_ms() - cpu_ms_ > kMostLookupCpuMs)
+      throw TooLarge();
+  }
+
   void take(std::string_view piece) override {
     if (spooled_bytes_ + piece.size() > kMostLookupBytes) throw TooLarge();
     try {
@@ -136,15 +176,64 @@ class LookupResponse final : public PieceWriter {
   }
 
   Gateway& gateway_;
+  const std::thread::id thread_ = std::this_thread::get_id();
+  const uint64_t cpu_ms_ = thread_cpu_ms();
   File spool_;
   uint64_t spooled_bytes_ = 0;
   uint64_t read_bytes_ = 0;
 };
 
+// False if it must be a bulk read. It holds no turn while it waits for a range, but tries again and again.
+bool serve_lookup(const ApiCall& call, const std::function<void(ReadResponse&)>& read) {
+  Gateway::Slot stay;
+  for (const int64_t end_ms = steady_ms() + kMostWaitMs;;) {
+    try {
+      return LookupResponse(call).run(read);
+    } catch (const MustWait& wait) {
+      if (steady_ms() > end_ms && wait.step == ReadStep::kAwaitRebuild) return false;
+      if (steady_ms() > end_ms) {
+        ++call.gateway.lookups().errors;
+        fail(Fault::kUnreachable,
+             "cannot read these keys of table {}: too many of their copies are away or damaged; bring back "
+             "the "
+             "nodes that `prefixsort cluster status` shows as down",
+             call.names[0]);
+      }
+    }
+    if (!stay) stay = call.gateway.take_long_stay();
+    std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
+  }
+}
+
 }  // namespace
 
 void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
-  if (kind == ReadKind::kBulk || !LookupResponse(call).run(read)) BulkResponse(call).run(read);
+  // A HEAD ends at the first piece, so it is seldom more work than a look-up.
+  const bool may_be_small = kind == ReadKind::kLookup || call.connection.request().method == "HEAD";
+  if (!may_be_small || !serve_lookup(call, read)) BulkResponse(call).run(read);
+}
+
+void serve_listing(const ApiCall& call, const ResponseHead& head, const std::function<std::string()>& make) {
+  Gateway::Slot turn = call.gateway.take_listing_turn();
+  std::string text = make();
+  if (text.size() <= kPieceBytes) {
+    turn.reset();
+    return call.connection.respond(head, text);
+  }
+  File spool;
+  try {
+    spool = File::temporary(call.gateway.scratch());
+    spool.write_at(0, text);
+  } catch (const Error&) {
+    return call.connection.respond(head, text);  // full disks are when lists are needed
+  }
+  std::string().swap(text);
+  turn.reset();
+  call.connection.respond(head, spool);
+}
+
+void serve_listing(const ApiCall& call, const std::function<Json()>& make) {
+  serve_listing(call, {}, [&] { return to_text(make(), -1); });
 }
 
 }  // namespace prefixsort

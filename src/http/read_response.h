@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/open_table.h"
 #include "http/routes.h"
 
 namespace prefixsort {
@@ -14,13 +15,23 @@ class ReadResponse {
   virtual void write(std::string_view bytes) = 0;
   // Counts bytes that were read but may not be written.
   virtual void count_read(uint64_t bytes) = 0;
+  // For the table that is read.
+  ReadWatcher watcher() { return std::bind_front(&ReadResponse::watch, this); }
+
+ private:
+  virtual void watch(ReadStep step) = 0;
 };
 
 enum class ReadKind : uint8_t { kLookup, kBulk };
 
 // Answers with what `read` writes. A look-up is finished before any of it is sent, so it never waits for a
-// slow client, neither its own nor another's. One that turns out large is begun again as a bulk read, which
-// goes at its client's pace. `read` must let all exceptions through.
+// slow client, neither its own nor another's. One that turns out large or costly is begun again as a bulk
+// read, which goes at its client's pace. `read` must let all exceptions through.
 void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read);
+
+// Answers with a list that grows with the cluster or its history. Few are made at once, and a long one waits
+// for its client on the disk.
+void serve_listing(const ApiCall& call, const ResponseHead& head, const std::function<std::string()>& make);
+void serve_listing(const ApiCall& call, const std::function<Json()>& make);
 
 }  // namespace prefixsort

@@ -9,6 +9,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kMagicBytes = 4;
+constexpr int kMostSeparators = 2048;
 
 std::string password_of(std::string_view basic_credentials) {
   namespace base64 = boost::beast::detail::base64;
@@ -21,9 +22,12 @@ std::string password_of(std::string_view basic_credentials) {
 
 void RequestHead::add_field(std::string_view name, std::string_view value) {
   const auto [found, fresh] = fields.emplace(lower_case(name), value);
-  if (fresh) return;
-  if (found->first == "host") throw HttpError(400, "the header Host is given twice");
-  found->second.append(", ").append(value);
+  if (!fresh && found->first == "host") throw HttpError(400, "the header Host is given twice");
+  if (!fresh) found->second.append(", ").append(value);
+  // A list's items take many times the memory of their text.
+  const auto is_separator = [](char byte) { return byte == ',' || byte == ';' || byte == ' '; };
+  if (std::ranges::count_if(found->second, is_separator) > kMostSeparators)
+    throw HttpError(431, fmt::format("the header {} has too many items", name));
 }
 
 std::optional<std::string> RequestHead::field(const std::string& name) const {

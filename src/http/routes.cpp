@@ -30,9 +30,13 @@ unsigned status_of(const std::exception& error) {
   }
 }
 
-Json ApiCall::read_fields(uint64_t max_bytes) const {
+std::string ApiCall::read_text(uint64_t max_bytes) const {
   std::string text;
   connection.read_body(max_bytes, [&](std::string_view piece) { text += piece; });
+  return text;
+}
+
+Json parse_fields(const std::string& text) {
   std::set<std::string> names;
   const auto check = [&](int depth, Json::parse_event_t event, Json& value) {
     if (depth > 2) fail(Fault::kUsage, "the fields are not nested");
@@ -49,8 +53,7 @@ void ApiCall::refuse_fields() const {
   constexpr uint64_t kMaxBytes = 16 << 10;
   if (connection.stated_body_bytes().value_or(0) == 0 && !connection.request().field("transfer-encoding"))
     return;
-  std::string text;
-  connection.read_body(kMaxBytes, [&](std::string_view piece) { text += piece; });
+  const std::string text = read_text(kMaxBytes);
   if (!text.empty() && Json::parse(text, nullptr, false).dump() != "{}")
     fail(Fault::kUsage, "this request takes no body; give its parameters in the query");
 }

@@ -15,14 +15,16 @@ struct ApiCall {
   const Target& target;
   std::vector<std::string> names;  // the variable steps of its path
 
-  // A JSON object whose fields are plain values, or arrays of them.
-  Json read_fields(uint64_t max_bytes) const;
+  std::string read_text(uint64_t max_bytes) const;
   // For a change that takes no body. One that was ignored might have held a guard.
   void refuse_fields() const;
   void answer(const Json& json, unsigned status = 200) const {
     connection.respond({status}, to_text(json, -1));
   }
 };
+
+// A JSON object whose fields are plain values, or arrays of them.
+Json parse_fields(const std::string& text);
 
 struct Route {
   std::string_view method;  // a GET also serves HEAD, and the read-only token allows it

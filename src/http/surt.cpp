@@ -8,6 +8,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/error.h"
 #include "http/ascii.h"
 #include "http/punycode.h"
 
@@ -47,8 +48,8 @@ std::vector<std::string_view> split_keeping_empty(std::string_view text, char se
   return pieces;
 }
 
-std::string reverse_host(std::string_view escaped) {
-  std::string host = unescape_fully(escaped);
+std::string reverse_host(std::string_view escaped, bool keeps_www = false) {
+  std::string host = normalize_host(unescape_fully(escaped));
   // An address may be written as one number, or in octal.
   if (in_addr address{}; host.find_first_not_of("0123456789.") == std::string::npos &&
                          ::inet_aton(host.c_str(), &address) != 0) {
@@ -59,8 +60,16 @@ std::string reverse_host(std::string_view escaped) {
   for (const std::string_view label : split(host, '.'))
     labels.push_back(escape_in_lower_case(to_punycode(label)));
   static const boost::regex www("www\\d*");
-  if (labels.size() > 1 && boost::regex_match(labels[0], www)) labels.erase(labels.begin());
+  if (!keeps_www && labels.size() > 1 && boost::regex_match(labels[0], www)) labels.erase(labels.begin());
   return fmt::to_string(fmt::join(labels.rbegin(), labels.rend(), ","));
+}
+
+std::string without_session(const std::string& text, const boost::regex& session) {
+  try {
+    return boost::regex_replace(text, session, "$1$2");
+  } catch (const std::runtime_error&) {
+    fail(Fault::kUsage, "the URL repeats the start of a session id too often to be given a key");
+  }
 }
 
 std::string canonical_path(std::string_view escaped) {
@@ -80,7 +89,7 @@ std::string canonical_path(std::string_view escaped) {
       boost::regex(R"(^(.*/)\((?:[a-z]\([0-9a-z]{24}\))+\)/([^?]+\.aspx.*)$)"),
       boost::regex(R"(^(.*/)\([0-9a-z]{24}\)/([^?]+\.aspx.*)$)")};
   for (const boost::regex& session : sessions) {
-    if (path.find("/(") != std::string::npos) path = boost::regex_replace(path, session, "$1$2");
+    if (path.find("/(") != std::string::npos) path = without_session(path, session);
   }
   return path;
 }
@@ -94,7 +103,7 @@ std::string canonical_query(std::string_view escaped) {
                                       session("sid=[0-9a-z]{32}"), session("aspsessionid[a-z]{8}=[a-z]{24}"),
                                       session("cfid=[^&]+&cftoken=[^&]+")};
   for (const boost::regex& id : sessions) {
-    if (query.find("id") != std::string::npos) query = boost::regex_replace(query, id, "$1$2");
+    if (query.find("id") != std::string::npos) query = without_session(query, id);
   }
   std::vector<std::string_view> arguments = split_keeping_empty(query, '&');
   std::ranges::sort(arguments, {}, [](std::string_view argument) {
@@ -121,6 +130,8 @@ std::string_view take_until(std::string_view& text, std::string_view ends) {
 }
 
 }  // namespace
+
+std::string java_dns_key(std::string_view host) { return reverse_host(trimmed(host, "/"), true) + ")/"; }
 
 std::string to_surt(std::string_view url) {
   std::string clean(trimmed(url, " \t\r\n\v\f"));

@@ -6,11 +6,13 @@
 namespace prefixsort {
 namespace {
 
-void list(const ApiCall& call) { call.answer(tables_json(list_tables(call.client))); }
+void list(const ApiCall& call) {
+  serve_listing(call, [&] { return tables_json(list_tables(call.client)); });
+}
 
 void list_parts(const ApiCall& call) {
   serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
-    OpenTable table(call.client, call.names[0]);
+    OpenTable table(call.client, call.names[0], KeyBounds{}, std::nullopt, response.watcher());
     response.start(table.summary(), {});
     write_parts_json(table, [&](std::string_view text) { response.write(text); });
   });
@@ -27,7 +29,7 @@ void stream(const ApiCall& call, const Selection& selection) {
   const bool is_narrow = !selection.prefix.empty() || !selection.bounds.from.empty() || selection.bounds.to ||
                          selection.limit != UINT64_MAX;
   serve_read(call, is_narrow ? ReadKind::kLookup : ReadKind::kBulk, [&](ReadResponse& response) {
-    TableRead read(call.client, call.names[0], selection);
+    TableRead read(call.client, call.names[0], selection, response.watcher());
     response.start(read.summary(), {.content_type = "text/plain"});
     read.write_lines([&](std::string_view lines) { response.write(lines); });
   });

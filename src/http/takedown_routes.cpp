@@ -1,16 +1,18 @@
 #include "client/takedowns.h"
-#include "http/routes.h"
+#include "http/read_response.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kMaxJsonBytes = 256 << 10;
 
-void list(const ApiCall& call) { call.answer(takedowns_json(list_takedowns(call.client, call.names[0]))); }
+void list(const ApiCall& call) {
+  serve_listing(call, [&] { return takedowns_json(list_takedowns(call.client, call.names[0])); });
+}
 
-void add(const ApiCall& call) {
+pb::Takedown take_down(const ApiCall& call, const std::string& fields) {
   const Gateway::Slot turn = call.gateway.take_lookup_turn();
-  const Json body = call.read_fields(kMaxJsonBytes);
+  const Json body = parse_fields(fields);
   NewTakedown takedown(call.client, call.names[0]);
   std::string reason;
   for (const auto& [name, value] : body.items()) {
@@ -24,7 +26,11 @@ void add(const ApiCall& call) {
       if (name == "reason") reason = text;
     }
   }
-  call.answer(takedown_json(takedown.commit(reason)), 201);
+  return takedown.commit(reason);
+}
+
+void add(const ApiCall& call) {
+  call.answer(takedown_json(take_down(call, call.read_text(kMaxJsonBytes))), 201);
 }
 
 void lift(const ApiCall& call) {

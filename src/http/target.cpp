@@ -9,6 +9,10 @@
 namespace prefixsort {
 namespace {
 
+// Each takes a hundred bytes or so, before the token is checked.
+constexpr int kMostSteps = 64;
+constexpr int kMostParameters = 4096;
+
 // A plus is a space, as forms and most client libraries write it.
 std::string unescape(std::string_view text) {
   std::string plain;
@@ -54,9 +58,13 @@ Target::Target(std::string_view text) {
   if (const size_t slashes = text.find("://"); !text.starts_with('/') && slashes != std::string_view::npos)
     text.remove_prefix(std::min(text.find_first_of("/?", slashes + 3), text.size()));
   const size_t mark = std::min(text.find('?'), text.size());
+  if (std::ranges::count(text.substr(0, mark), '/') > kMostSteps)
+    fail(Fault::kMissing, "there is no such path; see docs/http.md");
   for (const std::string_view step : split(text.substr(0, mark), '/')) steps_.push_back(unescape(step));
   std::string query(text.substr(std::min(mark + 1, text.size())));
   if (auto url = take_alt_url(query)) parameters_.emplace("alt_url", *std::move(url));
+  if (std::ranges::count(query, '&') >= kMostParameters)
+    fail(Fault::kUsage, "a request may have {} parameters", kMostParameters);
   for (const std::string_view pair : split(query, '&')) {
     const size_t equals = std::min(pair.find('='), pair.size());
     const std::string name = unescape(pair.substr(0, equals));

@@ -1,11 +1,13 @@
 #include "client/versions.h"
-#include "http/routes.h"
+#include "http/read_response.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
 namespace {
 
-void list(const ApiCall& call) { call.answer(versions_json(list_versions(call.client, call.names[0]))); }
+void list(const ApiCall& call) {
+  serve_listing(call, [&] { return versions_json(list_versions(call.client, call.names[0])); });
+}
 
 void rollback(const ApiCall& call) {
   call.refuse_fields();

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/capped_memory.h"
 #include "base/clock.h"
 #include "base/error.h"
 
@@ -143,7 +144,10 @@ ConnectionPool& pool() {
 struct S3Call::State {
   std::string region;
   std::unique_ptr<Connection> connection;
-  http::response_parser<http::buffer_body> parser;
+  CappedMemory fields{
+      64 << 10, [this] { fail(Fault::kUnreachable, "{} sends too many headers", connection->authority()); }};
+  http::response_parser<http::buffer_body, std::pmr::polymorphic_allocator<char>> parser{
+      std::piecewise_construct, std::tuple(), std::tuple(&fields)};
 };
 
 S3Call::S3Call(const S3Request& request) : state_(std::make_unique<State>()) {

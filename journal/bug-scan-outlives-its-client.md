@@ -1,0 +1,11 @@
+# A CDX scan outlived its client
+
+**Found by** independent testing of 0.6.0, by a model. Two scans whose filters matched little kept their turns after their clients had left, and an upload got 503.
+
+**Cause.** A lost client was noticed only by writing.
+
+**Fix.** Every read reports its steps to a watcher, which looks at the socket ten times a second. That covers keys that a takedown hides, too. A client that has only closed its sending side looks the same, so it is given up only after 2 s in which nothing was sent.
+
+**Test.** `tests/cases/http/scan_outlives_its_client.py`.
+
+**Cost.** A client that half-closes gets no answer to a query that is silent for over 2 s.

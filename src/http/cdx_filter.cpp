@@ -1,0 +1,45 @@
+#include "http/cdx_filter.h"
+
+#include "base/error.h"
+#include "http/ascii.h"
+
+namespace prefixsort {
+
+// The two servers disagree. With a tilde, pywb matches a regular expression and wayback looks for the text.
+// With no sign it is the other way round, and here either will do unless the filter is known to be wayback's.
+CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(text)) {
+  constexpr size_t kMostBytes = 1 << 10;
+  if (text_.size() > kMostBytes) fail(Fault::kUsage, "a filter may have {} bytes", kMostBytes);
+  std::string_view rest = text_;
+  negated_ = take_prefix(rest, "!");
+  equals_ = take_prefix(rest, "=");
+  const bool has_tilde = !equals_ && take_prefix(rest, "~");
+  if (has_tilde && !negated_ && take_prefix(rest, "!")) negated_ = is_from_wayback = true;
+  const size_t colon = rest.find(':');
+  field_ = colon == std::string_view::npos ? "" : rest.substr(0, colon);
+  wanted_ = rest.substr(colon + 1);
+  if (is_digits(field_)) fail(Fault::kUsage, "the filter '{}' must name its field, not number it", text_);
+  is_from_wayback |= pywb_name(field_) != field_;
+  contains_ = !equals_ && has_tilde == is_from_wayback;
+  if (equals_ || (has_tilde && contains_)) return;
+  pattern_ = Pattern::compile(wanted_, has_tilde ? Pattern::Extent::kStart : Pattern::Extent::kWhole);
+  if (!pattern_ && !contains_) fail(Fault::kUsage, "the filter '{}' has no valid regular expression", text_);
+}
+
+bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {
+  if (field_.empty()) return holds(line.text(), time) != negated_;
+  if (holds(line.field(field_).value_or(""), time) != negated_) return true;
+  line.check_can_have(field_);
+  return false;
+}
+
+bool CdxFilter::holds(std::string_view value, MatchTime& time) const {
+  if (equals_) return value == wanted_;
+  if (contains_ && value.find(wanted_) != std::string_view::npos) return true;
+  const std::optional<bool> matches = pattern_ ? pattern_->matches(value, time) : false;
+  if (!matches)
+    fail(Fault::kUsage, "the filter '{}' takes too long, or too much memory, to match; simplify it", text_);
+  return *matches;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,84 @@
+"""Lines and URLs as other indexers write them are found, or the query is refused."""
+
+import json
+import socket
+
+import pytest
+from http_client import Api
+
+
+@pytest.fixture
+def ask(shared_cluster, tmp_path):
+    """Stores the lines, if any are given, and returns the lines of the answer."""
+    api = Api(shared_cluster)
+
+    def query(parameters, *lines, status=200):
+        if lines:
+            shared_cluster.run("submit", tmp_path.name, stdin=b"\n".join(lines))
+        answer = api.get(f"/v1/tables/{tmp_path.name}/cdx?{parameters}", status=status)
+        return answer.splitlines() if status == 200 else answer["error"]
+
+    return query
+
+
+def test_cdxj_that_is_not_clean_unicode_has_its_fields(ask):
+    paths = [rb"\\udce9", rb"\ud83d\ude00", rb"\udce9", b"\xe9"]
+    lines = [b'org,example)/ 2020 {"url": "/%s", "status": "200"}' % path for path in paths]
+    assert ask("url=example.org&filter==status:200", *lines) == lines
+    urls = [json.loads(line.decode("ascii"))["url"] for line in ask("url=example.org&output=json")]
+    assert urls == ["/\\udce9", "/\U0001f600", "/\ufffd", "/\ufffd"]
+
+
+@pytest.mark.parametrize("columns", [b"- - 5 6 f", b"- - 6 f", b"- 6 f"])
+def test_lines_with_resolved_revisits_have_their_fields(ask, columns):
+    line = b"org,example)/ 2020 u text/html 200 D %s 1 2 g" % columns
+    assert ask("url=example.org&filter==status:200&fl=filename,orig.filename", line) == [b"f g"]
+
+
+def test_no_line_is_left_out_for_a_field_that_is_not_understood(ask):
+    lines = [b"org,example)/ 202%d u text/html 200 D 5" % year for year in range(3)]
+    assert ask("url=example.org&filter=!method:POST", *lines) == lines
+    for parameter in "filter=stauts:200", "collapse=stauts":
+        assert "stauts" in ask(f"url=example.org&{parameter}", status=400)
+    assert "neither" in ask("url=example.org&filter=status:200", b"org,example)/ 2020 u 200", status=400)
+    lines = [b"org,example)/ 202%d {}" % year for year in range(3)]
+    assert ask("url=example.org&collapse=digest", *lines) == lines
+
+
+def test_filters_see_resolved_revisits(ask):
+    lines = [b"org,example)/ 2020 u text/html 200 D 5", b"org,example)/ 2021 u warc/revisit - D 5"]
+    query = "url=example.org&resolveRevisits=true&fl=timestamp"
+    assert ask(f"{query}&filter==status:200", *lines) == [b"2020", b"2021"]
+    assert ask(f"{query}&filter=!=status:200") == []
+
+
+def test_dns_records_of_java_indexers_are_found(ask):
+    record = b"org,example,www)/ 2007 dns:www.example.org text/dns 200 D 5"
+    page = b"org,example,www)/ 2008 http://www.example.org/ text/html 200 D 5"
+    assert ask("url=dns:www.example.org", record, page) == [record]
+
+
+def test_an_escaped_line_end_in_a_body_keeps_its_own_key_and_a_long_body_is_taken(ask):
+    lines = [b"org,example)/?q=%s 2020 {}" % value for value in (b"a%0ab", b"ab", b"%d1%85" * 4096)]
+    query = "url=example.org&alt_url=http://example.org/?q=%s&closest=2020"
+    assert ask(query % "a%0Ab", *lines) == lines[:1]
+    assert ask(query % ("%D1%85" * 4096)) == lines[2:]
+
+
+def test_a_resume_key_among_long_lines_finds_its_line_or_is_refused(ask):
+    lines = [b"org,example)/%s 202%d" % (b"a" * 2000, year) for year in range(3)]
+    query = "url=example.org/*&showResumeKey=true&fl=timestamp"
+    key = ask(f"{query}&limit=1", *lines)[-1].decode()
+    assert ask(f"{query}&resumeKey={key}", *lines[1:]) == [b"2021", b"2022"]
+    assert "no longer" in ask(f"{query}&resumeKey={key}", lines[0], lines[2], status=400)
+
+
+def test_http_1_0_gets_up_to_64_kib(shared_cluster, tmp_path):
+    keys = b"".join(b"k%06d\n" % number for number in range(8000))
+    shared_cluster.run("submit", tmp_path.name, stdin=keys)
+    api = Api(shared_cluster)
+    host, _, port = api.address.rpartition(":")
+    with socket.create_connection((host, int(port))) as connection:
+        head = f"GET /v1/tables/{tmp_path.name}/keys HTTP/1.0\r\nAuthorization: Bearer {api.token}\r\n\r\n"
+        connection.sendall(head.encode())
+        assert connection.makefile("rb").read().endswith(b"\r\n\r\n" + keys)

@@ -1,0 +1,92 @@
+"""No head, query or filter takes a node past its memory, or keeps it busy for long."""
+
+import json
+import random
+import re
+import socket
+import time
+from pathlib import Path
+from urllib.parse import urlencode
+
+import pytest
+from cluster_fixture import Cluster
+from http_client import Api
+
+LINES = [
+    b'org,example)/ 2020 {"url": "http://example.org/%s", "status": "200"}' % path
+    for path in (b"", b"a" * 3000, b"robots.txt")
+]
+
+
+@pytest.fixture(scope="module")
+def small(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("small"), nodes=3, memory="64M") as cluster:
+        cluster.run("submit", "t", stdin=b"\n".join(LINES))
+        yield cluster
+
+
+def peak_mib(cluster):
+    status = Path(f"/proc/{cluster.pid('n0')}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+
+def status_of(api, pieces):
+    """Each piece ends just inside a line, so that the parser takes it before the next comes."""
+    host, _, port = api.address.rpartition(":")
+    with socket.create_connection((host, int(port)), timeout=30) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for piece in pieces:
+            connection.sendall(piece)
+            time.sleep(0.005)
+        return int(connection.makefile("rb").readline().split()[1])
+
+
+def test_heads_and_trailers_are_counted_however_they_arrive(small):
+    api = Api(small)
+    fields = [b": " + b"v" * 7000 + b"\r\nX"] * 10
+    assert status_of(api, [b"GET /v1/tables HTTP/1.1\r\nX", *fields[:9], b": v\r\n\r\n"]) == 401
+    assert status_of(api, [b"GET /v1/tables HTTP/1.1\r\nX", *fields, b": v\r\n\r\n"]) == 431
+    put = f"PUT /v1/tables/u HTTP/1.1\r\nAuthorization: Bearer {api.token}\r\nTransfer-Encoding: chunked\r\n"
+    assert status_of(api, [put.encode() + b"\r\n2\r\na\n\r\n0\r\n" + b"a:\r\n" * 15_000 + b"\r\n"]) == 431
+
+
+def test_random_heads_are_refused_within_memory(small):
+    api, rng = Api(small), random.Random(1)
+    for _ in range(150):
+        size = rng.choice([10, 1000, 20_000])
+        steps, query, items = (rng.choice([b"", one * size]) for one in (b"/a", b"&a", b"a,"))
+        name = rng.choice([b"Cookie", b"Transfer-Encoding", b"Authorization", b"If-Match"])
+        more = b"".join(b"%x:\r\n" % at for at in range(rng.choice([0, size // 3])))
+        head = b"GET /v1%s?%s HTTP/1.1\r\n%s: %s\r\n%s\r\n" % (steps, query, name, items, more)
+        assert 400 <= status_of(api, [head]) < 500
+    assert peak_mib(small) < 40
+
+
+def search(api, expression):
+    query = urlencode({"url": "example.org", "filter": "~url:" + expression})
+    response = api.open("GET", f"/v1/tables/t/cdx?{query}")
+    return response.status, response.read().splitlines()
+
+
+def test_filters_mean_what_they_do_in_python(small):
+    for expression in r"(?!.*robots)", r".*(?<=\.txt)$", r".*/(a)\1", r"(?i)HTTP://\w+\.org/$", r"(?P<n>h)t":
+        wanted = [line for line in LINES if re.match(expression, json.loads(line[19:])["url"])]
+        assert wanted and search(Api(small), expression) == (200, wanted), expression
+
+
+def test_random_filters_end_soon_and_within_memory(small):
+    api, rng = Api(small), random.Random(1)
+    atoms = r". a .* a+ ^ \1 (?1) (?R) (*ACCEPT) (*SKIP) (?=.*x) [^x]{999} (*UTF)".split()
+
+    def expression(depth):
+        if depth == 0:
+            return rng.choice(atoms)
+        inner = rng.choice(["", "|"]).join(expression(rng.randrange(depth)) for _ in range(2))
+        return rng.choice(["(", "(?>", "(?:"]) + inner + ")" + rng.choice(["", "*", "+", "{9}"])
+
+    statuses = set()
+    for _ in range(60):
+        began = time.monotonic()
+        statuses.add(search(api, f"(.*){expression(4)}" + rng.choice(["", "[XY]"]))[0])
+        assert time.monotonic() - began < 20
+    assert statuses == {200, 400} and peak_mib(small) < 40
