@@ -101,15 +101,15 @@ bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& an
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers) {
   const Witnesses witnesses(answers);
   for (keeper::Rule& rule : *config.mutable_rules()) {
-    const auto is_half = [&](const NodeSet& set) {
-      return std::cmp_equal(2 * count_among(rule.keepers(), set), rule.keepers_size());
-    };
-    // Half of the keepers are no majority, but every majority had one of them.
-    if (rule.required().empty() && is_half(witnesses.lost) && is_half(witnesses.sound)) {
-      for (const NodeId node : rule.keepers())
-        if (witnesses.sound.contains(node)) rule.add_required(node);
-    }
     if (count_among(rule.required(), witnesses.lost) > 0) rule.clear_required();
+    // With no majority left, all that are left stand in for one.
+    const size_t size = rule.keepers_size();
+    const size_t left = size - count_among(rule.keepers(), witnesses.lost);
+    if (rule.required().empty() && left < majority_of(size) &&
+        count_among(rule.keepers(), witnesses.present) == left) {
+      for (const NodeId node : rule.keepers())
+        if (witnesses.present.contains(node)) rule.add_required(node);
+    }
   }
   return config;
 }
@@ -138,18 +138,23 @@ std::optional<keeper::Config> next_config(const keeper::Config& config, std::spa
   const NodeSet members = members_of(config);
   keeper::Rule rule = majority_config(wanted).rules(0);
   const auto is_ready = [&](NodeId node) { return members.contains(node) || health.level.contains(node); };
+  // Those that stand in for a majority go on doing so, until enough of the rest have been replaced.
+  if (!is_met(rule, health.level) && std::cmp_less(now.required_size(), majority_of(now.keepers_size())) &&
+      std::ranges::includes(rule.keepers(), now.required()))
+    *rule.mutable_required() = now.required();
   // A leader with an outdated file must not undo a change, and a new keeper counts only once it is filled.
   if (file_revision >= config.file_revision() && std::ranges::all_of(wanted, is_ready) &&
       is_met(rule, health.level)) {
     next.set_file_revision(file_revision);
   } else {
+    rule.clear_required();
     *rule.mutable_keepers() = now.keepers();
   }
   // A bare majority of an odd number could not restart by itself, unless it is on record that the rest are
   // out.
   const size_t size = rule.keepers_size();
   const size_t out = count_among(rule.keepers(), health.failed);
-  if (size % 2 == 1 && size - out == majority_of(size)) {
+  if (rule.required().empty() && size % 2 == 1 && size - out == majority_of(size)) {
     for (const NodeId node : rule.keepers())
       if (!health.failed.contains(node)) rule.add_required(node);
   }

@@ -47,12 +47,28 @@ TEST(Quorum, KeepersOnRecordAsTheOnlyOnesNeedNobodyElse) {
   EXPECT_TRUE(suffice("SxS", {0, 1}));
 }
 
-TEST(Quorum, HalfOfTheKeepersGoOnOnlyIfAllTheRestAreGivenUp) {
-  for (const char* enough : {"SSxx", "xVxV", "SSSxxx"}) EXPECT_TRUE(suffice(enough)) << enough;
-  for (const char* too_few : {"VVx-", "SExx", "SDxx", "Vxxx", "VVxxx", "VVVxx-"})
+TEST(Quorum, FewerThanMostKeepersGoOnOnlyIfAllTheRestAreGivenUp) {
+  for (const char* enough : {"SSxx", "xVxV", "SSSxxx", "SExx", "SDxx", "Sxx", "Vxxx", "VVxxx", "SSxxxx"})
+    EXPECT_TRUE(suffice(enough)) << enough;
+  for (const char* too_few : {"VVx-", "Vxx-", "VVxx-", "VVVxx-", "xxx"})
     EXPECT_FALSE(suffice(too_few)) << too_few;
   EXPECT_TRUE(suffice("SS--", {0, 1}));
   EXPECT_FALSE(suffice("V-VV", {0, 1}));
+  EXPECT_TRUE(suffice("Sxxx", {0, 1}));
+}
+
+TEST(Quorum, KeepersThatWereGivenUpAreReplacedOneAtATime) {
+  keeper::Config config = majority_config(first_nodes(6));
+  for (const NodeId left : {4, 5}) config.mutable_rules(0)->add_required(left);
+  const auto settle = [&](const std::vector<NodeId>& wanted, const KeeperHealth& health) {
+    while (auto next = next_config(config, wanted, 0, health)) config = *next;
+    EXPECT_EQ(members_of(config), NodeSet(wanted.begin(), wanted.end()));
+  };
+  settle({1, 2, 3, 4, 5, 6}, {.level = {4, 5, 6}, .failed = {0, 1, 2, 3}});
+  EXPECT_TRUE(is_write_quorum(config, {4, 5}));
+  EXPECT_FALSE(is_write_quorum(config, {1, 2, 3, 5, 6}));
+  settle({2, 3, 4, 5, 6, 7}, {.level = {4, 5, 6, 7}, .failed = {1, 2, 3}});
+  EXPECT_TRUE(config.rules(0).required().empty());
 }
 
 // The protocol in small. Each step lets a random set of keepers hear a leader, restarts one, or takes keeper

@@ -49,12 +49,12 @@ bool keepers_are_those_of(ClusterClient& client, const ClusterFile& cluster) {
   const NodeSet wanted(cluster.keepers.begin(), cluster.keepers.end());
   NodeSet agreeing;
   for (const auto& [node, answer] : ask_keepers(client, wanted)) {
-    keeper::Config config;
-    if (answer.verified() && config.ParseFromString(answer.config()) && config.rules_size() == 1 &&
-        members_of(config) == wanted)
-      agreeing.insert(node);
+    const keeper::Config config = parse_config(answer.config());
+    if (!answer.verified() || config.rules_size() != 1 || members_of(config) != wanted) continue;
+    agreeing.insert(node);
+    if (is_write_quorum(config, agreeing)) return true;
   }
-  return is_write_quorum(majority_config(cluster.keepers), agreeing);
+  return false;
 }
 
 }  // namespace
