@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "catalog/number_file.h"
@@ -26,11 +27,14 @@ uint64_t random_incarnation() {
 
 }  // namespace
 
-Keeper::Keeper(Path folder) : folder_(std::move(folder)), incarnation_(random_incarnation()) {}
+Keeper::Keeper(Path folder, int64_t believed_ms)
+    : folder_(std::move(folder)), incarnation_(random_incarnation()), believed_ms_(believed_ms) {}
 
 keeper::Answer Keeper::serve(const keeper::Request& request) {
   const std::scoped_lock lock(mutex_);
   if (!loaded_) load();
+  verified_ = verified_ && steady_ms() - called_ms_ < believed_ms_;
+  if (request.epoch() != 0 && request.epoch() >= promised_epoch()) called_ms_ = steady_ms();
   keeper::Answer answer;
   answer.set_accepted(act(request, answer));
   answer.set_promised_epoch(promised_epoch());

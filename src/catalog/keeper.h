@@ -14,7 +14,12 @@ namespace prefixsort {
 // latest leader that it has heard of. It also knows which founding the whole data folder belongs to.
 class Keeper {
  public:
-  explicit Keeper(Path folder);
+  // A keeper that has not restarted is believed only while leaders call it. Cut off for longer, it may have
+  // missed a write that another has since forgotten, by a snapshot with its memory. This outlasts an
+  // election, even one that waits for etcd to begin again.
+  static constexpr int64_t kBelievedMs = 90'000;
+
+  explicit Keeper(Path folder, int64_t believed_ms = kBelievedMs);
   static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
@@ -51,8 +56,10 @@ class Keeper {
   bool loaded_ = false;
   keeper::Standing standing_ = keeper::EMPTY;
   const uint64_t incarnation_;
+  const int64_t believed_ms_;
   bool verified_ = false;
-  NodeSet lost_;  // forgotten once a leader serves
+  int64_t called_ms_ = 0;  // by a leader
+  NodeSet lost_;           // forgotten once a leader serves
   uint64_t fenced_epoch_ = 0;
   std::optional<RecordLog> log_;
   uint64_t compact_bytes_ = 0;  // the log's size when it was last written afresh

@@ -166,7 +166,7 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
   const Charge charge = request == recent_.back().request ? charge_ : Charge{};
   lock.unlock();
   if (!std::exchange(known, true)) {
-    ask(keeper, {});
+    ask(keeper, new_request());
   } else if (request == nullptr) {
     send_everything(keeper);
   } else if (ask(keeper, *request, charge).accepted()) {

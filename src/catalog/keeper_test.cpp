@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 namespace prefixsort {
 namespace {
@@ -16,7 +17,7 @@ class KeeperTest : public testing::Test {
   }
   ~KeeperTest() override { remove_all(folder_); }
 
-  void restart() { keeper_.emplace(folder_); }
+  void restart(int64_t believed_ms = Keeper::kBelievedMs) { keeper_.emplace(folder_, believed_ms); }
   keeper::Answer inspect() { return keeper_->serve({}); }
   keeper::Answer serve(const keeper::Request& request) { return keeper_->serve(request); }
   void scrub() { keeper_->scrub(); }
@@ -57,6 +58,26 @@ class KeeperTest : public testing::Test {
   Path folder_;
   std::optional<Keeper> keeper_;
 };
+
+TEST_F(KeeperTest, IsNotBelievedOnceNoLeaderHasCalledForLong) {
+  using namespace std::chrono_literals;
+  restart(1000);
+  ASSERT_TRUE(install({1, 1}, {{"a", "1"}}));
+  keeper::Request request;
+  request.set_epoch(1);
+  request.set_verify(inspect().incarnation());
+  ASSERT_TRUE(serve(request).verified());
+  request.clear_verify();
+  for (int probe = 0; probe < 12; ++probe) {
+    std::this_thread::sleep_for(100ms);
+    EXPECT_TRUE(serve(request).verified());
+  }
+  for (int probe = 0; probe < 11; ++probe) {
+    std::this_thread::sleep_for(100ms);
+    inspect();
+  }
+  EXPECT_FALSE(serve(request).verified());
+}
 
 TEST_F(KeeperTest, GrantsAnEpochOnceAndThenRefusesEarlierLeaders) {
   ASSERT_TRUE(install({1, 1}, {{"a", "1"}}));

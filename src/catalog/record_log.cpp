@@ -119,6 +119,7 @@ RecordMap RecordLog::replay(std::string_view bytes, Stamp expected) {
 
 void RecordLog::check() const {
   const File file = File::open(file_.path());
+  file.drop_cache();  // or rot on the disk would show only after a reboot
   if (file.read_at(0, kHeadBytes) != head_for(file) ||
       scan_file(file, size_bytes_, [](keeper::Entry&) {}).offset != size_bytes_)
     fail(Fault::kCorrupt, "{} is damaged", file.path().string());
