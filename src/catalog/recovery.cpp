@@ -193,6 +193,10 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,
                    .config = without_lost_keepers(known.config, fenced)};
   result.config.set_founding(founding);
+  // A cluster that was moved may have a new cluster file, whose revisions begin again.
+  if (std::ranges::none_of(fenced,
+                           [](const auto& entry) { return entry.second.standing() == keeper::SOUND; }))
+    result.config.clear_file_revision();
   result.head = {epoch, result.previous.sequence + 1};
   if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2) {
     keeper::Gap& gap = *result.config.add_gaps();

@@ -1,0 +1,75 @@
+"""The steps of docs/backup.md, with the commands that the page itself gives."""
+
+import json
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster_fixture import Hosts, wait_until
+
+PAGE = (Path(__file__).parent.parent / "docs" / "backup.md").read_text()
+MACHINES = range(4)
+FIRST = [b"org,host%d)/%05d\n" % (host, page) for host in range(4) for page in range(500)]
+SECOND = sorted(FIRST + [b"org,host1)/added\n"])
+
+
+def follow(section, hosts, backups):
+    """Runs the section's `tar` and `rm` lines on every host."""
+    text = PAGE.split(f"## {section}\n")[1].split("\n## ")[0]
+    script = "\n".join(re.findall(r"^ {4,}((?:tar|rm) .*)", text, re.MULTILINE))
+    assert "tar" in script
+    for machine in MACHINES:
+        own = script.replace("etcd-*", f"etcd-m{machine}").replace("n0", f"n{machine}")
+        own = own.replace("/var/lib/prefixsort", str(hosts.folder / "data")).replace("/backup", str(backups))
+        subprocess.run(["sh", "-ec", own], check=True)
+
+
+def stop(hosts):
+    for process in hosts.processes.values():
+        process.terminate()
+    for process in hosts.processes.values():
+        process.wait()
+    hosts.processes.clear()
+
+
+@pytest.mark.parametrize("place", ["same hosts", "new hosts"])
+def test_a_backup_restores_every_table_version_dataset_and_takedown(make_hosts, tmp_path, place):
+    hosts = make_hosts(len(MACHINES))
+    for keys in (FIRST, SECOND):
+        hosts.run("submit", "t", "-", stdin=b"".join(keys))
+    hosts.run("load", "d", "-", stdin=b"b\na\n")
+    hosts.run("takedown", "add", "t", "--prefix", "org,host3)")
+    stop(hosts)
+    (backups := tmp_path / "backups").mkdir()
+    follow("Back up", hosts, backups)
+
+    hosts.start(*MACHINES)
+    hosts.run("submit", "later", "-", stdin=b"x\n")
+    hosts.run("rm", "t")
+    stop(hosts)
+    if place == "new hosts":
+        shutil.rmtree(hosts.folder / "data")
+        (tmp_path / "new").mkdir()
+        hosts = Hosts(tmp_path / "new", len(MACHINES))
+    with hosts:
+        hosts.start(*MACHINES)  # new hosts may have been tried out
+        hosts.await_healthy()
+        stop(hosts)
+        follow("Restore", hosts, backups)
+        hosts.start(*MACHINES)
+        hosts.await_healthy()
+
+        def tables():
+            return json.loads(hosts.run("ls", "--json").stdout)["tables"]
+
+        assert [table["name"] for table in tables()] == ["t"]
+        assert hosts.run("cat", "t").stdout == b"".join(SECOND[:-500])
+        assert hosts.run("cat", "t@1").stdout == b"".join(FIRST[:-500])
+        wait_until(lambda: b"mirrored" in hosts.run("ls").stdout, "the mirror")
+        hosts.run("verify", "t")
+        assert not any(node["later_records"] for node in hosts.status()["nodes"])
+        hosts.destroy(0)
+        hosts.run("submit", "again", "--dataset", "d")
+        assert hosts.run("cat", "again").stdout == b"a\nb\n"
