@@ -24,6 +24,14 @@ void Reserve::refill(uint64_t bytes) const {
   }
 }
 
+bool Reserve::release(uint64_t bytes) const {
+  std::error_code error;
+  const uint64_t held_bytes = fs::file_size(path_, error);
+  if (error || held_bytes == 0) return false;
+  fs::resize_file(path_, held_bytes - std::min(held_bytes, bytes), error);
+  return !error;
+}
+
 // It is released in small steps, since whatever filled the disk would take the rest.
 void Reserve::draw_for(const std::function<void()>& write) const {
   for (uint64_t step_bytes = 8 << 10;; step_bytes *= 2) {
@@ -31,11 +39,7 @@ void Reserve::draw_for(const std::function<void()>& write) const {
       write();
       return;
     } catch (const Error& refusal) {
-      std::error_code error;
-      const uint64_t held_bytes = fs::file_size(path_, error);
-      if (refusal.fault() != Fault::kDisk || error || held_bytes == 0) throw;
-      fs::resize_file(path_, held_bytes - std::min(held_bytes, step_bytes), error);
-      if (error) throw;
+      if (refusal.fault() != Fault::kDisk || !release(step_bytes)) throw;
     }
   }
 }

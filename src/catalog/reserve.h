@@ -16,6 +16,8 @@ class Reserve {
   void refill(uint64_t bytes) const;
   // Runs `write`, and again with more of the space released for as long as the disk refuses it.
   void draw_for(const std::function<void()>& write) const;
+  // Gives up to so many bytes back to the disk. False if there are none left.
+  bool release(uint64_t bytes) const;
 
  private:
   Path path_;

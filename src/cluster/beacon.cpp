@@ -49,17 +49,18 @@ Beacon::~Beacon() {
 
 Beacons count_beacons(const ClusterFile& cluster) {
   struct Visit {
+    size_t member = 0;
     Socket socket;
     EtcdDisk disk = EtcdDisk::kOwn;
   };
   boost::asio::io_context io{1};
   std::deque<Visit> visits;
-  for (const EtcdConfig& member : cluster.etcd) {
-    const auto [host, port] = split_address(member.beacon_address);
+  for (size_t member = 0; member < cluster.etcd.size(); ++member) {
+    const auto [host, port] = split_address(cluster.etcd[member].beacon_address);
     error_code error;
     const auto found = Resolver(io).resolve(host, std::to_string(port), Resolver::numeric_service, error);
     if (error) continue;
-    Visit& visit = visits.emplace_back(Visit{Socket(io)});
+    Visit& visit = visits.emplace_back(Visit{member, Socket(io)});
     visit.socket.async_connect(choose_endpoint(found), [&visit](error_code refusal) {
       if (!refusal)
         visit.socket.async_receive(boost::asio::buffer(&visit.disk, 1), [](error_code, size_t) {});
@@ -70,6 +71,7 @@ Beacons count_beacons(const ClusterFile& cluster) {
   for (const Visit& visit : visits) {
     if (visit.disk == EtcdDisk::kEmpty) ++beacons.empty;
     if (visit.disk == EtcdDisk::kCopy) ++beacons.copies;
+    if (visit.disk == EtcdDisk::kEmpty || visit.disk == EtcdDisk::kCopy) beacons.members.insert(visit.member);
   }
   return beacons;
 }

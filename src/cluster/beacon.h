@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "catalog/cluster_file.h"
@@ -26,7 +27,8 @@ class Beacon {
 struct Beacons {
   size_t empty = 0;
   size_t copies = 0;
-  size_t total() const { return empty + copies; }
+  std::set<size_t> members;
+  size_t total() const { return members.size(); }
 };
 Beacons count_beacons(const ClusterFile& cluster);
 

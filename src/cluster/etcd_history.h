@@ -14,6 +14,8 @@ class EtcdHistoryCheck {
 
   // What shows that the running member has parted from a majority of all members, if anything does.
   std::optional<std::string> find_split();
+  // Whether its etcd runs, even if it does not serve.
+  bool answers_peers(size_t member) const;
 
  private:
   struct View {
@@ -23,7 +25,6 @@ class EtcdHistoryCheck {
   View read(size_t member, bool needs_quorum, uint64_t revision = 0);
   bool contradicts(size_t peer);
   bool is_stuck();
-  bool answers_peers(size_t member) const;
 
   const ClusterFile& cluster_;
   size_t index_;

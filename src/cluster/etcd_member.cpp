@@ -10,7 +10,9 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "catalog/cluster_watch.h"
+#include "cluster/etcd_outage.h"
 #include "cluster/etcd_program.h"
+#include "cluster/etcd_reserve.h"
 #include "cluster/etcd_setup.h"
 #include "cluster/local_files.h"
 
@@ -26,6 +28,7 @@ constexpr int64_t kFirstAuditMs = 1000;
 constexpr int64_t kAuditGapMs = 4000;
 // Members that are just starting still show their beacons, and must be given time to elect.
 constexpr int64_t kAbandonAfterMs = 5000;
+constexpr const char* kNeverSettles = "most members run, but for a long time none has served";
 constexpr const char* kRemoved = "it is no longer in etcd's member list";
 
 }  // namespace
@@ -110,6 +113,7 @@ class EtcdMember::Supervisor {
   }
 
   std::optional<EtcdSetup::Command> decide() {
+    if (failed_starts_ > 0 && must_begin_again()) abandon_disk(kNeverSettles);
     const EtcdDisk disk = setup_->disk();
     if (disk == EtcdDisk::kOwn) {
       const bool has_doubts = !disk_fault_.empty() || failed_starts_ > 0;
@@ -125,13 +129,19 @@ class EtcdMember::Supervisor {
     const int64_t start_ms = steady_ms();
     do {
       const Beacons beacons = count_beacons(cluster_);
-      if (beacons.total() == cluster_.etcd.size() && beacons.copies < majority()) {
+      const bool are_all_here = beacons.total() == cluster_.etcd.size() && beacons.copies < majority();
+      if (are_all_here || (outage_.is_known_to_all() && beacons.empty >= majority())) {
+        outage_.end();
         setup_->set_disk_aside();
         return setup_->command(minor_version_);
       }
       if (disk == EtcdDisk::kCopy && beacons.copies >= majority()) return setup_->command(minor_version_);
       if (const std::optional<size_t> peer = setup_->find_serving_peer())
         return rejoin(*peer, "it has no files of its own");
+      if (must_begin_again() && disk == EtcdDisk::kCopy) {
+        abandon_disk(kNeverSettles);
+        break;
+      }
     } while (pause(steady_ms() - start_ms < kEagerMs ? kPollMs : kSlowPollMs) && follow_file());
     return std::nullopt;
   }
@@ -159,7 +169,12 @@ class EtcdMember::Supervisor {
     ++failed_starts_;
     last_end_ = fmt::format("exited with code {}: {}", WEXITSTATUS(*status), etcd.last_words());
     log("etcd_exited", "{}", last_end_);
-    if (etcd.blames_its_files()) disk_fault_ = "etcd reports that its files are damaged or old";
+    is_damaged_ = etcd.blames_its_files();
+    if (is_damaged_) disk_fault_ = "etcd reports that its files are damaged or old";
+    if (reserve_.make_room(config().dir, etcd)) {
+      log("etcd_reserve_used", "the disk of {} is full: free some space", config().dir.string());
+      failed_starts_ = 0;
+    }
     return End::kExited;
   }
 
@@ -168,7 +183,7 @@ class EtcdMember::Supervisor {
     bool has_served = false;
     int vain_audits = 0;
     int64_t hopeful_ms = steady_ms();
-    int64_t next_audit_ms = steady_ms() + kFirstAuditMs;
+    int64_t next_audit_ms = steady_ms() + (setup_->disk() == EtcdDisk::kOwn ? kFirstAuditMs : kAuditGapMs);
     while (pause(has_served ? kSlowPollMs : kPollMs)) {
       if (const std::optional<int> status = etcd.poll()) return status;
       // A member that is being replaced serves on, until its successor removes it.
@@ -176,11 +191,19 @@ class EtcdMember::Supervisor {
       if (!has_served && setup_->serves() && setup_->mark_disk_as_own()) {
         has_served = has_ever_served_ = true;
         failed_starts_ = 0;
+        is_damaged_ = false;
+        outage_.end();
         beacon_.reset();
       }
       if (has_served) setup_->reserve_space();
       if (has_served && must_restart_to_distrust(authorities)) break;
-      if (steady_ms() >= next_audit_ms && setup_->disk() == EtcdDisk::kOwn) {
+      if (steady_ms() >= next_audit_ms) {
+        if (has_served) reserve_.refill(config().dir);
+        if (must_begin_again()) {
+          etcd.process().send(SIGKILL);
+          abandon_disk(kNeverSettles);
+          break;
+        }
         disk_fault_ = audit();
         if (!disk_fault_.empty()) break;
         setup_->clear_space_alarm();
@@ -196,11 +219,20 @@ class EtcdMember::Supervisor {
       if (!quorum_is_lost_for_good()) hopeful_ms = steady_ms();
       if (steady_ms() - hopeful_ms < kAbandonAfterMs) continue;
       etcd.process().send(SIGKILL);
-      setup_->set_disk_aside();
-      log("etcd_abandoned", "most members have lost their disks: starting over, from the keepers' records");
+      abandon_disk("most members have lost their disks");
       break;
     }
     return std::nullopt;
+  }
+
+  bool must_begin_again() {
+    outage_.look(*watch_.get(), *setup_, is_damaged_);
+    return outage_.is_hopeless();
+  }
+
+  void abandon_disk(std::string_view reason) {
+    setup_->set_disk_aside();
+    log("etcd_abandoned", "{}: starting over, from the keepers' records", reason);
   }
 
   // What shows that the running member's disk is of no use, if anything does.
@@ -238,7 +270,10 @@ class EtcdMember::Supervisor {
   int minor_version_ = 0;
   int failed_starts_ = 0;  // exits since it last served
   bool has_ever_served_ = false;
-  std::string disk_fault_;  // the evidence against its own disk
+  std::string disk_fault_;   // the evidence against its own disk
+  bool is_damaged_ = false;  // by what etcd said as it last exited
+  EtcdOutage outage_;
+  EtcdReserve reserve_;
   std::string last_end_;
   std::mutex mutex_;
   std::condition_variable wake_;

@@ -11,14 +11,16 @@ namespace prefixsort {
 //
 //   its disk      the others                    it
 //   its own       anything                      starts from the disk, and again whenever etcd exits
-//   its own       have a quorum, and the disk   is removed, sets its files aside and is added anew
+//   anything      have a quorum, and the disk   is removed, sets its files aside and is added anew
 //                 is shown to be of no use
-//   its own       elect it, and nobody serves   stops for a moment, so that they elect another
 //   not its own   have a quorum                 the same
+//   anything      elect it, and nobody serves   stops for a moment, so that they elect another
 //   a copy        most have copies too          starts from the disk: the whole cluster was moved
 //   not its own   none has its own              founds a new etcd, which the next leader fills
 //   not its own   anything else                 waits
 //   its own       most don't, so no quorum      sets its files aside, so that all can found a new etcd
+//   anything      most run, but none serves     the same, if the keepers have a quorum. Most members are then
+//                 for long (EtcdOutage)         enough to found it
 //
 // A disk is shown to be of no use if etcd ends by reporting damage or lost entries, if the member is no
 // longer in etcd's list, or by EtcdHistoryCheck. An exit alone shows nothing.

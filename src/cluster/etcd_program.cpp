@@ -97,6 +97,13 @@ std::string EtcdRun::last_words() const {
 
 bool EtcdRun::blames_its_files() const { return reports_damage(tail_); }
 
+bool EtcdRun::reports_full_disk() const {
+  return tail_.find("no space left on device") != std::string::npos ||
+         tail_.find("disk quota exceeded") != std::string::npos;
+}
+
+bool EtcdRun::could_not_repair() const { return tail_.find("failed to repair WAL") != std::string::npos; }
+
 int etcd_minor_version() {
   File output;
   const Process process = start_piped({"etcd", "--version"}, output);

@@ -24,6 +24,9 @@ class EtcdRun {
   std::string last_words() const;
   // Whether it has said that its files are damaged, or lack entries that it once acknowledged.
   bool blames_its_files() const;
+  bool reports_full_disk() const;
+  // A torn write in its log. It does not say why.
+  bool could_not_repair() const;
 
  private:
   File output_;

@@ -3,6 +3,7 @@
 //   member/             etcd's own files
 //   joined              "1 " | this file's identity | LF; written once the member has served from them
 //   id                  its id in etcd's member list
+//   reserve             disk space for etcd: see etcd_reserve.h
 //   member.old/         the last files that had served and were set aside
 //   member.unfinished/  the last that were set aside before they had served
 #include "cluster/etcd_setup.h"
@@ -16,6 +17,7 @@
 #include "base/log.h"
 #include "catalog/file_identity.h"
 #include "catalog/host_port.h"
+#include "cluster/etcd_reserve.h"
 
 namespace prefixsort {
 namespace {
@@ -80,6 +82,7 @@ void EtcdSetup::set_disk_aside() const {
   if (exists(folder / kDataName)) {
     const Path aside = folder / (disk() == EtcdDisk::kEmpty ? "member.unfinished" : "member.old");
     remove_all(aside);
+    delete_unused_logs(folder);
     rename(folder / kDataName, aside);
     log("etcd_files_set_aside", "in {}, which may be deleted once the cluster is healthy", aside.string());
   }
@@ -177,6 +180,14 @@ bool EtcdSetup::has_turn_to_restart() {
                           : etcd_.member_serves(member)))
       return false;
   return true;
+}
+
+size_t EtcdSetup::count_running() {
+  const Beacons beacons = count_beacons(cluster_);
+  size_t running = 0;
+  for (size_t member = 0; member < cluster_.etcd.size(); ++member)
+    if (member == index_ || beacons.members.contains(member) || history_.answers_peers(member)) ++running;
+  return running;
 }
 
 void EtcdSetup::hand_over() {

@@ -37,6 +37,8 @@ class EtcdSetup {
   void expel();
   // Whether another member takes this one for its leader, although none serves.
   bool leads_in_vain();
+  // The members that run or wait to, whether or not they serve. This one always counts.
+  size_t count_running();
   // Whether all members serve, and those before this one have restarted to forget an old authority.
   bool has_turn_to_restart();
   // If this member leads etcd, lets another take over.

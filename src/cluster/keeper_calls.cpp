@@ -27,6 +27,20 @@ bool has_caught_up(NodeId keeper, const keeper::Answer& answer) {
          std::ranges::all_of(config.rules(), counts);
 }
 
+bool keepers_hold_catalog(const ClusterFile& cluster) {
+  ClusterClient client(cluster);
+  // After a restore, the records may name other keepers than the file.
+  NodeSet asked(cluster.keepers.begin(), cluster.keepers.end());
+  KeeperAnswers answers = ask_keepers(client, asked);
+  NodeSet others;
+  for (const auto& [node, answer] : answers) others.merge(members_of(parse_config(answer.config())));
+  std::erase_if(others, [&](NodeId node) { return asked.contains(node); });
+  answers.merge(ask_keepers(client, others));
+  return std::ranges::any_of(answers, [&](const auto& entry) {
+    return entry.second.stamp().epoch() > 0 && is_read_quorum(parse_config(entry.second.config()), answers);
+  });
+}
+
 namespace {
 
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.

@@ -11,6 +11,9 @@ KeeperAnswers ask_keepers(ClusterClient& client, const NodeSet& nodes, const kee
 // Whether this keeper has the last write and counts towards the next, so that another may stop.
 bool has_caught_up(NodeId keeper, const keeper::Answer& answer);
 
+// Whether the keepers that answer have records, and are enough for a new leader.
+bool keepers_hold_catalog(const ClusterFile& cluster);
+
 // Throws if one of the nodes answers.
 void require_absent(const ClusterFile& cluster, const NodeSet& lost);
 // Tells the keepers that those on `lost` are gone for good, and waits for a leader.

@@ -95,10 +95,10 @@ def mount_bindfs(folder):
 class Disk:
     """One ext4 image that holds a machine's node folder and its etcd folder, as one data disk does."""
 
-    def __init__(self, cluster, machine):
+    def __init__(self, cluster, machine, megabytes=256):
         self.top = f"{cluster.folder}/disk{machine}"
         self.image, self.folders = self.top + ".img", cluster.disk(machine)
-        make_ext4(self.image, 256, "-m 0 -b 4096")
+        make_ext4(self.image, megabytes, "-m 0 -b 4096")
         self.mount()
 
     def mount(self):
