@@ -67,12 +67,11 @@ struct Network::State {
                  std::bind_front(&State::works_again, this)}};
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
-  bool stopping = false;
   std::thread thread;
 };
 
 void Network::State::call(NodeId peer, std::string request, CallOptions options, Callback done) {
-  if (stopping) return done({.error = Error(Fault::kUnreachable, kShuttingDown)});
+  if (context.stopping) return done({.error = Error(Fault::kUnreachable, kShuttingDown)});
   if (request.size() > kMaxMessageBytes) return done({.error = oversized(request.size())});
   if (peer == context.options.self.node) return to_self->call(std::move(request), options, std::move(done));
   Call call{peer, std::move(request), options, std::move(done)};
@@ -113,7 +112,7 @@ void Network::State::send_waiting(Lane lane) {
 }
 
 void Network::State::dial(NodeId peer, Charge charge) {
-  if (stopping || connection_to(peer, Lane::kMain)) return;
+  if (context.stopping || connection_to(peer, Lane::kMain)) return;
   (dialed[Lane::kMain][peer] = std::make_shared<DialedConnection>(context, peer, charge))->dial();
 }
 
@@ -164,7 +163,7 @@ bool Network::State::works_again(NodeId peer, int64_t since_ms) {
 
 // One at a time, so that a flood of connections gives way to those that are open.
 void Network::State::accept() try {
-  if (stopping) return;
+  if (context.stopping) return;
   const auto resume = [this](auto...) { accept(); };
   std::optional<Socket> socket = accept_from(listener);
   if (!socket) return listener.async_wait(Socket::wait_read, resume);
@@ -176,7 +175,7 @@ void Network::State::accept() try {
 }
 
 void Network::State::tick() {
-  if (stopping) return;
+  if (context.stopping) return;
   const int64_t now_ms = steady_ms();
   const bool listens = !context.options.listen.empty();
   const std::vector<std::string> secrets = listens ? context.options.secrets() : std::vector<std::string>();
@@ -193,7 +192,7 @@ void Network::State::tick() {
 
 // With nothing left to wait for, the thread then ends.
 void Network::State::stop() {
-  stopping = true;
+  context.stopping = true;
   ticker.cancel();
   close_socket(listener);
   while (!context.connections.empty()) (*context.connections.begin())->close(kShuttingDown);
@@ -258,6 +257,17 @@ void Network::disconnect(NodeId peer) {
   });
 }
 
+void Network::check_ended(NodeId peer, std::function<void()> ended) {
+  // What it had sent on its other connections may be read this much later.
+  constexpr int64_t kTrailingMs = 1000;
+  state_->post([state = state_.get(), peer, ended = std::move(ended)] {
+    NetworkContext& context = state->context;
+    const auto hung_up = context.hung_up_ms.find(peer);
+    if (hung_up == context.hung_up_ms.end() || context.heard_ms[peer] > hung_up->second + kTrailingMs) return;
+    context.refused_ms[peer] > hung_up->second + kTrailingMs ? ended() : state->dial(peer, {});
+  });
+}
+
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
 
 uint16_t Network::port() const { return state_->port; }
@@ -265,7 +275,7 @@ uint16_t Network::port() const { return state_->port; }
 Meter& Network::meter() { return state_->context.meter; }
 
 Network::Statistics Network::statistics() const {
-  return {state_->context.connection_count, state_->context.messages_sent};
+  return {state_->context.connection_count, state_->context.messages_sent, state_->context.breaks};
 }
 
 }  // namespace prefixsort

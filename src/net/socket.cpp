@@ -93,6 +93,11 @@ std::optional<Socket> accept_from(Socket& listener) {
 // The moved-to socket's destructor closes it, and never throws.
 void close_socket(Socket& socket) { const Socket closing(std::move(socket)); }
 
+void forgo_orderly_close(Socket& socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
 void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);

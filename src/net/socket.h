@@ -34,6 +34,8 @@ void listen_on(Socket& listener, const std::string& address);
 std::optional<Socket> accept_from(Socket& listener);
 
 void close_socket(Socket& socket);
+// Closing it will then send a reset, and drop what is unsent.
+void forgo_orderly_close(Socket& socket);
 
 void tune_connection(Socket& socket);
 // The socket counts as readable only once it holds so many bytes, or has ended. A read still takes fewer.

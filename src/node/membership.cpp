@@ -92,6 +92,8 @@ pb::Heartbeat Membership::take_heartbeat() {
   beat.set_bottleneck(bottleneck_);
   beat.set_tasks(static_cast<uint32_t>(node_.tasks.count()));
   beat.set_connections(static_cast<uint32_t>(node_.network.statistics().connections));
+  const uint64_t breaks = node_.network.statistics().breaks;
+  beat.set_connection_broke(told_breaks_.exchange(breaks) != breaks);
   beat.set_memory_bytes(resident_bytes());
   beat.set_cpu_ms(process_cpu_ms());
   beat.set_input_bytes(node_.input_bytes);

@@ -60,6 +60,7 @@ class Membership {
   std::atomic<bool> stopping_ = false;
   int64_t ticked_ms_ = steady_ms();
   int64_t stopped_ms_ = 0;
+  std::atomic<uint64_t> told_breaks_ = 0;
   UsageReading usage_{ticked_ms_, process_cpu_ms(), core_ticks()};
   std::atomic<pb::Bottleneck> bottleneck_ = pb::BOTTLENECK_NONE;
   std::mutex election_mutex_;
