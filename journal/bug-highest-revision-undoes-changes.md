@@ -9,8 +9,7 @@ A `sync` beside `rotate --finish` kept the old token valid, and two rotations at
 from their latest bundle, and starts again if it is overtaken. A bundle lists its ancestors, so a try that took effect after all is not applied twice. Each folder records the bundle that it
 last installed, which tells an edit from an old copy. An edit of an old revision is set aside, and the command fails. A `sync` with no edit makes no revision.
 
-A newly elected leader first fetches from the keepers, since it may have been down during the last change. That was only read, and never seen. A starting node does so too,
-so an address that was edited meanwhile needs no second restart.
+A starting node first fetches from the keepers, so an address that was edited meanwhile needs no second restart.
 
 **Rejected.** Keeping the file in the catalogue: `add` and `recover` must change it when there is no catalogue. For the same reason those two go on without a majority,
 and their revisions rank below any that had one. Breaking ties by checksum between hosts: it would overwrite files that were edited on each host before the first start.

@@ -5,7 +5,7 @@
 **Cause.** A refused handshake looked like a node that is down.
 
 **Fix.** A reply says whether the peer refused the handshake, for its secret, release, TLS setting or address. A command that all nodes refuse fails before it changes its own copy.
-One that some refuse fails after it, and names them.
+One that some refuse fails after it, and names them. `cluster status` gives the reason too, in place of its advice to recover.
 
 **Tests.** The case `operator/revoked-copy-success`; `tests/test_cluster_file.py`.
 

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from cluster_fixture import BINARY, run, wait_until
+from placed_input import place
 
 
 def copy_of(hosts, name):
@@ -130,6 +131,8 @@ def test_a_rotation_that_is_killed_at_each_rename_in_turn_is_finished_by_the_sam
     assert not set(secrets_of(old)) & set(secrets_of(hosts.file))
     assert [secrets_of(hosts.file_of(machine)) for machine in range(3)] == [secrets_of(hosts.file)] * 3
     assert b"secret differs" in cluster_command(old, "sync").stderr
+    status = cluster_command(old, "status").stderr
+    assert b"secret differs" in status and b"recover" not in status
     hosts.await_healthy()
 
 
@@ -140,3 +143,28 @@ def test_a_leader_that_cannot_use_its_secrets_says_so_and_gives_way(make_hosts):
     wait_until(lambda: hosts.status()["leader"] not in (leader, None), "another leader")
     assert "secrets_unreadable" in hosts.log(int(leader[1:]))
     assert b"other users may read" in hosts.run("cluster", "sync", check=False).stderr
+
+
+def test_a_node_that_was_retired_while_down_and_returns_is_left_out_only_if_someone_says_so(make_cluster):
+    cluster = make_cluster(nodes=5)
+    pattern = place(cluster, "keys", [[b"key %d" % node] for node in range(5)])
+    cluster.run("submit", "t", "--local", pattern, "--mirror", "before-commit")
+    cluster.kill("n4")
+    cluster.run("cluster", "drain", "n4")
+    cluster.up()
+    for verb in ("submit", "merge", "load"):
+        assert b"drain n4 --undo" in cluster.run(verb, "t", "--local", pattern, check=False).stderr
+    cluster.run("submit", "t", "--local", pattern, "--nodes", "^n4")
+    cluster.run("cluster", "drain", "n4", "--retire")
+    cluster.run("submit", "t", "--local", pattern)
+    assert cluster.run("cat", "t").stdout.count(b"\n") == 4
+
+
+def test_a_drain_that_fails_does_not_retire_its_node(make_cluster):
+    cluster = make_cluster(nodes=6)
+    cluster.run("submit", "t", "-", "--mirror", "before-commit", stdin=b"a\n")
+    dead = cluster.json("ls", "t", "--json")["parts"][0]["nodes"]
+    cluster.pause(*dead)
+    cluster.destroy(*dead)
+    assert cluster.run("cluster", "drain", dead[0], check=False, timeout=60).returncode == 1
+    assert not any(node["retired"] for node in cluster.status()["nodes"])

@@ -84,6 +84,9 @@ void check_machines(const ClusterFile& cluster) {
     check_unique(taken, member.machine, "etcd machine");
     if (!machines.contains(member.machine))
       fail(Fault::kUsage, "the etcd machine '{}' has no node: name one that has", member.machine);
+    if (cluster.nodes[cluster.node_of(member)].machine != member.machine)
+      fail(Fault::kUsage, "the etcd of '{}' names a node of another machine: name one of its own",
+           member.machine);
   }
 }
 
@@ -168,11 +171,12 @@ void read_fields(const Field& file, ClusterFile& cluster) {
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
                              node.text_or_empty("http_address"), node["dir"].path_from(folder),
                              node.flag("drained"), node.text_or_empty("rack"), node.flag("retired"),
-                             node["dir"].is_relative_path()});
+                             node["dir"].is_relative_path(), node.flag("retired_while_down")});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
                             member["dir"].path_from(folder), member["beacon_address"].text(),
-                            member.number_or_zero("since_revision"), member["dir"].is_relative_path()});
+                            member.number_or_zero("since_revision"), member["dir"].is_relative_path(),
+                            member.text_or_empty("node")});
   for (const Field& name : file["keepers"].items()) cluster.keepers.push_back(cluster.find_node(name.text()));
   const auto note = [&](const Field& field, const Path& path) {
     if (field.is_relative_path()) cluster.relative_paths.insert(path);
@@ -261,14 +265,16 @@ std::string ClusterFile::text() const {
   for (const Path& root : input_roots) json["input_roots"].push_back(as_written(root));
   for (const Path& root : output_roots) json["output_roots"].push_back(as_written(root));
   for (const NodeId keeper : keepers) json["keepers"].push_back(nodes[keeper].name);
-  for (const EtcdConfig& member : etcd)
+  for (const EtcdConfig& member : etcd) {
     json["etcd"].push_back({{"machine", member.machine},
                             {"address", member.address},
                             {"peer_address", member.peer_address},
                             {"beacon_address", member.beacon_address},
                             {"dir", spell(member.dir, member.dir_is_relative)},
                             {"since_revision", member.since_revision}});
-  for (const NodeConfig& node : nodes)
+    if (!member.node.empty()) json["etcd"].back()["node"] = member.node;
+  }
+  for (const NodeConfig& node : nodes) {
     json["nodes"].push_back({{"name", node.name},
                              {"machine", node.machine},
                              {"rack", node.rack},
@@ -277,6 +283,8 @@ std::string ClusterFile::text() const {
                              {"dir", spell(node.dir, node.dir_is_relative)},
                              {"drained", node.drained},
                              {"retired", node.retired}});
+    if (node.retired_while_down) json["nodes"].back()["retired_while_down"] = true;
+  }
   return json.dump(2) + "\n";
 }
 
@@ -286,6 +294,19 @@ std::string ClusterFile::without_retired(std::string list) const {
   for (const NodeConfig& node : nodes)
     if (node.retired) list += (list.empty() ? "^" : ",^") + node.name;
   return list;
+}
+
+void ClusterFile::refuse_returned(const std::string& list, const std::function<bool(NodeId)>& is_up) const {
+  if (without_retired(list) == list) return;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const std::string& name = nodes[node].name;
+    if (!nodes[node].retired || !nodes[node].retired_while_down || !is_up(node)) continue;
+    if (fmt::format(",{},", list).find(fmt::format(",^{},", name)) != std::string::npos) continue;
+    fail(Fault::kFailed,
+         "{0} was retired because it was down, and is back: to read its files again, run `prefixsort cluster "
+         "drain {0} --undo`; to leave them out, `prefixsort cluster drain {0} --retire`",
+         name);
+  }
 }
 
 NodeId ClusterFile::find_node(const std::string& name) const {
@@ -298,6 +319,11 @@ NodeId ClusterFile::find_node(const std::string& name) const {
 std::optional<size_t> ClusterFile::find_member(const std::string& machine) const {
   const auto member = std::ranges::find(etcd, machine, &EtcdConfig::machine);
   return member == etcd.end() ? std::nullopt : std::optional<size_t>(member - etcd.begin());
+}
+
+NodeId ClusterFile::node_of(const EtcdConfig& member) const {
+  if (!member.node.empty()) return find_node(member.node);
+  return static_cast<NodeId>(std::ranges::find(nodes, member.machine, &NodeConfig::machine) - nodes.begin());
 }
 
 bool ClusterFile::supervises_etcd(NodeId node) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -27,10 +28,11 @@ struct NodeConfig {
   std::string address;       // host:port
   std::string http_address;  // host:port
   Path dir;
-  bool drained = false;          // takes no new data, and its copies move elsewhere
-  std::string rack{};            // machines that may fail together; empty if none was given
-  bool retired = false;          // drained, and its own files are no longer input
-  bool dir_is_relative = false;  // as written, so on each host it counts from that host's folder
+  bool drained = false;             // takes no new data, and its copies move elsewhere
+  std::string rack{};               // machines that may fail together; empty if none was given
+  bool retired = false;             // drained, and its own files are no longer input
+  bool dir_is_relative = false;     // as written, so on each host it counts from that host's folder
+  bool retired_while_down = false;  // so nobody has asked to leave out its files, should it return
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -43,6 +45,7 @@ struct EtcdConfig {
   std::string beacon_address;   // host:port; open only while the member has no disk to vote from
   uint64_t since_revision = 0;  // of the file, if it has replaced another member
   bool dir_is_relative = false;
+  std::string node{};  // that runs it; empty for the machine's first
 
   bool operator==(const EtcdConfig&) const = default;
 };
@@ -76,11 +79,14 @@ struct ClusterFile {
   void save();                                           // as the next revision
   // A list for `select_nodes` that also leaves out the retired nodes, unless it names those that it wants.
   std::string without_retired(std::string list) const;
+  // Throws if that would leave out a node which is up, and was retired only because it was down.
+  void refuse_returned(const std::string& list, const std::function<bool(NodeId)>& is_up) const;
   NodeId find_node(const std::string& name) const;  // throws kUsage
 
   std::optional<size_t> find_member(const std::string& machine) const;
   // Whether this node runs its machine's etcd member, whenever the machine has one.
   bool supervises_etcd(NodeId node) const;
+  NodeId node_of(const EtcdConfig& member) const;
 
   // PEM files. One certificate serves etcd, its clients and the nodes' HTTPS.
   Path authority_file() const { return secrets / kAuthorityName; }

@@ -7,6 +7,7 @@
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "cli/host_list.h"
+#include "cluster/edit.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
 #include "cluster/secrets.h"
@@ -87,11 +88,11 @@ std::string notes_on(const Json& node, const Json& leader) {
   if (!node["rack"].is_null()) notes.push_back("rack " + node["rack"].get<std::string>());
   if (node["name"] == leader) notes.emplace_back("leader");
   if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
-  if (node["drained"]) notes.emplace_back(node["retired"] ? "retired" : "drained");
+  if (node["drained"] || node["retired"]) notes.emplace_back(node["retired"] ? "retired" : "drained");
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 
-void print_survey(const Json& survey) {
+void print_survey(const Json& survey, bool is_refused) {
   constexpr std::string_view kRow = "{:<8} {:<8} {:<22} {:<6} {:>8} {:>10}  {}\n";
   const auto print = [&](const std::string& name, const Json& row, const std::string& stored,
                          const std::string& notes) {
@@ -113,7 +114,7 @@ void print_survey(const Json& survey) {
     if (node["foreign_folder"])
       fmt::print(stderr, "{} of {} belongs to another catalogue: {}.\n", node["dir"].get<std::string>(),
                  node["name"].get<std::string>(), kForeignFolderAdvice);
-  if (survey["leader"].is_null())
+  if (survey["leader"].is_null() && !is_refused)
     fmt::print(stderr,
                "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "
                "good, run `prefixsort cluster recover --without NODES`.\n");
@@ -123,8 +124,12 @@ void define_status(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("status", "Show every node and etcd member");
   const CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
   command->callback([as_json, load_cluster = add_cluster_option(*command)] {
-    const Json survey = survey_cluster(load_cluster());
-    if (as_json->count() == 0) return print_survey(survey);
+    const ClusterFile cluster = load_cluster();
+    const Json survey = survey_cluster(cluster);
+    const std::optional<std::string> refusal =
+        survey["leader"].is_null() ? find_refusal(cluster) : std::nullopt;
+    if (refusal) fmt::print(stderr, "Nodes that are shown as down may be running: {}.\n", *refusal);
+    if (as_json->count() == 0) return print_survey(survey, refusal.has_value());
     fmt::print("{}\n", survey.dump(2));
   });
 }

@@ -134,25 +134,42 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   warn_of_fatal_rack(cluster);
 }
 
+void set_retired(NodeConfig& node, bool because_down) {
+  node.retired = true;
+  node.retired_while_down = because_down;
+}
+
 void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   const NodeId node = pull_config(path).find_node(name);
   ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
     set_drained(file, node, !undo);
     if (undo) top_up_keepers(file);
+    if (retire) set_retired(file.nodes[node], false);
   }));
   if (undo) return;
-  if (retire || !is_running(cluster, node))
-    cluster =
-        report(edit_cluster(path, [&](ClusterFile& file, Secrets&) { file.nodes[node].retired = true; }));
-  if (cluster.nodes[node].retired)
+  const auto tell_of_retirement = [&] {
     fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
-  else
+  };
+  if (retire) tell_of_retirement();
+  const bool runs =
+      await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
+  // Only now, so that a drain which fails or is cut short takes no keys from later nights.
+  if (!runs && !cluster.nodes[node].retired) {
+    cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
+      if (!file.nodes[node].drained) fail(Fault::kFailed, "the drain of {} has been undone meanwhile", name);
+      if (!file.nodes[node].retired) set_retired(file.nodes[node], true);
+    }));
+  }
+  if (!cluster.nodes[node].retired) {
     fmt::print(stderr,
                "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
                "it is stopped.\n",
                name);
-  const bool runs =
-      await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
+  } else if (!retire) {
+    tell_of_retirement();
+  }
+  if (cluster.nodes[node].retired_while_down)
+    fmt::print(stderr, "Whenever it runs, --local jobs fail until you run this with --undo or --retire.\n");
   const bool serves_catalog =
       std::ranges::count(cluster.keepers, node) + std::ranges::count(etcd_nodes(cluster), node) > 0;
   const bool can_be_spared =
@@ -160,7 +177,7 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   if (serves_catalog && !can_be_spared) {
     fmt::print(stderr,
                "{0} is drained, but serves the catalogue: {1}, or run `prefixsort cluster replace {0}`.\n",
-               name, runs ? "leave it running" : "start it again");
+               name, runs ? "leave it running" : "start it again and undo the drain");
     return;
   }
   if (serves_catalog) {

@@ -217,10 +217,16 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
                          int64_t patience_ms, std::function<void(const std::string&)> waiting) {
   patience_ms_ = patience_ms;
   waiting_ = std::move(waiting);
-  std::vector<std::string> names;
-  for (const NodeConfig& node : client_.cluster().nodes) names.push_back(node.name);
   run_or_fail([&] {
-    gather_local(patterns, select_nodes(names, client_.cluster().without_retired(std::string(nodes))));
+    // The leader's file says which nodes have input, since this host's may be out of date.
+    pb::Request request;
+    request.mutable_exchange_config();
+    const ClusterFile cluster = ClusterFile::parse(
+        client_.cluster().path, client_.ask<pb::ConfigExchange>(request).bundle().cluster_file());
+    cluster.refuse_returned(std::string(nodes), [&](NodeId node) { return is_up(status_, node); });
+    std::vector<std::string> names;
+    for (const NodeConfig& node : cluster.nodes) names.push_back(node.name);
+    gather_local(patterns, select_nodes(names, cluster.without_retired(std::string(nodes))));
   });
 }
 

@@ -58,6 +58,7 @@ pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
 void set_drained(ClusterFile& cluster, NodeId node, bool drained) {
   cluster.nodes.at(node).drained = drained;
   cluster.nodes[node].retired &= drained;
+  cluster.nodes[node].retired_while_down &= drained;
   std::set<std::string> machines;
   for (const NodeConfig& other : cluster.nodes)
     if (!other.drained) machines.insert(other.machine);

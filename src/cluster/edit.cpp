@@ -213,6 +213,11 @@ ClusterFile pull_config(const Path& path) {
   return ClusterFile::load(path);
 }
 
+std::optional<std::string> find_refusal(const ClusterFile& cluster) {
+  const Answers answers = exchange(cluster, cluster.keepers, {}, kNodeProbeMs);
+  return answers.of.empty() && !answers.errors.empty() ? std::optional(answers.errors[0]) : std::nullopt;
+}
+
 Edited push_config(const Path& path) {
   const Proposal own{ConfigFolder(path)};
   Edited edited{.cluster = own.before(), .absent = {}, .refusals = {}};

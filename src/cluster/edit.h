@@ -11,6 +11,9 @@ namespace prefixsort {
 // aside.
 ClusterFile pull_config(const Path& path);
 
+// Why the keepers turn this host away, if some do and none answers it.
+std::optional<std::string> find_refusal(const ClusterFile& cluster);
+
 struct Edited {
   ClusterFile cluster;
   std::vector<std::string> absent;    // nodes that did not answer; they fetch it when they return

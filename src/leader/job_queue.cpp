@@ -357,6 +357,8 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
         record.add_more_chunks_jobs(load);
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
+    context_.host.cluster->refuse_returned(spec.nodes(),
+                                           [&](NodeId node) { return context_.world.up(node); });
     *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
     record.set_unstarted(true);
   } else if (spec.input_kind() != pb::INPUT_SHARED) {
