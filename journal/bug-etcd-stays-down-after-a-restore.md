@@ -32,3 +32,4 @@ The cases `restored-etcd-member-stuck`, `restore-after-replace-wedge` and `etcd-
 ## Cost
 
 Two members that run but cannot reach each other, or whose disks hang, for 40 s, now start over where they would have resumed. Each member makes one more read of etcd every four seconds.
+A third member that returns after the two have begun again can stop etcd until it steps aside. In one run it had rejoined after 73 s.
