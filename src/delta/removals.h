@@ -74,10 +74,9 @@ struct FilteredRun {
   uint64_t front_coded_bytes = 0;
 };
 
-// Writes the cursor's keys, none of which is below `from`, as a run of a source. `removals` may be null.
-template <typename Cursor>
-FilteredRun write_filtered_run(Cursor& keys, const Removals* removals, const std::string& from,
-                               KeyFileWriter& out) {
+// Calls `visit(entry, prefix)` for each key that stays. None is below `from`, and `removals` may be null.
+template <typename Cursor, typename Visit>
+FilteredRun for_each_kept(Cursor& keys, const Removals* removals, const std::string& from, Visit visit) {
   struct Kept {
     bool next() {
       while (keys.next()) {
@@ -101,15 +100,23 @@ FilteredRun write_filtered_run(Cursor& keys, const Removals* removals, const std
   } kept{keys};
   if (removals != nullptr) kept.filter.emplace(*removals, from);
   for_each_with_prefix(kept, [&](const Entry& entry, size_t prefix) {
-    out.add(entry);
+    visit(entry, prefix);
     kept.run.kept.add(entry.key, entry.count);
     kept.run.prefix_credit += prefix_credit_of(entry, prefix);
     return true;
   });
-  out.finish();
   if (kept.filter) kept.run.matches = kept.filter->matches();
-  kept.run.front_coded_bytes = out.front_coded_bytes();
   return kept.run;
+}
+
+// Writes those as a run of a source.
+template <typename Cursor>
+FilteredRun write_filtered_run(Cursor& keys, const Removals* removals, const std::string& from,
+                               KeyFileWriter& out) {
+  FilteredRun run = for_each_kept(keys, removals, from, [&](const Entry& entry, size_t) { out.add(entry); });
+  out.finish();
+  run.front_coded_bytes = out.front_coded_bytes();
+  return run;
 }
 
 }  // namespace prefixsort

@@ -65,6 +65,7 @@ bool AttemptBudget::repeats(Counter counter) const {
 pb::RunningAttempt AttemptBudget::so_far() const {
   pb::RunningAttempt running;
   running.set_prepaid(prepaid());
+  running.set_moves_base(funds_.moves_base());
   running.set_granted_bytes(granted_bytes_);
   running.set_certain_bytes(certain_bytes_);
   return running;

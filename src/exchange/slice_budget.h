@@ -17,6 +17,7 @@ namespace prefixsort {
 constexpr uint64_t least_growth_bytes(uint64_t head_bytes) { return 2 + (head_bytes / 4); }
 
 constexpr uint64_t kHandshakeBytes = 500;
+constexpr uint64_t kFileNameBytes = 26;  // in a list
 // What the handshakes may cost that a node makes ahead of the plan, if its sort has proven these prefixes. A
 // split may be sorted three times, so the planner sets aside four times as much.
 constexpr uint64_t early_handshakes_bytes(uint64_t prefix_credit) { return prefix_credit / 256; }

@@ -13,9 +13,12 @@ std::vector<std::optional<Base::Overlap>> Base::overlaps(const KeyList& splitter
     const size_t last = old.count_while([&](std::string_view key) { return !bounds.to || key < *bounds.to; });
     for (size_t at = first; at <= last; ++at) {
       if (version.range(at).parts() == 0) continue;
-      invariant(!found[range], "a range has keys of one range of the base");
-      const Bounds before = Bounds::of_range(old, at);
-      found[range] = {static_cast<uint32_t>(at), before.from == bounds.from && before.to == bounds.to};
+      std::optional<Overlap>& overlap = found[range];
+      if (!overlap) {
+        const Bounds before = Bounds::of_range(old, at);
+        overlap = {static_cast<uint32_t>(at), before.from == bounds.from && before.to == bounds.to};
+      }
+      overlap->all.push_back(static_cast<uint32_t>(at));
     }
   }
   return found;

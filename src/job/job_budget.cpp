@@ -26,6 +26,9 @@ void JobBudget::set_plan(const pb::Plan& plan) {
     ranges_.push_back({.weight = weight});
     raw_.weight += weight;
   }
+  for (const uint64_t range : plan.base_credits().empty() ? Ids() : to_ids(plan.updates()))
+    ranges_.at(range).unmoved_bytes =
+        as_signed(unmoved_base_bytes(plan.base_credits().at(static_cast<int>(range))));
   prefix_credit_ = as_signed(plan.prefix_credit());
 }
 
@@ -54,12 +57,14 @@ void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
 // What the range adds to the surplus. Until it is proven, its keys may only just pay for their heads.
 int64_t JobBudget::worth_bytes(const Range& range) const {
   if (range.prefix_sum && !range.self_funded) return earnings_bytes(*range.prefix_sum);
-  return range.wasted_bytes - command_bytes_ - (range.slices * as_signed(kSliceCostBytes));
+  return range.wasted_bytes + range.unmoved_bytes - command_bytes_ -
+         (range.slices * as_signed(kSliceCostBytes));
 }
 
 // What its keys have paid for or earned so far, which must be made good before they fund another attempt.
-int64_t JobBudget::price_bytes(const Range& range) const {
-  return worth_bytes(range) - worth_bytes({.slices = range.slices});
+int64_t JobBudget::price_bytes(const Range& range, bool moves_base) const {
+  return worth_bytes(range) -
+         worth_bytes({.slices = range.slices, .unmoved_bytes = moves_base ? 0 : range.unmoved_bytes});
 }
 
 template <typename Change>
@@ -114,10 +119,11 @@ void JobBudget::open(uint64_t id, const Attempt& attempt) {
   opened_since_audit_.insert(id);
   if (attempt.prepaid) return;
   ++self_funded_;
-  change(attempt.range, [](Range& range) {
+  change(attempt.range, [&](Range& range) {
     invariant(!range.self_funded, "a range's keys pay for one attempt at a time");
     range.self_funded = true;
     range.wasted_bytes = 0;
+    if (attempt.moves_base) range.unmoved_bytes = 0;
   });
 }
 
@@ -131,18 +137,20 @@ void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
   });
 }
 
-std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range) {
+std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range, bool moves_base) {
   const Range& now = ranges_.at(range);
+  const int64_t its_price_bytes = price_bytes(now, moves_base);
   // Enough must be left for calls that fail.
-  const int64_t floor_bytes = price_bytes(now) > 0 ? nodes_ * as_signed(PlanBudget::kNodeFundBytes) / 2 : 0;
-  if (!now.self_funded && price_bytes(now) + floor_bytes <= surplus_bytes()) {
-    open(attempt, {range});
+  const int64_t floor_bytes = its_price_bytes > 0 ? nodes_ * as_signed(PlanBudget::kNodeFundBytes) / 2 : 0;
+  if (!now.self_funded && its_price_bytes + floor_bytes <= surplus_bytes()) {
+    open(attempt, {.range = range, .moves_base = moves_base});
     pb::Funds funds;
+    funds.set_moves_base(moves_base);
     if (lifted_) funds.set_allowance_bytes(kNoLimitBytes);
     return funds;
   }
   // Spending beyond the surplus could leave no range able to fund itself.
-  if (price_bytes(now) == 0 && in_doubt()) return std::nullopt;
+  if (its_price_bytes == 0 && in_doubt()) return std::nullopt;
   // Attempts that ran out together would waste all that they had, so each leaves room for the others to grow.
   const bool measured = finished_.weight > 0;
   const int64_t wanted_bytes = as_signed(measured ? usual_bytes(range) : whole_bytes(range));
@@ -216,7 +224,7 @@ std::set<uint64_t> JobBudget::end_audit(uint64_t sent_bytes, const std::vector<p
       spent_bytes_ -= bytes;  // they are in the nodes' counts, and will be again in its settlement
     } else if (!knows(one.attempt())) {
       found.push_back(&one);
-      if (!one.prepaid() && !range.self_funded && price_bytes(range) == 0)
+      if (!one.prepaid() && !range.self_funded && price_bytes(range, one.moves_base()) == 0)
         regained.emplace(one.range(), bytes);
     }
     // Ties and slow origins have yet to add their part.
@@ -246,14 +254,16 @@ std::set<uint64_t> JobBudget::end_audit(uint64_t sent_bytes, const std::vector<p
 bool JobBudget::resume(const pb::RunningAttempt& attempt, bool inherited) {
   const Range& range = ranges_[attempt.range()];
   const int64_t rest_bytes = as_signed(attempt.granted_bytes()) - as_signed(attempt.certain_bytes());
+  const int64_t its_price_bytes = price_bytes(range, attempt.moves_base());
   if (attempt.prepaid()) {
     if (!inherited && rest_bytes > spendable_bytes()) return false;
     overdrawn_ |= !inherited && rest_bytes > surplus_bytes();
   } else if (range.self_funded ||
-             (price_bytes(range) == 0 ? overdrawn_ : price_bytes(range) + rest_bytes > surplus_bytes())) {
+             (its_price_bytes == 0 ? overdrawn_ : its_price_bytes + rest_bytes > surplus_bytes())) {
     return false;
   }
-  open(attempt.attempt(), {attempt.range(), attempt.prepaid(), as_signed(attempt.granted_bytes())});
+  open(attempt.attempt(),
+       {attempt.range(), attempt.prepaid(), as_signed(attempt.granted_bytes()), attempt.moves_base()});
   spent_bytes_ += rest_bytes;
   return true;
 }

@@ -33,7 +33,7 @@ class JobBudget {
   void charge(uint64_t bytes) { spent_bytes_ += static_cast<int64_t>(bytes); }
 
   // Each of these opens the attempt, or takes nothing. The first prefers a self-funded one.
-  std::optional<pb::Funds> reserve(uint64_t attempt, uint32_t range);
+  std::optional<pb::Funds> reserve(uint64_t attempt, uint32_t range, bool moves_base = false);
   std::optional<pb::Funds> reserve_prepaid(uint64_t attempt, uint32_t range, uint64_t allowance_bytes);
   // Adds to an open attempt's allowance.
   bool extend(uint64_t attempt, uint64_t bytes);
@@ -64,6 +64,8 @@ class JobBudget {
   // negative.
   int64_t surplus_bytes() const;
   int64_t spendable_bytes() const;
+  // Whether all that is proven could be spent, but for the claims of self-funded attempts.
+  bool is_tied_up() const { return self_funded_ > 0 && proven_bound_bytes() > spent_bytes_; }
   // For work that may prove needless. It leaves as much again for work that must be done.
   bool can_spare(uint64_t bytes) const { return 2 * static_cast<int64_t>(bytes) <= free_bytes(); }
   // For an update, which may have to be given up. If that left the surplus a byte short, no range could fund
@@ -84,12 +86,14 @@ class JobBudget {
     int64_t slices = 0;
     std::optional<int64_t> prefix_sum;  // once proven
     int64_t wasted_bytes = 0;           // by its last self-funded attempt, which its own keys still cover
+    int64_t unmoved_bytes = 0;          // see unmoved_base_bytes; gone once such an attempt moves the base
     bool self_funded = false;           // it has such an attempt open
   };
   struct Attempt {
     uint32_t range = 0;
     bool prepaid = false;
     int64_t granted_bytes = 0;
+    bool moves_base = false;
     bool unheard = false;
   };
   struct Rate {
@@ -98,7 +102,7 @@ class JobBudget {
   };
 
   int64_t worth_bytes(const Range& range) const;
-  int64_t price_bytes(const Range& range) const;
+  int64_t price_bytes(const Range& range, bool moves_base) const;
   template <typename Change>
   void change(uint32_t range, Change change);
   uint64_t estimate_bytes(uint32_t range, Rate rate) const;

@@ -52,6 +52,22 @@ TEST(JobBudget, EachRangesFirstAttemptNeedsNothing) {
   EXPECT_EQ(budget.surplus_bytes(), before);
 }
 
+TEST(JobBudget, TheBasesPrefixesAreFreeOnlyWhileItsKeysStayWithTheirHolder) {
+  JobBudget budget(kNodes, false);
+  pb::Plan plan;
+  plan.mutable_weights()->Resize(2, 1);
+  plan.mutable_base_credits()->Resize(2, kPrefixSum);
+  *plan.mutable_updates() = to_id_set({0, 1});
+  budget.set_plan(plan);
+  budget.set_sources({}, {kNodes, 3}, {1, 1});
+  const int64_t before = budget.surplus_bytes();
+  EXPECT_GT(before, 3 * kPrefixSum);
+  EXPECT_TRUE(self_funded(budget.reserve(1, 0)));
+  EXPECT_EQ(budget.surplus_bytes(), before);
+  EXPECT_TRUE(self_funded(budget.reserve(2, 1, true)));
+  EXPECT_EQ(budget.surplus_bytes(), before - unmoved_base_bytes(kPrefixSum));
+}
+
 TEST(JobBudget, AFailedAttemptWaitsUntilOthersHaveEarnedWhatItSpent) {
   JobBudget budget = budget_for(0);
   for (uint32_t range = 0; range < 3; ++range) ASSERT_TRUE(budget.reserve(range, range));

@@ -62,4 +62,8 @@ class PlanBudget {
 // again in an inventory.
 uint64_t range_cost_bytes(const SourceSet& source_set);
 
+// What a range of a merge saves while a holder of its base is its owner. The base's slice then crosses no
+// link, so the share of its prefixes is free for other things.
+uint64_t unmoved_base_bytes(uint64_t base_credit);
+
 }  // namespace prefixsort

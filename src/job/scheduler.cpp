@@ -45,16 +45,21 @@ Scheduler::Scheduler(JobSetting& job, const pb::Plan& plan)
   std::ranges::sort(queue_, std::greater(), [&](uint32_t number) {
     return std::pair(ranges_[number].weight / 8, checksum({}, job.record.id() + number));
   });
-  if (plan.lightest_first()) std::ranges::reverse(queue_);
   for (uint32_t turn = 0; turn < queue_.size(); ++turn) ranges_[queue_[turn]].turn = turn;
 }
 
 void Scheduler::set_sources(const SourceSet& source_set) {
   if (std::exchange(sources_, source_set.sources) == source_set.sources) return;
   coverage_ = Coverage(source_set, splitters_);
-  std::vector<uint32_t> slices(ranges_.size(), job_.extends_base() ? 1 : 0);
-  for (uint32_t number = 0; number < slices.size(); ++number) slices[number] += coverage_.slices(number);
-  job_.budget.set_sources(source_set, job_.shape(), slices);
+  std::vector<uint32_t> slices(ranges_.size());
+  for (uint32_t number = 0; number < slices.size(); ++number) {
+    const std::optional<Base::Overlap>& base = ranges_[number].base;
+    slices[number] =
+        coverage_.slices(number) + (base && job_.extends_base() ? base->most_slices(job_.nodes()) : 0);
+  }
+  SourceSet priced = source_set;
+  if (plan_.joins_base()) priced.base_keys = base_keys_;
+  job_.budget.set_sources(priced, job_.shape(), slices);
 }
 
 Ids Scheduler::winners() const {
@@ -241,7 +246,8 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   const bool race = !ranges_[number].work.empty();
   const std::optional<Base::Overlap>& base = ranges_[number].base;
   const bool update = ranges_[number].updates;
-  if (base && job_.extends_base() && job_.base->first_holder(base->range, job_.world) == kNoNode) {
+  const auto is_away = [&](uint32_t range) { return job_.base->first_holder(range, job_.world) == kNoNode; };
+  if (base && job_.extends_base() && std::ranges::any_of(base->all, is_away)) {
     base_is_away_ = true;
     return false;
   }
@@ -257,7 +263,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     funds = reserve_update(attempt, number, source_set);
   } else {
     funds = race ? job_.budget.reserve_prepaid(attempt, number, job_.budget.usual_bytes(number))
-                 : job_.budget.reserve(attempt, number);
+                 : job_.budget.reserve(attempt, number, !update);
   }
   if (!funds) {
     job_.short_of_bytes |= unpaid_ = !race;

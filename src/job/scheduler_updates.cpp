@@ -161,11 +161,16 @@ void Scheduler::add_base(uint32_t number, NodeId owner, pb::RunRange& run) const
                                                                      run.layout().part_bytes());
   }
   if (job_.extends_base() && !run.update().extends_base()) {
-    *run.mutable_base_slice() = base.file(overlap->range);
+    std::map<NodeId, pb::RunRange::BaseSlice> slices;
+    for (const uint32_t at : overlap->all) {
+      const NodeId holder = range.updates ? owner : job_.base->first_holder(at, job_.world, range.failed_on);
+      *slices[holder].add_segments() = base.file(at);
+    }
     Ids sources = to_ids(run.source_set());
-    const NodeId holder =
-        range.updates ? owner : job_.base->first_holder(overlap->range, job_.world, range.failed_on);
-    sources.push_back(base_source_id(job_.epoch, holder));
+    for (auto& [holder, slice] : slices) {
+      sources.push_back(base_source_id(job_.epoch, holder));
+      *run.add_base_slices() = std::move(slice);
+    }
     *run.mutable_source_set() = to_id_set(sources);
   }
 }

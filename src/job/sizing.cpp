@@ -43,10 +43,12 @@ uint64_t bytes_for_ranges(const SourceSet& source_set, ClusterShape cluster, con
   return budget.bytes() - std::min(budget.bytes(), taken_bytes);
 }
 
-uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan) {
+uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan,
+                         uint64_t base_slices) {
   const PlanBudget budget(source_set, cluster);
   const KeyList splitters(plan.splitters());
-  return budget.ranges_cost_bytes(splitters.size() + 1, Coverage(source_set, splitters).slices()) +
+  return budget.ranges_cost_bytes(splitters.size() + 1,
+                                  Coverage(source_set, splitters).slices() + base_slices) +
          (plan.splitters().size() * budget.splitter_copies());
 }
 

@@ -31,7 +31,8 @@ bool serves_as(const pb::TrainModels& guess, const pb::TrainModels& wanted, cons
 uint64_t wanted_ranges(uint64_t bytes, uint64_t sources, ClusterShape cluster, bool optimize_cpu = false);
 // What the budget leaves for a plan's splitters and ranges, and what those of this one cost at their worst.
 uint64_t bytes_for_ranges(const SourceSet& source_set, ClusterShape cluster, const Sizing& sizing);
-uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan);
+uint64_t plan_cost_bytes(const SourceSet& source_set, ClusterShape cluster, const pb::Plan& plan,
+                         uint64_t base_slices = 0);
 
 // Cuts as many of the wanted ranges as the job can pay for. The source set's credit may have grown since
 // `sizing`.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "exchange/plan.h"
+#include "exchange/slice_budget.h"
 
 namespace prefixsort {
 namespace {
@@ -58,6 +59,16 @@ std::vector<Drift> measure_drift(const Night& night) {
   return ranges;
 }
 
+// A plan, and what the base does to its price.
+struct Cut {
+  pb::Plan plan;
+  uint64_t base_slices = 0;
+  uint64_t saved_bytes = 0;
+};
+
+// The sources have only keys to add, and so the job cannot start from scratch.
+bool only_adds(const Night& night) { return night.extends_base && !night.source_set.is_sifted(); }
+
 class RangeCutter {
  public:
   RangeCutter(const Night& night, double mean_bytes)
@@ -72,6 +83,9 @@ class RangeCutter {
     if (range > 0 && (cut || (!empty && has_keys_))) start_range(bounds.from);
     has_keys_ |= !empty || cut;
     updates_ |= !empty && !flooded;
+    has_base_ |= !empty;
+    // Nothing says in which of its pieces the prefixes are.
+    if (!cut && range < night_.base_credits.size()) credit_ += night_.base_credits[range];
 
     const double pieces = cut ? std::ceil(drift.size / mean_bytes_) : 1;
     const double step = drift.input / pieces;
@@ -87,18 +101,19 @@ class RangeCutter {
         start_range(key.key.substr(0, key.lcp + 1));
         has_keys_ = true;
         updates_ = !empty && !flooded;
+        has_base_ = !empty;
       }
       passed += bytes_per_sample_ * static_cast<double>(key.count);
     }
     size_ += std::max(0.0, left);
   }
 
-  pb::Plan finish() {
+  Cut finish() {
     end_range();
     plan_.set_uses_base(true);
     plan_.set_splitters(splitters_.stored());
     *plan_.mutable_updates() = to_id_set(updated_);
-    return std::move(plan_);
+    return {std::move(plan_), base_slices_, saved_bytes_};
   }
 
  private:
@@ -109,11 +124,17 @@ class RangeCutter {
 
   void end_range() {
     constexpr double kMeanWeight = 100;
+    if (only_adds(night_)) {
+      plan_.add_base_credits(credit_);
+      base_slices_ += has_base_ ? 1 : 0;
+      saved_bytes_ += updates_ ? unmoved_base_bytes(credit_) : 0;
+    }
     if (std::exchange(updates_, false)) updated_.push_back(plan_.weights_size());
     plan_.set_front_coded_bytes(plan_.front_coded_bytes() + static_cast<uint64_t>(size_));
     plan_.add_weights(
         static_cast<uint32_t>(std::min(kMeanWeight * std::exchange(size_, 0) / mean_bytes_, 1e9)) + 1);
-    has_keys_ = false;
+    has_keys_ = has_base_ = false;
+    credit_ = 0;
   }
 
   const Night& night_;
@@ -124,11 +145,54 @@ class RangeCutter {
   pb::Plan plan_;
   KeyList splitters_;
   Ids updated_;
+  uint64_t base_slices_ = 0;
+  uint64_t saved_bytes_ = 0;
   // Of the open range.
   double size_ = 0;
   bool has_keys_ = false;
+  bool has_base_ = false;
   bool updates_ = false;
+  uint64_t credit_ = 0;
 };
+
+// Every `stride` ranges of the base become one.
+Cut join_ranges(const Night& night, const std::vector<Drift>& drifts, size_t stride, uint64_t nodes) {
+  const StoredVersion& base = night.base.version;
+  Cut cut;
+  KeyList splitters;
+  for (size_t first = 0; first < drifts.size(); first += stride) {
+    if (first > 0) splitters.add(Bounds::of_range(base.splitters, first).from, 0);
+    uint64_t segments = 0;
+    double size = 0;
+    for (size_t range = first; range < std::min(first + stride, drifts.size()); ++range) {
+      segments += base.range(range).parts() > 0 ? 1 : 0;
+      size += drifts[range].size;
+    }
+    cut.base_slices += std::min(segments, nodes);
+    cut.plan.add_weights(static_cast<uint32_t>(std::min(size / 1024, 1e9)) + 1);
+    cut.plan.set_front_coded_bytes(cut.plan.front_coded_bytes() + static_cast<uint64_t>(size));
+  }
+  cut.plan.set_splitters(splitters.stored());
+  cut.plan.set_uses_base(true);
+  cut.plan.set_joins_base(true);
+  return cut;
+}
+
+// The base takes part as on a first night, where a single range always fits.
+pb::Plan plan_joined(const Night& night, const std::vector<Drift>& drifts, ClusterShape cluster,
+                     const Sizing& sizing) {
+  SourceSet with_base = night.source_set;
+  with_base.base_keys = night.base.version.totals().keys;
+  cluster.spent_bytes += joined_names_bytes(night.base);
+  const uint64_t most_bytes = bytes_for_ranges(with_base, cluster, sizing);
+  for (size_t stride = 2;; stride *= 2) {
+    Cut cut = join_ranges(night, drifts, stride, cluster.nodes);
+    cut.plan.set_prefix_credit(with_base.prefix_credit);
+    if (stride >= drifts.size() ||
+        plan_cost_bytes(with_base, cluster, cut.plan, cut.base_slices) <= most_bytes)
+      return std::move(cut.plan);
+  }
+}
 
 double ratio(uint64_t one, uint64_t other) {
   return static_cast<double>(one) / static_cast<double>(std::max<uint64_t>(1, other));
@@ -157,6 +221,9 @@ bool outweighs_bound(const Night& night, double new_share, ClusterShape cluster)
 
 }  // namespace
 
+// Each goes to the owner, and on to the holder.
+uint64_t joined_names_bytes(const Base& base) { return 2 * kFileNameBytes * base.version.items(); }
+
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
   constexpr const char* kTooSmall = "the job is too small to update it within the byte bound";
   const double new_share = share_of_new_keys(night);
@@ -175,29 +242,34 @@ Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizin
 
   // Coarser and coarser, until nothing is split.
   pb::Plan plan;
+  uint64_t cost_bytes = 0;
   bool affordable = false;
   for (double mean_bytes = total_bytes / static_cast<double>(wanted);
        !affordable && (plan.weights().empty() || mean_bytes < 4 * total_bytes); mean_bytes *= 2) {
     RangeCutter cutter(night, mean_bytes);
     for (size_t range = 0; range < drifts.size(); ++range) cutter.add(range, drifts[range]);
-    plan = cutter.finish();
-    affordable = plan_cost_bytes(night.source_set, cluster, plan) <= most_bytes &&
+    Cut cut = cutter.finish();
+    plan = std::move(cut.plan);
+    cost_bytes = plan_cost_bytes(night.source_set, cluster, plan, cut.base_slices);
+    affordable = cost_bytes <= most_bytes + cut.saved_bytes &&
                  static_cast<uint64_t>(plan.weights_size()) <= std::max(drifts.size(), 2 * wanted);
     if (static_cast<size_t>(plan.weights_size()) <= drifts.size()) break;
   }
   if (!affordable && !night.extends_base) return {.why_not = kTooSmall};
-
   const uint64_t input_bytes = night.source_set.front_coded_bytes;
+  if (!affordable && only_adds(night)) {
+    if (night.may_join) return {plan_joined(night, drifts, cluster, sizing)};
+    return {.wanted_bytes = 2 * (cost_bytes + input_bytes)};
+  }
+
   plan.set_changed_bytes(static_cast<uint64_t>(new_share * static_cast<double>(input_bytes)) +
                          night.source_set.dropped_list_bytes);
-  // A merge's removals leave the base's prefixes unproven. Only a job whose ranges could never fund
-  // themselves counts on those.
+  // Changes that fit may be paid for by the credit, beyond the surplus. A plan that the base's holders had to
+  // prove needs that surplus.
   const uint64_t credit = night.source_set.prefix_credit;
-  const uint64_t base_credit = affordable ? std::min(credit, night.base.prefix_sum) : night.base.prefix_sum;
-  const bool only_adds = night.extends_base && !night.source_set.is_sifted();
-  plan.set_changes_fit(only_adds && input_bytes < credit / 2 + base_credit);
-  plan.set_by_heads(only_adds && !plan.changes_fit() && outweighs);
-  plan.set_lightest_first(plan.changes_fit() && input_bytes >= credit / 2 * 3);
+  plan.set_changes_fit(only_adds(night) && night.base_credits.empty() &&
+                       input_bytes < credit / 2 + std::min(credit, night.base.prefix_sum));
+  plan.set_by_heads(only_adds(night) && !plan.changes_fit() && outweighs);
   plan.set_prefix_credit(credit);
   return {plan};
 }

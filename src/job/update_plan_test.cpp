@@ -38,8 +38,9 @@ class UpdatePlanTest : public testing::Test {
     sources.input.mutable_totals()->set_bytes(sources.front_coded_bytes);
     sources.sources = {1, 2, 3, 4, 5, 6, 7, 8};
     sources.extents.assign(8, {.first = "", .last = "z", .bytes = sources.front_coded_bytes / 8});
-    const ClusterShape cluster{.nodes = 8, .keepers = keepers, .memory_bytes = 1 << 30};
-    return plan_update({base, sources, sample, extends_base, new_share}, cluster, size_job(sources, cluster))
+    const ClusterShape cluster{.nodes = 8, .memory_bytes = 1 << 30};
+    return plan_update({base, sources, sample, extends_base, new_share, UINT64_MAX, base_credits, may_join},
+                       cluster, size_job(sources, cluster))
         .plan;
   }
 
@@ -47,7 +48,8 @@ class UpdatePlanTest : public testing::Test {
   uint64_t copy_bytes = 0;
   uint64_t base_prefix_sum = 0;
   uint64_t bytes_per_credit = 1;
-  uint64_t keepers = 0;
+  std::vector<uint64_t> base_credits;
+  bool may_join = false;
   std::vector<uint64_t> held = std::vector<uint64_t>(kRanges, kSamples);
   std::vector<uint64_t> samples = held;
 };
@@ -89,21 +91,32 @@ TEST_F(UpdatePlanTest, AtLeastAsManyKeysAreNewAsTheTableHasGrownBy) {
   EXPECT_FALSE(plan(0));
 }
 
-// The base's prefixes are only likely to be proven, since the merge may remove keys.
-TEST_F(UpdatePlanTest, AMergeCountsOnItsBaseOnlyIfItsRangesCannotFundThemselves) {
+// The base's prefixes are not proven, since the merge may remove keys.
+TEST_F(UpdatePlanTest, AMergesChangesFitOnlyIfItsOwnCreditPaysForThem) {
   extends_base = true;
   base_prefix_sum = kRanges * kRangeBytes;
-  std::ranges::fill(samples, 2);
-  const pb::Plan proven = plan(1).value_or(pb::Plan());
-  EXPECT_TRUE(proven.changes_fit());
-  EXPECT_FALSE(proven.lightest_first());
-  bytes_per_credit = 2;
+  base_credits.assign(kRanges, kRangeBytes);
   std::ranges::fill(samples, kSamples / 2);
   EXPECT_FALSE(plan(1).value_or(pb::Plan()).changes_fit());
-  keepers = 100;  // their records leave nothing for the ranges
-  const pb::Plan likely = plan(1).value_or(pb::Plan());
-  EXPECT_TRUE(likely.changes_fit());
-  EXPECT_TRUE(likely.lightest_first());
+  base_credits.clear();
+  EXPECT_TRUE(plan(1).value_or(pb::Plan()).changes_fit());
+  bytes_per_credit = 2;
+  EXPECT_FALSE(plan(1).value_or(pb::Plan()).changes_fit());
+}
+
+TEST_F(UpdatePlanTest, AMergeGetsNoPlanThatItCannotAfford) {
+  extends_base = true;
+  std::ranges::fill(samples, 0);
+  samples[3] = 1;
+  bytes_per_credit = 1000;
+  EXPECT_FALSE(plan(1));
+  may_join = true;
+  base_credits.assign(kRanges, kRangeBytes);
+  EXPECT_EQ(to_ids(plan(1).value_or(pb::Plan()).updates()).size(), kRanges);
+  base_credits.assign(kRanges, 0);
+  const pb::Plan joined = plan(1).value_or(pb::Plan());
+  EXPECT_TRUE(joined.joins_base());
+  EXPECT_LE(joined.weights_size(), kRanges / 2);
 }
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {

@@ -97,7 +97,10 @@ bool Planner::advance() {
   if (!draft_) guess();
   if (!draft_ || draft_->sampling || (draft_->probe && !draft_->probe->done())) return false;
   Draft& draft = *draft_;
-  if (!job_.plan && !draft.plan && draft.with_base && job_.base) try_base(draft, *job_.base);
+  while (!job_.plan && !draft.plan && draft.with_base && job_.base) {
+    if (draft.proof && !draft.proof->done()) return false;
+    try_base(draft, *job_.base);
+  }
   const std::optional<pb::Models> models = training_ ? training_->models : pb::Models();
   if (!models) return false;
   draft.sizing.training.set_max_bytes(models->text_model().size());  // the ranges get what it leaves over
@@ -111,6 +114,7 @@ bool Planner::advance() {
     shared.set_secret(KeyedHash::new_secret());
   shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
   job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
+  if (job_.plan->joins_base() && job_.base) job_.budget.charge(joined_names_bytes(*job_.base));
   draft_.reset();
   job_.plan_epoch = job_.epoch;
   job_.context.host.share_plan(job_.record.id(), job_.epoch, shared.SerializeAsString());
@@ -118,7 +122,7 @@ bool Planner::advance() {
   return true;
 }
 
-// If that does not serve, the job becomes a first night.
+// If that does not serve, the job becomes a first night. One that has only keys to add cannot.
 void Planner::try_base(Draft& draft, const Base& base) {
   Night night{base,         draft.source_set, draft.sample, has_only_changes(job_, draft.source_set),
               std::nullopt, most_ranges()};
@@ -127,13 +131,27 @@ void Planner::try_base(Draft& draft, const Base& base) {
     job_.context.host.log("base_probed", "the base has about {:.0f}% of the keys",
                           100 * (1 - *night.new_share));
   }
+  if (draft.proof) night.base_credits = draft.proof->credits();
+  night.may_join = draft.proof && draft.sizing.training.max_bytes() == 0;
   Update update = plan_update(night, shape(), draft.sizing);
   draft.plan = std::move(update.plan);
   if (draft.plan) return;
+  if (update.wanted_bytes > 0) return find_funds(draft, base, update.wanted_bytes);
   job_.report.set_base_unused(update.why_not);
   job_.context.host.log("base_unused", "job {}: {}", job_name(job_.record.id()), update.why_not);
   draft.with_base = false;
   size_and_train(draft);
+}
+
+// Joining the base's ranges rewrites the table, so all else comes first.
+void Planner::find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes) {
+  if (!draft.proof) {
+    draft.proof.emplace(job_, base, wanted_bytes);
+    return;
+  }
+  if (training_) job_.budget.charge(training_->request.max_bytes());
+  training_.reset();
+  draft.sizing.training.set_max_bytes(0);
 }
 
 // Before any range starts, so every segment on any disk belongs to this plan. It may have to wait for memory.

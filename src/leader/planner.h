@@ -2,6 +2,7 @@
 
 #include "job/sizing.h"
 #include "leader/base_probe.h"
+#include "leader/base_proof.h"
 
 namespace prefixsort {
 
@@ -25,6 +26,7 @@ class Planner {
     bool sampling = false;
     KeyList sample;
     std::optional<BaseProbe> probe;
+    std::optional<BaseProof> proof;
     std::optional<pb::Plan> plan;  // until it is stored
   };
 
@@ -40,6 +42,7 @@ class Planner {
   void size_and_train(Draft& draft);
   void take_sample(Draft& draft, const Reply& reply);
   void try_base(Draft& draft, const Base& base);
+  void find_funds(Draft& draft, const Base& base, uint64_t wanted_bytes);
   void store(Draft& draft);
   ClusterShape shape() const;
   uint64_t most_ranges() const;

@@ -5,6 +5,7 @@
 #include "exchange/training.h"
 #include "load/load_local.h"
 #include "load/load_watch.h"
+#include "node/base_keys.h"
 #include "node/compactor.h"
 #include "node/file_service.h"
 #include "node/input_files.h"
@@ -360,6 +361,11 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       return true;
     case pb::Request::kAwaitRange:
       context_.tasks.await(request->await_range(), call);
+      return true;
+    case pb::Request::kProveBase:
+      answer_on(ranges_, call, [=, this, task = context_.tasks.add(job)] {
+        return prove_base(context_, job, request->prove_base(), *task);
+      });
       return true;
     case pb::Request::kAudit:
       answer(call, [&] { return audit(job, request->audit()); });

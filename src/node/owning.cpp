@@ -56,9 +56,10 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   {
     RemoteSlices channel(node, task, job, source_set, opening_of(command),
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
-    if (command.has_base_slice()) {
-      *channel.last_opening().mutable_base() = command.base_slice();
-      channel.last_opening().set_has_removals(command.has_removals());
+    for (const pb::RunRange::BaseSlice& slice : command.base_slices()) {
+      pb::SliceRequest& opening = channel.add_last_opening();
+      *opening.mutable_segments() = slice.segments();
+      opening.set_has_removals(command.has_removals());
     }
     RangePull pull(channel, node.buffers, packing, source_set.size(),
                    std::bind_front(borrow_from_sort, std::ref(node)));
@@ -74,7 +75,7 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
                          {.bounds = bounds,
                           .layout = command.layout(),
                           .codec = command.has_update() ? Codec::kNone : segment_codec(packing),
-                          .all_new = command.uses_base() && !command.has_base_slice(),
+                          .all_new = command.uses_base() && command.base_slices().empty(),
                           .recovery = recovery_writer ? &*recovery_writer : nullptr,
                           .turns = &node.long_key_turns,
                           .check = [&] { task.check(); }});

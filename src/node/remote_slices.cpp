@@ -10,6 +10,8 @@ namespace {
 // What a link that damages bytes is likely to let through.
 constexpr uint64_t kPieceBytes = 2 << 10;
 constexpr int64_t kTickMs = 50;
+// Only long bounds reach this.
+constexpr uint64_t kMostOpeningBytes = 1 << 20;
 
 }  // namespace
 
@@ -57,25 +59,32 @@ void RemoteSlices::start(size_t position, pb::SliceRequest request, Counter coun
   core_.reset();
   const auto lock = node_.puller.lock();
   Slice& slice = slices_[position];
-  if (slice.turns == 0) {
-    request.MergeFrom(position + 1 == slices_.size() ? last_opening_ : opening_);
-    request.set_source(source_set_[position]);
-  }
+  if (slice.turns == 0) request.set_source(source_set_[position]);
   request.set_session(first_session_ + position);
   request.set_turn(slice.turns++);
   const bool copies = counter == Counter::kReplication;
   const bool round = request.step() == pb::SliceRequest::MORE;
-  turns_[position] = {std::move(request),
-                      copies,
-                      {.counter = copies ? copy_counter_ : counter,
-                       .repeat = slice.reopened && !copies,
-                       .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
+  turns_[position] = {.request = std::move(request),
+                      .copies = copies,
+                      .need = {.counter = copies ? copy_counter_ : counter,
+                               .repeat = slice.reopened && !copies,
+                               .fee_bytes = round ? round_cost_bytes(slice.rounds++) : 0}};
   if (update_ != nullptr) update_->hold_back(*this);
   ask(position);
 }
 
-// Replies that the attempt's thread has yet to take are in no budget.
-bool RemoteSlices::has_room() const { return !error_ && answer_bytes_ < 8 * longest_reply_bytes_; }
+// Nothing once the request is for a later turn, or for the rest of a packet.
+const pb::SliceRequest& RemoteSlices::opening_of(size_t position) const {
+  const pb::SliceRequest& request = turns_.at(position).request;
+  if (request.turn() != 0 || request.from_byte() != 0) return pb::SliceRequest::default_instance();
+  const size_t first = slices_.size() - last_openings_.size();
+  return position < first ? opening_ : last_openings_[position - first];
+}
+
+// Replies that the attempt's thread has yet to take are in no budget, and nor are the openings under way.
+bool RemoteSlices::has_room() const {
+  return !error_ && answer_bytes_ < 8 * longest_reply_bytes_ && opening_bytes_ < kMostOpeningBytes;
+}
 
 Charge RemoteSlices::charge_of(size_t position) const {
   const AttemptBudget::Need& need = turns_.at(position).need;
@@ -84,14 +93,15 @@ Charge RemoteSlices::charge_of(size_t position) const {
 
 bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& call) {
   Turn& turn = turns_.at(position);
+  const pb::SliceRequest& opening = opening_of(position);
   if (!local(position)) {
     // Keys pay for their own requests only once, and a tight budget is not spent on what waiting may cure.
     if (!turn.copies && (task_.suspended() || (way.rides && !budget_.prepaid()) ||
                          (way.relayed && way.may_heal && !budget_.ample())))
       return false;
     const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
-    turn.need.request_bytes =
-        turn.request.asks().size() + turn.request.bounds().ByteSizeLong() + (kMaxVarintBytes * closes);
+    turn.need.request_bytes = turn.request.asks().size() + opening.bounds().ByteSizeLong() +
+                              (kFileNameBytes * opening.segments_size()) + (kMaxVarintBytes * closes);
     turn.need.most_reply_bytes = slices_[position].fragile               ? kPieceBytes
                                  : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
                                                                          : 0;
@@ -106,7 +116,8 @@ bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& c
     for (size_t left = closes; left > 0; --left)
       call.add_closes(unclosed_->value.extract(peer(position)).mapped());
   }
-  *call.add_slices() = turn.request;
+  (*call.add_slices() = turn.request).MergeFrom(opening);
+  opening_bytes_ += turn.opening_bytes = opening.ByteSizeLong();
   turn.resumptions = task_.resumptions();
   turn.moving = slices_[position].open = true;
   return true;
@@ -124,7 +135,9 @@ void RemoteSlices::settle(size_t position, const Puller::Result& result) {
   const uint64_t most_bytes = turn.ticket.most_reply_bytes;
   const uint64_t worst_bytes =
       most_bytes == 0 ? longest_reply_bytes_ : std::min(most_bytes, longest_reply_bytes_);
-  const uint64_t unseen_bytes = worst_bytes + (result.wire_bytes == 0 ? turn.request.ByteSizeLong() : 0);
+  const uint64_t unseen_bytes =
+      worst_bytes + (result.wire_bytes == 0 ? turn.request.ByteSizeLong() + turn.opening_bytes : 0);
+  opening_bytes_ -= std::exchange(turn.opening_bytes, 0);
   if (!local(position))
     budget_.settle(turn.ticket, result.wire_bytes, result.lost ? call_cost_bytes(unseen_bytes) : 0);
   unpaid_ = turn.moving = false;

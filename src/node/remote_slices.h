@@ -36,8 +36,8 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   Answer next() override;
   void begin_merging() override;
 
-  // In a merge that sorts a range anew, the last source is the base's segment, and has an opening of its own.
-  pb::SliceRequest& last_opening() { return last_opening_; }
+  // In a merge that sorts a range anew, the last sources are the base's, and each has an opening of its own.
+  pb::SliceRequest& add_last_opening() { return last_openings_.emplace_back(opening_); }
   const pb::Change& removed() const { return removed_; }  // what the job's removals did to the slices
 
  private:
@@ -51,7 +51,8 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   };
   // One request, until all of its reply is here.
   struct Turn {
-    pb::SliceRequest request;
+    pb::SliceRequest request;    // without the opening, whose bounds may be long
+    uint64_t opening_bytes = 0;  // while a call with it is under way
     bool copies = false;
     AttemptBudget::Need need;
     AttemptBudget::Ticket ticket;  // of its latest call
@@ -76,6 +77,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   void ask(size_t position) {
     node_.puller.ask(*this, position, peer(position), turns_.at(position).request.step());
   }
+  const pb::SliceRequest& opening_of(size_t position) const;
   void take_failure(size_t position, const Puller::Result& result);
   bool take_piece(size_t position, pb::SliceReply& piece);
   void note_removed(const pb::SliceReply& reply);
@@ -90,7 +92,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   const uint64_t job_;
   const Ids source_set_;
   const pb::SliceRequest opening_;
-  pb::SliceRequest last_opening_ = opening_;
+  std::vector<pb::SliceRequest> last_openings_;
   const uint64_t longest_reply_bytes_;
   const Counter copy_counter_;
   const bool patient_;
@@ -106,6 +108,7 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   std::map<size_t, Turn> turns_;  // by position
   std::deque<Answer> answers_;
   size_t answer_bytes_ = 0;
+  size_t opening_bytes_ = 0;  // of all turns
   std::optional<Error> error_;
   bool unpaid_ = false;  // a request waits for money
   std::condition_variable changed_;

@@ -1,6 +1,7 @@
 #include "node/slice_server.h"
 
 #include "delta/dropped_keys.h"
+#include "node/base_keys.h"
 #include "node/removal_lists.h"
 #include "sorter/runs.h"
 
@@ -49,18 +50,24 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
   if (!local) slice.set_codec(node_.effort.next_codec(steady_ms(), packing));
 
   pb::SliceReply reply;
-  const pb::FileName file =
-      request.has_base() ? request.base() : file_name(session.job, pb::KIND_SOURCE, request.source());
-  node_.store.check_on_failure(file, [&] {
-    session.runs = request.has_base() ? filtered_runs(SegmentCursor(node_.store.open_segment(file), bounds),
-                                                      node_, removals.get(), bounds, reply)
-                                      : runs_of(file);
-    if (!request.has_base() && removals)
-      session.runs = filtered_runs(SliceCursor(*session.runs, bounds), node_, removals.get(), bounds, reply);
+  const auto open_slice = [&] {
     slice.open(request, *session.runs, bounds, whole ? std::string_view() : loaded->plan.secret,
                [&](PacketWriter& out) {
                  if (request.with_dropped()) send_dropped(*session.runs->back(), bounds, out);
                });
+  };
+  if (!request.segments().empty()) {
+    session.runs = filtered_runs(SegmentsCursor(node_.store, request.segments(), bounds), node_,
+                                 removals.get(), bounds, reply);
+    open_slice();
+    return reply;
+  }
+  const pb::FileName file = file_name(session.job, pb::KIND_SOURCE, request.source());
+  node_.store.check_on_failure(file, [&] {
+    session.runs = runs_of(file);
+    if (removals)
+      session.runs = filtered_runs(SliceCursor(*session.runs, bounds), node_, removals.get(), bounds, reply);
+    open_slice();
   });
   return reply;
 }

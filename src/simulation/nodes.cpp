@@ -131,6 +131,12 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
                        request.read_keys().bounds().from())
           .SerializeAsString();
     }
+    case pb::Request::kProveBase: {
+      pb::BaseCredits credits;
+      for (const pb::FileName& name : request.prove_base().segments())
+        credits.add_prefix_sums(open(node, name).segment().prefix_sum());
+      return credits.SerializeAsString();
+    }
     case pb::Request::kDeleteFiles:
       if (request.delete_files().fence() != nodes_[node].disk.fence())
         fail(Fault::kStale, "the order to delete rests on an old inventory");

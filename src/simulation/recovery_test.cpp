@@ -104,12 +104,7 @@ class Recovery : public testing::Test {
       time_,
       nodes_,
       kThreeSlotsMemoryBytes,
-      {.planner =
-           [this](const auto&...) {
-             pb::Plan plan = even_plan(ranges_);
-             plan.set_lightest_first(lightest_first_);
-             return plan;
-           },
+      {.planner = [this](const auto&...) { return even_plan(ranges_); },
        .called =
            [this](uint64_t job, const NodeCommand& one) {
              if (job == kSimulatedJob) commands_.push_back(one);
@@ -118,7 +113,6 @@ class Recovery : public testing::Test {
   pb::JobSpec spec_ = spec_of(pb::INPUT_SHARED);
   pb::Dataset dataset_;
   uint32_t ranges_ = kRanges;
-  bool lightest_first_ = false;
   uint64_t credit_bytes_per_split_ = 0;
   std::vector<NodeCommand> commands_;
   int64_t started_ms_ = 0;
@@ -146,17 +140,6 @@ TEST_F(Recovery, ATableIsOpenedAsItWasWhileItsCommitIsWritten) {
   start(pb::INPUT_SHARED);
   run_to_commit();
   EXPECT_EQ(open(), "opened");
-}
-
-TEST_F(Recovery, TheLightestRangesGoFirstIfThePlanSaysSo) {
-  lightest_first_ = true;
-  start(pb::INPUT_LOCAL);
-  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
-  const auto first =
-      std::ranges::find_if(commands_, [](const auto& one) { return one.request.has_run_range(); });
-  const pb::Plan plan = even_plan(ranges_);
-  EXPECT_EQ(plan.weights(static_cast<int>(first->request.run_range().range())) / 8,
-            std::ranges::min(plan.weights()) / 8);
 }
 
 TEST_F(Recovery, AFailedTaskIsNoCrash) {

@@ -183,12 +183,18 @@ void SimulatedNodes::pull(const Shared& task) {
     return;
   }
   uint64_t source = obstacle(*task);
-  if (source == 0 && run.has_base_slice() &&
-      nodes_[origin_of(task->pulling->back())].disk.find(run.base_slice()) == nullptr)
-    source = task->pulling->back();
+  pb::FileName file = file_name(task->job, pb::KIND_SOURCE, source);
+  auto holder = task->pulling->end() - run.base_slices_size();
+  for (const pb::RunRange::BaseSlice& slice : run.base_slices()) {
+    for (const pb::FileName& segment : slice.segments()) {
+      const bool is_missing = nodes_[origin_of(*holder)].disk.find(segment) == nullptr;
+      if (source == 0 && is_missing) source = *holder;
+      if (source == *holder) file = segment;
+      if (is_missing) break;
+    }
+    ++holder;
+  }
   const NodeId origin = origin_of(source);
-  const bool is_base = run.has_base_slice() && source == task->pulling->back();
-  const pb::FileName file = is_base ? run.base_slice() : file_name(task->job, pb::KIND_SOURCE, source);
   if (source != 0 && patient && !nodes_[origin].alive) {
     nodes_[task->node].cut_from = origin;
     later(task, 50);
@@ -299,7 +305,10 @@ void SimulatedNodes::finish_range(Task& task) {
   const Bounds bounds = Bounds::of_range(jobs_.at(task.job).splitters, run.range());
   Buckets keys = input_of(task);
   const Totals added = totals_of(keys);
-  if (run.has_base_slice()) add_buckets(keys, buckets_within(keys_in(run.base_slice()), bounds));
+  for (const pb::RunRange::BaseSlice& slice : run.base_slices()) {
+    for (const pb::FileName& segment : slice.segments())
+      add_buckets(keys, buckets_within(keys_in(segment), bounds));
+  }
   pb::FileInfo info;
   const pb::FileName name = *info.mutable_name() = file_name(task.job, pb::KIND_SEGMENT, run.attempt());
   pb::SegmentMetadata& metadata = *info.mutable_segment();
@@ -308,8 +317,8 @@ void SimulatedNodes::finish_range(Task& task) {
     if (run.update().extends_base()) add_buckets(keys, buckets_within(base, bounds));
     *metadata.mutable_parent() = run.update().base();
     metadata.mutable_change()->set_none(run.update().same_shape() && keys == base);
-    metadata.mutable_change()->set_added_keys(run.update().extends_base() || run.has_base_slice() ? added.keys
-                                                                                                  : 0);
+    metadata.mutable_change()->set_added_keys(
+        run.update().extends_base() || !run.base_slices().empty() ? added.keys : 0);
   }
   metadata.set_range(run.range());
   if (!run.uses_base()) *metadata.mutable_source_set() = run.source_set();
