@@ -31,12 +31,14 @@ bool Auditor::pay() {
   constexpr unsigned kMostUnpaid = 8;
   constexpr uint64_t kNodeBytes = 4 * call_cost_bytes(50);
   const uint64_t price_bytes = kNodeBytes * job_.nodes();
+  if (std::cmp_greater_equal(job_.budget.surplus_bytes(), price_bytes)) return job_.budget.pay(price_bytes);
+  if (!beyond_surplus_.is_due(job_)) return false;
   // Spending beyond the surplus would forfeit the attempts of nodes that are away.
-  const bool is_free =
-      unpaid_audits_ < kMostUnpaid && std::cmp_less(job_.budget.surplus_bytes(), price_bytes);
-  if (!is_free && job_.budget.pay(price_bytes)) return true;
-  if (unpaid_audits_ >= (due_ ? 2 * kMostUnpaid : kMostUnpaid)) return false;
-  ++unpaid_audits_;
+  if (unpaid_audits_ < kMostUnpaid || !job_.budget.pay(price_bytes)) {
+    if (unpaid_audits_ >= (due_ ? 2 * kMostUnpaid : kMostUnpaid)) return false;
+    ++unpaid_audits_;
+  }
+  beyond_surplus_.note_try(job_);
   return true;
 }
 
@@ -78,6 +80,8 @@ void Auditor::conclude(Audit& audit) {
   const uint64_t plans_due_bytes = plan_bytes_ * (job_.nodes() - audit.plan_holders);
   const std::set<uint64_t> resumed =
       job_.budget.end_audit(audit.sent_bytes + plans_due_bytes, audit.running, audit.was_due);
+  // The counts hold the earlier audits, so those are paid now.
+  if (audit.was_due && job_.budget.spendable_bytes() >= 0) unpaid_audits_ = std::min(unpaid_audits_, 1U);
   for (const pb::RunningAttempt& attempt : audit.running) {
     const NodeId owner = audit.owners.at(attempt.attempt());
     if (resumed.contains(attempt.attempt())) found_({owner, attempt.attempt(), attempt.range()});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "job/job_setting.h"
+#include "job/last_resort.h"
 
 namespace prefixsort {
 
@@ -41,7 +41,8 @@ class Auditor {
   std::optional<Audit> audit_;  // while one is under way
   bool due_ = false;
   unsigned audits_ = 0;
-  unsigned unpaid_audits_ = 0;
+  unsigned unpaid_audits_ = 0;  // since the nodes' counts were last found to be within what is proven
+  LastResort beyond_surplus_;
   int64_t next_shortage_ms_ = 0;
   int64_t concluded_ms_ = 0;
   Ids down_;  // at the latest audit

@@ -52,7 +52,10 @@ void JobMachine::watch_nodes() {
     const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms(), !scheduler_);
     if (fresh && scheduler_) job_.awaited.insert(node);
     job_.lost_a_node |= fresh && had_looked;
-    if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
+    // A job that can do without a dead node keeps the bound.
+    const bool is_missed = job_.awaited.contains(node) || waiting_for_ == kUnpaid;
+    if (!view.drained && ((view.ended && is_missed) || job_.out_of_patience(entry->second.since_ms)))
+      job_.crashed.insert(node);
   }
   if (!job_.crashed.empty()) job_.budget.lift();
 }
@@ -136,10 +139,20 @@ void JobMachine::watch_patience() {
   // Other owners may get through, and prepaid attempts can use bytes that self-funded ones tie up.
   if (!stuck || reason.empty()) moved_ms_ = job_.now_ms();
   if (job_.now_ms() - moved_ms_ > link_patience_ms(job_.nodes())) {
-    if (job_.budget.can_restart({}, 0, true)) scheduler_->stop_attempts();
+    // A link may heal, but waiting brings no bytes.
+    const bool is_starved = reason == kUnpaid && job_.budget.is_tied_up() && auditor_.current();
+    if (restarts_.is_due(job_) && (is_starved || job_.budget.can_restart({}, 0, true))) {
+      if (reason == kUnpaid) restarts_.note_try(job_);
+      scheduler_->stop_attempts();
+    }
     job_.short_of_bytes = true;
   }
-  if (!reason.empty() && job_.out_of_patience(waiting_since_ms_) && job_.failure.empty()) {
+  // The last resorts wait until the network has been sound for a while, which must not count against it.
+  const bool is_settling =
+      reason == kUnpaid && job_.now_ms() - job_.world.broken_ms < 2 * link_patience_ms(job_.nodes());
+  const int64_t grace_ms = is_settling ? 2 * link_patience_ms(job_.nodes()) : 0;
+  if (!reason.empty() && waiting_since_ms_ + grace_ms < job_.now_ms() &&
+      job_.out_of_patience(waiting_since_ms_ + grace_ms) && job_.failure.empty()) {
     job_.failure = fmt::format("gave up after {} s: {}", (job_.now_ms() - waiting_since_ms_) / 1000, reason);
   }
 }

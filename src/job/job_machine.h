@@ -30,7 +30,8 @@ class JobMachine {
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
   const JobSetting& setting() const { return job_; }
   const JobBudget& budget() const { return job_.budget; }
-  // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
+  // The nodes that have restarted, ended, or been silent for all of the patience. At the verdict, the absent
+  // too.
   std::set<NodeId> crashed(bool at_verdict) const;
   bool waiting() const { return !waiting_for_.empty(); }
   void describe_progress(pb::JobView& view) const;
@@ -63,6 +64,7 @@ class JobMachine {
   std::string waiting_for_;
   int64_t waiting_since_ms_ = 0;
   int64_t moved_ms_ = 0;  // when no link or lack of bytes last held up all ranges
+  LastResort restarts_;   // of all attempts, for want of bytes
   int64_t next_poll_ms_ = 0;
 };
 

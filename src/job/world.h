@@ -29,6 +29,7 @@ struct NodeView {
   unsigned waiting_ranges = 0;  // that only a few origins hold up
   uint64_t sent_bytes = 0;      // since it started
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
+  bool ended = false;           // it is silent, and its process is known to be gone
   bool overdue = false;         // it has missed some heartbeats
   bool erratic = false;         // it has done so lately, and was heard again
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
@@ -44,6 +45,7 @@ struct World {
   // These change without a new version.
   int64_t now_ms = 0;
   size_t running_jobs = 0;
+  int64_t broken_ms = INT64_MIN / 2;  // when a node last said that a connection had broken
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }

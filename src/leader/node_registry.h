@@ -59,6 +59,7 @@ class NodeRegistry {
   struct Member {
     int64_t started_ms = 0;  // at the latest
     pb::Heartbeat heartbeat;
+    int64_t next_check_ms = 0;  // whether its process has ended
   };
   // A task that would wait for ever for another node that is paused.
   struct Dependent {
@@ -71,6 +72,7 @@ class NodeRegistry {
   void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void call_roll();
+  void watch_for_end(NodeId node, int64_t now_ms);
   void tell_dependents(NodeId lost);
 
   LeaderEnv& env_;

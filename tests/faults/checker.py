@@ -36,7 +36,6 @@ UNDONE = "was then rolled back or removed"
 ABANDONED = "the client went away while it was loading"
 GUARDS = ("--allow-empty", "--max-shrink", "was expected")
 NO_TABLE = "there is no table named"
-UNPAID = "cannot pay"
 DISK_ERRORS = ("No space left", "Input/output error")
 
 
@@ -236,17 +235,15 @@ class Checker:
                     yield f"job {job}: {node} neither restarted, nor was away at the verdict at {at:.3f}"
 
     def check_hold_ups(self) -> Findings:
-        """Pauses, cuts and slow links fail no job. Resets may, if they cost more than the bound can pay."""
+        """Pauses, cuts, slow links, resets and garbled bytes fail no job."""
         if not self.of_kind("only_hold_ups"):
             return
-        resets = any(one["name"] in ("reset_connections", "garble_wire") for one in self.of_kind("fault"))
         for job, submit in self.submits.items():
             for report in (one for one in self.reports(job)[-1:] if one["state"] == "failed"):
                 ended = submit | {"end": verdict_time(report)}
                 if not (
                     any(words in report["error"] for words in GUARDS)
                     or (submit.get("killed") and "the client went away" in report["error"])
-                    or (resets and UNPAID in report["error"])
                     or (is_merge(submit) and self.was_undone(ended, submit["start"]))
                     or (NO_TABLE in report["error"] and is_merge(submit) and self.may_lack_table(ended))
                     or submit.get("unmatched")
