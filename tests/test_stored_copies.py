@@ -98,6 +98,7 @@ def test_the_files_of_a_disk_that_is_away_are_replaced_and_kept(five, tmp_path):
     five.dir(sick).rename(tmp_path / "away")
     wait_until(lambda: all(len(copies(five, "segment-*")[name]) == 2 for name in held), "new copies", 20)
     assert len(list((tmp_path / "away").glob("data/*/segment-*"))) == len(held)
+    assert [node["name"] for node in five.status()["nodes"] if node["disk_failed"]] == [sick]
     five.run("merge", "t", "-", stdin=b"zzz\n")
 
     shutil.rmtree(five.dir(sick), ignore_errors=True)

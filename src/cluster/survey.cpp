@@ -69,6 +69,7 @@ Json describe_node(const ClusterFile& cluster, NodeId node, const pb::NodeStatus
           {"caught_up", has_caught_up(node, keepers[node])},
           {"later_records", find_later_records(config, keepers[node], keepers)},
           {"foreign_folder", is_foreign(keepers[node], keepers)},
+          {"disk_failed", seen.up() && seen.last().disk_failed()},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
 }

@@ -84,6 +84,8 @@ pb::Heartbeat Membership::take_heartbeat() {
   pb::Heartbeat beat;
   const Traffic traffic = node_.network.meter().total();
   beat.set_inventory_version(node_.store.version());
+  beat.set_news_version(node_.store.news_version());
+  beat.set_disk_failed(node_.store.disk().has_failed());
   beat.set_pid(static_cast<uint32_t>(::getpid()));
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
   beat.set_waiting_ranges(node_.waiting_ranges);
@@ -106,6 +108,9 @@ void Membership::send_heartbeat() {
   measure_usage();
   const NodeId leader = leader_;
   const size_t nodes = pace(*node_.cluster.get());
+  // Among many nodes, the next one may be ten seconds away.
+  if (const uint64_t news = node_.store.news_version(); std::exchange(told_news_version_, news) != news)
+    next_heartbeat_ms_ = std::min<int64_t>(next_heartbeat_ms_, steady_ms() + heartbeat_ms(nodes));
   if (leader == kNoNode || stopping_ || steady_ms() < next_heartbeat_ms_) return;
   next_heartbeat_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
 
