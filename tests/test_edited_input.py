@@ -29,7 +29,7 @@ def test_an_edit_in_mid_job_never_commits_as_a_blend(make_cluster, tmp_path):
         listings, all_nodes = itertools.count(), threading.Barrier(3, edit, timeout=30)
 
         def hold_the_listings_of_the_sorts(request):
-            if "list-type" in request.path and 1 <= next(listings) <= 3:
+            if "list-type" in request.path and 2 <= next(listings) <= 4:  # each listing comes twice
                 all_nodes.wait()
 
         proxy.meddle = hold_the_listings_of_the_sorts

@@ -8,11 +8,10 @@
 namespace prefixsort {
 namespace {
 
-// It is the same exactly if the files would be.
+// It is the same exactly if the files would be. The size of ZipNum's blocks is kept in the draft.
 uint64_t id_of(const OpenTable& table, const pb::ExportStep& step, const std::vector<Slices>& parts) {
-  uint64_t id = checksum(
-      fmt::format("{} {} {}", table.summary().totals().digest(), step.format(), step.zipnum_block_bytes()),
-      table.summary().job() ^ table.summary().takedowns());
+  uint64_t id = checksum(fmt::format("{} {}", table.summary().totals().digest(), step.format()),
+                         table.summary().job() ^ table.summary().takedowns());
   for (const Slices& slices : parts) {
     id = checksum("part", id);
     for (const OrdinalSpan& slice : slices)

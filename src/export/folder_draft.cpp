@@ -2,7 +2,10 @@
 //   files/     becomes the target in one rename
 //   notes/
 //   partial/   what is being written
+//   gates/     an empty folder for each try to publish
+#include <random>
 #include "base/access.h"
+
 #include "base/error.h"
 #include "export/draft_folder.h"
 #include "export/file_output.h"
@@ -19,7 +22,7 @@ class FolderDraft final : public SharedDraft {
       : target_(resolve_target(target)),
         id_(std::move(id)),
         folder_(target_.parent_path() / drafts_name(target_.filename().native()) / id_) {
-    for (const Path& path : {target_, files(), notes(), partial()}) {
+    for (const Path& path : {target_, files(), notes(), partial(), gates()}) {
       if (roots.place_of(path) != Roots::Place::kInside) roots.refuse(target);
     }
   }
@@ -32,6 +35,7 @@ class FolderDraft final : public SharedDraft {
 
   std::set<std::string> begin() const override {
     check_replaceable(target_);
+    if (!fs::exists(files())) fs::remove_all(gates());
     make_folder(partial());
     std::set<std::string> names;
     for (const Path& folder : {files(), notes()}) {
@@ -44,11 +48,15 @@ class FolderDraft final : public SharedDraft {
 
   void publish(const std::vector<std::string>& names) const override {
     write_whole(create(kIdFile), id_);
+    // A later export of the same keys has the same paths, but not this gate. So a node that is paused after
+    // its check cannot rename that one's files.
+    const Path gate = gates() / std::to_string(std::random_device()());
+    make_folder(gate);
     for (const std::string& name : names) {
       if (!fs::exists(files() / name)) fail(Fault::kFailed, "{} has disappeared", (files() / name).string());
     }
     if (fs::exists(target_)) copy_access(target_, File::open(files()));
-    rename_into_place(files(), target_);
+    rename_into_place(gate / "../../files", target_);
   }
 
   bool is_published() const override {
@@ -60,6 +68,7 @@ class FolderDraft final : public SharedDraft {
  private:
   Path files() const { return folder_ / "files"; }
   Path notes() const { return folder_ / "notes"; }
+  Path gates() const { return folder_ / "gates"; }
   Path partial() const { return folder_ / "partial"; }
 
   // Only `begin` makes the folders, so a node that has other storage under this path finds none.

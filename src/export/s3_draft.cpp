@@ -42,6 +42,14 @@ class Spool {
   uint64_t bytes_ = 0;
 };
 
+void abandon(const S3Upload& upload) {
+  try {
+    upload.abort();
+  } catch (const std::exception& error) {
+    log("upload_left_open", "{}", error.what());
+  }
+}
+
 class NoteOutput final : public Output {
  public:
   NoteOutput(S3Url url, const Path& scratch) : url_(std::move(url)), spool_(scratch) {}
@@ -62,11 +70,7 @@ class UploadOutput final : public Output {
         note_(std::move(note)) {}
 
   ~UploadOutput() override {
-    try {
-      if (!noted_) upload_.abort();
-    } catch (const std::exception& error) {
-      log("upload_left_open", "{}", error.what());
-    }
+    if (!noted_) abandon(upload_);
   }
 
   void write(std::string_view bytes) override {
@@ -142,15 +146,28 @@ class S3Draft final : public SharedDraft {
     return {names.begin(), names.end()};
   }
 
-  // The id is written first, and only if there is none, so two exports cannot mix their files.
+  // The id is written first, and only if there is none, so two exports cannot mix their files. The marker is
+  // an upload too, which `clear` aborts, so a node that was paused here cannot write it once another has.
   void publish(const std::vector<std::string>& names) const override {
     check_vacant_or_ours();
-    if (!put_object_if_absent(target_ + kIdFile, id_)) write_id_by_claim();
-    if (!is_ours()) refuse_occupied(target_.text());
-    // The last name may be an index of the others.
-    Crew().share(names.size() - 1, kRequestsAtOnce, [&](size_t at) { complete(names[at]); });
-    complete(names.back());
-    put_object(target_ + kSuccessFile, "");
+    if (honours_conditions()) {
+      put_object_if_absent(target_ + kIdFile, id_);
+    } else {
+      write_id_by_claim();
+    }
+    S3Upload marker = S3Upload::start(target_ + kSuccessFile);
+    try {
+      marker.add_part(File::temporary(uploads_.scratch));
+      if (!is_ours()) refuse_occupied(target_.text());
+      // The last name may be an index of the others.
+      Crew().share(names.size() - 1, kRequestsAtOnce, [&](size_t at) { complete(noted_upload(names[at])); });
+      complete(noted_upload(names.back()));
+      if (!is_ours()) refuse_occupied(target_.text());
+      complete(marker);
+    } catch (const Error&) {
+      abandon(marker);
+      throw;
+    }
   }
 
   bool is_published() const override { return find_object(target_ + kSuccessFile) && is_ours(); }
@@ -158,14 +175,23 @@ class S3Draft final : public SharedDraft {
   void clear() const override {
     const std::vector<S3Url> notes = list_all(drafts_);
     Crew().share(notes.size(), kRequestsAtOnce, [&](size_t at) { delete_object(notes[at]); });
-    for (const S3Upload& upload : S3Upload::list(target_)) {
-      if (upload.url.key.find('/', target_.key.size()) == std::string::npos) upload.abort();
+    // MinIO lists uploads only by their whole key.
+    for (const S3Url& prefix : {target_ + kSuccessFile, target_}) {
+      for (const S3Upload& upload : S3Upload::list(prefix)) {
+        if (upload.url.key.find('/', target_.key.size()) == std::string::npos) upload.abort();
+      }
     }
   }
 
  private:
   S3Url note(const std::string& name) const { return drafts_ + id_ + "/" + name; }
   bool is_ours() const { return get_object(target_ + kIdFile) == id_; }
+
+  // Only a refusal proves it.
+  bool honours_conditions() const {
+    put_object(note("probe"), "");
+    return put_object_if_absent(note("probe"), "");
+  }
 
   // For a server with no conditional PUT. Each export puts a claim and then lists all claims, so of two at
   // least one sees the other's. Whoever sees another steps back for a random while.
@@ -209,10 +235,11 @@ class S3Draft final : public SharedDraft {
     return upload;
   }
 
-  void complete(const std::string& name) const {
-    const S3Upload upload = noted_upload(name);
-    if (!upload.complete() && !find_object(upload.url))
-      fail(Fault::kFailed, "the server has dropped the unfinished upload of {}", upload.url.text());
+  // Without its upload, a file is written again when the export resumes.
+  static void complete(const S3Upload& upload) {
+    if (upload.complete() || find_object(upload.url)) return;
+    upload.abort();
+    fail(Fault::kFailed, "the server has dropped the unfinished upload of {}", upload.url.text());
   }
 
   S3Url target_;

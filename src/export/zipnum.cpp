@@ -60,6 +60,7 @@ void write_zipnum_index(const ExportDraft& draft, uint64_t shards) {
     const InputFile rows = draft.open_note(rows_name(name));
     for (uint64_t at = 0, size = rows.size(); at < size; at += kCopyBytes)
       index->write(number_rows(rows.read_at(at, std::min(kCopyBytes, size - at)), blocks));
+    rows.check_unchanged();
     locations += fmt::format("{0}\t{0}\n", name);
   }
   index->finish();

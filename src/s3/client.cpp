@@ -1,5 +1,7 @@
 #include "s3/client.h"
 
+#include <libdeflate.h>
+
 #include <algorithm>
 #include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
@@ -101,6 +103,14 @@ void explain_head(const S3Url& url) {
   refuse(request, call, parse_xml(call.read_all()));
 }
 
+[[noreturn]] void refuse_answer(const S3Url& url) {
+  fail(Fault::kBadInput, "the server of {} does not answer as S3 does; check the nodes' AWS_ENDPOINT_URL",
+       url.text());
+}
+
+// TCP's own checksum is too weak to be trusted with terabytes.
+bool may_damage(const S3Url& url) { return !current_settings(url.bucket).endpoint_of(url.bucket).tls; }
+
 struct Response {
   unsigned status = 0;
   bool succeeded = false;
@@ -119,22 +129,22 @@ Response send(const S3Request& request, std::initializer_list<unsigned> tolerate
     ever_answered = true;
     Response response{call.status(),       call.status() / 100 == 2,      call.read_all(),
                       call.header("etag"), call.header("content-length"), call.header("last-modified")};
-    if (result != nullptr && parse_xml(response.body).count(result) == 0) response.succeeded = false;
+    if (result != nullptr && parse_xml(response.body).count(result) == 0) {
+      if (response.succeeded && call.header("content-type").starts_with("text/html"))
+        refuse_answer(request.url);
+      response.succeeded = false;
+      // A server that has crashed may have lost a part, and then the upload is as good as gone.
+      if (text_of(parse_xml(response.body), "Error.Code") == "InvalidPart") return response;
+    }
+    if (request.query.contains("partNumber") && response.etag.empty()) response.succeeded = false;
     if (response.succeeded || std::ranges::count(tolerated, call.status()) > 0) return response;
     if (request.method == "HEAD" && call.status() < 500) explain_head(request.url);
     refuse(request, call, parse_xml(response.body));
   });
 }
 
-[[noreturn]] void refuse_answer(const S3Url& url) {
-  fail(Fault::kBadInput, "the server of {} does not answer as S3 does; check the nodes' AWS_ENDPOINT_URL",
-       url.text());
-}
-
 Xml ask(const S3Request& request, const char* root) {
-  const Xml document = parse_xml(send(request).body);
-  if (document.count(root) == 0) refuse_answer(request.url);
-  return document.get_child(root);
+  return parse_xml(send(request, {}, root).body).get_child(root);
 }
 
 S3Object to_object(const S3Url& url, std::string_view bytes, const std::string& etag, const std::string& time,
@@ -176,6 +186,7 @@ S3Page to_page(const std::string& bucket, const Xml& listing) {
     else
       page.folders.push_back(url);
   }
+  page.is_last = text_of(listing, "IsTruncated") != "true";
   return page;
 }
 
@@ -183,13 +194,22 @@ S3Page to_page(const std::string& bucket, const Xml& listing) {
 
 void list_objects(const S3Url& prefix, const S3ListOptions& options,
                   const std::function<bool(const S3Page&)>& take) {
+  constexpr int kMostListings = 6;
   S3Request request{
       "GET", {prefix.bucket}, {{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix.key}}};
   if (!options.recursive) request.query["delimiter"] = "/";
   if (!options.start_after.empty()) request.query["start-after"] = options.start_after;
   while (true) {
-    const Xml listing = ask(request, "ListBucketResult");
-    if (!take(to_page(prefix.bucket, listing)) || text_of(listing, "IsTruncated") != "true") return;
+    Xml listing = ask(request, "ListBucketResult");
+    S3Page page = to_page(prefix.bucket, listing);
+    // A listing has no checksum, so it counts once it has come twice. One that keeps changing is taken as it
+    // is.
+    for (int tries = may_damage(prefix) ? kMostListings : 1; tries > 1; --tries) {
+      listing = ask(request, "ListBucketResult");
+      const S3Page earlier = std::exchange(page, to_page(prefix.bucket, listing));
+      if (page == earlier) break;
+    }
+    if (!take(page) || page.is_last) return;
     const std::string token = text_of(listing, "NextContinuationToken");
     if (token.empty() || std::exchange(request.query["continuation-token"], token) == token)
       refuse_answer(prefix);
@@ -197,7 +217,10 @@ void list_objects(const S3Url& prefix, const S3ListOptions& options,
 }
 
 std::optional<S3Object> find_object(const S3Url& url) {
-  const Response response = send({"HEAD", url}, {kNotFound});
+  Response response = send({"HEAD", url}, {kNotFound});
+  // See ObjectReader::open.
+  if (response.succeeded && (response.length.empty() || response.etag.starts_with("W/")))
+    response = send({.method = "HEAD", .url = url, .accepts_gzip = true}, {kNotFound});
   if (!response.succeeded) return std::nullopt;
   return to_object(url, response.length, response.etag, response.modified, "%a, %d %b %Y %H:%M:%S");
 }
@@ -215,12 +238,52 @@ void put_object(const S3Url& url, const File& bytes) {
 
 bool put_object_if_absent(const S3Url& url, const std::string& bytes) {
   const S3Request request{"PUT", url, {}, {{"if-none-match", "*"}}, bytes};
-  return send(request, {kPreconditionFailed, kNotImplemented}).status != kNotImplemented;
+  return send(request, {kPreconditionFailed, kNotImplemented}).status == kPreconditionFailed;
 }
 
 void delete_object(const S3Url& url) { send({"DELETE", url}, {kNotFound}); }
 
 void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
+  constexpr size_t kQuotedMd5Bytes = 34;
+  fetch(offset, out, size, end);
+  if (unverified_.empty() || unverified_.back().end != offset) {
+    unverified_.push_back({offset, offset});
+    md5_.reset();
+    if (offset == 0 && object_.etag.size() == kQuotedMd5Bytes) md5_.emplace("MD5");
+  }
+  unverified_.back().end += size;
+  unverified_.back().crc = libdeflate_crc32(unverified_.back().crc, out, size);
+  if (md5_) md5_->add({out, size});
+}
+
+void ObjectReader::verify() {
+  constexpr uint64_t kStepBytes = 256 << 10;
+  std::vector<Stretch> stretches = std::exchange(unverified_, {});
+  std::optional<StreamHash> md5 = std::exchange(md5_, std::nullopt);
+  bool is_in_doubt = !stretches.empty() && may_damage(object_.url);
+  if (md5 && stretches.back().end == object_.bytes) {
+    // The ETag of an encrypted object only looks like an MD5, so a second read decides.
+    if (object_.etag == '"' + to_hex(md5->finish()) + '"')
+      stretches.pop_back();
+    else
+      is_in_doubt = is_in_doubt || etag_is_md5_;
+  }
+  if (!is_in_doubt) return;
+  std::string bytes;
+  for (const Stretch& stretch : stretches) {
+    uint32_t crc = 0;
+    for (uint64_t at = stretch.begin; at < stretch.end; at += bytes.size()) {
+      bytes.resize(std::min(kStepBytes, stretch.end - at));
+      fetch(at, bytes.data(), bytes.size(), stretch.end);
+      crc = libdeflate_crc32(crc, bytes.data(), bytes.size());
+    }
+    if (crc != stretch.crc)
+      fail(Fault::kFailed, "{} was damaged on its way from the server; check the network, or use https",
+           object_.url.text());
+  }
+}
+
+void ObjectReader::fetch(uint64_t offset, char* out, size_t size, uint64_t end) {
   const uint64_t stop = offset + size;
   invariant(stop <= object_.bytes, "a read lies within its object");
   while (offset < stop) {
@@ -241,19 +304,31 @@ void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
 void ObjectReader::open(uint64_t offset, uint64_t end) {
   call_.reset();
   const std::string range = fmt::format("{}-{}", offset, end - 1);
-  const S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
+  S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
+  request.accepts_gzip = accepts_gzip_;
   auto call = std::make_unique<S3Call>(request);
   const unsigned status = call->status();
   const bool succeeded = status / 100 == 2;
+  // Some servers unpack an object with Content-Encoding: gzip unless the request accepts that. Others would
+  // then pack their answers, so it is asked for only when needed.
+  const std::string etag = call->header("etag");
+  if (status == 200 &&
+      (etag == "W/" + object_.etag ||
+       (etag == object_.etag && call->header("content-length") != std::to_string(object_.bytes)))) {
+    if (!std::exchange(accepts_gzip_, true)) throw Error(Fault::kUnreachable, "the server has unpacked it");
+    fail(Fault::kBadInput, "the server does not send {} as it is stored; store it without a Content-Encoding",
+         object_.url.text());
+  }
   // The tag is compared here too, since a server or cache may ignore If-Match.
   if (status == kPreconditionFailed || status == kNotFound || status == kRangeNotSatisfiable ||
-      (succeeded && call->header("etag") != object_.etag))
+      (succeeded && etag != object_.etag))
     fail(Fault::kBadInput, "{} changed while the job ran; submit again once it is complete",
          object_.url.text());
   if (!succeeded) refuse(request, *call, parse_xml(call->read_all()));
   if (status == 200 ? offset != 0
                     : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
+  etag_is_md5_ = !call->header("x-amz-server-side-encryption").starts_with("aws:kms");
   call_ = std::move(call);
   next_ = offset;
   end_ = end;

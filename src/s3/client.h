@@ -14,12 +14,17 @@ struct S3Object {
   uint64_t bytes = 0;
   std::string etag;
   uint64_t modified_ns = 0;  // in whole seconds, by the server's clock
+
+  bool operator==(const S3Object&) const = default;
 };
 
 // One page of a listing, in order of key.
 struct S3Page {
   std::vector<S3Object> objects;
   std::vector<S3Url> folders;
+  bool is_last = true;
+
+  bool operator==(const S3Page&) const = default;
 };
 
 struct S3ListOptions {
@@ -35,7 +40,8 @@ std::optional<S3Object> find_object(const S3Url& url);
 std::optional<std::string> get_object(const S3Url& url);
 void put_object(const S3Url& url, const std::string& bytes);
 void put_object(const S3Url& url, const File& bytes);
-// Leaves an object that exists as it is. False if the server cannot do that, as Backblaze B2 cannot.
+// Leaves an object that exists as it is, if the server can: Backblaze B2 refuses to, and some others ignore
+// the condition. True if the server has said that the object exists.
 bool put_object_if_absent(const S3Url& url, const std::string& bytes);
 void delete_object(const S3Url& url);
 
@@ -47,11 +53,25 @@ class ObjectReader {
   const S3Object& object() const { return object_; }
   // Reads exactly `size` bytes. Reads that follow on, up to `end`, share one request.
   void read(uint64_t offset, char* out, size_t size, uint64_t end);
+  // Throws kFailed if what was read since the last call was damaged on its way. A whole object is compared
+  // with its ETag, if that is an MD5. S3 has no checksum of a range, so without TLS the rest is read again.
+  void verify();
 
  private:
+  struct Stretch {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint32_t crc = 0;
+  };
+
+  void fetch(uint64_t offset, char* out, size_t size, uint64_t end);
   void open(uint64_t offset, uint64_t end);
 
   S3Object object_;
+  std::vector<Stretch> unverified_;
+  std::optional<StreamHash> md5_;  // of the last of those, if it starts the object
+  bool etag_is_md5_ = true;        // unless the server says otherwise
+  bool accepts_gzip_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
   uint64_t next_ = 0;
   uint64_t end_ = 0;
@@ -71,7 +91,7 @@ struct S3Upload {
   void add_part(const File& bytes);
   // These are false if the server has no such upload: it has been completed already, or has expired.
   bool is_open() const;
-  bool complete() const;
+  bool complete() const;  // also false if it has lost a part
   void abort() const;
 };
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/error.h"
@@ -17,20 +18,25 @@ namespace {
 using Digest = std::array<unsigned char, 32>;
 
 void require(bool success) {
-  if (!success) fail(Fault::kFailed, "OpenSSL cannot compute SHA-256");
+  if (!success) fail(Fault::kFailed, "OpenSSL cannot compute a hash");
 }
 
 std::string hex(const Digest& digest) { return fmt::format("{:02x}", fmt::join(digest, "")); }
 
-std::string hash_of_body(const S3Request& request) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  require(context && EVP_DigestInit(context.get(), EVP_sha256()) == 1);
-  request.for_each_body_piece([&](std::string_view piece) {
-    require(EVP_DigestUpdate(context.get(), piece.data(), piece.size()) == 1);
-  });
-  Digest digest{};
-  require(EVP_DigestFinal(context.get(), digest.data(), nullptr) == 1);
-  return hex(digest);
+std::string hash_of_body(const S3Request& request, const char* name) {
+  StreamHash hash(name);
+  request.for_each_body_piece([&](std::string_view piece) { hash.add(piece); });
+  return hash.finish();
+}
+
+std::string sha256_of_body(const S3Request& request) { return to_hex(hash_of_body(request, "SHA256")); }
+
+std::string to_base64(std::string_view bytes) {
+  std::string text((2 * bytes.size()) + 4, '\0');
+  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                              reinterpret_cast<const unsigned char*>(bytes.data()),
+                              static_cast<int>(bytes.size())));
+  return text;
 }
 
 template <typename Key>
@@ -64,6 +70,24 @@ std::string query_of(const S3Request& request) {
 
 }  // namespace
 
+StreamHash::StreamHash(const char* name) : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  require(context_ && EVP_DigestInit(context_.get(), EVP_get_digestbyname(name)) == 1);
+}
+
+void StreamHash::add(std::string_view bytes) {
+  require(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+}
+
+std::string StreamHash::finish() {
+  std::string digest(EVP_MD_CTX_get_size(context_.get()), '\0');
+  require(EVP_DigestFinal(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) == 1);
+  return digest;
+}
+
+std::string to_hex(std::string_view bytes) {
+  return fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(bytes)), ""));
+}
+
 void S3Request::for_each_body_piece(const std::function<void(std::string_view)>& take) const {
   constexpr uint64_t kPieceBytes = 256 << 10;
   if (body_file == nullptr) return take(body);
@@ -79,9 +103,14 @@ HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoin
                                      std::time_t now) const {
   HttpFields all = headers;
   all["host"] = endpoint.authority;
-  if (settings.access_key.empty()) return all;
+  const HttpFields left_unsigned = accepts_gzip ? HttpFields{{"accept-encoding", "gzip"}} : HttpFields();
+  if (settings.access_key.empty()) {
+    all.insert(left_unsigned.begin(), left_unsigned.end());
+    if (method == "PUT") all["content-md5"] = to_base64(hash_of_body(*this, "MD5"));
+    return all;
+  }
   const std::string time = all["x-amz-date"] = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(now));
-  const std::string body_hash = all["x-amz-content-sha256"] = hash_of_body(*this);
+  const std::string body_hash = all["x-amz-content-sha256"] = sha256_of_body(*this);
   if (!settings.session_token.empty()) all["x-amz-security-token"] = settings.session_token;
   std::string lines;
   std::vector<std::string> names;
@@ -95,10 +124,11 @@ HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoin
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, settings.region);
   const Digest key =
       hmac(hmac(hmac(hmac("AWS4" + settings.secret_key, day), settings.region), "s3"), "aws4_request");
-  const Digest signature =
-      hmac(key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, hash_of_body({.body = canonical})));
+  const Digest signature = hmac(
+      key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, sha256_of_body({.body = canonical})));
   all["authorization"] = fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}",
                                      settings.access_key, scope, fmt::join(names, ";"), hex(signature));
+  all.insert(left_unsigned.begin(), left_unsigned.end());
   return all;
 }
 

@@ -21,6 +21,7 @@ struct S3Url {
   static S3Url parse_folder(std::string_view text);
   std::string text() const { return "s3://" + bucket + "/" + key; }
   S3Url operator+(std::string_view more) const { return {bucket, key + std::string(more)}; }
+  bool operator==(const S3Url&) const = default;
 };
 
 }  // namespace prefixsort

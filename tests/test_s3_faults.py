@@ -1,0 +1,118 @@
+"""S3 servers and links that damage, lose or delay things."""
+
+import itertools
+import threading
+
+import pytest
+from cluster_fixture import Cluster, wait_until
+from s3_fixture import BUCKET, Minio, Proxy, node_environment
+from sorted_keys import as_lines, read, submit, urls
+
+ROOT = f"s3://{BUCKET}"
+KEYS = sorted(urls(20_000, seed=1))
+
+
+@pytest.fixture(scope="module")
+def setting(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("s3")
+    roots = ["--input-root", f"{ROOT}/in", "--output-root", f"{ROOT}/out"]
+    with Minio(folder / "minio") as minio, Proxy(minio) as proxy:
+        with Cluster(folder, env=node_environment(proxy.endpoint), options=roots) as cluster:
+            submit(cluster, "keys", keys=KEYS)
+            yield cluster, minio, proxy
+
+
+@pytest.fixture
+def s3(setting):
+    setting[2].reset()
+    return setting
+
+
+def spoil_once(proxy, is_meant, spoil):
+    """Returns a list that is empty once it has."""
+    left, lock = [1], threading.Lock()
+
+    def meddle(request):
+        answer = request.forward()
+        with lock:
+            return spoil(*answer) if is_meant(request, answer[2]) and left and left.pop() else answer
+
+    proxy.meddle = meddle
+    return left
+
+
+def test_a_damaged_range_is_read_again(s3):
+    cluster, minio, proxy = s3
+    minio.put("in/ranges", as_lines(KEYS))
+    left = spoil_once(
+        proxy,
+        lambda request, body: len(body) > 50_000,
+        lambda status, fields, body: (status, fields, body[:9000] + b"~" + body[9001:]),
+    )
+    submit(cluster, "ranges", "--shared", f"{ROOT}/in/ranges")
+    assert not left and read(cluster, "ranges") == KEYS
+
+
+def test_a_damaged_listing_loses_no_object(s3):
+    cluster, minio, proxy = s3
+    for name in "ab":
+        minio.put(f"in/listed/{name}.txt", name.encode())
+    left = spoil_once(
+        proxy,
+        lambda request, body: "list-type" in request.path,
+        lambda status, fields, body: (status, fields, body.replace(b"b.txt", b"b.txu")),
+    )
+    submit(cluster, "listed", "--shared", f"{ROOT}/in/listed/*.txt")
+    assert not left and read(cluster, "listed") == [b"a", b"b"]
+
+
+def test_a_part_without_an_etag_is_sent_again(s3):
+    cluster, minio, proxy = s3
+    left = spoil_once(proxy, lambda request, body: "partNumber" in request.path, lambda *_: (200, {}, b""))
+    cluster.run("export", "keys", f"{ROOT}/out/untagged", "--parts", 1)
+    assert not left and minio.get("out/untagged/part-00000.txt") == as_lines(KEYS)
+
+
+def test_an_upload_that_has_lost_a_part_is_made_again(s3):
+    cluster, minio, proxy = s3
+    broken = []
+
+    def lose_the_first_uploads_part(request):
+        if request.command == "POST" and "part-00000.txt?uploadId" in request.path:
+            broken.append(request.path)
+            if request.path == broken[0]:
+                return 400, {}, b"<Error><Code>InvalidPart</Code></Error>"
+        return None
+
+    proxy.meddle = lose_the_first_uploads_part
+    words = ["export", "keys", f"{ROOT}/out/crashed", "--parts", 1]
+    assert b"resumes" in cluster.run(*words, check=False).stderr
+    cluster.run(*words)
+    assert minio.get("out/crashed/part-00000.txt") == as_lines(KEYS)
+
+
+def test_a_publisher_that_was_given_up_marks_no_emptied_target(s3):
+    cluster, minio, proxy = s3
+    markers = itertools.count()
+    held, goes_on, answered = threading.Event(), threading.Event(), threading.Event()
+
+    def hold_the_first_marker(request):
+        writes = request.command == ("POST" if "uploadId" in request.path else "PUT")
+        if not writes or "_SUCCESS" not in request.path or next(markers) > 0:
+            return None
+        held.set()
+        goes_on.wait(60)
+        answer = request.forward()
+        answered.set()
+        return answer
+
+    proxy.meddle = hold_the_first_marker
+    export = cluster.start("export", "keys", f"{ROOT}/out/late", "--parts", 2)
+    wait_until(held.is_set, "the marker")
+    cluster.kill("n0")  # which is asked first
+    assert export.wait(60) == 0
+    for key in minio.keys("out/late/"):
+        minio.delete(key)
+    goes_on.set()
+    cluster.up()
+    assert answered.wait(30) and not minio.keys("out/late/")
