@@ -131,7 +131,7 @@ void add_input_options(CLI::App& command, SubmitOptions& options) {
   add("--local", pb::INPUT_LOCAL, "Each node's own files; {node} stands for its name");
   const auto take_list = [&request = options.request](const std::string& list) {
     request.input_kind = pb::INPUT_SHARED;
-    request.inputs.push_back(kPathListMark + absolute_pattern(list));
+    request.inputs.push_back(absolute_list(list));
   };
   CLI::Option* list = command.add_option_function<std::string>(
       "--shared-list", take_list, "A shared file or S3 object that lists such files, one a line");

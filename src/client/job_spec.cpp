@@ -127,9 +127,15 @@ void check_patterns(const std::vector<std::string>& patterns, bool local) {
 
 std::string mirror_mode_name(pb::MirrorMode mode) { return std::string(kMirrorModeNames.at(mode)); }
 
+std::string absolute_list(const std::string& list) {
+  if (list.empty()) fail(Fault::kUsage, "the list's name is empty");
+  return kPathListMark + (is_s3_url(list) ? list : std::filesystem::absolute(list).string());
+}
+
 std::string absolute_pattern(const std::string& pattern) {
   if (pattern.empty()) fail(Fault::kUsage, "the pattern is empty; name some files, such as 'data/*.gz'");
-  return is_s3_url(pattern) ? pattern : std::filesystem::absolute(pattern).string();
+  if (is_s3_url(pattern) || pattern.starts_with('/')) return pattern;
+  return Path(escape_pattern(std::filesystem::current_path().native())) / pattern;
 }
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/error.h"
 #include "input/compression.h"
 #include "input/foreign_formats.h"
 
@@ -15,17 +16,44 @@ class JoinedMembers final : public Source {
 
   size_t read(char* out, size_t size) override {
     while (unread_.empty()) {
-      if (const size_t got = in_member_ ? decoder_->read(out, size) : 0; got > 0) return got;
+      if (const size_t got = in_member_ ? decoder_->read(out, size) : 0; got > 0) return noted(out, got);
       in_member_ = decoder_->next_member();
-      if (!in_member_) return 0;
+      if (!in_member_) {
+        if (checks_) check_end();
+        return 0;
+      }
+      if (last_.bytes > 0) before_last_ = std::exchange(last_, {});
       if (checks_) read_head();
     }
     const size_t got = unread_.copy(out, size);
     unread_.remove_prefix(got);
-    return got;
+    return noted(out, got);
   }
 
  private:
+  struct Member {
+    uint64_t bytes = 0;
+    bool ends_line = true;
+  };
+
+  size_t noted(const char* out, size_t size) {
+    last_ = {last_.bytes + size, out[size - 1] == '\n'};
+    return size;
+  }
+
+  // A packer that works in blocks ends its members anywhere, and all but the last have one size. So a last
+  // line without LF at the end of a full block is half a line, but for once in as many files as a block has
+  // bytes.
+  void check_end() const {
+    constexpr uint64_t kLeastBlockBytes = 16 << 10;
+    if (last_.ends_line || last_.bytes != before_last_.bytes || last_.bytes < kLeastBlockBytes) return;
+    fail(
+        Fault::kBadInput,
+        "{} ends in mid-line after a full block, so it seems cut short; replace the file, or if it is whole, "
+        "end its last line with LF",
+        name_);
+  }
+
   void read_head() {
     size_t size = 0;
     for (size_t got = 1; got > 0 && size < head_.size(); size += got)
@@ -43,6 +71,8 @@ class JoinedMembers final : public Source {
   bool checks_;
   bool at_start_ = true;
   bool in_member_ = false;
+  Member last_;
+  Member before_last_;
   std::array<char, kHeadBytes> head_;
   std::string_view unread_;  // of the head
 };

@@ -1,5 +1,6 @@
 #include "input/file_source.h"
 
+#include <libdeflate.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,20 +39,33 @@ void FileSource::keep_lines(uint64_t begin, uint64_t end) {
 
 size_t FileSource::read(char* out, size_t size) {
   if (position_ >= end_) {
-    file_.check_unchanged();
+    check_unchanged();
     return 0;
   }
   size = std::min(size, end_ - position_);
   const size_t got =
       position_ < head_.size() ? head_.copy(out, size, position_) : read_once(position_, out, size, end_);
   if (watcher_) watcher_(position_, {out, got});
+  if (file_.may_change_unseen()) crc_ = libdeflate_crc32(crc_, out, got);
   position_ += got;
   if (got == 0) {
-    file_.check_unchanged();
+    check_unchanged();
     end_ = position_;
   }
   if (note_read_) note_read_(origin_ + position_);
   return got;
+}
+
+void FileSource::check_unchanged() const {
+  constexpr uint64_t kStepBytes = uint64_t{256} << 10;
+  file_.check_unchanged();
+  if (!file_.may_change_unseen()) return;
+  uint32_t crc = 0;
+  for (uint64_t at = begin_; at < position_; at += kStepBytes) {
+    const std::string bytes = peek(at, std::min(kStepBytes, position_ - at));
+    crc = libdeflate_crc32(crc, bytes.data(), bytes.size());
+  }
+  if (crc != crc_) refuse_changed(name());
 }
 
 std::string FileSource::peek(uint64_t offset, size_t size) const {

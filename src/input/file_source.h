@@ -38,6 +38,7 @@ class FileSource final : public Source {
   uint64_t count_lines_before(uint64_t offset) const;
 
  private:
+  void check_unchanged() const;
   size_t read_once(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const;
 
   InputFile file_;
@@ -49,6 +50,7 @@ class FileSource final : public Source {
   uint64_t begin_ = 0;
   uint64_t position_ = 0;
   uint64_t end_ = UINT64_MAX;
+  uint32_t crc_ = 0;  // of what has been read, if the file may change unseen
 };
 
 uint64_t count_line_ends(std::string_view bytes);

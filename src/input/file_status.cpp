@@ -16,13 +16,6 @@
 namespace prefixsort {
 namespace {
 
-// Only a file that nobody has open or mapped for writing can be leased, and only by its owner. A writer that
-// comes in that moment raises a signal, so it must be one that is ignored.
-bool has_no_writer(int descriptor) {
-  return ::fcntl(descriptor, F_SETSIG, SIGURG) == 0 && ::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0 &&
-         ::fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
-}
-
 std::optional<FileState> ask_state(int descriptor, const char* path, int flags) {
   const auto to_ns = [](statx_timestamp time) {
     return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
@@ -38,6 +31,13 @@ std::optional<FileState> ask_state(int descriptor, const char* path, int flags) 
 
 std::optional<FileState> state_of(int descriptor) { return ask_state(descriptor, "", AT_EMPTY_PATH); }
 std::optional<FileState> state_of(const Path& path) { return ask_state(AT_FDCWD, path.c_str(), 0); }
+
+// Only a file that nobody has open or mapped for writing can be leased, and only by its owner. A writer that
+// comes in that moment raises a signal, so it must be one that is ignored.
+bool has_no_writer(int descriptor) {
+  return ::fcntl(descriptor, F_SETSIG, SIGURG) == 0 && ::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0 &&
+         ::fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
+}
 
 void await_next_tick(const FileState& state) {
   constexpr std::chrono::milliseconds kLongestTick(10);

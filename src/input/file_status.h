@@ -24,6 +24,9 @@ std::optional<FileState> state_of(const Path& path);
 // File times advance in ticks, so a write in the tick of the last one may leave them as they are.
 void await_next_tick(const FileState& state);
 
+// False, with the reason in errno, if the file has a writer or this process cannot tell.
+bool has_no_writer(int descriptor);
+
 // Makes sure that any change from now on sets the file's times, on a file system that can. False if it fails.
 bool await_writers(int descriptor);
 

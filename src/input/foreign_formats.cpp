@@ -55,6 +55,12 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"a 7z archive", "7z\xbc\xaf\x27\x1c"},
     {"a RAR archive", "Rar!\x1a\x07"},
     {"a Parquet file", "PAR1\x15?\x15"},
+    {"an Avro file", "Obj\x01"},
+    {"an ORC file", "ORC?\0\0"sv},
+    {"an ORC file", "ORC\n?\n?\0"sv},  // without compression
+    {"an Arrow file", "ARROW1\0\0"sv},
+    {"a Hadoop SequenceFile", "SEQ\x06"},
+    {"an ar archive", "!<arch>\n"},
     {"an SQLite database", "SQLite format 3\0"sv},
     {"an Office document", "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1"},
 });
@@ -193,7 +199,8 @@ void refuse_web_page(std::string_view head, std::string_view name) {
 }
 
 void refuse_misnamed(std::string_view head, std::string_view name) {
-  constexpr std::array kExtensions = {".gz", ".bgz", ".tgz", ".zst", ".bz2", ".xz", ".lz4", ".br", ".zip"};
+  constexpr std::array kExtensions = {".gz",  ".bgz", ".tgz", ".zst",    ".bz2", ".xz",
+                                      ".lz4", ".br",  ".zip", ".snappy", ".orc", ".cpio"};
   const auto* extension =
       std::ranges::find_if(kExtensions, [&](const char* one) { return name.ends_with(one); });
   if (extension == kExtensions.end()) return;

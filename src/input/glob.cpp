@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <clocale>
 #include <memory>
 
 #include "base/error.h"
@@ -24,6 +25,19 @@ bool is_bookkeeping(std::string_view name) {
   constexpr std::array kStarts = {"_started_", "_committed_", "__magic_job-"};
   return std::ranges::count(kNames, name) > 0 ||
          std::ranges::any_of(kStarts, [&](const char* start) { return name.starts_with(start); });
+}
+
+// By characters, whatever the node's locale. A name that is not UTF-8 is matched by bytes.
+bool matches_wildcards(const std::string& step, const char* name) {
+  static auto* const utf8 = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const auto is_ascii = [](char byte) { return static_cast<uint8_t>(byte) < 0x80; };
+  if (!std::ranges::all_of(std::string_view(name), is_ascii)) {
+    auto* const own = ::uselocale(utf8);
+    const int outcome = ::fnmatch(step.c_str(), name, FNM_PERIOD);
+    ::uselocale(own);
+    if (outcome == 0 || outcome == FNM_NOMATCH) return outcome == 0;
+  }
+  return ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
 }
 
 class Walker {
@@ -105,11 +119,20 @@ void check_stem(const std::string& pattern, GlobSteps steps, const Roots& roots)
 
 }  // namespace
 
-// A name also matches itself, so that a working folder called "crawl [2]" needs no escapes.
+// A name also matches itself, so that a folder called "crawl [2]" needs no escapes.
 bool step_matches(const std::string& step, const char* name) {
   if (name[0] == '_' && !step.starts_with('_') && is_bookkeeping(name)) return false;
   if (step == "*") return name[0] != '.';
-  return step == name || ::fnmatch(step.c_str(), name, FNM_PERIOD) == 0;
+  return step == name || matches_wildcards(step, name);
+}
+
+std::string escape_pattern(std::string_view path) {
+  std::string pattern;
+  for (const char byte : path) {
+    if (has_wildcard({&byte, 1}) || (byte == '}' && pattern.ends_with("{node"))) pattern += '\\';
+    pattern += byte;
+  }
+  return pattern;
 }
 
 std::vector<std::string> split_path(const Path& path) {

@@ -19,6 +19,8 @@ inline bool has_wildcard(std::string_view text) {
 }
 // A leading wildcard matches neither a dot nor what Hadoop and Spark leave, such as _SUCCESS and _temporary.
 bool step_matches(const std::string& step, const char* name);
+// A pattern that matches only this path, in which no name of a node is put either.
+std::string escape_pattern(std::string_view path);
 // Leaves out steps that lead nowhere.
 std::vector<std::string> split_path(const Path& path);
 // Joins repeats of `**`, and never ends with it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "input/compression.h"
 
 namespace prefixsort {
@@ -17,11 +18,19 @@ void InputFile::fix_state(std::optional<FileState> state) {
   if (!state_) return;
   await_next_tick(*state_);
   await_writers(descriptor());
+  mapped_writes_ = find_mapped_writes(descriptor());
   check_unchanged();
 }
 
 void InputFile::check_unchanged() const {
+  if (object_) object_->reader.verify();
   if (state_ && state_of(descriptor()) != state_) refuse_changed(path().native());
+  if (mapped_writes_ != MappedWrites::kShowInTimes &&
+      find_mapped_writes(descriptor()) == MappedWrites::kFound)
+    fail(
+        Fault::kBadInput,
+        "a program has {} mapped for writing, where a change would not show; submit again once it has let go",
+        path().string());
 }
 
 void InputFile::read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const {

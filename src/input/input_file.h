@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "input/file_status.h"
+#include "input/mapped_writes.h"
 #include "s3/client.h"
 
 namespace prefixsort {
@@ -25,8 +26,11 @@ class InputFile {
   // Binds a regular file to one state: the given one, or else the present one, unless it is bound already.
   // Throws kBadInput if it has another. An object needs none of this: each read names its version.
   void fix_state(std::optional<FileState> state = std::nullopt);
-  // For whoever has read what it needs. Throws kBadInput if the file has left that state.
+  // For whoever has read what it needs. Throws kBadInput if the file has left that state, and
+  // kFailed if an object was damaged on its way.
   void check_unchanged() const;
+  // Then only a second read shows a change.
+  bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
 
   // Reads exactly `size` bytes. A caller that will read on from there says how far, to save requests.
   void read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to = 0) const;
@@ -40,6 +44,7 @@ class InputFile {
 
   File file_;
   std::optional<FileState> state_;
+  MappedWrites mapped_writes_ = MappedWrites::kShowInTimes;
   std::unique_ptr<Object> object_;
 };
 

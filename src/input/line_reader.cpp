@@ -79,6 +79,17 @@ class PieceReader {
 
   // Adds a step's worth to a buffer that has room. Returns false at the end of the piece.
   bool append(Buffer& buffer) {
+    try {
+      return append_step(buffer);
+    } catch (const Error& error) {
+      // What seems damaged may only have changed, or have been damaged on its way.
+      if (error.fault() == Fault::kBadInput) file_.file().check_unchanged();
+      throw;
+    }
+  }
+
+ private:
+  bool append_step(Buffer& buffer) {
     Source& source = decoder_ ? *decoder_ : file_;
     const size_t known_bytes = buffer.unfinished().size();
     // Stopping one byte past the limit means that every line which ends in this step is short enough.
@@ -92,8 +103,9 @@ class PieceReader {
     }
 
     const std::string_view text = buffer.unfinished();
-    if (const void* last = ::memrchr(text.data() + known_bytes, '\n', text.size() - known_bytes))
-      accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
+    const void* last = ::memrchr(text.data() + known_bytes, '\n', text.size() - known_bytes);
+    if (last == nullptr && options_.cr_ends_lines) last = ::memrchr(text.data(), '\r', text.size());
+    if (last != nullptr) accept(buffer, {text.data(), static_cast<const char*>(last) + 1});
     if (buffer.unfinished().size() > kMaxKeyBytes) refuse_long_key();
     if (got == 0 && digester_)
       options_.take_digest(
@@ -101,7 +113,6 @@ class PieceReader {
     return got > 0;
   }
 
- private:
   // A compressed file belongs to its first piece.
   void start_digest(const InputPiece& piece) {
     const bool plain = detect_compression(file_.head(), file_.name()) == Compression::kNone;

@@ -57,6 +57,8 @@ struct PieceDigest {
 struct LineReaderOptions {
   // If set, CDX and CDXJ header lines (see CdxHeaders) come here, without LF, instead.
   std::function<void(std::string_view)> take_header;
+  // A CR ends a line too, so a read may end with one, even between CR and LF.
+  bool cr_ends_lines = false;
   // A zstd frame that needs more memory than this is refused.
   uint64_t max_window_bytes = kMostWindowBytes;
   // If set, each piece's digest under the secret comes here once it is read. All must be regular files.

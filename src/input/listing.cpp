@@ -50,6 +50,17 @@ std::vector<WeightSpan> stretches_of(const std::vector<uint32_t>& numbers, uint3
 
 FileState listed_state(const ListedFile& file) { return {file.bytes, file.modified_ns, file.changed_ns}; }
 
+// A rename sets a folder's time of change, and an entry that comes or goes sets its time of modification too.
+bool was_moved_after(const Path& path, uint64_t time_ns) {
+  for (Path step = path; step.has_relative_path(); step = step.parent_path()) {
+    struct stat status{};
+    if (::lstat(step.c_str(), &status) != 0) return false;
+    const ListedFile found = listed_file({}, status);
+    if (found.changed_ns > time_ns && (S_ISLNK(status.st_mode) || found.modified_ns <= time_ns)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 struct Listing::State {
@@ -142,7 +153,8 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     const auto add_file = [&](const std::string& path, const struct stat& status) {
       matched = true;
       ListedFile file = listed_file(path, status);
-      if (file.changed_ns > cutoff.files_ns) return;
+      if (file.changed_ns > cutoff.files_ns || (cutoff.skips_moved && was_moved_after(path, cutoff.files_ns)))
+        return;
       state->changes += checksum(path, file.changed_ns);
       state->newest_change_ns = std::max(state->newest_change_ns, file.changed_ns);
       state->samples.add(&pattern - patterns.data(), file);

@@ -17,6 +17,8 @@ namespace prefixsort {
 struct ListingCutoff {
   uint64_t files_ns = UINT64_MAX;    // by this node's clock
   uint64_t objects_ns = UINT64_MAX;  // by their server's
+  // So is what lies behind a link that was made, or in a folder that was renamed, after `files_ns`.
+  bool skips_moved = false;
 };
 
 // As InputPiece.

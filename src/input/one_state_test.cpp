@@ -1,4 +1,7 @@
+#include <sys/mman.h>
+
 #include "input/file_digest.h"
+#include "input/file_source.h"
 #include "input/listing.h"
 #include "input/test_support.h"
 #include "input/typed_list.h"
@@ -44,6 +47,28 @@ TEST_F(OneStateTest, AClientsFileIsDigestedAndStoredInOneState) {
   write("a", "new\n");
   expect_refusal("a changed", [&] { FileDigester(open, KeyedHash::new_secret()).finish(); });
   expect_refusal("a changed", [&] { read_all(open_fixed(files)); });
+}
+
+TEST_F(OneStateTest, WritesThroughAMappingOnTmpfsAreRefused) {
+  const File writer(::memfd_create("keys", 0), "keys");
+  writer.write_at(0, "old\n");
+  const Path path = fmt::format("/proc/self/fd/{}", writer.descriptor());
+  InputFile foreign = File::open(path);
+  const File second = File::open_for_writing(path);
+  auto* const mapped = static_cast<char*>(::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, second.descriptor(), 0));
+  *mapped = 'a';
+  expect_refusal("mapped for writing", [&] { read_all(open_fixed(fix_files({path}))); });
+
+  constexpr uid_t kNobody = 65534;
+  if (::seteuid(kNobody) != 0) GTEST_SKIP() << "the rest needs root";
+  expect_refusal("changed", [&] {
+    foreign.fix_state();
+    FileSource source(std::move(foreign));
+    std::array<char, 4> bytes{};
+    while (source.read(bytes.data(), bytes.size()) > 0) *mapped = 'b';
+  });
+  ASSERT_EQ(::seteuid(0), 0);
+  ::munmap(mapped, 1);
 }
 
 TEST_F(OneStateTest, AFileIsListedOnceUnderAllItsNames) {

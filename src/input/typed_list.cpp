@@ -18,11 +18,15 @@ void for_each_typed_line(InputFile list, const std::function<void(std::string_vi
   constexpr uint64_t kWindowBytes = 8 << 20;
   list.fix_state();
   std::optional<InputPiece> piece = InputPiece{std::move(list)};
-  LineReader reader([&] { return std::exchange(piece, std::nullopt); }, {.max_window_bytes = kWindowBytes});
+  LineReader reader([&] { return std::exchange(piece, std::nullopt); },
+                    {.cr_ends_lines = true, .max_window_bytes = kWindowBytes});
   std::string buffer(kMaxKeyBytes + 1, '\0');
   uint64_t number = 0;
+  bool after_cr = false;
   while (const size_t bytes = reader.read(buffer.data(), buffer.size())) {
-    for (std::string_view lines(buffer.data(), bytes); !lines.empty();) {
+    std::string_view lines(buffer.data(), bytes);
+    if (std::exchange(after_cr, lines.ends_with('\r')) && lines.starts_with('\n')) lines.remove_prefix(1);
+    while (!lines.empty()) {
       const size_t end = lines.find_first_of("\r\n");
       const std::string_view line = without_editor_marks(lines.substr(0, end));
       lines.remove_prefix(end + (lines.substr(end).starts_with("\r\n") ? 2 : 1));

@@ -129,6 +129,11 @@ std::vector<pb::FileListing> FileMatcher::guess_by_content(const Listings& listi
   return wanted;
 }
 
+void FileMatcher::add(const pb::FileDigests& digests, NodeId lister) {
+  digests_.add(digests, offset_of(lister));
+  for (const pb::FileDigests::Part& part : digests.parts()) text_bytes_[lister] += part.file().text_bytes();
+}
+
 bool FileMatcher::mark_known(Listings& listings) {
   if (way_ == Way::kNone) return false;
   return way_ == Way::kByName ? mark_by_name(listings) : mark_by_content(listings);
@@ -141,6 +146,7 @@ bool FileMatcher::mark_by_name(Listings& listings) const {
     listing.set_known_files(listed.recalled().sum().count());
     // The lister of shared files has read only some of them.
     listing.set_known_bytes((listings.size() == 1 ? sum_ : listed.recalled().sum()).text_bytes());
+    if (listings.size() > 1 && text_bytes_.contains(node)) listing.set_known_bytes(text_bytes_.at(node));
   }
   return true;
 }

@@ -58,7 +58,7 @@ class FileMatcher {
   void prepare(pb::ListInput& request) const;
   // Returns the listings whose known files must be digested, for `add`, to prove the guess.
   std::vector<pb::FileListing> guess(const Listings& listings);
-  void add(const pb::FileDigests& digests, NodeId lister) { digests_.add(digests, offset_of(lister)); }
+  void add(const pb::FileDigests& digests, NodeId lister);
   // Marks the base's files as known, if all of them are there.
   bool mark_known(Listings& listings);
   const std::string& why_not() const { return why_not_; }
@@ -76,6 +76,7 @@ class FileMatcher {
   uint64_t most_files_;
   Way way_ = Way::kNone;
   JoinedDigests digests_;
+  std::map<NodeId, uint64_t> text_bytes_;  // of those, by lister
   std::string why_not_;
 };
 

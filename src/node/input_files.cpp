@@ -95,6 +95,9 @@ Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplit
   // Files that have arrived since are for the next job. The clock only finds them: the fingerprint decides.
   Listing then = list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns()});
   if (is_as_fixed(then)) return then;
+  Listing unmoved =
+      list_files(node, command.patterns(), local, {fixed.listed_ns(), fixed.newest_object_ns(), true});
+  if (is_as_fixed(unmoved)) return unmoved;
   // A file that was rewritten under its old time shows only among those that are left out for being new.
   std::vector<std::string> changed = now.sketch().differences(fixed.sketch());
   if (changed.empty()) changed = then.sketch().differences(fixed.sketch());
@@ -107,17 +110,39 @@ Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplit
              : "submit again once they are still, or use --local if each node has files of its own");
 }
 
+using FileTest = std::function<bool(const ListedFile&)>;
+
+// Takes the `count` files that are oldest by this time, and that have any bytes.
+FileTest oldest_files(const Listing& all, uint64_t count, uint64_t ListedFile::* time) {
+  std::vector<uint64_t> times;
+  all.for_each([&](const ListedFile& file) {
+    if (file.bytes > 0) times.push_back(file.*time);
+  });
+  std::ranges::sort(times);
+  const uint64_t newest = count > 0 && count <= times.size() ? times[count - 1] : 0;
+  return [=](const ListedFile& file) { return file.bytes > 0 && file.*time <= newest; };
+}
+
+// For known files that are too scattered for the job to name. A node that has lost its history finds them by
+// their age, and the fingerprint of the others proves either guess.
+Listing select_recalled(const Listing& all, const pb::FileListing& fixed, FileHistory& history, bool known) {
+  const auto select = [&](const FileTest& is_known) -> std::optional<Listing> {
+    const Listing rest = all.select(std::not_fn(is_known));
+    if (rest.fingerprint() != fixed.rest_fingerprint()) return std::nullopt;
+    return known ? all.select(is_known) : rest;
+  };
+  std::optional<Listing> files = select(
+      [&](const ListedFile& file) { return is_recalled(file, history.recall(file), fixed.generation()); });
+  for (const auto time : {&ListedFile::changed_ns, &ListedFile::modified_ns}) {
+    if (!files) files = select(oldest_files(all, fixed.known_files(), time));
+  }
+  if (!files) fail(Fault::kFailed, "this node does not remember which files the table has; submit again");
+  return *files;
+}
+
 // The known files of a job's, or else the others.
 Listing select_files(const Listing& all, const pb::FileListing& fixed, FileHistory* history, bool known) {
-  if (fixed.has_rest_fingerprint() && !fixed.has_known()) {
-    const auto is_known = [&](const ListedFile& file) {
-      return is_recalled(file, history->recall(file), fixed.generation());
-    };
-    const Listing rest = all.select(std::not_fn(is_known));
-    if (rest.fingerprint() != fixed.rest_fingerprint())
-      fail(Fault::kFailed, "this node does not remember which files the table has; submit again");
-    return known ? all.select(is_known) : rest;
-  }
+  if (fixed.has_rest_fingerprint() && !fixed.has_known()) return select_recalled(all, fixed, *history, known);
   const auto& stretches = fixed.known().stretches();
   if (stretches.empty() && !known) return all;
   // Gaps and stretches take turns.
@@ -125,6 +150,22 @@ Listing select_files(const Listing& all, const pb::FileListing& fixed, FileHisto
     while (file.position >= end && passed < stretches.size()) end += stretches[passed++];
     return (file.position < end && passed % 2 == 0) == known;
   });
+}
+
+// Has the history remember the file's digest, and the size of its text.
+PieceDigest read_lines(NodeContext& node, FileHistory& history, InputPiece file, const std::string& secret,
+                       const Task& task) {
+  PieceDigest digest;
+  std::optional<InputPiece> left = std::move(file);
+  InputPieces pieces = [&] { return std::exchange(left, std::nullopt); };
+  LineReaderOptions options{.max_window_bytes = node.limits.window_bytes,
+                            .take_digest = [&](const PieceDigest& read) { digest = read; },
+                            .secret = secret};
+  history.watch(pieces, options);
+  LineReader lines(pieces, options);
+  const auto buffer = std::make_unique_for_overwrite<std::array<char, kMaxKeyBytes + 1>>();
+  while (lines.read(buffer->data(), buffer->size()) > 0) task.check();
+  return digest;
 }
 
 }  // namespace
@@ -203,9 +244,18 @@ pb::FileDigests digest_splits(NodeContext& node, uint64_t job, const pb::SortSpl
   DigestList digests(command.secret(), command.listing().sums());
   const ListedPieces pieces = files.pieces(split.numbers, split.count);
   while (const std::optional<ListedPiece> piece = pieces()) {
-    std::optional<Hash128> digest = piece->is_whole() ? history->recall(piece->file).digest : std::nullopt;
+    const FileHistory::Recalled past =
+        piece->is_whole() ? history->recall(piece->file) : FileHistory::Recalled();
+    const bool has_text = past.text_bytes != FileHistory::kUnknown;
+    // The base has only the sum of all nodes' text, so each node must know its own.
+    if (!has_text && command.input_kind() == pb::INPUT_LOCAL && command.listing().has_rest_fingerprint()) {
+      digests.add(read_lines(node, *history, files.open(*piece), command.secret(), task));
+      continue;
+    }
+    std::optional<Hash128> digest = past.digest;
     if (!digest) digest = history->read_digest(files.open(*piece), [&] { task.check(); });
-    digests.add({piece->file.position, piece->file.bytes, *digest, 0, piece->is_whole()});
+    digests.add({piece->file.position, piece->file.bytes, *digest, has_text ? past.text_bytes : 0,
+                 piece->is_whole()});
   }
   return digests.finish();
 }

@@ -1,0 +1,74 @@
+#include "input/mapped_writes.h"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <cerrno>
+#include <fstream>
+#include <mutex>
+#include <set>
+#include <sstream>
+
+#include "base/clock.h"
+#include "input/file_status.h"
+
+namespace prefixsort {
+namespace {
+
+// As "DEVICE INODE", of the processes that this one may look into.
+std::set<std::string> list_writable_mappings() {
+  std::set<std::string> files;
+  std::error_code ignored;
+  for (const auto& process : std::filesystem::directory_iterator("/proc", ignored)) {
+    std::ifstream maps(process.path() / "maps");
+    for (std::string line; std::getline(maps, line);) {
+      std::string addresses;
+      std::string rights;
+      std::string offset;
+      std::string device;
+      std::string inode;
+      if (line.find("s ") == std::string::npos) continue;
+      std::istringstream(line) >> addresses >> rights >> offset >> device >> inode;
+      if (rights.size() == 4 && rights[1] == 'w' && rights[3] == 's')
+        files.insert(fmt::format("{} {}", device, inode));
+    }
+  }
+  return files;
+}
+
+// NFS grants few leases, so this may be asked for each of a million files. It gets a tenth of the time at
+// most.
+bool is_mapped_for_writing(const struct stat& status) {
+  static std::mutex mutex;
+  static std::set<std::string> files;
+  static int64_t stale_ms = 0;
+  const std::string name =
+      fmt::format("{:02x}:{:02x} {}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+  const std::lock_guard lock(mutex);
+  if (const int64_t start_ms = steady_ms(); start_ms >= stale_ms || files.contains(name)) {
+    files = list_writable_mappings();
+    stale_ms = start_ms + (10 * (steady_ms() - start_ms));
+  }
+  return files.contains(name);
+}
+
+}  // namespace
+
+MappedWrites find_mapped_writes(int descriptor) {
+  struct statfs system{};
+  if (::fstatfs(descriptor, &system) != 0 ||
+      (system.f_type != TMPFS_MAGIC && system.f_type != NFS_SUPER_MAGIC))
+    return MappedWrites::kShowInTimes;
+  if (has_no_writer(descriptor)) return MappedWrites::kNone;
+  // Whoever may not lease a file may not look into its owner's processes either.
+  if (errno != EAGAIN)
+    return system.f_type == TMPFS_MAGIC ? MappedWrites::kUnknown : MappedWrites::kShowInTimes;
+  struct stat status{};
+  return ::fstat(descriptor, &status) == 0 && is_mapped_for_writing(status) ? MappedWrites::kFound
+                                                                            : MappedWrites::kNone;
+}
+
+}  // namespace prefixsort
