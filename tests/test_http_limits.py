@@ -1,6 +1,9 @@
 """No head, query or filter takes a node past its memory, or keeps it busy for long."""
 
+import glob
+import http.client
 import json
+import os
 import random
 import re
 import socket
@@ -90,3 +93,25 @@ def test_random_filters_end_soon_and_within_memory(small):
         statuses.add(search(api, f"(.*){expression(4)}" + rng.choice(["", "[XY]"]))[0])
         assert time.monotonic() - began < 20
     assert statuses == {200, 400} and peak_mib(small) < 40
+
+
+def test_an_answer_that_the_disk_changes_breaks_off(small):
+    keys = b"".join(b"key%07d\n" % number for number in range(300_000))
+    small.run("submit", "spooled", stdin=keys)
+    api = Api(small)
+    connection = api.connect()
+    connection.sock = socket.socket()
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+    connection.sock.connect((connection.host, connection.port))
+    headers = {"Authorization": f"Bearer {api.token}"}
+    connection.request("GET", "/v1/tables/spooled/keys?prefix=k", None, headers)
+    answer = connection.getresponse()
+    descriptors = glob.glob(f"/proc/{small.pid('n0')}/fd/*")
+    [spool] = [path for path in descriptors if os.path.isfile(path) and os.path.getsize(path) > 3_000_000]
+    with open(spool, "r+b") as file:
+        file.seek(-1000, os.SEEK_END)
+        file.write(b"?")
+    with pytest.raises(http.client.IncompleteRead) as broken:
+        answer.read()
+    assert keys.startswith(broken.value.partial)

@@ -6,7 +6,7 @@
 
 #include "client/cluster_client.h"
 #include "client/key_bounds.h"
-#include "delta/hidden_keys.h"
+#include "client/taken_down.h"
 
 namespace prefixsort {
 
@@ -39,8 +39,8 @@ class OpenTable {
   const pb::Layout& layout() const { return view_.layout(); }
   const auto& spread_copy() const { return view_.spread_copy(); }
   // As of its opening.
-  const HiddenKeys& taken_down() const { return taken_down_; }
-  const pb::HiddenKeys& taken_down_message() const { return view_.taken_down(); }
+  const HiddenKeys& taken_down() const { return taken_down_->keys; }
+  const pb::Hiding& taken_down_message() const { return taken_down_->message; }
   size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
   pb::RangeView range(size_t range) const;
   OrdinalSpan whole(size_t range) const;
@@ -70,13 +70,14 @@ class OpenTable {
   mutable std::mutex mutex_;
   std::mutex cutting_;
   pb::TableView view_;
-  HiddenKeys taken_down_{view_.taken_down()};
   struct Delay {
     double last = 0;
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
   Pin pin_;
+  std::shared_ptr<const TakenDown> taken_down_ =
+      share_taken_down(client_, std::move(*view_.mutable_taken_down()));
 };
 
 }  // namespace prefixsort

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/size.h"
+#include "protocol/rpc.h"
 
 namespace prefixsort {
 
@@ -24,6 +25,25 @@ uint64_t HiddenKeys::listed_bytes() const {
     for (KeyList::Cursor cursor(*list); cursor.next();) bytes += cursor.entry().key.size() + kBytesPerKey;
   }
   return bytes;
+}
+
+pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
+                            const std::function<pb::HiddenPage(const pb::Request&)>& ask) {
+  if (!hiding.has_list()) return hiding.keys();
+  pb::Request request;
+  *request.mutable_read_hidden()->mutable_list() = hiding.list();
+  std::string whole;
+  for (uint64_t checksum = 0;;) {
+    request.mutable_read_hidden()->set_offset(whole.size());
+    const auto page = ask(request);
+    if (std::exchange(checksum, page.checksum()) != page.checksum() && !whole.empty()) {
+      whole.clear();
+      continue;
+    }
+    whole.reserve(page.whole_bytes());
+    whole += page.bytes();
+    if (whole.size() >= page.whole_bytes()) return parse<pb::HiddenKeys>(whole);
+  }
 }
 
 void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes) {

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "exchange/key_list.h"
-#include "protocol/records.pb.h"
+#include "protocol/messages.pb.h"
 
 namespace prefixsort {
 
@@ -21,6 +22,10 @@ struct HiddenKeys {
   KeyList keys;
   KeyList prefixes;
 };
+
+// `ask` makes a call to the leader.
+pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
+                            const std::function<pb::HiddenPage(const pb::Request&)>& ask);
 
 // Any reader and any node may have to hold all of a table's. Throws kBadInput if those are too many.
 void check_hidden_bytes(uint64_t listed_bytes, uint64_t node_memory_bytes);

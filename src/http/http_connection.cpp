@@ -209,12 +209,10 @@ void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
   state_->write(std::array{asio::buffer(text), asio::buffer(body)});
 }
 
-void HttpConnection::respond(const ResponseHead& head, const File& body) {
-  const uint64_t bytes = body.size();
+void HttpConnection::respond(const ResponseHead& head, const ResponseSpool& body) {
   state_->streaming = true;
-  state_->write(asio::buffer(state_->format_head(head, bytes)));
-  for (uint64_t at = 0; at < bytes && !state_->omits_body(); at += kBodyPieceBytes)
-    state_->write(asio::buffer(body.read_at(at, std::min<uint64_t>(kBodyPieceBytes, bytes - at))));
+  state_->write(asio::buffer(state_->format_head(head, body.bytes())));
+  if (!state_->omits_body()) body.read([&](std::string_view piece) { state_->write(asio::buffer(piece)); });
   state_->streaming = false;
 }
 

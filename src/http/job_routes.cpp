@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "base/duration.h"
 #include "client/job_json.h"
@@ -110,7 +111,9 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
   const Gateway::Threads threads = call.gateway.take_upload_threads();
   const UploadOptions options{
       call.gateway.scratch(), body_bytes, threads.count, {.max_window_bytes = kMaxWindowBytes}};
-  const File keys = File::temporary(options.scratch);
+  // In memory, since nothing would notice if a disk changed them.
+  const File keys(::memfd_create("remove", MFD_CLOEXEC), "the keys to remove");
+  if (!keys.is_open()) fail(Fault::kUnreachable, "cannot hold the keys to remove: {}", describe_errno(errno));
   for (const std::string& key : job.removed_keys) {
     if (key.find('\n') != std::string::npos) fail(Fault::kUsage, "remove: a key cannot hold a line end");
     keys.write_at(keys.size(), key + '\n');

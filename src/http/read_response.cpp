@@ -6,6 +6,7 @@
 #include "base/usage.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
+#include "http/spool.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -149,9 +150,8 @@ class LookupResponse final : public PieceWriter {
     }
     gateway_.lookups().add((std::chrono::steady_clock::now() - started) / std::chrono::microseconds(1));
 
-    const Gateway::Slot stay = spooled_bytes_ > 0 ? gateway_.take_long_stay() : nullptr;
-    for (uint64_t at = 0; at < spooled_bytes_; at += kPieceBytes)
-      send(spool_.read_at(at, std::min<uint64_t>(kPieceBytes, spooled_bytes_ - at)));
+    const Gateway::Slot stay = spool_.bytes() > 0 ? gateway_.take_long_stay() : nullptr;
+    spool_.read([this](std::string_view piece) { send(piece); });
     send_rest();
     return true;
   }
@@ -165,21 +165,18 @@ class LookupResponse final : public PieceWriter {
   }
 
   void take(std::string_view piece) override {
-    if (spooled_bytes_ + piece.size() > kMostLookupBytes) throw TooLarge();
+    if (spool_.bytes() + piece.size() > kMostLookupBytes) throw TooLarge();
     try {
-      if (!spool_.is_open()) spool_ = File::temporary(gateway_.scratch());
-      spool_.write_at(spooled_bytes_, piece);
+      spool_.append(piece);
     } catch (const Error&) {
       throw TooLarge();  // for this disk, and a bulk read needs none
     }
-    spooled_bytes_ += piece.size();
   }
 
   Gateway& gateway_;
   const std::thread::id thread_ = std::this_thread::get_id();
   const uint64_t cpu_ms_ = thread_cpu_ms();
-  File spool_;
-  uint64_t spooled_bytes_ = 0;
+  ResponseSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
 };
 
@@ -220,10 +217,9 @@ void serve_listing(const ApiCall& call, const ResponseHead& head, const std::fun
     turn.reset();
     return call.connection.respond(head, text);
   }
-  File spool;
+  ResponseSpool spool(call.gateway.scratch());
   try {
-    spool = File::temporary(call.gateway.scratch());
-    spool.write_at(0, text);
+    spool.append(text);
   } catch (const Error&) {
     return call.connection.respond(head, text);  // full disks are when lists are needed
   }

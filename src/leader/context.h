@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/env.h"
+#include "leader/hidden_lists.h"
 #include "leader/memory_budget.h"
 #include "leader/node_registry.h"
 #include "leader/records.h"
@@ -19,6 +20,7 @@ struct LeaderContext {
   Inventories& inventories = registry.inventories();
   FileIndex& files = inventories.index();
   MemoryBudget memory{host, records, world, files};
+  HiddenLists hidden{records, memory.limit_bytes() / 8};
 };
 
 }  // namespace prefixsort

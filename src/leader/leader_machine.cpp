@@ -174,6 +174,8 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
       });
     case pb::Request::kTakedown:
       return answer([&] { return serve_takedown(context_, request.takedown()); });
+    case pb::Request::kReadHidden:
+      return answer([&] { return context_.hidden.read(request.read_hidden()); });
     case pb::Request::kRemove:
       return answer([&] { remove_once(context_.records, request.remove()); });
     case pb::Request::kGetTicket:

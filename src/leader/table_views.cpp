@@ -129,11 +129,6 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
   *view.mutable_layout() = table.record.spec().layout();
   if (request.wants_splitters()) view.set_splitters(table.splitters.stored());
-  if (view.summary().takedowns() != 0) {
-    *view.mutable_taken_down() =
-        hidden_keys(context.records, table_name, takedowns_since(context.records, table.record),
-                    Bounds::of_message(bounds));
-  }
   uint64_t first_part = 0;
   for (uint32_t number = 0; number <= last; ++number) {
     const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
@@ -141,6 +136,14 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
         request.has_part() ? request.part() >= first_part && request.part() - first_part < parts : parts > 0;
     if (number >= first && has_part) *view.add_ranges() = view_range(context, repairer, number, first_part);
     first_part += parts;
+  }
+  if (view.summary().takedowns() != 0) {
+    // Readers of one range share its list, and the others that of the whole table.
+    const Bounds shared =
+        view.ranges_size() == 1 ? Bounds::of_range(table.splitters, view.ranges(0).range()) : Bounds();
+    *view.mutable_taken_down() =
+        context.hidden.offer(table_name, takedowns_since(context.records, table.record),
+                             request.has_part() ? shared : Bounds::of_message(bounds), shared);
   }
   if (request.has_bounds() || request.has_part() || repairer.mirrored()) return view;
   for (const auto& [node, name] : list_files(job, context.files.of_job(job))) {
@@ -160,7 +163,7 @@ pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool wit
   if (const auto uploaded = with_chunks ? context.records.get<pb::Dataset>("chunks", job) : std::nullopt)
     located = place_removals(*uploaded, context.files.of_job(job), context.world, {});
   *located.mutable_taken_down() =
-      hidden_keys(context.records, record.spec().table(), to_ids(record.takedowns()), {});
+      context.hidden.offer(record.spec().table(), to_ids(record.takedowns()), {}, {});
   return located;
 }
 

@@ -1,7 +1,6 @@
 #include "leader/takedowns.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/checksum.h"
 
@@ -82,25 +81,6 @@ Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
 uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job) {
   const Ids hiding = takedowns_since(records, job);
   return hiding.empty() ? 0 : checksum(to_id_set(hiding).SerializeAsString());
-}
-
-pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,
-                           const Bounds& bounds) {
-  const auto is_before_end = [&](std::string_view key) { return !bounds.to || key < *bounds.to; };
-  std::set<std::string> keys;
-  std::set<std::string> prefixes;
-  for (const uint64_t id : takedowns) {
-    const HiddenKeys& hidden = records.takedowns(table).at(id).hidden;
-    const size_t end = hidden.keys.count_while(is_before_end);
-    for (size_t at = hidden.keys.count_while([&](std::string_view key) { return key < bounds.from; });
-         at < end; ++at)
-      keys.insert(hidden.keys.key(at));
-    for (KeyList::Cursor cursor(hidden.prefixes); cursor.next() && is_before_end(cursor.entry().key);) {
-      const std::string_view prefix = cursor.entry().key;
-      if (prefix >= bounds.from || bounds.from.starts_with(prefix)) prefixes.emplace(prefix);
-    }
-  }
-  return HiddenKeys::to_message(keys, prefixes);
 }
 
 }  // namespace prefixsort

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "exchange/plan.h"
 #include "leader/context.h"
 
 namespace prefixsort {
@@ -17,8 +16,5 @@ Ids takedowns_in_force(const Records& records, const std::string& table);
 Ids takedowns_since(const Records& records, const pb::JobRecord& job);
 // 0 for none.
 uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job);
-// What some takedowns hide between these bounds.
-pb::HiddenKeys hidden_keys(const Records& records, const std::string& table, const Ids& takedowns,
-                           const Bounds& bounds);
 
 }  // namespace prefixsort

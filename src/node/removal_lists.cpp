@@ -85,6 +85,9 @@ SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks&
 std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
                                               const pb::RemovalChunks& chunks, bool hashes_matches,
                                               const Check& check) {
+  HiddenKeys taken_down(fetch_hidden(chunks.taken_down(), [&](const pb::Request& request) {
+    return parse<pb::HiddenPage>(ask(node, job, node.commander, request, check));
+  }));
   // Slices may be waiting for these lists, and loans for those slices.
   const auto room = chunks.chunks().empty() ? SortMemory::Room() : node.sort_memory.take_any(check);
   const uint64_t memory_bytes = room.is_whole ? node.limits.sort_bytes : node.limits.beside_sort_bytes;
@@ -92,7 +95,7 @@ std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
     return std::make_shared<const Removals>(
         sort_chunks(node, job, chunks, pb::Chunk::REMOVED_KEYS, memory_bytes, check),
         sort_chunks(node, job, chunks, pb::Chunk::REMOVED_PREFIXES, memory_bytes, check),
-        HiddenKeys(chunks.taken_down()), hashes_matches);
+        std::move(taken_down), hashes_matches);
   } catch (const Error& error) {
     // Chunks are our own files, so this is damage, and the next try may fare better.
     throw Error(error.fault() == Fault::kBadInput ? Fault::kCorrupt : error.fault(), error.what());

@@ -1,0 +1,40 @@
+#include "client/taken_down.h"
+
+#include <map>
+#include <mutex>
+
+namespace prefixsort {
+namespace {
+
+struct SharedList {
+  std::mutex fetching;
+  std::optional<TakenDown> value;
+};
+
+std::shared_ptr<SharedList> find_or_add(const pb::HiddenList& list) {
+  static std::mutex mutex;
+  static std::map<std::string, std::weak_ptr<SharedList>> lists;
+  const std::lock_guard lock(mutex);
+  std::erase_if(lists, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<SharedList>& known = lists[list.SerializeAsString()];
+  std::shared_ptr<SharedList> shared = known.lock();
+  if (!shared) known = shared = std::make_shared<SharedList>();
+  return shared;
+}
+
+}  // namespace
+
+std::shared_ptr<const TakenDown> share_taken_down(ClusterClient& client, pb::Hiding hiding) {
+  if (!hiding.has_list()) return std::make_shared<const TakenDown>(TakenDown{std::move(hiding)});
+  const std::shared_ptr<SharedList> shared = find_or_add(hiding.list());
+  const std::lock_guard lock(shared->fetching);
+  if (!shared->value) {
+    pb::Hiding fetched;
+    *fetched.mutable_keys() =
+        fetch_hidden(hiding, [&](const pb::Request& request) { return client.ask<pb::HiddenPage>(request); });
+    shared->value = TakenDown{std::move(fetched)};
+  }
+  return {shared, &*shared->value};
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,94 @@
+#include "leader/hidden_lists.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/checksum.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kFewKeys = 256;
+// A thousand nodes may each have one under way.
+constexpr size_t kPageBytes = 64 << 10;
+
+std::pair<size_t, size_t> span_within(const KeyList& list, const Bounds& bounds) {
+  const size_t begin = list.count_while([&](std::string_view key) { return key < bounds.from; });
+  return {begin, std::max(begin, list.count_while(
+                                     [&](std::string_view key) { return !bounds.to || key < *bounds.to; }))};
+}
+
+}  // namespace
+
+const HiddenKeys& HiddenLists::hidden_by(const std::string& table, uint64_t takedown) const {
+  const auto found = records_.takedowns(table).find(takedown);
+  if (found == records_.takedowns(table).end())
+    fail(Fault::kMissing, "table {} has no takedown {}", table, takedown);
+  return found->second.hidden;
+}
+
+pb::HiddenKeys HiddenLists::collect(const std::string& table, const Ids& takedowns,
+                                    const Bounds& bounds) const {
+  std::set<std::string> keys;
+  std::set<std::string> prefixes;
+  for (const uint64_t id : takedowns) {
+    const HiddenKeys& hidden = hidden_by(table, id);
+    for (auto [at, end] = span_within(hidden.keys, bounds); at < end; ++at) keys.insert(hidden.keys.key(at));
+    for (KeyList::Cursor cursor(hidden.prefixes); cursor.next();) {
+      const std::string_view prefix = cursor.entry().key;
+      if (bounds.to && prefix >= *bounds.to) break;
+      if (prefix >= bounds.from || bounds.from.starts_with(prefix)) prefixes.emplace(prefix);
+    }
+  }
+  return HiddenKeys::to_message(keys, prefixes);
+}
+
+pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, const Bounds& bounds,
+                              const Bounds& shared_bounds) const {
+  size_t count = 0;
+  size_t most_bytes = 0;
+  for (const uint64_t id : takedowns) {
+    const HiddenKeys& hidden = hidden_by(table, id);
+    for (const KeyList* list : {&hidden.keys, &hidden.prefixes}) {
+      const auto [begin, end] = span_within(*list, bounds);
+      count += end - begin;
+      most_bytes += (end - begin) * list->longest_key_bytes();
+    }
+  }
+  pb::Hiding hiding;
+  if (count <= kFewKeys && most_bytes <= 4 * kPageBytes) {
+    *hiding.mutable_keys() = collect(table, takedowns, bounds);
+    return hiding;
+  }
+  pb::HiddenList& list = *hiding.mutable_list();
+  list.set_table(table);
+  *list.mutable_takedowns() = to_id_set(takedowns);
+  *list.mutable_bounds() = shared_bounds.to_message();
+  return hiding;
+}
+
+const HiddenLists::Packed& HiddenLists::packed(const pb::HiddenList& list) {
+  const std::string name = list.SerializeAsString();
+  if (const auto found = std::ranges::find(packed_, name, &Packed::name); found != packed_.end()) {
+    packed_.splice(packed_.begin(), packed_, found);
+    return packed_.front();
+  }
+  uint64_t bytes = 0;
+  packed_.remove_if(
+      [&](const Packed& one) { return (bytes += one.name.size() + one.bytes.size()) > most_bytes_; });
+  std::string whole =
+      collect(list.table(), to_ids(list.takedowns()), Bounds::of_message(list.bounds())).SerializeAsString();
+  const uint64_t sum = checksum(whole);
+  return packed_.emplace_front(name, std::move(whole), sum);
+}
+
+pb::HiddenPage HiddenLists::read(const pb::ReadHidden& request) {
+  const Packed& list = packed(request.list());
+  pb::HiddenPage page;
+  page.set_bytes(list.bytes.substr(std::min<uint64_t>(request.offset(), list.bytes.size()), kPageBytes));
+  page.set_whole_bytes(list.bytes.size());
+  page.set_checksum(list.checksum);
+  return page;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <list>
+
+#include "exchange/plan.h"
+#include "leader/records.h"
+
+namespace prefixsort {
+
+// Tells readers and nodes what takedowns hide. A long list takes a good part of a second to pack, so it is
+// packed once for all who ask, and sent in pages.
+class HiddenLists {
+ public:
+  // Beside the list that was read last, it keeps others up to `most_bytes`.
+  HiddenLists(const Records& records, uint64_t most_bytes) : records_(records), most_bytes_(most_bytes) {}
+
+  // The keys within `bounds` if they are few, and otherwise the name of those within `shared_bounds`.
+  pb::Hiding offer(const std::string& table, const Ids& takedowns, const Bounds& bounds,
+                   const Bounds& shared_bounds) const;
+  pb::HiddenPage read(const pb::ReadHidden& request);
+
+ private:
+  struct Packed {
+    std::string name;
+    std::string bytes;
+    uint64_t checksum = 0;
+  };
+
+  const HiddenKeys& hidden_by(const std::string& table, uint64_t takedown) const;
+  pb::HiddenKeys collect(const std::string& table, const Ids& takedowns, const Bounds& bounds) const;
+  const Packed& packed(const pb::HiddenList& list);
+
+  const Records& records_;
+  uint64_t most_bytes_;
+  std::list<Packed> packed_;  // the latest first
+};
+
+}  // namespace prefixsort
