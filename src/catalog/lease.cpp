@@ -1,9 +1,10 @@
 // The key "leader" is bound to an etcd lease. Its value is text: "1 " | node id | " " | epoch.
+// So is the key "holder". It has the id of the holder's first lease, in decimal, and fences its writes.
 #include "catalog/lease.h"
 
+#include <ctime>
 #include <sstream>
 
-#include "base/clock.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -21,12 +22,29 @@ constexpr int64_t kPatienceMs = 2000;
 constexpr int64_t kResignMs = 500;
 
 std::string leader_key() { return to_base64(kEtcdLeaderKey); }
+std::string holder_key() { return to_base64("holder"); }
 
-Json put_leader(NodeId node, uint64_t epoch, uint64_t lease_id) {
-  const Json put = {{"key", leader_key()},
-                    {"value", to_base64(fmt::format("{} {} {}", kVersion, node, epoch))},
-                    {"lease", std::to_string(lease_id)}};
-  return {{"request_put", put}};
+std::string leader_value(NodeId node, uint64_t epoch) {
+  return to_base64(fmt::format("{} {} {}", kVersion, node, epoch));
+}
+
+std::string holder_value(uint64_t first_id) { return to_base64(std::to_string(first_id)); }
+
+// Unlike the steady clock, this one runs on while the machine is suspended, as etcd's does elsewhere.
+int64_t boot_ms() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return (now.tv_sec * 1000) + (now.tv_nsec / 1'000'000);
+}
+
+uint64_t raft_term_of(const Json& response) { return number_field(response.at("header"), "raft_term"); }
+
+Json put_leased(const std::string& key, const std::string& value, uint64_t lease_id) {
+  return {{"request_put", {{"key", key}, {"value", value}, {"lease", std::to_string(lease_id)}}}};
+}
+
+Json rebind(const std::string& key, uint64_t lease_id) {
+  return {{"request_put", {{"key", key}, {"ignore_value", true}, {"lease", std::to_string(lease_id)}}}};
 }
 
 // An absent key has lease 0.
@@ -50,7 +68,9 @@ std::optional<LeaderKey> read_leader_key(EtcdClient& etcd) {
 
 std::unique_ptr<Lease> Lease::acquire(EtcdAccess& access, EtcdClient& etcd, NodeId self,
                                       const std::optional<LeaderKey>& left_over) {
-  const int64_t asked_ms = steady_ms();
+  const uint64_t raft_term =
+      raft_term_of(etcd.call("kv/range", {{"key", leader_key()}}, for_ms(kPatienceMs)));
+  const int64_t asked_ms = boot_ms();
   const uint64_t id =
       number_field(etcd.call("lease/grant", {{"TTL", kLeaseSeconds}}, for_ms(kPatienceMs)), "ID");
   // The inner test succeeds if an attempt that timed out had taken the key after all.
@@ -58,16 +78,22 @@ std::unique_ptr<Lease> Lease::acquire(EtcdAccess& access, EtcdClient& etcd, Node
   const Json response =
       etcd.call("kv/txn",
                 {{"compare", Json::array({leader_lease_is(left_over ? left_over->lease_id : 0)})},
-                 {"success", Json::array({put_leader(self, 0, id)})},
+                 {"success", Json::array({put_leased(leader_key(), leader_value(self, 0), id),
+                                          put_leased(holder_key(), holder_value(id), id)})},
                  {"failure", Json::array({already_ours})}},
                 for_ms(kPatienceMs));
   const bool won = response.value("succeeded", false) ||
                    response.value("/responses/0/response_txn/succeeded"_json_pointer, false);
-  return won ? std::make_unique<Lease>(access, self, id, asked_ms) : nullptr;
+  return won ? std::make_unique<Lease>(access, self, Grant{id, raft_term, asked_ms}) : nullptr;
 }
 
-Lease::Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms)
-    : etcd_(access), self_(self), id_(id), good_until_ms_(asked_ms + kTrustedMs) {
+Lease::Lease(EtcdAccess& access, NodeId self, const Grant& first)
+    : etcd_(access),
+      self_(self),
+      first_id_(first.id),
+      raft_terms_{{first.id, first.raft_term}},
+      id_(first.id),
+      good_until_ms_(first.asked_ms + kTrustedMs) {
   for (size_t member = 0; member < access.addresses.size(); ++member)
     renewers_.emplace_back([this, &access, member] { renew_until_ended(access, member); });
   member_ = access.preferred;
@@ -76,7 +102,7 @@ Lease::Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms)
 
 Lease::~Lease() {
   end({});
-  const Json request = {{"ID", std::to_string(id_)}};
+  const Json request = {{"ID", std::to_string(current_id())}};
   try {
     try {
       etcd_.call_member(member_, "lease/revoke", request, kPatienceMs);
@@ -90,12 +116,12 @@ Lease::~Lease() {
 
 bool Lease::holds() const {
   const std::scoped_lock lock(mutex_);
-  return steady_ms() < good_until_ms_;
+  return boot_ms() < good_until_ms_;
 }
 
 bool Lease::falters() const {
   const std::scoped_lock lock(mutex_);
-  return good_until_ms_ - steady_ms() < kTrustedMs / 2;
+  return good_until_ms_ - boot_ms() < kTrustedMs / 2;
 }
 
 void Lease::end(std::string_view reason) {
@@ -104,11 +130,14 @@ void Lease::end(std::string_view reason) {
   ended_.notify_all();
 }
 
-Json Lease::guard() const { return leader_lease_is(id_); }
+Json Lease::guard() const {
+  return {{"key", holder_key()}, {"target", "VALUE"}, {"value", holder_value(first_id_)}};
+}
 
 void Lease::announce(EtcdClient& etcd, uint64_t epoch) const {
+  const Json put = {{"key", leader_key()}, {"value", leader_value(self_, epoch)}, {"ignore_lease", true}};
   const Json request = {{"compare", Json::array({guard()})},
-                        {"success", Json::array({put_leader(self_, epoch, id_)})}};
+                        {"success", Json::array({{{"request_put", put}}})}};
   if (!holds() || !etcd.call("kv/txn", request, while_held()).value("succeeded", false))
     fail(Fault::kStale, "this node no longer leads");
 }
@@ -118,28 +147,66 @@ void Lease::announce(EtcdClient& etcd, uint64_t epoch) const {
 void Lease::renew_until_ended(EtcdAccess& access, size_t member) {
   try {
     for (EtcdClient etcd(access);;) {
-      renew(etcd, member);
+      const auto next = std::chrono::steady_clock::now() + kRenewalGap;
+      try {
+        renew(etcd, member);
+      } catch (const Error& error) {
+        if (error.fault() != Fault::kUnreachable) throw;
+      }
+      if (!holds()) fail(Fault::kStale, "the lease ran out");
       std::unique_lock lock(mutex_);
-      if (ended_.wait_for(lock, kRenewalGap, [&] { return good_until_ms_ == 0; })) return;
+      if (ended_.wait_until(lock, next, [&] { return good_until_ms_ == 0; })) return;
     }
   } catch (const std::exception& error) {
     end(error.what());
   }
 }
 
+// etcd's leader answers a keep-alive from its own memory, even if it was deposed and has not noticed. So
+// neither its yes nor its no counts by itself. A read through a quorum tells who has the key, and whether
+// etcd has held an election since the lease was granted.
 void Lease::renew(EtcdClient& etcd, size_t member) {
-  const int64_t asked_ms = steady_ms();
-  Json response;
-  try {
-    response = etcd.call_member(member, "lease/keepalive", {{"ID", std::to_string(id_)}}, kPatienceMs);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable || !holds()) throw;
-    return;
+  const int64_t asked_ms = boot_ms();
+  const uint64_t id = current_id();
+  const Json kept = etcd.call_member(member, "lease/keepalive", {{"ID", std::to_string(id)}}, kPatienceMs);
+  if (!holds()) return;
+  const Json read = etcd.call_member(member, "kv/range", {{"key", leader_key()}}, kPatienceMs);
+  const uint64_t bound_id = read.contains("kvs") ? number_field(read["kvs"].at(0), "lease") : 0;
+  std::unique_lock lock(mutex_);
+  if (!raft_terms_.contains(bound_id)) fail(Fault::kStale, "the lease ran out");
+  const uint64_t granted_in = raft_terms_.at(bound_id);
+  if (granted_in > raft_terms_.at(id_)) id_ = bound_id;  // the answer to `replace` was lost, or is late
+  lock.unlock();
+  if (raft_term_of(read) > granted_in) return replace(etcd, member, bound_id, raft_term_of(read));
+  if (raft_term_of(read) == granted_in && bound_id == id && number_field(kept.at("result"), "TTL") > 0)
+    trust(id, asked_ms);
+}
+
+// A deposed leader of etcd sees no more renewals, and may still revoke the leases that it knew, whatever its
+// successor has promised (https://github.com/etcd-io/etcd/issues/15247). So each election brings a new lease.
+void Lease::replace(EtcdClient& etcd, size_t member, uint64_t old_id, uint64_t raft_term) {
+  const int64_t asked_ms = boot_ms();
+  const uint64_t id =
+      number_field(etcd.call_member(member, "lease/grant", {{"TTL", kLeaseSeconds}}, kPatienceMs), "ID");
+  {
+    const std::scoped_lock lock(mutex_);
+    raft_terms_[id] = raft_term;
   }
+  if (!holds()) return;
+  const Json request = {{"compare", Json::array({leader_lease_is(old_id)})},
+                        {"success", Json::array({rebind(leader_key(), id), rebind(holder_key(), id)})}};
+  if (etcd.call_member(member, "kv/txn", request, kPatienceMs).value("succeeded", false)) trust(id, asked_ms);
+}
+
+void Lease::trust(uint64_t id, int64_t asked_ms) {
   const std::scoped_lock lock(mutex_);
-  if (number_field(response.at("result"), "TTL") == 0 || steady_ms() >= good_until_ms_)
-    fail(Fault::kStale, "the lease ran out");
-  good_until_ms_ = std::max(good_until_ms_, asked_ms + kTrustedMs);
+  if (raft_terms_.at(id) > raft_terms_.at(id_)) id_ = id;
+  if (boot_ms() < good_until_ms_) good_until_ms_ = std::max(good_until_ms_, asked_ms + kTrustedMs);
+}
+
+uint64_t Lease::current_id() const {
+  const std::scoped_lock lock(mutex_);
+  return id_;
 }
 
 }  // namespace prefixsort

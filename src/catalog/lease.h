@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -26,7 +27,13 @@ class Lease {
   static std::unique_ptr<Lease> acquire(EtcdAccess& access, EtcdClient& etcd, NodeId self,
                                         const std::optional<LeaderKey>& left_over);
 
-  Lease(EtcdAccess& access, NodeId self, uint64_t id, int64_t asked_ms);
+  struct Grant {
+    uint64_t id = 0;
+    uint64_t raft_term = 0;  // etcd's, read before the lease was asked for
+    int64_t asked_ms = 0;
+  };
+
+  Lease(EtcdAccess& access, NodeId self, const Grant& first);
   ~Lease();
 
   bool holds() const;
@@ -44,13 +51,18 @@ class Lease {
  private:
   void renew_until_ended(EtcdAccess& access, size_t member);
   void renew(EtcdClient& etcd, size_t member);
+  void replace(EtcdClient& etcd, size_t member, uint64_t old_id, uint64_t raft_term);
+  void trust(uint64_t id, int64_t asked_ms);
+  uint64_t current_id() const;
 
   EtcdClient etcd_;    // kept connected: a link that is too bad to lead over is too bad for a handshake
   size_t member_ = 0;  // that it is connected to
   NodeId self_;
-  uint64_t id_;
+  const uint64_t first_id_;
   mutable std::mutex mutex_;
   std::condition_variable ended_;
+  std::map<uint64_t, uint64_t> raft_terms_;  // of every lease that was granted to us, by its id
+  uint64_t id_;                              // the latest that is known to have held the keys
   int64_t good_until_ms_;
   std::vector<std::jthread> renewers_;  // one for each member
 };
