@@ -168,3 +168,20 @@ def test_a_drain_that_fails_does_not_retire_its_node(make_cluster):
     cluster.destroy(*dead)
     assert cluster.run("cluster", "drain", dead[0], check=False, timeout=60).returncode == 1
     assert not any(node["retired"] for node in cluster.status()["nodes"])
+
+
+def test_a_rebuilt_host_takes_over_the_keeper_and_etcd_member_at_its_own_address(make_hosts):
+    old, hosts = 1, make_hosts(3)
+    hosts.run("submit", "t", "-", "--mirror", "before-commit", stdin=b"a\n")
+    hosts.destroy(old)
+    hosts.run("cluster", "add", hosts.host(old))
+    hosts.start(3)
+    wait_until(lambda: hosts.status()["nodes"][3]["state"] == "up" and hosts.status()["leader"], "n3")
+    hosts.run("cluster", "drain", f"n{old}")
+    for _ in range(2):
+        hosts.run("cluster", "replace", f"n{old}")
+    status = hosts.status()
+    assert [node["keeper"] for node in status["nodes"]] == [machine != old for machine in range(4)]
+    assert [member["state"] for member in status["etcd"]] == ["up"] * 3
+    hosts.kill((old + 1) % 3)
+    assert hosts.run("cat", "t").stdout == b"a\n"

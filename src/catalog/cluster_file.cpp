@@ -326,11 +326,6 @@ NodeId ClusterFile::node_of(const EtcdConfig& member) const {
   return static_cast<NodeId>(std::ranges::find(nodes, member.machine, &NodeConfig::machine) - nodes.begin());
 }
 
-bool ClusterFile::supervises_etcd(NodeId node) const {
-  return !local &&
-         std::ranges::find(nodes, nodes.at(node).machine, &NodeConfig::machine) == nodes.begin() + node;
-}
-
 File lock_folder(const Path& folder) {
   File file = File::open(folder);
   if (::flock(file.descriptor(), LOCK_EX) != 0)

@@ -84,8 +84,6 @@ struct ClusterFile {
   NodeId find_node(const std::string& name) const;  // throws kUsage
 
   std::optional<size_t> find_member(const std::string& machine) const;
-  // Whether this node runs its machine's etcd member, whenever the machine has one.
-  bool supervises_etcd(NodeId node) const;
   NodeId node_of(const EtcdConfig& member) const;
 
   // PEM files. One certificate serves etcd, its clients and the nodes' HTTPS.

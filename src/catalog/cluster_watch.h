@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -15,10 +16,14 @@ class ClusterWatch {
   std::shared_ptr<const ClusterFile> get() const;
   // Reads the file again if it has changed. A broken file, or one that drops nodes, is logged and ignored.
   void poll();
+  // A revision that the cluster has, whether or not this host manages to store it.
+  void note_revision(uint64_t revision) { known_revision_ = revision; }
+  bool is_behind() const { return get()->revision < known_revision_; }
 
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterFile> current_;
+  std::atomic<uint64_t> known_revision_ = 0;
   std::mutex poll_mutex_;
   std::vector<uint64_t> version_;
 };

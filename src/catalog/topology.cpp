@@ -60,10 +60,10 @@ std::optional<NodeId> next_machine(const ClusterFile& cluster, std::span<const N
   std::set<std::string> taken;
   for (const NodeId node : chosen) taken.insert(cluster.nodes[node].machine);
   if (shunned != kNoNode) taken.insert(cluster.nodes[shunned].machine);
-  std::vector<NodeId> free = first_node_of_each_machine(cluster);
-  std::erase_if(free, [&](NodeId node) {
-    return cluster.nodes[node].drained || taken.contains(cluster.nodes[node].machine);
-  });
+  std::vector<NodeId> free;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (!cluster.nodes[node].drained && taken.insert(cluster.nodes[node].machine).second)
+      free.push_back(node);
   if (free.empty()) return std::nullopt;
   return std::ranges::min(free, {}, [&](NodeId node) {
     int64_t distance = INT64_MAX;
@@ -82,9 +82,7 @@ std::optional<std::string> fatal_rack(const ClusterFile& cluster, std::span<cons
 std::vector<NodeId> etcd_nodes(const ClusterFile& cluster) {
   std::vector<NodeId> nodes;
   nodes.reserve(cluster.etcd.size());
-  for (const EtcdConfig& member : cluster.etcd)
-    nodes.push_back(static_cast<NodeId>(
-        std::ranges::find(cluster.nodes, member.machine, &NodeConfig::machine) - cluster.nodes.begin()));
+  for (const EtcdConfig& member : cluster.etcd) nodes.push_back(cluster.node_of(member));
   return nodes;
 }
 

@@ -6,7 +6,7 @@
 
 namespace prefixsort {
 
-// Where keepers and etcd members go. Each machine is stood for by its first node.
+// Where keepers and etcd members go. Each machine is stood for by its first node that is not drained.
 
 // Fewer cannot tell a restart from a restore while one is missing.
 constexpr size_t kFewestGoodKeepers = 4;
@@ -24,7 +24,7 @@ std::optional<NodeId> next_machine(const ClusterFile& cluster, std::span<const N
                                    NodeId shunned = kNoNode);
 // A rack that holds half of the `chosen` or more, so that the rest are no majority.
 std::optional<std::string> fatal_rack(const ClusterFile& cluster, std::span<const NodeId> chosen);
-// The first nodes of the machines with etcd members.
+// The nodes that run the etcd members.
 std::vector<NodeId> etcd_nodes(const ClusterFile& cluster);
 
 // Gives a cluster that has grown as many keepers as a new one would get. None is taken away.

@@ -121,7 +121,7 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
     move_catalog_roles(file, file.find_node(old_name),
                        new_name.empty() ? std::nullopt : std::optional(file.find_node(new_name)));
   }));
-  await_catalog_roles(before, cluster);
+  await_catalog_roles(before, cluster, cluster.find_node(old_name));
   const auto names = [&](std::vector<NodeId> nodes) {
     std::ranges::sort(nodes);
     std::vector<std::string> all(nodes.size());
@@ -183,6 +183,8 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   if (serves_catalog) {
     fmt::print(stderr, "No data needs {} now. Handing over its part of the catalogue.\n", name);
     replace(path, name, "");
+  } else {
+    await_catalog_roles(cluster, cluster, node);
   }
   fmt::print(stderr, "{} is drained, and may {}.\n", name, runs ? "be stopped" : "stay down");
 }

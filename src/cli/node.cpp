@@ -37,8 +37,9 @@ void prepare_process(const ClusterFile& cluster) {
 // This node's own address, folder and memory may have been changed while it was down.
 ClusterFile fetch_newest(const ClusterFile& cluster) {
   if (cluster.local) return cluster;
-  catch_up_with_keepers(ClusterClient(cluster).network(), cluster);
-  return ClusterFile::load(cluster.path);
+  ClusterWatch watch(cluster);
+  catch_up_with_keepers(ClusterClient(cluster).network(), watch);
+  return *watch.get();
 }
 
 sigset_t stop_signals() {
@@ -80,7 +81,7 @@ const Command command([](CLI::App& program) {
     Node server(cluster, id);
     const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;
-    if (cluster.supervises_etcd(id)) etcd.emplace(cluster, cluster.nodes[id].machine);
+    if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();
     server.run();
   });

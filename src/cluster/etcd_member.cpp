@@ -35,8 +35,8 @@ constexpr const char* kRemoved = "it is no longer in etcd's member list";
 
 class EtcdMember::Supervisor {
  public:
-  Supervisor(const ClusterFile& cluster, std::string machine)
-      : machine_(std::move(machine)), watch_(cluster) {
+  Supervisor(const ClusterFile& cluster, std::string machine, NodeId node)
+      : machine_(std::move(machine)), node_(node), watch_(cluster) {
     if (follow_file()) etcd_minor_version();
     thread_ = std::thread([this] { run(); });
   }
@@ -57,8 +57,7 @@ class EtcdMember::Supervisor {
 
   void hand_over() const {
     const auto cluster = watch_.get();
-    if (const std::optional<size_t> index = cluster->find_member(machine_))
-      EtcdSetup(*cluster, *index).hand_over();
+    if (const std::optional<size_t> index = find_own(*cluster)) EtcdSetup(*cluster, *index).hand_over();
   }
 
  private:
@@ -66,6 +65,12 @@ class EtcdMember::Supervisor {
 
   const EtcdConfig& config() const { return cluster_.etcd[index_]; }
   size_t majority() const { return cluster_.etcd.size() / 2 + 1; }
+
+  std::optional<size_t> find_own(const ClusterFile& cluster) const {
+    const std::optional<size_t> index = cluster.find_member(machine_);
+    return index && (node_ == kNoNode || cluster.node_of(cluster.etcd[*index]) == node_) ? index
+                                                                                         : std::nullopt;
+  }
 
   // False if it is time to stop.
   bool pause(int64_t duration_ms) {
@@ -77,7 +82,7 @@ class EtcdMember::Supervisor {
   bool follow_file() {
     watch_.poll();
     const auto now = watch_.get();
-    const std::optional<size_t> index = now->find_member(machine_);
+    const std::optional<size_t> index = find_own(*now);
     if (index && (!setup_ || now->etcd != cluster_.etcd)) {
       setup_.reset();
       cluster_ = *now;
@@ -262,6 +267,7 @@ class EtcdMember::Supervisor {
   }
 
   const std::string machine_;
+  const NodeId node_;
   ClusterWatch watch_;
   ClusterFile cluster_;
   size_t index_ = 0;
@@ -281,8 +287,8 @@ class EtcdMember::Supervisor {
   std::thread thread_;
 };
 
-EtcdMember::EtcdMember(const ClusterFile& cluster, const std::string& machine)
-    : supervisor_(std::make_unique<Supervisor>(cluster, machine)) {}
+EtcdMember::EtcdMember(const ClusterFile& cluster, const std::string& machine, NodeId node)
+    : supervisor_(std::make_unique<Supervisor>(cluster, machine, node)) {}
 
 void EtcdMember::hand_over() const { supervisor_->hand_over(); }
 

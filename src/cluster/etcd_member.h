@@ -27,8 +27,9 @@ namespace prefixsort {
 class EtcdMember {
  public:
   // Returns at once, and follows the cluster file: on real hosts a machine with no member may be given one.
-  // Throws if it has one, and the `etcd` program or the certificates are missing.
-  EtcdMember(const ClusterFile& cluster, const std::string& machine);
+  // Throws if it has one, and the `etcd` program or the certificates are missing. Given a node,
+  // it runs only a member that is that node's.
+  EtcdMember(const ClusterFile& cluster, const std::string& machine, NodeId node = kNoNode);
   ~EtcdMember();
 
   // In a local cluster an etcd that is killed, replaced or cannot start stays down. This then returns why.

@@ -204,10 +204,16 @@ EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node) {
     for (unsigned port = place.port; addresses.size() < kPortsPerMember;)
       addresses.push_back(unused_address(cluster, place.host, port));
   }
-  return {beside.machine,        addresses[0],
-          addresses[1],          beside.dir.parent_path() / ("etcd-" + beside.machine),
-          addresses[2],          cluster.revision + 1,
-          beside.dir_is_relative};
+  // Another node of the machine may have run the last member, and keeps its folder.
+  const bool is_first = &*std::ranges::find(cluster.nodes, beside.machine, &NodeConfig::machine) == &beside;
+  return {.machine = beside.machine,
+          .address = addresses[0],
+          .peer_address = addresses[1],
+          .dir = beside.dir.parent_path() / ("etcd-" + beside.machine + (is_first ? "" : "-" + beside.name)),
+          .beacon_address = addresses[2],
+          .since_revision = cluster.revision + 1,
+          .dir_is_relative = beside.dir_is_relative,
+          .node = is_first ? "" : beside.name};
 }
 
 void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,

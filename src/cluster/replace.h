@@ -15,7 +15,8 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
 bool move_lost_members(ClusterFile& cluster, const NodeSet& lost);
 // On real hosts the nodes do this themselves.
 void start_moved_members(const ClusterFile& before, const ClusterFile& cluster);
-// Returns once the keepers and the etcd members are those of the file, and the new ones have caught up.
-void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster);
+// Returns once the keeper and the etcd member that follow `old_node`'s have caught up, whether it was the
+// change from `before` that moved them or an earlier one.
+void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster, NodeId old_node);
 
 }  // namespace prefixsort

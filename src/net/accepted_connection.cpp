@@ -27,7 +27,7 @@ class AcceptedConnection final : public Connection {
  public:
   AcceptedConnection(NetworkContext& context, Socket socket)
       : Connection(context, std::move(socket), Role::kListener,
-                   std::make_unique<Handshake>(context.options)) {}
+                   std::make_unique<Handshake>(context.options, context.hellos)) {}
 
   void start() {
     enlist(0);

@@ -23,6 +23,7 @@ struct NetworkContext {
   // Shared with unanswered requests, which may outlive the Network.
   std::shared_ptr<EventLoop> io = std::make_shared<EventLoop>();
   Meter meter;
+  RecentHellos hellos;
   Throttle throttle{*io};
   Network::Handler handler;
   std::unordered_set<std::shared_ptr<Connection>> connections;

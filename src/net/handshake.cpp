@@ -93,6 +93,14 @@ Message read(std::string_view bytes) {
 
 }  // namespace
 
+bool RecentHellos::is_new(uint64_t nonce) {
+  constexpr size_t kMostNonces = 16384;
+  if (std::ranges::find(nonces_, nonce) != nonces_.end()) return false;
+  if (nonces_.size() == kMostNonces) nonces_.pop_front();
+  nonces_.push_back(nonce);
+  return true;
+}
+
 bool Handshake::advance(std::string_view& input, std::string& output) {
   if (!greeted_) greeted_ = role_ == Role::kDialer ? greet(input, output) : answer_hello(input, output);
   if (!greeted_) return false;
@@ -136,6 +144,8 @@ bool Handshake::answer_hello(std::string_view& input, std::string& output) {
     return is_proven(kForHello);
   };
   if (std::ranges::none_of(options_.secrets(), proves_hello)) refuse(Refusal::kSecret, output);
+  if (hello.job != 0 && hello.node != kNoNode && !hellos_->is_new(hello.nonce))
+    fail(Fault::kUnreachable, "its hello is a replay");
   charge_ = Charge::of_tag(hello.job, hello.counter);
   peer_ = {hello.node, hello.incarnation};
   if ((hello.tls != 0) != options_.tls) refuse(Refusal::kTls, output);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,12 +14,22 @@ struct HandshakeRefused : Error {
   explicit HandshakeRefused(const char* why) : Error(Fault::kUnreachable, why) {}
 };
 
+// The last hellos that a listener has had a job pay for, so that a recording of one costs that job nothing.
+class RecentHellos {
+ public:
+  bool is_new(uint64_t nonce);  // and remembers it
+
+ private:
+  std::deque<uint64_t> nonces_;
+};
+
 // The start of a connection, in which each end proves that it knows the secret and says who it is.
 // Bytes in, bytes out: it never touches a socket.
 class Handshake {
  public:
   // The listening end.
-  explicit Handshake(const NetworkOptions& options) : options_(options), role_(Role::kListener) {}
+  Handshake(const NetworkOptions& options, RecentHellos& hellos)
+      : options_(options), hellos_(&hellos), role_(Role::kListener) {}
   // The dialling end. `charge` pays for the handshake, in both directions.
   Handshake(const NetworkOptions& options, NodeId target, Charge charge)
       : options_(options),
@@ -48,6 +59,7 @@ class Handshake {
   bool is_proven(char purpose) const;
 
   const NetworkOptions& options_;
+  RecentHellos* hellos_ = nullptr;
   std::string secret_;
   Role role_;
   bool greeted_ = false;  // hello and welcome have passed

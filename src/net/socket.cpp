@@ -65,7 +65,8 @@ void listen_on(Socket& listener, const std::string& address) {
   boost::system::error_code error;
   const auto results = Resolver(listener.get_executor())
                            .resolve(parts.host, std::to_string(parts.port), Resolver::numeric_service, error);
-  if (error) fail(Fault::kUsage, "cannot listen on {}: {}; check the host name", address, error.message());
+  // Not wrong usage, after which the unit would give up: the name server may only be starting.
+  if (error) fail(Fault::kFailed, "cannot listen on {}: {}; check the host name", address, error.message());
   Endpoint endpoint = choose_endpoint(results);
   // Installers map a host's own name to 127.0.1.1 or 127.0.0.1. The others know it by another address.
   if (endpoint.address().is_loopback() && !names_loopback(parts.host)) endpoint.address(any_address());

@@ -132,6 +132,16 @@ TEST_P(WireTest, ARecordingHoldsNoSecretAndCannotBeReplayed) {
   EXPECT_EQ(link.served, 1);
 }
 
+TEST_P(WireTest, AReplayedHelloCostsItsJobNothing) {
+  Link link(GetParam());
+  link.caller->call(1, "keys", {{7, Counter::kSort}});
+  link.hang_up();
+  const Traffic before = link.server.meter().total();
+  send_raw(link.server.port(), link.proxy->requests.record);
+  EXPECT_EQ(link.server.meter().total().sent, before.sent);
+  EXPECT_EQ(link.server.meter().total().received, before.received);
+}
+
 TEST_P(WireTest, StrangersAreTurnedAway) {
   Link link(GetParam());
   EXPECT_EQ(send_raw(link.server.port(), "GET / HTTP/1.1\r\n\r\n"), "");

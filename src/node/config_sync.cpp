@@ -20,10 +20,23 @@ void take(ConfigFolder& folder, const pb::ConfigBundle& bundle) {
   if (outranks(bundle, folder.bundle())) folder.install(bundle);
 }
 
-void take(const Path& cluster_path, const pb::ConfigBundle& bundle) {
+void take_agreed(ClusterWatch& watch, ConfigFolder& folder, const pb::ConfigBundle& bundle) {
+  const bool is_news = outranks(bundle, folder.bundle());
+  try {
+    take(folder, bundle);
+  } catch (const std::exception&) {
+    if (is_news) watch.note_revision(bundle.revision());
+    throw;
+  }
+  watch.poll();
+  if (is_news) watch.note_revision(bundle.revision());
+}
+
+// Takes what a node has answered with.
+void take(ClusterWatch& watch, const pb::ConfigBundle& bundle) {
   if (bundle.cluster_file().empty()) return;
-  ConfigFolder folder(cluster_path);
-  take(folder, bundle);
+  ConfigFolder folder(watch.get()->path);
+  take_agreed(watch, folder, bundle);
 }
 
 }  // namespace
@@ -49,7 +62,11 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
   const Path path = node_.cluster.get()->path;
   ConfigFolder folder(path);
   *answer.mutable_claim() = folder.claim(offer.claim());
-  if (!offer.has_claim() || answer.claim().command() == offer.claim().command()) take(folder, theirs);
+  if (!offer.has_claim() && !theirs.cluster_file().empty() && theirs.confirmed() == theirs.revision()) {
+    take_agreed(node_.cluster, folder, theirs);
+  } else if (!offer.has_claim() || answer.claim().command() == offer.claim().command()) {
+    take(folder, theirs);
+  }
   // The command may be cut off from the leader, or be killed before it gets there.
   if (offer.has_claim()) next_ms_ = 0;
   const bool is_news = !offer.has_bundle() || outranks(folder.bundle(), theirs);
@@ -83,16 +100,17 @@ void ConfigSync::step(NodeId leader) {
       pb::ConfigBundle whole = ConfigFolder(cluster->path).bundle();
       send(std::move(whole));
     }
-    take(cluster->path, theirs);
+    take(node_.cluster, theirs);
     if (next_ms_ != 0) next_ms_ = steady_ms() + kHeartbeatsPerCheck * heartbeat_gap_ms(nodes);
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
   }
 }
 
-void catch_up_with_keepers(Network& network, const ClusterFile& cluster) try {
-  constexpr int64_t kAnswerMs = 1000;
-  if (cluster.local) return;
+bool catch_up_with_keepers(Network& network, ClusterWatch& watch) try {
+  constexpr int64_t kAnswerMs = 2000;
+  const ClusterFile cluster = *watch.get();
+  if (cluster.local) return true;
   const pb::Request request = offer_of(without_files(ConfigFolder(cluster.path).bundle()));
   Calls calls(network, [] {});
   for (const NodeId keeper : cluster.keepers)
@@ -101,11 +119,13 @@ void catch_up_with_keepers(Network& network, const ClusterFile& cluster) try {
   for (size_t open = cluster.keepers.size(); open > 0 && 2 * answers <= cluster.keepers.size(); --open) {
     const Reply reply = calls.next().reply;
     if (reply.error) continue;
-    take(cluster.path, parse<pb::ConfigExchange>(reply.body).bundle());
+    take(watch, parse<pb::ConfigExchange>(reply.body).bundle());
     ++answers;
   }
-} catch (const Error& error) {
+  return !watch.is_behind();
+} catch (const std::exception& error) {
   log("cluster_file_not_shared", "{}", error.what());
+  return false;
 }
 
 }  // namespace prefixsort

@@ -29,7 +29,8 @@ class ConfigSync {
   pb::ConfigBundle summary_;
 };
 
-// Takes any newer bundle from the keepers. Returns once most have answered, or after a second or so.
-void catch_up_with_keepers(Network& network, const ClusterFile& cluster);
+// Takes any newer bundle from the keepers. Returns once most have answered, or after two seconds.
+// False if this host's folder cannot be read, or cannot take it.
+bool catch_up_with_keepers(Network& network, ClusterWatch& watch);
 
 }  // namespace prefixsort

@@ -144,7 +144,8 @@ void Membership::follow_election() {
   if (stopping_) return;
   const auto cluster = node_.cluster.get();
   const int64_t period_ms = heartbeat_ms(pace(*cluster));
-  if (can_read_secrets(*cluster) && own_leader_ && own_leader_->running()) return;
+  if (can_read_secrets(*cluster) && !node_.cluster.is_behind() && own_leader_ && own_leader_->running())
+    return;
   // After stepping down, leave the first turn to the others.
   if (own_leader_) next_campaign_ms_ = steady_ms() + (4 * period_ms);
   replace_own_leader(nullptr);
@@ -185,7 +186,7 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const NodeConfig& self = cluster.nodes[node_.self.node];
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
-  return !self.drained && reads_secrets_ && steady_ms() >= next_campaign_ms_ &&
+  return !self.drained && reads_secrets_ && !node_.cluster.is_behind() && steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 
@@ -193,9 +194,11 @@ bool Membership::campaign(int64_t silence_ms) {
   std::unique_ptr<Catalog::Term> term = catalog_.campaign();
   if (!term) return false;
   log("elected", "{} leads, in epoch {}", node_.name, term->epoch());
-  // It may have been down or cut off when a node was last retired or taken back.
-  catch_up_with_keepers(node_.network, *node_.cluster.get());
-  node_.cluster.poll();
+  // It may have been down or cut off when a node was last added, retired or taken back.
+  if (!catch_up_with_keepers(node_.network, node_.cluster)) {
+    next_campaign_ms_ = steady_ms() + (4 * silence_ms);
+    return false;
+  }
   const bool silent = last_leader_ != node_.self.node && steady_ms() - heard_ms_ > silence_ms;
   LeaderHost host{.self = node_.self.node,
                   .network = node_.network,
