@@ -17,6 +17,6 @@ A firewall gives the last two, but not the first. The job still keeps the bound 
 **Left.** A machine that loses power sends nothing, so it cannot be told from one that is cut off, and such a job still waits.
 
 **Tests.** The case `history/dead-node-costs-all-patience`, `net/ended_peer_test.cpp`, and `test_receivers_report_what_a_dead_node_sent`, which has the default patience again.
-`no_crash_refused_by_firewall` checks that a live node is not taken for dead.
+The case `history/firewall-is-no-crash` checks that a live node is not taken for dead.
 
 **Cost.** None in bytes or formats.

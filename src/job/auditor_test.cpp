@@ -37,6 +37,7 @@ class Audits : public testing::Test {
   static pb::JobRecord record() {
     pb::JobRecord record;
     record.set_nodes(kNodes);
+    record.mutable_spec()->set_patience_ms(600'000);
     return record;
   }
 
@@ -66,6 +67,31 @@ TEST_F(Audits, WhatANodeSentUnseenIsChargedWhenItReturns) {
   world_.nodes[3].up = true;
   ASSERT_TRUE(audit_if_due(500'000));
   EXPECT_EQ(budget_.spent_bytes(), 500'000U);
+}
+
+TEST_F(Audits, RepliesThatWerePricedAtTheirWorstAreCountedAtOnce) {
+  ASSERT_TRUE(budget_.reserve(1, 0));
+  pb::Spending spending;
+  spending.set_sort_bytes(20 << 20);
+  budget_.settle(1, spending);
+  ASSERT_TRUE(audit_if_due(10'000));
+  EXPECT_FALSE(audit_if_due(10'000));
+  EXPECT_TRUE(budget_.reserve(2, 0));
+}
+
+TEST_F(Audits, SomeAreLeftAfterConnectionsHaveBrokenForAllOfThePatience) {
+  ASSERT_TRUE(budget_.reserve(1, 0));
+  budget_.charge(budget_.surplus_bytes() + 1);
+  job_.lost_track = true;
+  for (; world_.now_ms < 600'000; world_.now_ms += 50) {
+    world_.broken_ms = world_.now_ms;
+    auditor_.advance();
+    for (const NodeCommand& command : std::exchange(job_.commands, {}))
+      command.settled({.error = Error(Fault::kUnreachable, "reset")});
+  }
+  world_.now_ms += 4000;
+  EXPECT_TRUE(audit_if_due(0));
+  EXPECT_TRUE(auditor_.current());
 }
 
 TEST_F(Audits, ADeficitThatMayBeBytesInFlightIsCountedAgainButOnlyOnce) {

@@ -186,6 +186,7 @@ void JobBudget::settle(uint64_t attempt, const std::optional<pb::Spending>& spen
   if (!spending) return;
   const int64_t granted_bytes = found->second.granted_bytes;
   spent_bytes_ += as_signed(spending->sort_bytes()) + command_bytes_ - granted_bytes;
+  guessed_bytes_ += as_signed(spending->sort_bytes()) - as_signed(spending->certain_bytes());
   close(attempt, as_signed(spending->certain_bytes()) - granted_bytes);
 }
 
@@ -201,11 +202,18 @@ void JobBudget::begin_audit() {
   attempts_at_audit_ = attempts_;
   opened_since_audit_.clear();
   spent_at_audit_bytes_ = spent_bytes_;
+  guessed_at_audit_bytes_ = guessed_bytes_;
+}
+
+bool JobBudget::needs_recount() const {
+  const bool guessed_much = guessed_bytes_ > nodes_ * as_signed(PlanBudget::kNodeFundBytes);
+  return attempts_.empty() && (in_doubt() || (surplus_bytes() < 0 && guessed_much));
 }
 
 std::set<uint64_t> JobBudget::end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
                                         bool stale) {
   const int64_t priced_bytes = spent_bytes_;
+  guessed_bytes_ -= guessed_at_audit_bytes_;
   spent_bytes_ += as_signed(sent_bytes) - spent_at_audit_bytes_;
   const size_t unheard = std::erase_if(attempts_at_audit_, [&](const auto& entry) {
     if (entry.second.unheard) close(entry.first, 0);

@@ -49,8 +49,9 @@ class JobBudget {
   // bytes in flight and fixed costs twice, so unless the prices are `stale`, the lower of the two stands.
   std::set<uint64_t> end_audit(uint64_t sent_bytes, const std::vector<pb::RunningAttempt>& running,
                                bool stale);
-  // The surplus is negative, perhaps only by such bytes in flight, and an audit would now meet none.
-  bool needs_recount() const { return attempts_.empty() && in_doubt(); }
+  // The surplus is negative, perhaps only by such bytes in flight, or much of that is lost replies that were
+  // priced at their worst. An audit would now meet no bytes in flight.
+  bool needs_recount() const;
   // What an audit has seen of unfinished attempts soon says little.
   void forget_begun() { begun_.reset(); }
   bool audited() const { return audited_; }
@@ -131,6 +132,7 @@ class JobBudget {
   int64_t wasted_bytes_ = 0;   // likewise
   int64_t spent_bytes_ = 0;    // with allowances, and without what open self-funded attempts have sent
   int64_t doubt_bytes_ = 0;    // what audits have added to that while attempts ran
+  int64_t guessed_bytes_ = 0;  // of it, what attempts may have spent unseen since the last audit began
   // What ranges cost, by ever worse evidence.
   Rate finished_;
   std::optional<Rate> begun_;
@@ -139,6 +141,7 @@ class JobBudget {
   std::map<uint64_t, Attempt> attempts_at_audit_;
   std::set<uint64_t> opened_since_audit_;
   int64_t spent_at_audit_bytes_ = 0;
+  int64_t guessed_at_audit_bytes_ = 0;
 };
 
 }  // namespace prefixsort

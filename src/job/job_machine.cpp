@@ -139,8 +139,10 @@ void JobMachine::watch_patience() {
   // Other owners may get through, and prepaid attempts can use bytes that self-funded ones tie up.
   if (!stuck || reason.empty()) moved_ms_ = job_.now_ms();
   if (job_.now_ms() - moved_ms_ > link_patience_ms(job_.nodes())) {
-    // A link may heal, but waiting brings no bytes.
-    const bool is_starved = reason == kUnpaid && job_.budget.is_tied_up() && auditor_.current();
+    // Waiting brings no bytes. But it costs none either, while breaking connections would take the rest.
+    const bool is_time = job_.now_ms() - job_.world.broken_ms > silence_limit_ms(job_.nodes()) / 2 ||
+                         std::cmp_greater(2 * (job_.now_ms() - waiting_since_ms_), job_.record.spec().patience_ms());
+    const bool is_starved = reason == kUnpaid && job_.budget.is_tied_up() && auditor_.current() && is_time;
     if (restarts_.is_due(job_) && (is_starved || job_.budget.can_restart({}, 0, true))) {
       if (reason == kUnpaid) restarts_.note_try(job_);
       scheduler_->stop_attempts();

@@ -119,6 +119,8 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   int64_t starved_since_ms_ = 0;
   int64_t next_ask_ms_ = 0;
   unsigned failed_asks_ = 0;
+  uint64_t seen_breaks_ = 0;
+  int64_t sound_ms_ = INT64_MAX;  // when the network will count as sound again, which is worth one more ask
   int64_t watched_ms_ = 0;
   int64_t busy_ms_ = steady_ms();  // when it last had requests for more than a few origins
   int64_t answered_ms_ = busy_ms_;

@@ -8,7 +8,6 @@ from random import Random
 
 from .client import Client
 from .faults import fill_disk, garble_wire, recorded, strike
-from .network import address
 from .paths import LOSS
 from .record import await_true
 from .scenarios import Scenario, await_sent, expect, expect_table, follower
@@ -43,13 +42,6 @@ def slow_link(bed: Testbed, node: Node) -> None:
 def garbled_wire(bed: Testbed, node: Node) -> None:
     with strike(bed, garble_wire, node, Random(0)):
         time.sleep(15)
-
-
-def refused_by_firewall(bed: Testbed, node: Node) -> None:
-    """To the others it is silent, and its port is closed."""
-    rules = [f"ip {side} {address(node.machine)} meta l4proto tcp" for side in ("saddr", "daddr")]
-    with bed.network.filtering(*(f"{rule} reject with tcp reset" for rule in rules), clients_too=False):
-        time.sleep(12)
 
 
 def held_up(hold_up: Callable[[Testbed, Node], None], shape: str, mib: int, kind: str = "shared") -> Scenario:
@@ -94,6 +86,5 @@ CASES: dict[str, Scenario] = {"no_crash_cancelled_after_a_full_disk": cancelled_
     for hold_up in (short_pauses, longer_pauses, slow_link)
     for name, shape, mib in (("tail", "tail", 48), ("stub", "stub", 48), ("wide", "stub", 64))
 }
-CASES["no_crash_refused_by_firewall"] = held_up(refused_by_firewall, "tail", 40)
 CASES["no_crash_garbled_wire_wide"] = held_up(garbled_wire, "stub", 48)
 CASES["no_crash_garbled_wire_local"] = held_up(garbled_wire, "stub", 32, "local")
