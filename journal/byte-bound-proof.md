@@ -72,6 +72,12 @@ The price of all handshakes is never more than that of every pair.
 With C = 0, shuffled input gets 20 to 40 ranges on any number of nodes. So a large cluster with few, long, unrelated keys uses
 few owners. That costs time only.
 
+### A merge
+
+A job that only adds keys cannot start from scratch. Its base takes part in each range as one more slice. While a holder of the base owns the range, that slice crosses no link,
+so its 3,804 bytes are free, and so are 15/8 of the prefixes of its keys, as far as the holders have proven them. An attempt that moves the base gives both up first.
+If the ranges do not fit even so, the plan joins them, and the base is priced as one more source. [The bug](bug-merge-cannot-pay-with-no-fault.md) has the steps.
+
 ## Why it holds under faults
 
 Real heads cost far less than their worst case, so each finished range leaves bytes over. Say that a range's prefixes add up
@@ -113,7 +119,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 
 | Case | What happens |
 |---|---|
-| A node is silent, and redoing its work costs too much. This is likely only early in a small job whose keys have short, random prefixes | The job waits. If the node returns, nothing is done twice. If it restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
+| A node is silent, and redoing its work costs too much. This is likely only early in a small job whose keys have short, random prefixes | The job waits. If the node returns, nothing is done twice. If its process ends or restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
 | A node is slow | The job goes at its pace until other ranges have earned enough |
 | Attempts keep failing, as on full disks, with every node alive | The job fails after `--patience`, within the bound, and says so |
 
@@ -121,11 +127,12 @@ audits when it is short of bytes, since the counters are usually lower than the 
 
 - The framing of a call is at most 100 bytes and a handshake 500. Under TLS a bare call measures 52 bytes, before the
   messages' own fields, and a handshake 496.
-- Some small costs are not reserved beforehand, and must fit what the nodes' 28 KiB leave over: 16 audits of 600 bytes a node and
+- Some small costs are not reserved beforehand, and must fit what the nodes' 28 KiB leave over: 16 audits of 600 bytes a node since one last found the counts within what is proven, and
   three sorts for each new leader, a write that a keeper gets again, the second hop of a relayed command or plan, and more rounds of counts.
 - An audit cannot see bytes that were lost on their way from a node that is down, nor those between two such nodes. The next audit
   after their return does.
 - The cluster has at most 100 keepers.
+- A merge can name its base's ranges, at up to 130 bytes each. With next to no D left, the allowance covers about 1,000 ranges a node. A merge that cannot even pay for that fails.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
   blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound. So can a job whose datasets have over a thousand loads of a few keys each.
 - A stored report cannot hold the bytes of its own storing, nor of later deletions. The leader adds them from its meter, so after a
