@@ -140,8 +140,9 @@ void JobMachine::watch_patience() {
   if (!stuck || reason.empty()) moved_ms_ = job_.now_ms();
   if (job_.now_ms() - moved_ms_ > link_patience_ms(job_.nodes())) {
     // Waiting brings no bytes. But it costs none either, while breaking connections would take the rest.
-    const bool is_time = job_.now_ms() - job_.world.broken_ms > silence_limit_ms(job_.nodes()) / 2 ||
-                         std::cmp_greater(2 * (job_.now_ms() - waiting_since_ms_), job_.record.spec().patience_ms());
+    const bool is_time =
+        job_.now_ms() - job_.world.broken_ms > silence_limit_ms(job_.nodes()) / 2 ||
+        std::cmp_greater(2 * (job_.now_ms() - waiting_since_ms_), job_.record.spec().patience_ms());
     const bool is_starved = reason == kUnpaid && job_.budget.is_tied_up() && auditor_.current() && is_time;
     if (restarts_.is_due(job_) && (is_starved || job_.budget.can_restart({}, 0, true))) {
       if (reason == kUnpaid) restarts_.note_try(job_);

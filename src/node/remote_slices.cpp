@@ -283,7 +283,8 @@ void RemoteSlices::find_funds(int64_t now_ms) {
   if (starved_since_ms_ == 0) starved_since_ms_ = now_ms;
   if (!patient_ && now_ms - starved_since_ms_ > funds_patience_ms(node_.cluster.get()->nodes.size()))
     fail(Fault::kCancelled, "the range has no sorting bytes left to go on with");
-  if (const uint64_t breaks = node_.network.statistics().breaks; std::exchange(seen_breaks_, breaks) != breaks)
+  if (const uint64_t breaks = node_.network.statistics().breaks;
+      std::exchange(seen_breaks_, breaks) != breaks)
     sound_ms_ = now_ms + silence_limit_ms(node_.cluster.get()->nodes.size());
   if (asked_bytes_ > 0 || now_ms < std::min(next_ask_ms_, sound_ms_)) return;
   if (now_ms >= sound_ms_) sound_ms_ = INT64_MAX;
