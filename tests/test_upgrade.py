@@ -86,17 +86,26 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     for version in NIGHTS:
         cluster.run("verify", f"nightly@{version}")
 
+    # That release may have misread its files, so their keys are compared once.
+    report = submit_files(cluster, NIGHTS[5])
+    assert (report["base_version"], report["changed"]) == (5, {"added": 0, "removed": 0})
+    assert report["files_reused"] == 0 and "earlier release" in report["files_unused"]
     added = NIGHTS[5] | {"e": [b"org,host3)/added"]}
     report = submit_files(cluster, added)
-    assert (report["version"], report["base_version"], report["files_reused"]) == (6, 5, 3)
+    assert (report["version"], report["base_version"], report["files_reused"]) == (7, 6, 3)
     assert read(cluster, "nightly") == keys_of(added)
     rewritten = {"all": keys_of(added)[7:] + [b"org,host3)/rewritten"]}
     report = submit_files(cluster, rewritten)
-    assert (report["base_version"], report["changed"]) == (6, {"added": 1, "removed": 7})
+    assert (report["base_version"], report["changed"]) == (7, {"added": 1, "removed": 7})
     assert read(cluster, "nightly") == keys_of(rewritten)
     cluster.run("verify", "nightly")
     cluster.run("submit", "again", "--dataset", "grown")
     assert read(cluster, "again") == keys_of(NIGHTS[3])
+    chunks = set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*"))
+    for name, keys in NIGHTS[3].items():
+        (cluster.inputs / name).write_bytes(as_lines(keys))
+    cluster.run("load", "grown", *(cluster.inputs / name for name in NIGHTS[3]))
+    assert set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks, "its files were not read again"
     assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
 
 

@@ -166,6 +166,7 @@ void Upload::fetch_base() {
     request.set_get_dataset_files(dataset_);
   }
   base_ = client_.ask<pb::BaseFiles>(request);
+  if (base_.files().rules() != kReadingRules) base_.Clear();
   if (base_.job() == 0) base_.mutable_files()->set_secret(KeyedHash::new_secret());
   if (spec_.merge()) base_.mutable_files()->clear_files();
   if (!base_.files().files().empty()) base_pin_.emplace(client_, base_.job());
@@ -175,6 +176,7 @@ void Upload::fetch_base() {
 const std::string& Upload::choose_lineage() {
   const bool extends = spec_.merge() || submit_.base_job() != 0;
   submit_.mutable_files()->set_secret(extends ? base_.files().secret() : KeyedHash::new_secret());
+  submit_.mutable_files()->set_rules(kReadingRules);
   submit_.mutable_files()->set_generation(extends ? base_.files().generation() + 1 : 1);
   return submit_.files().secret();
 }

@@ -14,6 +14,10 @@ namespace prefixsort {
 // A version lists the files that it was made from. If tonight's include all of those, only the others need be
 // sorted.
 
+// Raise it with each fix to what a file's keys are taken to be, or to which of them a job drops. The same
+// files would otherwise keep their wrong keys night after night. Releases up to 0.6.0 wrote 0.
+constexpr uint32_t kReadingRules = 1;
+
 // A longer list is replaced by its sum, since comparing comes before any key has proven what the job may
 // spend.
 constexpr uint64_t most_listed_files(uint64_t nodes, uint64_t memory_bytes) {

@@ -1,8 +1,8 @@
 #include "leader/base_files.h"
 
 #include <algorithm>
-#include <ranges>
 
+#include "job/known_files.h"
 #include "leader/takedowns.h"
 
 namespace prefixsort {
@@ -10,14 +10,10 @@ namespace prefixsort {
 std::optional<pb::InputFiles> files_read_alike(const Records& records, uint64_t job,
                                                const pb::JobSpec& spec) {
   std::optional<pb::InputFiles> files = records.get<pb::InputFiles>("files", job);
-  if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
+  if (!files || files->rules() != kReadingRules || files->skip_cdx_header() != spec.skip_cdx_header())
+    return std::nullopt;
   if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
     return std::nullopt;
-  // Releases up to 0.6.0 did not note them, and their jobs' records can lack those of earlier versions.
-  if (!files->has_takedowns()) {
-    const auto all = std::views::keys(records.takedowns(spec.table()));
-    *files->mutable_takedowns() = to_id_set(Ids(all.begin(), all.end()));
-  }
   return files;
 }
 

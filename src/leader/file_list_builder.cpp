@@ -65,6 +65,7 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
   *list.mutable_input() =
       record_.spec().merge() ? with_dropped_lines(report.input(), list.input()) : report.input();
   list.set_secret(input_.secret());
+  list.set_rules(kReadingRules);
   list.set_skip_cdx_header(record_.spec().skip_cdx_header());
   list.set_removals_digest(record_.spec().removals_digest());
   list.set_generation(list.generation() + 1);
@@ -91,6 +92,7 @@ std::string FileListBuilder::why_unused() const {
       return "-u dropped some of their keys";
     return "it has no list of them, as after input from a pipe, a node's restart in mid-job or release 0.3.0";
   }
+  if (files->rules() != kReadingRules) return "an earlier release read them, by other rules";
   if (files->skip_cdx_header() != spec.skip_cdx_header()) return "--skip-cdx-header differs";
   const std::optional<pb::InputFiles> alike = job_.base_files();
   if (!alike || has_lifted_takedown(job_.context.records, spec.table(), *alike))
