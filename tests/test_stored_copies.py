@@ -106,3 +106,24 @@ def test_the_files_of_a_disk_that_is_away_are_replaced_and_kept(five, tmp_path):
     wait_until(lambda: "disk_back" in five.log(sick), "the disk to be seen again")
     assert five.run("cat", "t").stdout == keys + b"zzz\n"
     assert "file_damaged" not in five.log(sick)
+
+
+@pytest.mark.parametrize("added", [b"zzz\n", lines(2000, seed=3)], ids=["shared", "deltas"])
+def test_a_merge_replaces_damaged_copies_of_its_base_before_it_commits(five, added):
+    keys = mirrored_table(five)
+    leader = five.leader()
+    paths = next(paths for paths in copies(five, "segment-*").values() if leader not in map(node_of, paths))
+    damaged = min(paths, key=lambda path: (path.stat().st_size, path))
+    flip(damaged)
+    five.run("merge", "t", "-", "--keep", 1, stdin=added)
+    five.destroy(*(node_of(path) for path in paths if path != damaged))
+    assert five.run("cat", "t").stdout == b"".join(sorted((keys + added).splitlines(keepends=True)))
+
+
+def test_a_merge_into_lost_keys_fails_at_once(five):
+    mirrored_table(five)
+    for path in next(iter(copies(five, "segment-*").values())):
+        flip(path)
+    done = five.run("merge", "t", "-", stdin=b"zzz\n", check=False, timeout=30)
+    assert done.returncode != 0 and b"no sound copy" in done.stderr
+    assert shown(five)["version"] == 1

@@ -89,6 +89,7 @@ std::string notes_on(const Json& node, const Json& leader) {
   if (node["name"] == leader) notes.emplace_back("leader");
   if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
   if (node["drained"] || node["retired"]) notes.emplace_back(node["retired"] ? "retired" : "drained");
+  if (node["disk_failed"]) notes.emplace_back("disk failed");
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 

@@ -110,6 +110,10 @@ void Scheduler::advance(const SourceSet* source_set) {
   } else {
     for (const uint32_t number : numbers) review(number);
   }
+  if (checks_.take_news()) {
+    for (const uint32_t number : std::exchange(unchecked_, {})) check_base(number);
+  }
+  checks_.start(job_.commands, Counter::kReplication);
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
   if (source_set == nullptr) return;
@@ -145,6 +149,7 @@ void Scheduler::review(uint32_t number) {
     safe_weight_ += change * range.weight;
   }
   range.winner = safe ? best : 0;
+  check_base(number);
   pending_.erase(range.turn);
   pending_updates_.erase(range.turn);
   rebuildable_.erase(number);
@@ -249,6 +254,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
   const auto is_away = [&](uint32_t range) { return job_.base->first_holder(range, job_.world) == kNoNode; };
   if (base && job_.extends_base() && std::ranges::any_of(base->all, is_away)) {
     base_is_away_ = true;
+    for (const uint32_t range : base->all) fail_if_base_is_lost(range);
     return false;
   }
   const bool whole_keys = update && !ranges_[number].by_heads;

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "job/copy_checks.h"
 #include "job/coverage.h"
 #include "job/node_health.h"
 #include "job/safety.h"
@@ -33,7 +34,7 @@ class Scheduler {
   Ids lost_ranges(NodeId doubted) const;
 
   bool needs_source_set() const { return !pending_.empty() || !pending_updates_.empty(); }
-  bool all_safe() const { return safe_ranges_ == ranges_.size(); }
+  bool all_safe() const { return safe_ranges_ == ranges_.size() && unchecked_.empty(); }
   // The sources that the commit waits for.
   size_t unsynced_sources() const;
   Ids winners() const;
@@ -98,6 +99,8 @@ class Scheduler {
   const std::vector<NodeId>& base_holders(uint32_t number) const;
   NodeId base_partner(uint32_t number, NodeId owner) const;
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
+  void check_base(uint32_t number);
+  void fail_if_base_is_lost(uint32_t base_range);
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
   void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
@@ -126,6 +129,8 @@ class Scheduler {
   uint64_t base_keys_ = 0;
   unsigned stalls_ = 0;        // of updates, for want of bytes
   bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
+  CopyChecks checks_{job_.world};
+  std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
   std::set<uint32_t> to_review_;
   std::map<uint32_t, std::pair<uint64_t, Assessment>> rebuildable_;  // with the attempt; neither way started
   std::list<Work> work_;                                             // the oldest first

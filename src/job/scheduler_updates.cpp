@@ -42,6 +42,38 @@ bool Scheduler::is_unchanged(uint32_t number, uint64_t attempt) const {
          machines_keeping(job_.world, base_holders(number)) == 2;
 }
 
+// An update reads little or nothing of the copies that the new version rests on, and its input may be deleted
+// after the commit. So their holders read them meanwhile. One that fails is set aside, and is then replaced.
+void Scheduler::check_base(uint32_t number) {
+  const Range& range = ranges_[number];
+  unchecked_.erase(number);
+  if (!range.base || !job_.base) return;
+  const bool is_delta = range.winner != 0 && job_.files.attempts.at(range.winner).metadata.has_parent();
+  if (!range.updates && !is_delta) return;
+  const auto require = [&](NodeId node, const pb::FileName& name) {
+    if (job_.world.keeps(node) && !checks_.require(node, name)) unchecked_.insert(number);
+  };
+  for (const NodeId node : base_holders(number)) require(node, job_.base->version.file(range.base->range));
+  if (!is_delta || is_unchanged(number, range.winner)) return;
+  // There the base is left only as a layer, which is checked with its delta.
+  for (const NodeId node : job_.files.attempts.at(range.winner).copies) {
+    if (std::ranges::count(base_holders(number), node) == 0)
+      require(node, file_name(job_.record.id(), pb::KIND_SEGMENT, range.winner));
+  }
+}
+
+// No wait helps if every node has listed its files, and none has anything of the range.
+void Scheduler::fail_if_base_is_lost(uint32_t base_range) {
+  const auto has_answered = [](const NodeView& node) { return node.keeps() || node.drained; };
+  if (!job_.base || !std::ranges::all_of(job_.world.nodes, has_answered)) return;
+  const pb::FileName name = job_.base->version.file(base_range);
+  if (job_.base->version.files.at(name.job())->attempts.contains(name.id())) return;
+  job_.failure = fmt::format(
+      "no sound copy is left of {}, which has keys of the table's current version; put one "
+      "back from a backup, or `submit` all of the input again",
+      describe(name));
+}
+
 std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
   std::map<uint32_t, pb::FileName> segments;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
