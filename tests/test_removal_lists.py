@@ -31,11 +31,12 @@ def remove(shared_cluster, name, tmp_path):
         (b"a\r\nb\r\n", b"CRLF"),
         (b"a\nb\r\n", b"CRLF"),
         (b"a\rb\r", b"CR line ends"),
+        (b"c\nabsent\rb\r", b"CR line ends"),
         (b"\xef\xbb\xbfa\nb\n", b"byte order mark"),
         (gzip.compress(b"\xef\xbb\xbfa\r\nb\r\n", mtime=0), b"byte order mark"),
         ("a\r\nb\r\n".encode("utf-16"), b"UTF-16"),
     ],
-    ids=["crlf", "mixed", "cr", "bom", "packed-bom", "utf-16"],
+    ids=["crlf", "mixed", "cr", "cr-after-absent", "bom", "packed-bom", "utf-16"],
 )
 def test_a_list_that_an_editor_has_changed_is_refused(shared_cluster, name, remove, verb, text, cause):
     keys = [b"a", b"b", b"c"]
@@ -51,6 +52,11 @@ def test_a_key_may_end_in_cr_or_start_with_a_byte_order_mark(shared_cluster, nam
     assert b" 0 of 2 listed keys" in remove("merge", b"b\r\n\xef\xbb\xbfa\n").stderr
     assert read(shared_cluster, name) == [b"a", b"b"]
     assert shared_cluster.run("merge", name, "--remove-prefix", "a\r", check=False).returncode == 2
+
+
+def test_a_key_may_have_a_cr_inside(shared_cluster, name, remove):
+    assert remove("submit", b"a\rb\n", keys=[b"a\rb", b"b"]).returncode == 0
+    assert read(shared_cluster, name) == [b"b"]
 
 
 def test_a_listed_key_counts_once_wherever_it_is_found(shared_cluster, name, remove):

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "client/key_bounds.h"
+#include "input/foreign_formats.h"
 #include "job/listed_keys.h"
 #include "protocol/ids.h"
 #include "sorter/runs.h"
@@ -40,6 +41,13 @@ SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options
   return opened;
 }
 
+// Binary keys have CRs by chance.
+bool is_text_with_inner_cr(std::string_view key) {
+  const size_t cr = key.find('\r');
+  return cr != std::string_view::npos && key.find_first_not_of('\r', cr) != std::string_view::npos &&
+         is_text(key);
+}
+
 // Cuts sorted keys into chunks, each key once. Thread-safe.
 class ListCutter {
  public:
@@ -50,6 +58,7 @@ class ListCutter {
     // A smaller chunk costs more in calls than it saves, so it takes in the next range's keys too.
     constexpr uint64_t kLeastBytes = 4 << 10;
     constexpr size_t kMostBoundBytes = 200;
+    constexpr size_t kShownBytes = 60;
     const std::lock_guard lock(mutex_);
     if (!has_key_) return std::nullopt;
     NewChunk chunk{ChunkFile(scratch_)};
@@ -64,6 +73,7 @@ class ListCutter {
         if (bytes >= kLeastBytes) break;
         end = Bounds::of_range(splitters_, range = range_of(key)).to;
       }
+      if (is_text_with_inner_cr(key)) chunk.description.set_inner_cr(std::string(key.substr(0, kShownBytes)));
       lines.append(key).push_back('\n');
       bytes += key.size() + 1;
       if (lines.size() > kMaxKeyBytes) chunk.file.add(std::exchange(lines, {}));

@@ -25,10 +25,6 @@ bool contains(std::string_view text, std::string_view part) {
 
 bool is_control(uint32_t code) { return code < ' ' && code != '\t' && code != '\n' && code != '\r'; }
 
-bool is_text(std::string_view bytes) {
-  return std::ranges::none_of(bytes, [](char byte) { return is_control(static_cast<uint8_t>(byte)); });
-}
-
 // Without a UTF-8 byte order mark and leading white space.
 std::string_view trimmed(std::string_view head) {
   if (head.starts_with("\xef\xbb\xbf")) head.remove_prefix(3);
@@ -178,6 +174,10 @@ bool is_page(std::string_view head) {
 }
 
 }  // namespace
+
+bool is_text(std::string_view bytes) {
+  return std::ranges::none_of(bytes, [](char byte) { return is_control(static_cast<uint8_t>(byte)); });
+}
 
 void refuse_binary_format(std::string_view head, std::string_view name) {
   if (const std::string_view format = packed_format(head); !format.empty())

@@ -17,4 +17,7 @@ void refuse_web_page(std::string_view head, std::string_view name);
 // a browser has unpacked it.
 void refuse_misnamed(std::string_view head, std::string_view name);
 
+// Whether it has no control character but TAB, LF and CR.
+bool is_text(std::string_view bytes);
+
 }  // namespace prefixsort

@@ -6,8 +6,10 @@ namespace prefixsort {
 
 MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const Ids& sources,
                        const Ids& winners) {
-  for (const pb::Chunk& chunk : chunks.chunks())
+  for (const pb::Chunk& chunk : chunks.chunks()) {
     listed_ += chunk.role() == pb::Chunk::REMOVED_KEYS ? chunk.totals().keys() : 0;
+    if (inner_cr_.empty()) inner_cr_ = chunk.inner_cr();
+  }
   // No two ranges share a key.
   for (const uint64_t attempt : winners) {
     const pb::Matches& matches = files.attempts.at(attempt).metadata.change().matches();
@@ -40,7 +42,15 @@ void MatchCount::add_reused(const pb::InputFiles& files) {
 
 // If a listed key with a CR is in the table, the CRs are taken to be meant.
 void MatchCount::check() const {
-  if (!signs_.has_near_miss() || signs_.with_cr()) return;
+  if (signs_.with_cr()) return;
+  // Only the first key of such a line can be a near miss.
+  if (!inner_cr_.empty())
+    fail(
+        Fault::kBadInput,
+        "the --remove list has CR line ends, as in {:?}, but the keys do not. Convert it to LF line ends, as "
+        "mac2unix does",
+        inner_cr_);
+  if (!signs_.has_near_miss()) return;
   fail(Fault::kBadInput,
        "the --remove list has CRLF or CR line ends, but the keys do not: '{}' is listed with a CR after it, "
        "and would stay. Convert the list to LF line ends, as dos2unix does",
