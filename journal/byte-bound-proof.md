@@ -134,7 +134,8 @@ audits when it is short of bytes, since the counters are usually lower than the 
 - The cluster has at most 100 keepers.
 - A merge can name its base's ranges, at up to 130 bytes each. With next to no D left, the allowance covers about 1,000 ranges a node. A merge that cannot even pay for that fails.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
-  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound. So can a job whose datasets have over a thousand loads of a few keys each.
+  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound.
+  Loads cannot: a job has at most 100 datasets of 32 each, and 3,072 loads of one blank line cost 136 KB of the 786 KB of three nodes.
 - A stored report cannot hold the bytes of its own storing, nor of later deletions. The leader adds them from its meter, so after a
   change of leader the report lacks them.
 

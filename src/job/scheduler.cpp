@@ -415,10 +415,12 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
   if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
+  // An owner that cannot pay to call again has not heard whether its link has healed.
+  const bool starved = std::ranges::any_of(work_, &Work::starved);
   for (const Work& work : work_) {
     const NodeView& node = job_.world.nodes[work.node];
     if (!work.is_attempt || (!work.starved && node.cut_from == kNoNode)) return "";
-    reason = work.starved
+    reason = starved
                  ? kUnpaid
                  : fmt::format("{} cannot reach {}", node.name, job_.world.nodes.at(node.cut_from).name);
   }
