@@ -420,9 +420,8 @@ std::string Scheduler::obstacle() const {
   for (const Work& work : work_) {
     const NodeView& node = job_.world.nodes[work.node];
     if (!work.is_attempt || (!work.starved && node.cut_from == kNoNode)) return "";
-    reason = starved
-                 ? kUnpaid
-                 : fmt::format("{} cannot reach {}", node.name, job_.world.nodes.at(node.cut_from).name);
+    reason = starved ? kUnpaid
+                     : fmt::format("{} cannot reach {}", node.name, job_.world.nodes.at(node.cut_from).name);
   }
   return reason;
 }
