@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_fixture import BINARY, run, wait_until
+from cluster_fixture import BINARY, Hosts, run, wait_until
 from placed_input import place
 
 
@@ -185,3 +185,37 @@ def test_a_rebuilt_host_takes_over_the_keeper_and_etcd_member_at_its_own_address
     assert [member["state"] for member in status["etcd"]] == ["up"] * 3
     hosts.kill((old + 1) % 3)
     assert hosts.run("cat", "t").stdout == b"a\n"
+
+
+def test_a_folder_that_is_copied_over_another_leaves_none_of_its_tokens_valid(make_hosts, tmp_path):
+    hosts = make_hosts(4)
+    hosts.run("cluster", "drain", "n3")
+    hosts.run("cluster", "rotate")
+    laptop = copy_of(hosts, "laptop")
+    hosts.kill(3)
+    hosts.run("cluster", "replace", "n3")
+    hosts.run("cluster", "rotate", "--finish")
+    shutil.copytree(hosts.file.parent, hosts.file_of(3).parent, dirs_exist_ok=True)
+    hosts.start(3)
+    wait_until(lambda: hosts.status()["nodes"][3]["state"] == "up", "n3 to be up")
+    assert not list(hosts.file_of(3).parent.glob("secrets/*.old"))
+
+    other = tmp_path / "other" / "cluster.json"
+    run("cluster", "init", "--dir", other.parent, "--hosts", ",".join(map(hosts.host, range(20, 23))))
+    for has_record in (False, True):
+        copy = shutil.copytree(laptop.parent, tmp_path / f"over-{has_record}") / "cluster.json"
+        left_out = shutil.ignore_patterns(*[] if has_record else ["installed"])
+        shutil.copytree(other.parent, copy.parent, ignore=left_out, dirs_exist_ok=True)
+        assert b"no node answers" in cluster_command(copy, "sync").stderr
+        assert (copy.read_text(), secrets_of(copy)) == (other.read_text(), secrets_of(other))
+    assert not list(copy.parent.glob("secrets/*.old"))
+
+
+def test_a_copy_from_before_the_first_edit_only_fetches(tmp_path):
+    with Hosts(tmp_path, 3) as hosts:
+        laptop = copy_of(hosts, "laptop")
+        edit(hosts.file, threads=2)
+        hosts.start(0, 1, 2)
+        hosts.await_healthy()
+        assert b"Fetched" in cluster_command(laptop, "sync").stderr
+        assert on_hosts(hosts, "threads") == [2] * 3 and laptop.read_text() == hosts.file.read_text()

@@ -56,6 +56,25 @@ void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle)
            path.filename().string());
 }
 
+bool has_token_of(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  const auto bare = [](const std::string& text) {
+    return text.substr(0, text.find_last_not_of(" \r\n") + 1);
+  };
+  const auto found = record.secrets().find(kTokenName);
+  return found != record.secrets().end() &&
+         (!exists(cluster.token_file()) || bare(read_file(cluster.token_file())) == bare(found->second));
+}
+
+// The further tokens of a rotation that are on disk, although the record has none of that name.
+std::vector<Path> find_strays(const ClusterFile& cluster, const pb::ConfigBundle& record) {
+  std::vector<Path> paths = shared_secrets(cluster);
+  std::erase_if(paths, [&](const Path& path) {
+    return (path.extension() != kOldEnding && path.extension() != kNextEnding) ||
+           record.secrets().contains(path.filename().string()) || !exists(path);
+  });
+  return paths;
+}
+
 void write_if_changed(const Path& path, const std::string& bytes, unsigned mode = 0600) {
   if (::access(path.c_str(), R_OK) != 0 || read_file(path) != bytes) write_for_owner(path, bytes, mode);
 }
@@ -113,6 +132,10 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
     if (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)) unpack(*pending);
     remove(pending_file(cluster_));
   }
+  if (!strays_.empty()) {
+    for (const Path& path : strays_) remove(path);
+    read();
+  }
   // As when an editor has saved what it had opened before the last change came.
   if (cluster_.revision < bundle_.revision()) install(pb::ConfigBundle(bundle_));
 }
@@ -121,8 +144,11 @@ void ConfigFolder::read() {
   text_ = read_file(cluster_.path);
   cluster_ = ClusterFile::parse(cluster_.path, text_);
   auto record = cluster_.local ? std::nullopt : read_message<pb::ConfigBundle>(record_file(cluster_));
-  // A later file has been copied here without its record.
-  has_record_ = record && record->revision() >= cluster_.revision;
+  // A later file, or another cluster's, may have been copied here without a record.
+  has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record);
+  const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
+  is_as_created_ = is_new && includes(*record, text_);
+  strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
   bundle_.Clear();
   if (has_record_) return bundle_.Swap(&*record);
   Secrets secrets;
@@ -181,6 +207,12 @@ pb::ConfigClaim ConfigFolder::claim(const pb::ConfigClaim& wanted) const {
   if (wanted.revision() <= granted.revision()) return granted;
   write_for_owner(path, wanted.SerializeAsString());
   return wanted;
+}
+
+void record_creation(const ClusterFile& cluster) {
+  pb::ConfigBundle record;
+  record.add_ancestors(checksum(read_file(cluster.path)));
+  write_for_owner(record_file(cluster), record.SerializeAsString());
 }
 
 std::vector<Path> bundle_files(const ClusterFile& cluster) { return {cluster.path, record_file(cluster)}; }

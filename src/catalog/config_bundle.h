@@ -30,6 +30,8 @@ class ConfigFolder {
   // The last one that was installed, whatever has been edited since. With no record of that, the files.
   const pb::ConfigBundle& bundle() const { return bundle_; }
   bool has_record() const { return has_record_; }
+  // Whether the cluster file is still the one that `cluster init` wrote.
+  bool is_as_created() const { return is_as_created_; }
   // The cluster file as it is on disk.
   const ClusterFile& cluster() const { return cluster_; }
   const std::string& text() const { return text_; }
@@ -58,8 +60,13 @@ class ConfigFolder {
   std::string text_;
   pb::ConfigBundle bundle_;
   bool has_record_ = false;
+  bool is_as_created_ = false;
+  std::vector<Path> strays_;  // tokens that a copy of another folder over this one has left valid
 };
 
+// Gives a new cluster's folder a record without a bundle, so that it may be edited before the first start,
+// and replaces the record of any folder that it is copied over.
+void record_creation(const ClusterFile& cluster);
 // The files that a ConfigFolder's bundle is read from, once there is a record.
 std::vector<Path> bundle_files(const ClusterFile& cluster);
 // Completes an install that a crash has cut short, which may have left a key without its certificate.

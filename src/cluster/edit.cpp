@@ -80,7 +80,7 @@ void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
            secret->string());
     return folder.install_under_edit(newest);
   }
-  if (own.cluster_file() == newest.cluster_file()) return folder.install(newest);
+  if (own.cluster_file() == newest.cluster_file() || folder.is_as_created()) return folder.install(newest);
   if (folder.has_record()) {
     if (own.confirmed() > newest.confirmed() || includes(own, newest.cluster_file())) return;
     if (own.confirmed() < own.revision() && own.ancestors_size() > 0 && !includes(newest, own.cluster_file()))

@@ -125,6 +125,7 @@ ClusterFile create(ClusterFile& cluster, const std::optional<Path>& authority_ke
   cluster.check();
   create_secrets(cluster, authority_key);
   cluster.save();
+  if (!cluster.local) record_creation(cluster);
   return ClusterFile::load(cluster.path);
 }
 
