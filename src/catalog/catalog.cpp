@@ -69,6 +69,7 @@ class LeaderTerm final : public Catalog::Term {
   Catalog::Records take_records() override { return std::move(records_); }
   std::string lineage() const override { return lineage_.SerializeAsString(); }
   bool holds() const override { return lease_->holds(); }
+  std::function<bool()> proof() const override { return lease_->proof(); }
   bool falters() const override { return lease_->falters(); }
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {

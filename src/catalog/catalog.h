@@ -42,6 +42,11 @@ class Catalog {
     virtual std::string lineage() const { return {}; }
     // False for good once the lease may have run out.
     virtual bool holds() const = 0;
+    // A deposed leader may believe that for some seconds. This turns true, mostly at once, when no successor
+    // can have taken office before the call. Only then may a request be answered from the records.
+    virtual std::function<bool()> proof() const {
+      return [this] { return holds(); };
+    }
     // Whether the lease has gone unrenewed for over half of its time.
     virtual bool falters() const = 0;
     // Writes all or nothing, values of any size; an empty value removes its key. Returns once that is

@@ -37,6 +37,7 @@ class Lease {
   ~Lease();
 
   bool holds() const;
+  std::function<bool()> proof() const { return while_held(); }  // see Catalog::Term
   bool falters() const;
   EtcdClient::KeepTrying while_held() const {
     return [this] { return holds(); };
