@@ -30,7 +30,10 @@ def test_two_members_begin_again_while_the_third_is_down(make_hosts):
     """One has lost its disk, so it may not vote. The keepers have a quorum, and etcd needs no operator."""
     hosts = make_hosts(6)
     commit(hosts, "t")
-    emptied, whole, down = (int(member["machine"][1:]) for member in hosts.status()["etcd"])
+    (part,) = json.loads(hosts.run("ls", "t", "--json").stdout)["parts"]
+    members = [int(member["machine"][1:]) for member in hosts.status()["etcd"]]
+    # The two that fail must not have both copies of the table.
+    emptied, down, whole = sorted(members, key=lambda machine: f"n{machine}" in part["nodes"])
     hosts.kill(down)
     hosts.destroy(emptied)
     hosts.start(emptied)
