@@ -22,18 +22,14 @@ bool is_met(const keeper::Rule& rule, const NodeSet& keepers) {
 // The keepers, sorted by what their answers are worth.
 struct Witnesses {
   explicit Witnesses(const KeeperAnswers& answers) {
-    NodeSet doubtful;
     for (const auto& [node, answer] : answers) {
       if (!answer.accepted()) continue;
       present.insert(node);
       if (answer.standing() == keeper::SOUND) sound.insert(node);
-      if (answer.standing() == keeper::DOUBTFUL) doubtful.insert(node);
       if (answer.verified()) verified.insert(node);
       for (const NodeId gone : answer.lost())
         if (!answers.contains(gone)) lost.insert(gone);
     }
-    // If every disk is a copy, the whole cluster was moved.
-    if (sound.empty()) sound = doubtful;
   }
 
   // Whether every `needed` of the `members` include a keeper that is here and has forgotten nothing.
@@ -83,8 +79,10 @@ bool is_write_quorum(const keeper::Config& config, const NodeSet& keepers) {
 bool is_read_quorum(const keeper::Config& config, const KeeperAnswers& answers) {
   const Witnesses witnesses(answers);
   const auto is_covered = [&](const keeper::Rule& rule) {
+    // If all of the required are copies, the rest may have been let back in since.
     return witnesses.cover(rule.keepers(), majority_of(rule.keepers_size())) ||
-           (rule.required_size() > 0 && witnesses.cover(rule.required(), rule.required_size()));
+           (count_among(rule.required(), witnesses.sound) > 0 &&
+            witnesses.cover(rule.required(), rule.required_size()));
   };
   // Being a write quorum too, they cannot grant one epoch to two leaders.
   return std::ranges::all_of(config.rules(), is_covered) &&

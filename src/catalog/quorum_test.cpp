@@ -33,11 +33,18 @@ bool suffice(std::string_view letters, const std::vector<NodeId>& required = {})
 }
 
 TEST(Quorum, ANewLeaderNeedsTwoOfEveryWriteQuorumOrOneThatHasNotRestarted) {
-  for (const char* enough : {"VV-", "EEE", "SEE", "SDE", "SSx", "SSS-", "DDD-", "SSSS-", "VVV--", "SSSS--"})
+  for (const char* enough : {"VV-", "EEE", "SEE", "SDE", "SSx", "SSS-", "SSSS-", "VVV--", "SSSS--"})
     EXPECT_TRUE(suffice(enough)) << enough;
   for (const char* too_few : {"SS-", "VS-", "DD-", "V--", "S--", "SE-", "SD-", "EE-", "DE-", "Sx-", "VV--",
                               "SSD-", "VVS--", "SSSE--", "SSS---"})
     EXPECT_FALSE(suffice(too_few)) << too_few;
+}
+
+TEST(Quorum, CopiesWaitForEveryKeeperThatMayHaveKeptItsDisk) {
+  for (const char* enough : {"DDD", "DDDS", "DDDE", "DDDx", "DDDDxS"}) EXPECT_TRUE(suffice(enough)) << enough;
+  for (const char* too_few : {"DDD-", "DDDD-", "DDDD--", "DDDDD-"}) EXPECT_FALSE(suffice(too_few)) << too_few;
+  EXPECT_FALSE(suffice("DD-", {0, 1}));
+  EXPECT_TRUE(suffice("SD-", {0, 1}));
 }
 
 TEST(Quorum, KeepersOnRecordAsTheOnlyOnesNeedNobodyElse) {
