@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <span>
 #include <sstream>
 
 #include "base/error.h"
@@ -32,6 +33,14 @@ constexpr std::array kDamageReports = {"is out of range [",
                                        "checksum error",
                                        "invalid freelist page",
                                        "freepages: failed to get all reachable pages"};
+// Most damage is not named, but crashes etcd. The first of these heads Go's trace.
+constexpr std::array kCrashReports = {"\ngoroutine ", "failed to open WAL", "failed to read WAL"};
+// Causes of a crash with which new files would fare no better.
+constexpr std::array kHostReports = {"no space left on device", "disk quota exceeded",
+                                     "read-only file system",   "permission denied",
+                                     "too many open files",     "out of memory",
+                                     "cannot allocate memory",  "failed to create new OS thread",
+                                     "pthread_create failed"};
 
 // Starts the command with its output going to a new pipe, whose reading end becomes `output`.
 Process start_piped(const std::vector<std::string>& command, File& output) {
@@ -53,9 +62,9 @@ std::string read_available(const File& pipe) {
   return text;
 }
 
-bool reports_damage(std::string_view text) {
-  return std::ranges::any_of(kDamageReports,
-                             [&](const char* report) { return text.find(report) != std::string_view::npos; });
+bool has_any(std::string_view text, std::span<const char* const> reports) {
+  return std::ranges::any_of(reports,
+                             [&](const char* one) { return text.find(one) != std::string_view::npos; });
 }
 
 }  // namespace
@@ -95,7 +104,9 @@ std::string EtcdRun::last_words() const {
   return last;
 }
 
-bool EtcdRun::blames_its_files() const { return reports_damage(tail_); }
+bool EtcdRun::blames_its_files() const {
+  return has_any(tail_, kDamageReports) || (has_any(tail_, kCrashReports) && !has_any(tail_, kHostReports));
+}
 
 bool EtcdRun::reports_full_disk() const {
   return tail_.find("no space left on device") != std::string::npos ||
