@@ -94,6 +94,13 @@ void recover(const Path& path, const std::vector<std::string>& names) {
   NodeSet lost;
   for (const std::string& name : names) lost.insert(cluster.find_node(name));
   require_absent(cluster, lost);
+  // Asked first, since a leader makes them sound again.
+  if (const std::vector<std::string> forgetful = find_forgetful_keepers(cluster); !forgetful.empty())
+    fmt::print(
+        stderr,
+        "The records of {0} are restored, damaged or empty, so confirmed writes may be on {1} alone. Keep "
+        "the disks of {1} if you can: a node that returns saves its later records.\n",
+        fmt::join(forgetful, ", "), fmt::join(names, ", "));
   refound_etcd_without(path, lost);
   const ClusterFile now = ClusterFile::load(path);
   ClusterClient client(now);

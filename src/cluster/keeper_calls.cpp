@@ -72,6 +72,19 @@ void require_absent(const ClusterFile& cluster, const NodeSet& lost) {
          client.node_name(alive.begin()->first));
 }
 
+std::vector<std::string> find_forgetful_keepers(const ClusterFile& cluster) {
+  ClusterClient client(cluster);
+  const KeeperAnswers answers = ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
+  // One that was only just added has had nothing to forget.
+  NodeSet on_record;
+  for (const auto& [node, answer] : answers) on_record.merge(members_of(parse_config(answer.config())));
+  std::vector<std::string> names;
+  for (const auto& [node, answer] : answers)
+    if (answer.standing() != keeper::SOUND && (on_record.empty() || on_record.contains(node)))
+      names.push_back(client.node_name(node));
+  return names;
+}
+
 void recover_without(ClusterClient& client, const NodeSet& lost) {
   // A leader that can no longer confirm writes lasts some seconds, and its writes make the keepers forget
   // this.
