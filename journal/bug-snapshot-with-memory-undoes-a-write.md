@@ -10,6 +10,7 @@ The case `snapshot-with-memory` stops A's processes as the snapshot, and lets a 
 ## What changed
 
 A's clock went back with it, but C's did not. So a keeper is now believed only while some leader has called it in the last 90 s. The cut, the write, the restore and B's failure must all fit in that time.
+That is time on C's own clock, which may stand still while its machine is suspended. And any call counts, so a link that passes probes but no writes keeps C believed.
 `--variant long_cut` of the case and a test in `src/catalog/keeper_test.cpp` cover that.
 
 The cost: if one of three machines dies, and the other two cannot elect a leader within 90 s, they wait as after a blackout.
@@ -30,6 +31,6 @@ A and C see exactly the same if B dies while C is cut off and A is paused, with 
 |---|---|
 | Three machines that lose one in a blackout wait | Holds. The two disks that are left are those of "C lagged and A was restored", byte for byte, and with one machine down a write can have only two witnesses |
 | Four that lose two do not write | Holds. Say A and B confirm a write. A is then restored and B is down, while C and D return. Those three are a quorum after a blackout, and none has the write |
-| Four that lose two do not read | Not forced. Two that have not restarted include one of every three, so they have the last write. But a reader needs a leader, and every leader writes. Not built |
+| Four that lose two do not read | Not forced. Two that have not restarted include one of every three, so they have the last write, unless that one was restored with its memory. But a reader needs a leader, and every leader writes. Not built |
 | Four that lose two, one after the other | Could serve by becoming three keepers in between, but would then have both limits of three machines, and would wait after a blackout that four survive |
 | One lags, one is restored, and the third is given up | The write is on no disk that is left. Only refusing all writes while one of three is down would prevent it. If the third disk returns, its records are kept |

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "catalog/keeper.h"
 #include "catalog/keeper_feed.h"
+#include "catalog/moved_members.h"
 #include "catalog/number_file.h"
 #include "catalog/recovery.h"
 
@@ -71,6 +72,7 @@ class LeaderTerm final : public Catalog::Term {
   bool holds() const override { return lease_->holds(); }
   std::function<bool()> proof() const override { return lease_->proof(); }
   bool falters() const override { return lease_->falters(); }
+  void require_room(uint64_t bytes) const override { feed_->require_room(bytes); }
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {
     const std::scoped_lock lock(write_mutex_);
@@ -148,7 +150,8 @@ class LeaderTerm final : public Catalog::Term {
 
 struct Catalog::State {
   explicit State(Options options)
-      : keeper(options.folder), shared(std::make_shared<Shared>(std::move(options))) {
+      : keeper(options.folder, Keeper::kBelievedMs, gap_file(*options.cluster(), options.self)),
+        shared(std::make_shared<Shared>(std::move(options))) {
     if (const Founding founding = keeper.founding(); founding == served()) joined = founding;
   }
 
@@ -183,7 +186,15 @@ Catalog::~Catalog() = default;
 std::optional<Catalog::Leader> Catalog::leader() {
   const auto access = state_->shared->etcd();
   EtcdClient etcd(*access);
-  const std::optional<LeaderKey> key = read_leader_key(etcd);
+  std::optional<LeaderKey> key;
+  try {
+    key = read_leader_key(etcd);
+  } catch (const Error&) {
+    const std::optional<std::string> cause = explain_moved_members(*state_->shared->options.cluster());
+    if (!cause) throw;
+    state_->note_obstacle(Error(Fault::kUnreachable, *cause));
+    throw Error(Fault::kUnreachable, *cause);
+  }
   if (!key || key->epoch == 0 || state_->is_left_over(*key)) return std::nullopt;
   state_->note_obstacle({});
   return Leader{key->node, key->epoch};

@@ -1,14 +1,20 @@
 // Keys in etcd. "1/" is the version of this layout, and numbers are big-endian so that they sort.
 //
 //   "1/h"                                                 -> stamp of the last write: the head
+//   "1/d"                                                 -> digest of the head and all records: u64
 //   "1/r" | key size: varint | key | stamp | piece: u32   -> up to 128 KiB of the key's value
 //   stamp = epoch: u64 | sequence: u64
 //
 // Pieces with a stamp beyond the head are invisible. So a large write puts most of its pieces ahead of
 // time, and its last transaction moves the head and deletes the older values.
+//
+// etcd does not check its database as it reads, and one member answers alone. Hence the digest. It is a sum
+// of hashes, so a write updates it without reading the other records, and a missing record shows too.
 #include "catalog/etcd_store.h"
 
+#include "base/checksum.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "base/varint.h"
 
 namespace prefixsort {
@@ -16,6 +22,7 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr std::string_view kDigestKey = "1/d";
 constexpr std::string_view kRecordsBegin = "1/r";
 constexpr std::string_view kRecordsEnd = "1/s";
 constexpr size_t kPieceBytes = size_t{128} << 10;
@@ -57,46 +64,70 @@ Json head_is(Stamp stamp) {
   return {{"key", to_base64(kEtcdHeadKey)}, {"target", "VALUE"}, {"value", to_base64(encode(stamp))}};
 }
 
-Json read_head() { return Json::array({{{"request_range", {{"key", to_base64(kEtcdHeadKey)}}}}}); }
+Json get(std::string_view key) { return {{"request_range", {{"key", to_base64(key)}}}}; }
+
+// The value that a transaction's `index`th operation has read, or nothing.
+std::string value_in(const Json& response, size_t index) {
+  const Json& range = response.at("responses").at(index).at("response_range");
+  return range.contains("kvs") ? bytes_field(range["kvs"].at(0), "value") : "";
+}
 
 Stamp head_in(const Json& response) {
-  const Json& range = response.at("responses").at(0).at("response_range");
-  if (!range.contains("kvs")) return {};
-  const std::string bytes = bytes_field(range["kvs"].at(0), "value");
+  const std::string bytes = value_in(response, 0);
   ByteReader reader(bytes);
-  return take_stamp(reader);
+  return bytes.empty() ? Stamp() : take_stamp(reader);
 }
 
 }  // namespace
 
 EtcdStore::Snapshot EtcdStore::snapshot() {
-  const Json response = etcd_.call(
-      "kv/txn", {{"compare", Json::array({lease_.guard()})}, {"success", read_head()}}, lease_.while_held());
+  const Json response = etcd_.call("kv/txn",
+                                   {{"compare", Json::array({lease_.guard()})},
+                                    {"success", Json::array({get(kEtcdHeadKey), get(kDigestKey)})}},
+                                   lease_.while_held());
   if (!response.value("succeeded", false)) fail(Fault::kStale, "this node no longer leads");
-  return {head_in(response), number_field(response.at("header"), "revision")};
+  const std::string digest = value_in(response, 1);
+  ByteReader reader(digest);
+  return {head_in(response), number_field(response.at("header"), "revision"),
+          digest.empty() ? std::nullopt : std::optional(take_number(reader))};
 }
 
-std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, const Visit& visit) {
-  return scan(snapshot, std::string(kRecordsBegin), kRecordsEnd, visit);
+EtcdStore::Contents EtcdStore::load() {
+  const size_t members = access_.addresses.size();
+  const size_t first = access_.preferred;
+  for (size_t attempt = 0;;) {
+    const Snapshot now = snapshot();
+    Contents contents{.head = now.head, .is_proven = attempt == 0 && now.digest.has_value()};
+    try {
+      const auto keep = [&](std::string key, std::string value) {
+        contents.records.emplace(std::move(key), std::move(value));
+      };
+      scan(now, keep, &contents.leftovers);
+      return contents;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kCorrupt) throw;
+      log("etcd_damaged", "the member at {}: {}", access_.addresses[access_.preferred], error.what());
+    }
+    if (++attempt == members) return {.head = now.head, .is_damaged = true};
+    access_.preferred = (first + attempt) % members;
+  }
 }
 
-std::string EtcdStore::read(const Snapshot& snapshot, const std::string& key) {
-  std::string found;
-  scan(snapshot, prefix_of(key), prefix_of(key) + '\xff',
-       [&](const std::string&, std::string value) { found = std::move(value); });
-  return found;
-}
-
-std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, std::string begin, std::string_view end,
-                                         const Visit& visit) {
-  std::vector<std::string> leftovers;
+void EtcdStore::scan(const Snapshot& snapshot, const Visit& visit, std::vector<std::string>* leftovers) {
+  hashes_.clear();
+  sum_ = 0;
   std::string key;
   std::string value;
-  std::string next = std::move(begin);
+  const auto end_record = [&] {
+    if (value.empty()) return;
+    note(key, value);
+    visit(key, std::exchange(value, {}));
+  };
+  std::string next(kRecordsBegin);
   for (bool more = true; more;) {
     const Json page = etcd_.call("kv/range",
                                  {{"key", to_base64(next)},
-                                  {"range_end", to_base64(end)},
+                                  {"range_end", to_base64(kRecordsEnd)},
                                   {"limit", kPiecesPerPage},
                                   {"revision", std::to_string(snapshot.revision)}},
                                  lease_.while_held());
@@ -104,21 +135,31 @@ std::vector<std::string> EtcdStore::scan(const Snapshot& snapshot, std::string b
     if (!page.contains("kvs")) break;
     for (const Json& piece : page["kvs"]) {
       const std::string name = bytes_field(piece, "key");
+      if (name < next) fail(Fault::kCorrupt, "etcd's keys are out of order");
       next = name + '\0';
       ByteReader reader(std::string_view(name).substr(kRecordsBegin.size()));
       const std::string_view owner = reader.sized();
       if (take_stamp(reader) > snapshot.head) {
-        leftovers.push_back(name);
+        if (leftovers != nullptr) leftovers->push_back(name);
         continue;
       }
-      if (owner != key && !value.empty()) visit(key, std::exchange(value, {}));
+      if (owner != key) end_record();
       key = owner;
       value += bytes_field(piece, "value");
     }
   }
-  if (!value.empty()) visit(key, std::move(value));
-  return leftovers;
+  end_record();
+  if (snapshot.digest && *snapshot.digest != digest_at(snapshot.head))
+    fail(Fault::kCorrupt, "etcd's records do not match their digest");
 }
+
+void EtcdStore::note(const std::string& key, std::string_view value) {
+  const uint64_t key_hash = checksum(key);
+  if (const auto old = hashes_.extract(key_hash)) sum_ -= old.mapped();
+  if (!value.empty()) sum_ += hashes_[key_hash] = checksum(value, key_hash);
+}
+
+uint64_t EtcdStore::digest_at(Stamp head) const { return sum_ + checksum(encode(head)); }
 
 void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge charge,
                       const std::vector<std::string>& leftovers) {
@@ -126,6 +167,7 @@ void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge cha
   for (const std::string& name : leftovers) operations.push_back(erase(name, {}));
   size_t pending_bytes = 0;
   for (const auto& [key, value] : changes) {
+    note(key, value);
     const std::string name = prefix_of(key) + encode(to);
     for (size_t at = 0; at < value.size(); at += kPieceBytes) {
       if (pending_bytes >= kTransactionBytes) {
@@ -145,15 +187,20 @@ void EtcdStore::write(Stamp from, Stamp to, const RecordMap& changes, Charge cha
 }
 
 void EtcdStore::clear(Stamp from, Stamp to) {
+  hashes_.clear();
+  sum_ = 0;
   transact(from, to, Json::array({erase(kRecordsBegin, kRecordsEnd)}), {});
 }
 
 void EtcdStore::transact(Stamp from, Stamp to, Json operations, Charge charge) {
-  if (to != from) operations.push_back(put(kEtcdHeadKey, encode(to)));
+  if (to != from) {
+    operations.push_back(put(kEtcdHeadKey, encode(to)));
+    operations.push_back(put(kDigestKey, big_endian(digest_at(to), 8)));
+  }
   const Json response = etcd_.call("kv/txn",
                                    {{"compare", Json::array({lease_.guard(), head_is(from)})},
                                     {"success", std::move(operations)},
-                                    {"failure", read_head()}},
+                                    {"failure", Json::array({get(kEtcdHeadKey)})}},
                                    lease_.while_held(), charge);
   if (response.value("succeeded", false)) return;
   const bool earlier_attempt_landed = to != from && head_in(response) == to;

@@ -15,6 +15,10 @@ Path founding_file(const Path& data_folder) { return data_folder / "founding"; }
 
 Path served_file(const ClusterFile& cluster) { return cluster.path.string() + ".served"; }
 
+Path gap_file(const ClusterFile& cluster, NodeId node) {
+  return fmt::format("{}.gap-{}", cluster.path.string(), node);
+}
+
 Founding read_founding(const Path& file) { return read_number_file(file).value_or(kNoFounding); }
 
 size_t count_founding(const KeeperAnswers& answers, Founding founding) {

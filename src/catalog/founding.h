@@ -22,6 +22,8 @@ Path founding_file(const Path& data_folder);
 // Names the founding that this host last served. It lies beside the cluster file, so it is there even if the
 // data disk is not.
 Path served_file(const ClusterFile& cluster);
+// Likewise has the epoch of the last gap that this node's keeper has stored.
+Path gap_file(const ClusterFile& cluster, NodeId node);
 // kNoFounding if the file is missing or damaged.
 Founding read_founding(const Path& file);
 

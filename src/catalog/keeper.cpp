@@ -27,8 +27,11 @@ uint64_t random_incarnation() {
 
 }  // namespace
 
-Keeper::Keeper(Path folder, int64_t believed_ms)
-    : folder_(std::move(folder)), incarnation_(random_incarnation()), believed_ms_(believed_ms) {}
+Keeper::Keeper(Path folder, int64_t believed_ms, Path gap_file)
+    : folder_(std::move(folder)),
+      gap_file_(std::move(gap_file)),
+      incarnation_(random_incarnation()),
+      believed_ms_(believed_ms) {}
 
 keeper::Answer Keeper::serve(const keeper::Request& request) {
   const std::scoped_lock lock(mutex_);
@@ -37,6 +40,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   if (request.epoch() != 0 && request.epoch() >= promised_epoch()) called_ms_ = steady_ms();
   keeper::Answer answer;
   answer.set_accepted(act(request, answer));
+  if (answer.accepted() && (request.has_append() || request.install().last())) note_last_gap();
   answer.set_promised_epoch(promised_epoch());
   answer.set_standing(standing_);
   set_stamp(answer.mutable_stamp(), stamp());
@@ -48,7 +52,9 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   answer.mutable_lost()->Assign(lost_.begin(), lost_.end());
   if (std::error_code ignored; exists(kept_folder_, ignored)) answer.set_kept_folder(kept_folder_);
   // Enough to write the whole log afresh, and to go on appending.
-  reserve_.refill((log_ ? log_->size_bytes() : 0) + kSlackBytes);
+  const uint64_t reserve_bytes = (log_ ? log_->size_bytes() : 0) + kSlackBytes;
+  reserve_.refill(reserve_bytes);
+  answer.set_room_bytes(reserve_.room(reserve_bytes));
   return answer;
 }
 
@@ -88,13 +94,31 @@ void Keeper::write_founding(Founding founding) {
   founding_ = founding;
 }
 
+// Keepers that were given up know nothing of the gap. With one that has forgotten it they would be a quorum.
+void Keeper::note_last_gap() {
+  const uint64_t epoch = last_gap_epoch();
+  if (gap_file_.empty() || std::exchange(noted_gap_, epoch) == epoch) return;
+  try {
+    write_number_file(gap_file_, epoch, 0644);
+  } catch (const Error& error) {
+    log("gap_not_noted", "{}", error.what());
+  }
+}
+
+uint64_t Keeper::last_gap_epoch() const {
+  const keeper::Config config = parse_config(log_ ? log_->config() : "");
+  return config.gaps().empty() ? 0 : config.gaps().rbegin()->epoch();
+}
+
 void Keeper::load() {
   make_folder(folder_);
   const std::optional<uint64_t> promise = read_number_file(folder_ / kPromiseName);
   fenced_epoch_ = promise.value_or(0);
+  if (!gap_file_.empty()) noted_gap_ = read_number_file(gap_file_).value_or(0);
   if (std::filesystem::exists(folder_ / kLogName)) {
     log_ = RecordLog::open(folder_ / kLogName);
-    standing_ = log_->is_intact() && promise ? keeper::SOUND : keeper::DOUBTFUL;
+    const bool has_gone_back = stamp().epoch < noted_gap_;
+    standing_ = log_->is_intact() && promise && !has_gone_back ? keeper::SOUND : keeper::DOUBTFUL;
     if (const Founding named = parse_config(log_->config()).founding(); named != kNoFounding)
       founding_ = named;
   }

@@ -19,7 +19,8 @@ class Keeper {
   // election, even one that waits for etcd to begin again.
   static constexpr int64_t kBelievedMs = 90'000;
 
-  explicit Keeper(Path folder, int64_t believed_ms = kBelievedMs);
+  // `gap_file` lies on another disk, and so shows if this one goes back to before the last gap.
+  explicit Keeper(Path folder, int64_t believed_ms = kBelievedMs, Path gap_file = {});
   static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
@@ -41,6 +42,8 @@ class Keeper {
   bool append(const keeper::Request::Append& request);
   bool install(const keeper::Request::Install& request);
   void keep_later_records(const std::string& config_bytes);
+  void note_last_gap();
+  uint64_t last_gap_epoch() const;
   void write_founding(Founding founding);
   void write_promise(uint64_t epoch);
   void compact();
@@ -49,6 +52,8 @@ class Keeper {
   uint64_t promised_epoch() const { return std::max(fenced_epoch_, stamp().epoch); }
 
   Path folder_;
+  Path gap_file_;
+  uint64_t noted_gap_ = 0;
   Path kept_folder_ = folder_.parent_path() / "later-records";
   Reserve reserve_ = reserve_of(folder_);
   std::atomic<Founding> founding_ = read_founding(founding_file(folder_.parent_path()));

@@ -1,5 +1,7 @@
 #include "catalog/keeper_feed.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/clock.h"
@@ -104,6 +106,23 @@ void KeeperFeed::await_quorum() {
   charge_ = {};
 }
 
+void KeeperFeed::require_room(uint64_t bytes) {
+  // The keeper's log and its next copy, and on the same disk perhaps etcd's log and database.
+  const uint64_t needed_bytes = 4 * bytes;
+  const std::scoped_lock lock(mutex_);
+  const NodeSet full =
+      followers_where([&](const Follower& one) { return one.stamp && one.room_bytes < needed_bytes; });
+  const NodeSet roomy =
+      followers_where([&](const Follower& one) { return one.stamp && one.room_bytes >= needed_bytes; });
+  if (full.empty() || is_write_quorum(config_, roomy)) return;
+  std::vector<std::string> names;
+  for (const NodeId keeper : full) names.push_back(group_.name(keeper));
+  fail(Fault::kDisk,
+       "no space is left for this record on {}, so nothing was changed: free {} KiB there, as with "
+       "`prefixsort rm`, and try again",
+       fmt::join(names, ", "), (needed_bytes >> 10) + 1);
+}
+
 NodeSet KeeperFeed::followers_where(const std::function<bool(const Follower&)>& holds) const {
   NodeSet found;
   for (const NodeId keeper : fed_)
@@ -199,6 +218,7 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   follower.answers = true;
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();
+  follower.room_bytes = answer.room_bytes();
   follower.failures_seen = failures;
   changed_.notify_all();
   return answer;
@@ -216,19 +236,28 @@ void KeeperFeed::send_everything(NodeId keeper) {
   keeper::Request::Install* page = request.mutable_install();
   set_stamp(page->mutable_entry()->mutable_stamp(), snapshot.head);
   size_t page_bytes = 0;
+  bool is_sending = false;
   const auto send_page = [&] {
+    is_sending = true;
     if (!ask(keeper, request).accepted())
       fail(Fault::kFailed, "keeper {} refused to catch up", group_.name(keeper));
     note_progress(keeper);
     page->mutable_entry()->clear_changes();
     page->set_page(page->page() + 1);
     page_bytes = 0;
+    is_sending = false;
   };
-  store.scan(snapshot, [&](std::string key, std::string value) {
-    page_bytes += key.size() + value.size();
-    add_change(page->mutable_entry(), std::move(key), std::move(value));
-    if (page_bytes >= kPageBytes) send_page();
-  });
+  try {
+    store.scan(snapshot, [&](std::string key, std::string value) {
+      page_bytes += key.size() + value.size();
+      add_change(page->mutable_entry(), std::move(key), std::move(value));
+      if (page_bytes >= kPageBytes) send_page();
+    });
+  } catch (const Error& error) {
+    // Without its last page the keeper drops the others. The next leader mends etcd, or reads another member.
+    if (error.fault() == Fault::kCorrupt && !is_sending) lease_.end(error.what());
+    throw;
+  }
   page->set_last(true);
   send_page();
 }

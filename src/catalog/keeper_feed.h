@@ -18,6 +18,8 @@ class KeeperFeed {
   void add(Stamp stamp, const RecordMap& changes, Charge charge);
   // Returns once a quorum has synced the last write. Throws kStale.
   void await_quorum();
+  // Throws kDisk if too few keepers last had room for a write of this size.
+  void require_room(uint64_t bytes);
   // Makes this the config of the writes to come.
   void set_config(keeper::Config config);
   // These nodes are kept level too, though they are not keepers yet.
@@ -37,6 +39,7 @@ class KeeperFeed {
     bool answers = true;
     int64_t progress_ms = 0;
     uint64_t incarnation = 0;
+    uint64_t room_bytes = 0;
     bool verified = false;
     bool failed = false;
     uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent

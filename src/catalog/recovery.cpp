@@ -156,13 +156,13 @@ RecordMap fetch_records(const KeeperGroup& keepers, NodeId keeper, keeper::Reque
 }  // namespace
 
 Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFile& cluster, Founding own) {
-  const EtcdStore::Snapshot in_etcd = store.snapshot();
-  const std::string etcd_config = store.read(in_etcd, kConfigKey);
-  const Founding etcd_founding = in_etcd.head.epoch == 0
-                                     ? kNoFounding
-                                     : std::max(parse_config(etcd_config).founding(), kUnnamedFounding);
+  EtcdStore::Contents in_etcd = store.load();
+  const uint64_t etcd_epoch = in_etcd.is_damaged ? 0 : in_etcd.head.epoch;
+  const std::string etcd_config = in_etcd.records.contains(kConfigKey) ? in_etcd.records[kConfigKey] : "";
+  const Founding etcd_founding =
+      etcd_epoch == 0 ? kNoFounding : std::max(parse_config(etcd_config).founding(), kUnnamedFounding);
   auto [founding, epoch] = find_founding(keepers, cluster, own, etcd_founding);
-  const bool is_own_etcd = may_join(etcd_founding, founding);
+  const bool is_own_etcd = !in_etcd.is_damaged && may_join(etcd_founding, founding);
   const Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
   KnownConfig known{majority_config(cluster.keepers), {}};
   known.learn(etcd_age, etcd_config);
@@ -177,7 +177,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
     has_gap |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
     epoch = std::max(epoch, answer.promised_epoch() + 1);
   }
-  epoch = std::max(epoch, in_etcd.head.epoch + 1);
+  epoch = std::max(epoch, etcd_epoch + 1);
   // The random part tells two gaps after the same write apart.
   if (has_gap && !is_new && epoch < kLastEpochOfGap)
     epoch = std::max(epoch, known.age.stamp.epoch + kEpochsInGap + (random_id() % kEpochsInGap));
@@ -207,17 +207,17 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
     const std::string config = result.config.SerializeAsString();
     if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
   };
-  if (is_own_etcd && etcd_age >= Age(newest)) {
-    const auto keep = [&](std::string key, std::string value) {
-      result.records.emplace(std::move(key), std::move(value));
-    };
-    const std::vector<std::string> leftovers = store.scan(in_etcd, keep);
+  // The keepers' records have checksums, so they also replace any of the same age that are in doubt.
+  const bool is_as_good = etcd_age == Age(newest) && (in_etcd.is_proven || is_new);
+  if (is_own_etcd && (etcd_age > Age(newest) || is_as_good)) {
+    result.records = std::move(in_etcd.records);
     add_config();
-    store.write(in_etcd.head, result.head, result.changes, {}, leftovers);
+    store.write(in_etcd.head, result.head, result.changes, {}, in_etcd.leftovers);
   } else {
     log("etcd_repaired", "etcd is at write {}.{} and keeper {} at {}.{}: rebuilding etcd from the keeper",
         in_etcd.head.epoch, in_etcd.head.sequence, keepers.name(source), result.previous.epoch,
         result.previous.sequence);
+    in_etcd.records.clear();
     result.records = fetch_records(keepers, source, request, result.previous);
     add_config();
     // No earlier head was this one, so no delayed request can take effect in the emptied store.

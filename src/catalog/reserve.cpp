@@ -10,6 +10,8 @@ namespace prefixsort {
 
 namespace fs = std::filesystem;
 
+constexpr uint64_t kDiskShare = 16;
+
 void Reserve::refill(uint64_t bytes) const {
   std::error_code error;
   const fs::space_info disk = fs::space(path_.parent_path(), error);
@@ -17,11 +19,22 @@ void Reserve::refill(uint64_t bytes) const {
   try {
     const File file = File::open_for_writing(path_);
     const uint64_t held_bytes = file.size();
-    bytes = std::min({bytes, disk.capacity / 16, held_bytes + disk.available});
+    bytes = std::min({bytes, disk.capacity / kDiskShare, held_bytes + disk.available});
     if (bytes > held_bytes) ::posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
   } catch (const Error&) {
     // The next refill tries again.
   }
+}
+
+uint64_t Reserve::room(uint64_t bytes) const {
+  constexpr uint64_t kLentBytes = 2 << 20;
+  std::error_code error;
+  const fs::space_info disk = fs::space(path_.parent_path(), error);
+  if (error) return 0;
+  const uint64_t held_bytes = fs::file_size(path_, error);
+  const uint64_t all_bytes = disk.available + (error ? 0 : held_bytes);
+  bytes = std::min(bytes, disk.capacity / kDiskShare);
+  return all_bytes - std::min(all_bytes, bytes - std::min(kLentBytes, bytes / 2));
 }
 
 bool Reserve::release(uint64_t bytes) const {

@@ -14,6 +14,8 @@ class Reserve {
 
   // Grows it towards `bytes`, as far as the disk has room, and to a sixteenth of the disk at most.
   void refill(uint64_t bytes) const;
+  // The free space, and the little of a reserve of `bytes` that writes which free nothing may take.
+  uint64_t room(uint64_t bytes) const;
   // Runs `write`, and again with more of the space released for as long as the disk refuses it.
   void draw_for(const std::function<void()>& write) const;
   // Gives up to so many bytes back to the disk. False if there are none left.

@@ -124,6 +124,38 @@ TEST(LostDisks, TheCatalogComesBackFromTheKeepersWhenMostOrAllOfEtcdIsLost) {
   }
 }
 
+// As rot would leave them, but on all members at once, so that no good one can be read instead.
+void change_in_etcd(TestCluster& cluster, const std::string& method) {
+  EtcdAccess access(cluster.file, nullptr);
+  EtcdClient etcd(access);
+  const nlohmann::json everything = {{"key", to_base64("1/r")}, {"range_end", to_base64("1/s")}};
+  nlohmann::json request = {{"key", etcd.call("kv/range", everything, for_ms(5000))["kvs"][0]["key"]}};
+  if (method == "kv/put") request["value"] = to_base64("rot");
+  etcd.call(method, request, for_ms(5000));
+}
+
+TEST(LostDisks, ARecordThatIsWrongOrMissingInEtcdReachesNoLeaderAndNoKeeper) {
+  TestCluster cluster;
+  auto term = cluster.elect(0);
+  term->write(kAcknowledged, {});
+  for (const char* method : {"kv/put", "kv/deleterange"}) {
+    change_in_etcd(cluster, method);
+    term.reset();
+    term = cluster.elect(0);
+    EXPECT_EQ(term->take_records(), kAcknowledged) << method;
+  }
+  change_in_etcd(cluster, "kv/put");
+  cluster.stop_node(1);
+  remove_all(cluster.file.nodes[1].dir);
+  cluster.start_node(1);
+  await("the leader to step down", [&] { return !term->holds(); });
+  keeper::Answer answer;
+  answer.ParseFromString(cluster.node(1).serve_peer(""));
+  EXPECT_EQ(answer.standing(), keeper::EMPTY);
+  term.reset();
+  EXPECT_EQ(cluster.elect(1)->take_records(), kAcknowledged);
+}
+
 TEST(LostDisks, KeepersAreRefilledOneAfterAnotherAndAllAtOnce) {
   TestCluster cluster;
   const Records records = {{"manifest", std::string(700'000, 'm')}, {"table", "1"}};

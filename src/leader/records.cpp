@@ -155,6 +155,9 @@ void Records::check(const Change& change) const {
                 "the current version has a manifest");
     } else if (key.starts_with("plan/") || key.starts_with("manifest/")) {
       invariant(value.empty() || !values_.contains(key), "a plan or a manifest is written once");
+    } else if (key.starts_with("takedown/")) {
+      // Of all large records, only this needs no file to be written first, which a full disk would refuse.
+      if (!values_.contains(key) || value.size() > values_.at(key).size()) term_->require_room(value.size());
     }
   }
 }

@@ -1,0 +1,25 @@
+# On full disks, one takedown leaves no leader
+
+Found by a later tester, a model, on 0.6.0.
+
+## How it showed
+
+After a takedown of several megabytes on full disks, neither `rm` nor reads worked until space was freed by hand.
+
+## Cause
+
+The record was larger than the 4 MiB that keepers and etcd held in reserve. On a shared disk etcd died, which [its larger reserve](bug-full-disks-stop-etcd.md) had mended. With etcd on another disk, the write landed there and fitted on no keeper, and every new leader had to get it to a quorum first.
+
+## The fix
+
+Each keeper's answer says how much room it has: the free space, and up to 2 MiB of its reserve. A takedown is refused before anything is written, unless a quorum has room for four times its size. So many small ones cannot use up what `rm` needs either.
+
+**What is left.** The answers are up to a second old, so a disk that fills in that second is missed. Other records are not checked: jobs that fail on full disks still take a little of the reserve each.
+
+## Tests
+
+The cases `takedown-on-full-disks-stops-cluster` and `takedown-fits-on-no-keeper`.
+
+## Cost
+
+A few bytes in each answer of a keeper. On full disks, a takedown of over about 500 KB waits for an `rm`.
