@@ -48,6 +48,9 @@ class Planner {
         too_close.insert(two.begin(), two.end());
     }
     for (const NodeId node : too_close) take_apart(node);
+    for (const bool may_split : {false, true}) {
+      for (const NodeId node : too_close) take_rest_apart(node, may_split);
+    }
     MovePlan plan;
     const size_t parting_moves = moves_.size();
     if (begun || is_above(by_bytes_.rbegin()->first, kBeginAbove) ||
@@ -146,15 +149,36 @@ class Planner {
     add_bytes(to, family.bytes);
   }
 
+  void move_apart(const Family& family, NodeId node) {
+    const NodeId to = target_for(family, true, [&](NodeId other) { return other != node; });
+    if (to != kNoNode) add_move(family, node, to);
+  }
+
   // The fuller of the two nodes gives its copy away. The later of them is the last to get the chance.
   void take_apart(NodeId node) {
     for (const Family& family : families_on(node)) {
       const auto yields_to = [&](NodeId other) {
         return !world_.copy_sets.apart(node, other) && (other < node || bytes_[node] >= bytes_[other]);
       };
-      if (is_planned(family) || std::ranges::none_of(family.others, yields_to)) continue;
-      const NodeId to = target_for(family, true, [&](NodeId other) { return other != node; });
-      if (to != kNoNode) add_move(family, node, to);
+      if (!is_planned(family) && std::ranges::any_of(family.others, yields_to)) move_apart(family, node);
+    }
+  }
+
+  // A family's second copies may lie in so many racks that no node is apart from them all. Then the other
+  // node's family goes, and failing that just the files that are too close, though they then share less.
+  void take_rest_apart(NodeId node, bool may_split) {
+    for (const Family& family : families_on(node)) {
+      const auto too_close = std::ranges::find_if(
+          family.others, [&](NodeId other) { return !world_.copy_sets.apart(node, other); });
+      if (too_close == family.others.end() || is_planned(family)) continue;
+      Family moved = family;
+      if (may_split) {
+        moved.others = {*too_close};
+        std::erase_if(moved.files, [&](const auto& file) {
+          return std::ranges::count(keepers_of(file.second), *too_close) == 0;
+        });
+      }
+      move_apart(moved, node);
     }
   }
 

@@ -151,6 +151,29 @@ TEST_F(RebalancerTest, NeighboursMoveApartOnceWithAllTheirVersions) {
   }
 }
 
+// Nodes 0 to 3 are one rack. The second of three versions was written while the other rack was away.
+TEST_F(RebalancerTest, CopiesMoveApartThoughTheirFamiliesHaveSecondCopiesInEveryRack) {
+  set_nodes(5, 4);
+  for (const uint64_t versions : {2, 3}) {
+    for (const auto& [one, other] : {std::pair<NodeId, NodeId>{0, 1}, {3, 2}}) {
+      add_range(one, 4, 0, versions);
+      const auto shift = [&](uint64_t job, NodeId from, NodeId to) {
+        const pb::FileName name = file_name(job, pb::KIND_SEGMENT, ranges_);
+        index_.remove(from, name);
+        index_.add(to, infos_.at(to_key(name)));
+      };
+      shift(2, 4, other);
+      if (versions == 3) shift(3, one, other);
+    }
+  }
+  pass_minutes(1);
+  for (const auto& [file, job] : live_) {
+    const std::vector<NodeId> holders = index_.holders(to_name(file));
+    ASSERT_EQ(holders.size(), 2U);
+    EXPECT_TRUE(world_.copy_sets.apart(holders[0], holders[1]));
+  }
+}
+
 TEST_F(RebalancerTest, NewNodesComeToHoldTheirShare) {
   set_nodes(48, 8);
   fill_evenly(48, 9);
