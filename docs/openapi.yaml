@@ -84,8 +84,17 @@ paths:
                     type: array
                     items:
                       $ref: "#/components/schemas/Stored"
-                      required: [mirrored, parts]
-                      properties: {mirrored: {type: boolean}, parts: {type: integer}}
+                      required: [mirrored, parts, other_versions]
+                      properties:
+                        mirrored: {type: boolean}
+                        parts: {type: integer}
+                        other_versions:
+                          description: The kept versions besides the current one
+                          type: array
+                          items:
+                            type: object
+                            required: [version, at_risk, unreadable]
+                            properties: {version: {type: integer}, at_risk: {type: integer}, unreadable: {type: integer}}
                   datasets: {type: array, items: {$ref: "#/components/schemas/Stored"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}:

@@ -23,14 +23,23 @@ std::string describe_copies(const Json& stored) {
   return state + (stored["rack_safe"].get<bool>() ? ", rack-safe" : ", not rack-safe");
 }
 
+std::string describe_all_copies(const Json& stored) {
+  std::string state = describe_copies(stored);
+  for (const Json& other : stored.value("other_versions", Json::array())) {
+    if (other["at_risk"] > 0)
+      state += fmt::format("; version {} {}", other["version"].dump(), describe_copies(other));
+  }
+  return state;
+}
+
 std::string format_tables(const Json& list) {
   Rows rows = {{"NAME", "KIND", "VERSION", "KEYS", "BYTES", "PARTS", "COPIES", "COMMITTED"}};
   for (const std::string kind : {"table", "dataset"}) {
     for (const Json& stored : list[kind + "s"]) {
       rows.push_back({stored["name"], kind, stored.contains("version") ? stored["version"].dump() : "-",
                       format_count(stored["keys"]), format_size(stored["bytes"]),
-                      stored.contains("parts") ? format_count(stored["parts"]) : "-", describe_copies(stored),
-                      format_time(stored["committed_unix_ms"])});
+                      stored.contains("parts") ? format_count(stored["parts"]) : "-",
+                      describe_all_copies(stored), format_time(stored["committed_unix_ms"])});
     }
   }
   return format_columns("<<>>>><<", rows);

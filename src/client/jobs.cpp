@@ -39,10 +39,14 @@ uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec) {
 }
 
 uint64_t submit_job(ClusterClient& client, const pb::Submit& submit) {
+  return offer_job(client, submit).job();
+}
+
+pb::Accepted offer_job(ClusterClient& client, const pb::Submit& submit) {
   pb::Request request;
   *request.mutable_submit() = submit;
   try {
-    return client.ask<pb::Accepted>(request, {.patience_ms = kHandOverPatienceMs}).job();
+    return client.ask<pb::Accepted>(request, {.patience_ms = kHandOverPatienceMs});
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable) throw;
     fail(Fault::kUnreachable, "{}. `prefixsort job status {}` will tell whether the job was accepted",

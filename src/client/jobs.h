@@ -11,6 +11,8 @@ uint64_t new_job_id();
 uint64_t parse_job_id(const std::string& text);  // throws kUsage
 bool has_ended(const pb::JobView& job);
 
+// An upload is not accepted while the answer has a shortfall.
+pb::Accepted offer_job(ClusterClient& client, const pb::Submit& submit);
 // Returns the job, which is an earlier one if that had the same request id.
 uint64_t submit_job(ClusterClient& client, const pb::Submit& submit);
 uint64_t submit_job(ClusterClient& client, const pb::JobSpec& spec);

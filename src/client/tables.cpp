@@ -201,7 +201,14 @@ Json table_json(const pb::TableSummary& summary) {
 
 Json tables_json(const pb::TableList& list) {
   Json json = {{"tables", Json::array()}, {"datasets", Json::array()}};
-  for (const pb::TableSummary& table : list.tables()) json["tables"].push_back(table_json(table));
+  for (const pb::TableSummary& table : list.tables()) {
+    Json& others = json["tables"].emplace_back(table_json(table))["other_versions"] = Json::array();
+    for (const pb::TableSummary& other : table.other_versions()) {
+      others.push_back({{"version", other.version()},
+                        {"at_risk", other.ranges_at_risk()},
+                        {"unreadable", other.ranges_unreadable()}});
+    }
+  }
   for (const pb::TableSummary& dataset : list.datasets()) json["datasets"].push_back(stored_json(dataset));
   return json;
 }

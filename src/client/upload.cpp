@@ -347,16 +347,10 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
   }
 }
 
-void Upload::commit() {
-  pb::Request request;
-  request.mutable_commit_load()->set_job(job_);
-  request.mutable_commit_load()->set_name(dataset_);
-  request.mutable_commit_load()->set_base_job(submit_.base_job());
-  *request.mutable_commit_load()->mutable_files() = submit_.files();
-  *request.mutable_commit_load()->mutable_dataset() = submit_.upload();
+void Upload::hand_over(const std::function<pb::Shortfall()>& offer) {
   run_or_fail([&] {
     for (int round = 0; round < kCommitRounds; ++round) {
-      const auto shortfall = client_.ask<pb::Shortfall>(request, {.patience_ms = kHandOverPatienceMs});
+      const pb::Shortfall shortfall = offer();
       if (shortfall.singles().empty()) return;
       Placement placement = place_on(client_, find_targets(client_.cluster(), fetch_status(client_)));
       copy_again(client_.network(), shortfall, placement, {job_, kCopyThreads, [this] { check(); }});
@@ -366,6 +360,16 @@ void Upload::commit() {
          "see `prefixsort cluster status`",
          client_.cluster().path.string());
   });
+}
+
+void Upload::commit() {
+  pb::Request request;
+  request.mutable_commit_load()->set_job(job_);
+  request.mutable_commit_load()->set_name(dataset_);
+  request.mutable_commit_load()->set_base_job(submit_.base_job());
+  *request.mutable_commit_load()->mutable_files() = submit_.files();
+  *request.mutable_commit_load()->mutable_dataset() = submit_.upload();
+  hand_over([&] { return client_.ask<pb::Shortfall>(request, {.patience_ms = kHandOverPatienceMs}); });
 }
 
 uint64_t Upload::submit() {
@@ -379,9 +383,9 @@ uint64_t Upload::submit() {
   }
   submit_.set_job(job_);
   *submit_.mutable_spec() = spec_;
-  uint64_t job = 0;
-  run_or_fail([&] { job = submit_job(client_, submit_); });
-  return job;
+  pb::Accepted accepted;
+  hand_over([&] { return (accepted = offer_job(client_, submit_)).shortfall(); });
+  return accepted.job();
 }
 
 }  // namespace prefixsort

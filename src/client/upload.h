@@ -52,6 +52,8 @@ class Upload {
   void check() const;
   void store_removals(const RemovalLists& lists, const UploadOptions& options);
   void run_or_fail(const std::function<void()>& step);
+  // Calls `offer` until the leader finds no chunk on one machine, and copies those that it does find.
+  void hand_over(const std::function<pb::Shortfall()>& offer);
   void fetch_base();
   const std::string& choose_lineage();
   void list_files(const pb::FileDigests& digests);

@@ -9,8 +9,8 @@
 #include "base/error.h"
 #include "client/status.h"
 #include "client/tables.h"
-#include "client/versions.h"
 #include "cluster/call_nodes.h"
+#include "protocol/ids.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -18,11 +18,14 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollGap{250};
 
-// Of every kept version and every dataset.
+// Of all that the leader keeps safe. Copies on a drained node do not count.
 struct Damage {
   void add(const std::string& name, const pb::TableSummary& stored) {
     repairable += stored.ranges_at_risk() - stored.ranges_unreadable();
     if (stored.ranges_unreadable() > 0) unreadable.push_back(name);
+  }
+  void add_version(const pb::TableSummary& version) {
+    add(fmt::format("table {} version {}", version.name(), version.version()), version);
   }
 
   uint64_t repairable = 0;  // ranges and chunks
@@ -34,14 +37,11 @@ Damage find_damage(ClusterClient& client) {
   const pb::TableList list = list_tables(client);
   for (const pb::TableSummary& dataset : list.datasets()) damage.add("dataset " + dataset.name(), dataset);
   for (const pb::TableSummary& table : list.tables()) {
-    try {
-      const pb::VersionList kept = list_versions(client, table.name());
-      for (const pb::TableSummary& version : kept.versions())
-        damage.add(fmt::format("table {} version {}", table.name(), version.version()), version);
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kMissing) throw;  // else it has just been removed
-    }
+    for (const pb::TableSummary& version : table.other_versions()) damage.add_version(version);
+    damage.add_version(table);
   }
+  for (const pb::TableSummary& input : list.job_inputs())
+    damage.add("the input of job " + job_name(input.job()), input);
   return damage;
 }
 
@@ -87,27 +87,32 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
   const auto tell = [&](const std::string& news) {
     if (std::exchange(last_news, news) != news) progress(news);
   };
-  for (;; std::this_thread::sleep_for(kPollGap)) {
-    if (const pb::NodeStatus status = fetch_node_status(client, node); status.up()) {
-      if (status.files() == 0) {
-        if (is_running(cluster, node)) return true;
-        continue;
-      }
-      tell(fmt::format("{} still holds {} files", name, status.files()));
-      continue;
-    }
+  // Beside a node that is up, what cannot be read is on others, which may only be restarting.
+  const int64_t grace_ms = 2 * silence_limit_ms(cluster.nodes.size());
+  for (int64_t readable_ms = steady_ms();; std::this_thread::sleep_for(kPollGap)) {
+    const pb::NodeStatus status = fetch_node_status(client, node);
     const Damage damage = find_damage(client);
-    if (fetch_node_status(client, node).up()) continue;  // its copies may have been counted
+    if (damage.unreadable.empty()) readable_ms = steady_ms();
+    if (fetch_node_status(client, node).up() != status.up()) continue;
+    const std::string who = status.up() ? name + " is being emptied" : name + " is down";
     if (damage.repairable > 0) {
-      tell(fmt::format("{} is down, and {} ranges or chunks still need another copy", name,
-                       damage.repairable));
-      continue;
+      tell(fmt::format("{}, and {} ranges or chunks still need another copy", who, damage.repairable));
+    } else if (!damage.unreadable.empty()) {
+      if (status.up() && steady_ms() - readable_ms < grace_ms) continue;
+      fail(Fault::kFailed,
+           "{}, and parts of {} cannot be read: start the nodes that are down and mount all disks, or give "
+           "those up with `prefixsort rm` or `prefixsort job cancel`, and drain again",
+           who, fmt::join(damage.unreadable, ", "));
+    } else if (!status.up()) {
+      return false;
+    } else if (status.files() > status.unknown_files()) {
+      tell(fmt::format("{} still holds {} files", name, status.files() - status.unknown_files()));
+    } else if (is_running(cluster, node)) {
+      if (status.files() > 0)
+        tell(fmt::format("{} keeps {} files of jobs that the catalogue does not know; no table uses them",
+                         name, status.files()));
+      return true;
     }
-    if (damage.unreadable.empty()) return false;
-    fail(Fault::kFailed,
-         "{} is down, and parts of {} cannot be read: start the nodes that are down, or remove those with "
-         "`prefixsort rm`, and drain again",
-         name, fmt::join(damage.unreadable, ", "));
   }
 }
 

@@ -8,8 +8,8 @@ namespace prefixsort {
 
 // Sets or clears the node's `drained` flag. Refuses to leave fewer than three machines.
 void set_drained(ClusterFile& cluster, NodeId node, bool drained);
-// Waits until the node holds no file or, if it is down, until all that it held is safe without it. Returns
-// whether it is up. Throws if something cannot be read without it. `progress` is told each change.
+// Waits until all that was confirmed is safe without the node and, if it is up, it has given up its files.
+// Returns whether it is up. Throws if something cannot be read. `progress` is told each change.
 bool await_drained(const ClusterFile& cluster, NodeId node,
                    const std::function<void(const std::string&)>& progress);
 // False once neither the leader nor this host hears from the node.

@@ -59,7 +59,7 @@ SegmentCursor::OwnKeys SegmentCursor::open(const Segment& segment, const std::st
 
 bool SegmentCursor::next_of_deltas() { return deltas_.next(whole_, entry_); }
 
-void flatten(const Segment& segment, File out, const std::function<void()>& check) {
+void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check) {
   constexpr uint64_t kKeysPerCheck = 4096;
   // As a first night packs it, since every later night unpacks it twice.
   KeyFileWriter whole(std::move(out), {.codec = Codec::kLight, .start_sync = true});

@@ -93,6 +93,9 @@ class SegmentCursor {
 };
 
 // Writes the segment as one whole file, which has no order. `check` is called often, and may throw to stop.
-void flatten(const Segment& segment, File out, const std::function<void()>& check);
+void flatten(const Segment& segment, std::unique_ptr<Medium> out, const std::function<void()>& check);
+inline void flatten(const Segment& segment, File out, const std::function<void()>& check) {
+  flatten(segment, medium_of(std::move(out)), check);
+}
 
 }  // namespace prefixsort

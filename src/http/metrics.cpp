@@ -33,8 +33,9 @@ constexpr auto kTableMetrics = std::to_array<Metric>({
     {"table_bytes", "bytes", "The table's keys, each with an LF."},
     {"table_stored_bytes", "stored_bytes", "What the table takes on disk."},
     {"table_mirrored", "mirrored", "Whether every part is whole on two machines."},
-    {"table_ranges_at_risk", "at_risk", "Ranges that would not survive the loss of one more machine."},
-    {"table_ranges_unreadable", "unreadable", "Ranges that cannot be read now."},
+    {"table_ranges_at_risk", "at_risk",
+     "Ranges of kept versions that would not survive the loss of one more machine."},
+    {"table_ranges_unreadable", "unreadable", "Ranges of kept versions that cannot be read now."},
 });
 
 constexpr auto kDatasetMetrics = std::to_array<Metric>({
@@ -81,6 +82,18 @@ class Exposition {
   std::string name_;
   std::string text_;
 };
+
+// So that one alert covers every kept version.
+Json with_other_versions(Json tables) {
+  for (Json& table : tables) {
+    for (const char* field : {"at_risk", "unreadable"}) {
+      auto ranges = table[field].get<uint64_t>();
+      for (const Json& other : table["other_versions"]) ranges += other[field].get<uint64_t>();
+      table[field] = ranges;
+    }
+  }
+  return tables;
+}
 
 double seconds(int64_t ms) { return static_cast<double>(ms) / 1e3; }
 
@@ -171,7 +184,7 @@ std::string format_cluster_metrics(const Json& cluster, const pb::JobList& jobs,
     out.add(label("state", job_state_name(static_cast<pb::JobState>(state))),
             std::ranges::count_if(jobs.jobs(), is_in_state));
   }
-  out.add_all(kTableMetrics, "table", tables["tables"]);
+  out.add_all(kTableMetrics, "table", with_other_versions(tables["tables"]));
   add_table_times(out, jobs, tables["tables"]);
   out.add_all(kDatasetMetrics, "dataset", tables["datasets"]);
   return out.take();

@@ -10,6 +10,12 @@ void add_once(std::vector<T>& items, T item) {
   if (std::ranges::find(items, item) == items.end()) items.push_back(item);
 }
 
+auto is_named(NodeId node, const pb::FileName& name) {
+  return [node, serial = name.serial()](const JobFiles::RecoveryFile& recovery) {
+    return recovery.node == node && recovery.serial == serial;
+  };
+}
+
 pb::SourceMetadata essentials(const pb::SourceMetadata& metadata) {
   pb::SourceMetadata kept;
   kept.set_durable(metadata.durable());
@@ -48,7 +54,10 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
   if (name.kind() == pb::KIND_LAYER) return;  // its node looks after it
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
-    if (!sources.contains(name.id())) ++inputs_version;
+    if (!sources.contains(name.id())) {
+      ++inputs_version;
+      if (!attempts.empty()) ++sources_removed;
+    }
     sources[name.id()] = info.source();
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
@@ -63,7 +72,7 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
     if (name.kind() == pb::KIND_SEGMENT) {
       if (std::ranges::count(attempt.copies, node) == 0)
         attempt.copies.insert(info.tight() ? attempt.copies.end() : attempt.copies.begin(), node);
-    } else if (std::ranges::count(attempt.recovery_files, name.serial(), &RecoveryFile::serial) == 0) {
+    } else if (std::ranges::none_of(attempt.recovery_files, is_named(node, name))) {
       attempt.recovery_files.push_back({node, name.serial(), to_ids(info.covers())});
     }
   }
@@ -87,9 +96,7 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
     if (name.kind() == pb::KIND_SEGMENT) {
       std::erase(attempt.copies, node);
     } else {
-      std::erase_if(attempt.recovery_files, [&](const RecoveryFile& recovery) {
-        return recovery.node == node && recovery.serial == name.serial();
-      });
+      std::erase_if(attempt.recovery_files, is_named(node, name));
     }
     if (attempt.copies.empty() && attempt.recovery_files.empty()) {
       std::erase(attempts_of_range[attempt.metadata.range()], name.id());

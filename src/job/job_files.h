@@ -40,7 +40,7 @@ struct JobFiles {
   uint64_t stored_bytes = 0;
   uint64_t version = 1;
   uint64_t inputs_version = 1;  // rises when sources or chunks come or go
-  // A new source changes no finished range's safety, and an old one returns only with a new world.
+  // Rises when a source goes, or comes once a range may rest on it: its node may have taken it back.
   uint64_t sources_removed = 0;
   std::vector<uint32_t> changed_ranges;  // taken by whoever follows the job
 };

@@ -24,10 +24,11 @@ ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobF
       judge_(std::in_place, world, files, true),
       in_work_(items()) {
   subject_.files[subject_.record.id()] = &files;
+  subject_.add_up();
 }
 
 Assessment ReplicaRepairer::assess(size_t item) {
-  if (subject_.record.has_spec()) {
+  if (subject_.is_table()) {
     const pb::Manifest::Range& range = subject_.range(item);
     if (range.parts() == 0) return {Safety::kMirrored};  // an empty range needs no file
     // Only a segment that had two copies is shared with a later version, so its runs are gone.
@@ -89,21 +90,51 @@ NodeId ReplicaRepairer::choose_partner(const pb::FileName& name, NodeId from) {
   });
 }
 
+NodeCommand ReplicaRepairer::rebuild_on(NodeId node, size_t item) const {
+  return rebuild_command(subject_.file(item).id(), node, subject_.splitters, static_cast<uint32_t>(item),
+                         subject_.record.spec().layout(), Counter::kMirror);
+}
+
+// The next step: another node gets the holder's recovery files one by one, and then rebuilds the range.
+NodeCommand ReplicaRepairer::rebuild_away_from(NodeId holder, size_t item) {
+  const pb::FileName name = subject_.file(item);
+  const std::vector<JobFiles::RecoveryFile>& files = files_.attempts.at(name.id()).recovery_files;
+  const auto begun = std::ranges::find_if(files, [&](const JobFiles::RecoveryFile& file) {
+    return file.node != holder && picker_->usable(file.node);
+  });
+  const NodeId target = begun != files.end() ? begun->node : picker_->recovery_target(holder);
+  if (target == kNoNode) return rebuild_on(holder, item);
+  for (const JobFiles::RecoveryFile& file : files) {
+    const auto is_there = [&](const auto& other) {
+      return other.node == target && other.serial == file.serial;
+    };
+    if (file.node != holder || std::ranges::any_of(files, is_there)) continue;
+    NodeCommand copy = copy_command(file_name(name.job(), pb::KIND_RECOVERY, name.id(), file.serial), holder,
+                                    target, Counter::kMirror);
+    copy.request.mutable_copy_file()->set_is_repair(true);
+    return copy;
+  }
+  return rebuild_on(target, item);
+}
+
 std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment& state) {
   const pb::FileName name = subject_.file(item);
-  if (state.safety == Safety::kRebuildable) {
-    return rebuild_command(name.id(), state.node, subject_.splitters, static_cast<uint32_t>(item),
-                           subject_.record.spec().layout(), Counter::kMirror);
-  }
+  const bool detours = detoured_.contains(item);
+  if (state.safety == Safety::kRebuildable)
+    return detours ? rebuild_away_from(state.node, item) : rebuild_on(state.node, item);
   // While most of the runs remain, a recovery file makes a range safe for a fraction of a whole copy's bytes.
   if (state.safety == Safety::kExposed && name.kind() == pb::KIND_SEGMENT && world_.keeps(state.node) &&
-      name.job() == subject_.record.id() &&
+      !detours && name.job() == subject_.record.id() &&
       2 * state.needed.size() < count_sources(files_.attempts.at(name.id()))) {
     return protect_command(name.id(), state, *picker_, Counter::kMirror);
   }
   const NodeId target = choose_partner(name, state.node);
   if (target == kNoNode) return std::nullopt;
-  NodeCommand copy = copy_command(name, state.node, target, copy_counter(name));
+  NodeId from = state.node;
+  for (const NodeId node : subject_.holders(item)) {
+    if (detours && world_.up(node) && node != state.node && node != target) from = node;
+  }
+  NodeCommand copy = copy_command(name, from, target, copy_counter(name));
   copy.request.mutable_copy_file()->set_is_repair(state.safety == Safety::kExposed);
   return copy;
 }
@@ -111,7 +142,7 @@ std::optional<NodeCommand> ReplicaRepairer::remedy(size_t item, const Assessment
 std::vector<NodeCommand> ReplicaRepairer::advance(RepairLevel effort) {
   std::vector<NodeCommand> commands = advance_repairs(effort);
   if (checks_.take_news()) swept_ = {};
-  if (idle()) checks_.start(commands, subject_.record.has_spec() ? Counter::kMirror : Counter::kLoad);
+  if (idle()) checks_.start(commands, subject_.is_table() ? Counter::kMirror : Counter::kLoad);
   return commands;
 }
 
@@ -124,9 +155,11 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
     scanned_ = now;
     queues_.clear();
     for (size_t item = 0; item < items(); ++item) enqueue(item);
-    files_.changed_ranges = std::vector<uint32_t>();
+    if (subject_.is_table()) files_.changed_ranges = std::vector<uint32_t>();
   }
-  for (const uint32_t range : std::exchange(files_.changed_ranges, {})) {
+  // An upload's job follows its ranges itself.
+  for (const uint32_t range :
+       subject_.is_table() ? std::exchange(files_.changed_ranges, {}) : std::vector<uint32_t>()) {
     if (range < items()) enqueue(range);
   }
   if (!to_visit_.empty()) return start_work();
@@ -135,6 +168,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   picker_.reset();
   load_.clear();
   incoming_.clear();
+  detoured_.clear();
   if (files_.sources.empty()) judge_.emplace(world_, files_, true);
   return {};
 }
@@ -151,7 +185,7 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
       if (in_work_[item] || !needs_work(state)) continue;
       std::optional<NodeCommand> command = remedy(item, state);
       if (!command) break;
-      start(item, state.safety, commands.emplace_back(std::move(*command)));
+      start(item, state.safety, node, commands.emplace_back(std::move(*command)));
     }
     if (!queue.empty() && load_[node] < kTasksPerNode) to_visit_.insert(node);
     if (queue.empty()) queues_.erase(node);
@@ -159,15 +193,17 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
   return commands;
 }
 
-void ReplicaRepairer::start(size_t item, Safety safety, NodeCommand& command) {
-  ++load_[command.node];
+void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeCommand& command) {
+  ++load_[queue];
   ++incoming_[command.target];
   in_work_[item] = true;
   // Both ends of a mirror's copy read all of it.
   const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
-  command.settled = [this, item, checks, node = command.node, target = command.target, began = world_.version,
-                     work = work_.insert(safety)](const Outcome& outcome) {
-    --load_[node];
+  command.settled = [this, item, checks, queue, node = command.node, target = command.target,
+                     began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
+    --load_[queue];
+    if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
+      detoured_.insert(item);
     --incoming_[target];
     in_work_[item] = false;
     work_.erase(work);
@@ -176,7 +212,7 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeCommand& command) {
     for (const NodeId end : {node, target}) {
       if (checks && !outcome.error) checks_.note_sound(end, subject_.file(item), began);
     }
-    to_visit_.insert(node);
+    to_visit_.insert(queue);
     enqueue(item);
   };
 }
@@ -220,6 +256,7 @@ std::vector<PlacedFile> ReplicaRepairer::take_garbage(const std::set<FileKey>& i
   if (!checks_.are_due()) checks_.forget();
   for (PlacedFile& file : list_files(subject_.record.id(), files_)) {
     const pb::Kind kind = file.name.kind();
+    if (subject_.is_upload && kind != pb::KIND_CHUNK) continue;
     bool needed = wanted.contains(to_key(file.name)) || (kind == pb::KIND_DAMAGED && health().at_risk > 0);
     // While any range rests on the runs they all stay, unless a drained node waits to be empty.
     if (kind == pb::KIND_SOURCE)

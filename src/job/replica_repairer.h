@@ -10,7 +10,7 @@
 
 namespace prefixsort {
 
-// Looks after one committed table or dataset: mirrors it, repairs it, and says which files it can spare.
+// Looks after one version, dataset or upload: mirrors it, repairs it, and says which files it can spare.
 class ReplicaRepairer {
  public:
   enum class RepairLevel : uint8_t {
@@ -52,11 +52,13 @@ class ReplicaRepairer {
   std::vector<NodeCommand> advance_repairs(RepairLevel effort);
   std::vector<NodeCommand> start_work();
   bool are_checked(const pb::FileName& name, const std::vector<NodeId>& holders);
-  void start(size_t item, Safety safety, NodeCommand& command);
+  void start(size_t item, Safety safety, NodeId queue, NodeCommand& command);
   bool needs_work(const Assessment& state) const;
   void enqueue(size_t item);
   NodeId choose_partner(const pb::FileName& name, NodeId from);
   std::optional<NodeCommand> remedy(size_t item, const Assessment& state);
+  NodeCommand rebuild_on(NodeId node, size_t item) const;
+  NodeCommand rebuild_away_from(NodeId holder, size_t item);
 
   StoredVersion subject_;
   const World& world_;
@@ -71,6 +73,8 @@ class ReplicaRepairer {
   std::map<NodeId, int> incoming_;  // tasks that send to each node
   std::multiset<Safety> work_;      // that of each item in work, when it began
   std::vector<bool> in_work_;
+  // Items whose usual remedy met a full or failing disk. Their next writes nothing on the node that had it.
+  std::set<size_t> detoured_;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;

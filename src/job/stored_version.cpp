@@ -5,15 +5,22 @@
 namespace prefixsort {
 
 Totals StoredVersion::totals() const {
-  Totals sum;
-  for (const pb::Manifest::Range& range : manifest.ranges()) sum += to_totals(range.kept());
-  for (const pb::Chunk& chunk : dataset.chunks()) sum += to_totals(chunk.totals());
-  return sum;
+  Totals all;
+  for (const pb::Manifest::Range& range : manifest.ranges()) all += to_totals(range.kept());
+  for (const pb::Chunk& chunk : dataset.chunks()) all += to_totals(chunk.totals());
+  return all;
+}
+
+void StoredVersion::add_up() {
+  sum = totals();
+  first_parts.assign(1, 0);
+  first_parts.reserve(manifest.ranges_size() + 1);
+  for (const pb::Manifest::Range& range : manifest.ranges())
+    first_parts.push_back(first_parts.back() + range.parts());
 }
 
 pb::FileName StoredVersion::file(size_t item) const {
-  if (!record.has_spec())
-    return file_name(record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id());
+  if (!is_table()) return file_name(record.id(), pb::KIND_CHUNK, dataset.chunks(static_cast<int>(item)).id());
   return file_name(range(item).job() != 0 ? range(item).job() : record.id(), pb::KIND_SEGMENT,
                    range(item).attempt());
 }
@@ -24,9 +31,9 @@ const std::vector<NodeId>& StoredVersion::holders(size_t item) const {
 }
 
 uint64_t StoredVersion::files_version() const {
-  uint64_t sum = 0;
-  for (const auto& [job, held] : files) sum += held->version;
-  return sum;
+  uint64_t version = 0;
+  for (const auto& [job, held] : files) version += is_upload ? held->inputs_version : held->version;
+  return version;
 }
 
 std::string describe(const pb::FileName& item) {

@@ -164,7 +164,7 @@ void JobQueue::start_jobs() {
   for (Open& open : open_) {
     // A job that waits for an absent node holds up only its own table.
     working += open.run && !open.run->waiting() ? 1 : 0;
-    if (!open.run && !open.listing) queued.emplace_back(&context_.records.job(open.job), &open);
+    if (!open.run) queued.emplace_back(&context_.records.job(open.job), &open);
   }
   std::ranges::sort(queued, {}, [](const auto& entry) {
     return std::pair(-entry.first->spec().priority(), place_of(entry.first));
@@ -324,7 +324,14 @@ void JobQueue::fail_loads(const std::string& error) {
   for (const uint64_t job : std::set(loading_)) end_unstarted(job, pb::JOB_FAILED, error);
 }
 
-pb::Accepted JobQueue::submit(const pb::Submit& request) {
+// An upload is accepted only once the nodes have said that they still hold it.
+void JobQueue::submit(const pb::Submit& request, const Call& call) {
+  const auto answer = [=, this] { answer_or_refuse(*call, [&] { return accept(request); }); };
+  if (!loading_.contains(request.job())) return answer();
+  context_.inventories.refresh(context_.registry.nodes_up(), {request.job(), Counter::kLoad}, answer);
+}
+
+pb::Accepted JobQueue::accept(const pb::Submit& request) {
   const uint64_t job = request.job();
   const pb::JobSpec& spec = request.spec();
   if (context_.records.jobs().contains(job) && context_.records.job(job).has_spec()) return accepted(job);
@@ -365,6 +372,9 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
     fail(Fault::kUsage, "there is no such kind of input");
   }
   if (upload) {
+    pb::Accepted not_yet;
+    add_shortfall(context_.registry, job, request.upload(), *not_yet.mutable_shortfall());
+    if (!not_yet.shortfall().singles().empty()) return not_yet;
     Records::Change change;
     change.put("chunks", job, request.upload());
     if (request.base_job() != 0) tables_.repairer(request.base_job());  // throws if it is gone
@@ -377,15 +387,11 @@ pb::Accepted JobQueue::submit(const pb::Submit& request) {
       change.put_packed("input", job, input);
     }
     context_.records.write(change, {job, Counter::kLoad});
-    // The job can start on the chunks only once they are listed.
-    context_.inventories.refresh(context_.registry.nodes_up(), {job, Counter::kLoad}, [this, job] {
-      if (Open* open = find_open(job)) open->listing = false;
-    });
   }
   context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
   loading_.erase(job);
   tables_.unpin(job);
-  open_.push_back({.job = job, .listing = upload});
+  open_.push_back({.job = job});
   return accepted(job);
 }
 

@@ -30,7 +30,7 @@ class JobQueue {
   void commit_load(const pb::CommitLoad& request, const Call& call);
   void fail_load(const pb::FailLoad& request);
   void fail_loads(const std::string& error);  // all that are under way
-  pb::Accepted submit(const pb::Submit& request);
+  void submit(const pb::Submit& request, const Call& call);
   void watch(const pb::WatchJob& request, const Call& call);
   // The running job that an owner's call is charged to.
   JobRun& run_of(const Call& call);
@@ -41,7 +41,6 @@ class JobQueue {
   struct Open {
     uint64_t job = 0;
     bool inherited = false;
-    bool listing = false;
     std::shared_ptr<JobRun> run;  // null while it is queued
   };
   struct Watcher {
@@ -56,6 +55,7 @@ class JobQueue {
   };
 
   void inform_registry();
+  pb::Accepted accept(const pb::Submit& request);
   bool is_abandoned(uint64_t load, int64_t now_ms) const;
   pb::JobRecord new_record(uint64_t job);
   uint64_t find_request(const pb::JobSpec& spec) const;

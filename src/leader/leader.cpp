@@ -30,9 +30,8 @@ Leader::Leader(LeaderHost host, std::unique_ptr<Catalog::Term> term)
 
 void Leader::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
   if (!request.has_open_table()) return machine_.deliver(std::move(request), call);
-  opening_.post([this, request = std::move(request), call = LeaderMachine::guard(call)] {
-    machine_.open_table(request, call);
-  });
+  machine_.deliver_open(std::move(request), call);
+  opening_.post([this] { machine_.open_tables(); });
 }
 
 void Leader::run() {

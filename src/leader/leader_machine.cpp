@@ -33,10 +33,24 @@ std::shared_ptr<Incoming> LeaderMachine::guard(const std::shared_ptr<Incoming>& 
   return {call.get(), [call](Incoming*) { call->refuse({Fault::kStale, "the leader has stepped down"}); }};
 }
 
-void LeaderMachine::open_table(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
+void LeaderMachine::deliver_open(pb::Request request, const std::shared_ptr<Incoming>& call) {
+  const bool is_remote = !call->connection.expired();
+  opens_.post_quietly([=, this, request = std::move(request), call = guard(call)] {
+    if (is_remote && call->connection.expired()) return;
+    if (!context_.records.sound() || !context_.registry.assembled()) return deliver(request, call);
+    serve(request, call);
+  });
+}
+
+void LeaderMachine::open_tables() {
+  if (opens_.empty()) return;
   const std::lock_guard lock(state_mutex_);
-  if (!context_.records.sound() || !context_.registry.assembled()) return deliver(request, call);
-  serve(request, call);
+  answer_opens();
+}
+
+// All at once, and by `step` too: a busy leader takes the lock again before another thread can.
+void LeaderMachine::answer_opens() {
+  for (const Mailbox::Event& open : opens_.take()) open();
 }
 
 void LeaderMachine::step() {
@@ -50,6 +64,7 @@ void LeaderMachine::step() {
   check_term();
   context_.registry.read_clock();
   turn(context_.world.now_ms);
+  answer_opens();
 }
 
 void LeaderMachine::check_term() {
@@ -116,12 +131,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
   };
   switch (request.body_case()) {
     case pb::Request::kGetStatus:
-      return answer([&] {
-        pb::StatusReply status = context_.registry.status();
-        status.set_leader(context_.host.self);
-        status.set_threads(context_.host.cluster->threads);
-        return status;
-      });
+      return answer([&] { return view_status(context_); });
     case pb::Request::kBeginLoad:
       return answer([&] {
         const pb::Accepted accepted = jobs_.begin_load(request.begin_load());
@@ -133,7 +143,7 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
     case pb::Request::kFailLoad:
       return answer([&] { jobs_.fail_load(request.fail_load()); });
     case pb::Request::kSubmit:
-      return answer([&] { return jobs_.submit(request.submit()); });
+      return hand_over([&] { jobs_.submit(request.submit(), call); });
     case pb::Request::kWatchJob:
       return hand_over([&] { jobs_.watch(request.watch_job(), call); });
     case pb::Request::kAskFunds:

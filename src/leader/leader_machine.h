@@ -19,9 +19,11 @@ class LeaderMachine {
   void hear(Peer peer);
   // If the call is dropped unanswered, as when the term ends, its client looks for the next leader.
   static std::shared_ptr<Incoming> guard(const std::shared_ptr<Incoming>& call);
-  // Answers an `open_table` on the caller's thread, without waiting for a write to the catalogue. A table
-  // that is opened during a write is as it was before, which is right: nobody has been told of the change.
-  void open_table(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  // Takes an `open_table`, for the next `step` or `open_tables` to answer. Thread-safe, and does not block.
+  void deliver_open(pb::Request request, const std::shared_ptr<Incoming>& call);
+  // Answers them on the caller's thread, without waiting for a write to the catalogue. A table that is
+  // opened during a write is as it was before, which is right: nobody has been told of the change.
+  void open_tables();
   // Takes what is in the mailbox, and acts. It is due whenever something is there, and each kLeaderTickMs.
   // Once it throws the term is over, and the mailbox must be closed.
   void step();
@@ -33,6 +35,7 @@ class LeaderMachine {
 
  private:
   void check_term();
+  void answer_opens();
   bool jobs_need_their_origins() const;
   void turn(int64_t now_ms);
   void weigh_memory(int64_t now_ms);
@@ -41,6 +44,7 @@ class LeaderMachine {
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  Mailbox opens_;
   std::mutex state_mutex_;  // held by `step`, except while it waits for a write
   LeaderContext context_;
   TableManager tables_;

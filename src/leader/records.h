@@ -80,6 +80,7 @@ class Records {
   Ids loads_in(uint64_t load) const;
   // Those whose chunks are a job's input.
   Ids loads_of(const pb::JobRecord& record) const;
+  bool has(std::string_view kind, uint64_t job) const { return values_.contains(key_of(kind, job)); }
   // The jobs that have a record of this kind.
   Ids jobs_with(std::string_view kind) const;
 

@@ -11,6 +11,7 @@ namespace prefixsort {
 namespace {
 
 constexpr size_t kReportsKept = 256;
+constexpr int64_t kLongestRestMs = 2'000;  // a pass may have waited for the catalogue
 
 using RepairLevel = ReplicaRepairer::RepairLevel;
 
@@ -89,6 +90,36 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   return kept_.emplace(job, Kept{std::move(repairer), recorded}).first->second;
 }
 
+bool TableManager::is_stored(uint64_t job) const {
+  const Records& records = context_.records;
+  return has(job) || records.has("manifest", job) ||
+         (records.has("chunks", job) && !records.job(job).has_spec());
+}
+
+TableManager::Kept* TableManager::upload(uint64_t job) {
+  const pb::JobRecord& record = context_.records.job(job);
+  if (record.state() > pb::JOB_RUNNING || !record.has_spec()) return nullptr;
+  if (const auto found = uploads_.find(job); found != uploads_.end()) return &found->second;
+  auto chunks = context_.records.get<pb::Dataset>("chunks", job);
+  if (!chunks) return nullptr;
+  StoredVersion subject{record};
+  subject.dataset = std::move(*chunks);
+  subject.is_upload = true;
+  ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job));
+  return &uploads_.emplace(job, Kept{std::move(repairer)}).first->second;
+}
+
+std::vector<ReplicaRepairer*> TableManager::inputs_of(const pb::JobRecord& job) {
+  std::vector<ReplicaRepairer*> inputs;
+  if (Kept* own = upload(job.id())) inputs.push_back(&own->repairer);
+  Ids read = context_.records.loads_of(job);
+  read.push_back(job.base_job());
+  for (const uint64_t other : read) {
+    if (is_stored(other)) inputs.push_back(&repairer(other));
+  }
+  return inputs;
+}
+
 void TableManager::remove(uint64_t job, const std::vector<PlacedFile>& files) {
   context_.inventories.remove(files, clearing_charge(context_.records.job(job)));
 }
@@ -102,9 +133,14 @@ void TableManager::advance(int64_t now_ms, Jobs jobs) {
   has_work_ |= pins_.age(now_ms);
   has_work_ |= std::exchange(seen_, inputs) != inputs || jobs_ != jobs;
   jobs_ = std::move(jobs);
+  if (now_ms < rest_until_ms_) return;
+  const int64_t began_ms = context_.host.steady_ms();
   // A mirror stops yielding to jobs by the clock alone.
   if (std::exchange(has_work_, false) || now_ms - tended_ms_ > kYieldToJobsMs / 60) tend_all(now_ms, settled);
   rebalance(now_ms, settled);
+  // Passes over all ranges take at most half of the leader's time, however slow its core.
+  if (const int64_t took_ms = context_.host.steady_ms() - began_ms; took_ms > kLeaderTickMs)
+    rest_until_ms_ = began_ms + took_ms + std::min(took_ms, kLongestRestMs);
 }
 
 void TableManager::tend_all(int64_t now_ms, bool settled) {
@@ -120,18 +156,24 @@ void TableManager::tend_all(int64_t now_ms, bool settled) {
   for (const auto& [name, job] : context_.records.datasets()) {
     for (const uint64_t load : context_.records.loads_in(job)) {
       needed.insert(load);
-      tend(load, most, now_ms);
+      tend(kept(load), most, now_ms);
     }
   }
-  // What a job reads must stay readable even if its name is gone.
+  // What an accepted job reads stays as safe as a table, whether it has a name or not.
+  const RepairLevel safe = std::min(most, RepairLevel::kSafe);
+  std::erase_if(uploads_, [&](const auto& entry) {
+    return !jobs_.open.contains(entry.first) || upload(entry.first) == nullptr;
+  });
+  for (const uint64_t job : jobs_.open) {
+    if (Kept* entry = upload(job)) tend(*entry, safe, now_ms);
+  }
   for (const uint64_t job : jobs_.read) {
-    if (needed.insert(job).second && has(job))
-      tend(job, jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : RepairLevel::kReadable,
-           now_ms);
+    if (needed.insert(job).second && is_stored(job))
+      tend(kept(job), jobs_.updated.contains(job) && settled ? RepairLevel::kWhole : safe, now_ms);
   }
   for (const auto& [job, at_ms] : pins_.all()) {
     for (const uint64_t held : context_.records.loads_in(job)) {
-      if (needed.insert(held).second && has(held)) tend(held, RepairLevel::kReadable, now_ms);
+      if (needed.insert(held).second && has(held)) tend(kept(held), RepairLevel::kReadable, now_ms);
     }
   }
   if (now_ms < next_clearing_ms_) {
@@ -178,8 +220,8 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
         jobs_.running && context_.host.unix_ms() - context_.records.job(job).ended_unix_ms() < kYieldToJobsMs;
     const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
     // An update commits only once its base is on two machines.
-    tend(job, jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level,
-         now_ms);
+    tend(kept(job),
+         jobs_.updated.contains(job) && most > RepairLevel::kReadable ? RepairLevel::kWhole : level, now_ms);
     if (ReplicaRepairer& later = repairer(job); !later.idle())
       most = std::min(most, later.is_repairing() ? RepairLevel::kReadable : RepairLevel::kSafe);
   }
@@ -243,8 +285,8 @@ uint64_t TableManager::keys_of(const pb::Table& table) {
   return table.versions().empty() ? 0 : repairer(current_version(table).job()).subject().totals().keys;
 }
 
-void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
-  Kept& entry = kept(job);
+void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
+  const uint64_t job = entry.repairer.subject().record.id();
   // An idle repairer answers any change of its files with a pass over them all, at some microseconds each.
   // Moves and deletions bring changes by the thousand.
   if (const uint64_t files_version = entry.repairer.subject().files_version();
@@ -265,6 +307,7 @@ void TableManager::tend(uint64_t job, RepairLevel effort, int64_t now_ms) {
   if (!entry.repairer.idle()) return;
   remove(job, entry.repairer.take_garbage(rebalancer_.in_transit()));
   name_lost_files(entry);
+  if (entry.repairer.subject().is_upload) return;  // its job counts the bytes
   const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
   if (!newly_mirrored && !entry.recount_due) return;
   has_work_ = true;

@@ -11,8 +11,8 @@
 
 namespace prefixsort {
 
-// The committed tables and datasets: keeps their versions safe, keeps dropped ones for as long as
-// someone reads them, and clears away everything else that the catalogue says is dead.
+// Keeps safe all that was confirmed: versions, datasets, and what open jobs were given. Keeps dropped ones
+// for as long as someone reads them, and clears away everything else that the catalogue says is dead.
 class TableManager {
  public:
   explicit TableManager(LeaderContext& context);
@@ -36,6 +36,8 @@ class TableManager {
   ReplicaRepairer& repairer(uint64_t job) { return kept(job).repairer; }
   void check_version(uint64_t job) const;  // throws kMissing unless the job's is kept
   bool has(uint64_t job) const { return kept_.contains(job); }
+  // What this open job was given, and will need: its upload and lists, its datasets and its base.
+  std::vector<ReplicaRepairer*> inputs_of(const pb::JobRecord& job);
   pb::MirrorState mirror_state(const pb::JobRecord& job);
   // The job whose version a job with this spec would build on now; 0 for none.
   uint64_t choose_base(const pb::JobSpec& spec);
@@ -59,8 +61,10 @@ class TableManager {
     Scope scope{};
   };
   Kept& kept(uint64_t job);
+  bool is_stored(uint64_t job) const;
+  Kept* upload(uint64_t job);  // null unless the job is waiting or running, and has one
   void remove(uint64_t job, const std::vector<PlacedFile>& files);
-  void tend(uint64_t job, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
+  void tend(Kept& entry, ReplicaRepairer::RepairLevel effort, int64_t now_ms);
   void name_lost_files(Kept& entry);
   void tend_versions(const pb::Table& table, ReplicaRepairer::RepairLevel most, int64_t now_ms);
   void tend_all(int64_t now_ms, bool settled);
@@ -74,6 +78,7 @@ class TableManager {
 
   LeaderContext& context_;
   std::map<uint64_t, Kept> kept_;
+  std::map<uint64_t, Kept> uploads_;
   Pins pins_;
   std::map<uint64_t, bool> was_mirrored_;  // of replaced tables, so that listing jobs reads no reports
   bool may_drop_versions_ = true;          // a mirror has ended since the last look
@@ -84,6 +89,7 @@ class TableManager {
   bool has_work_ = true;
   bool is_repairing_ = false;
   int64_t tended_ms_ = 0;
+  int64_t rest_until_ms_ = 0;
   Rebalancer rebalancer_;
   Scope scope_;
   int64_t disturbed_ms_ = 0;  // when a repair or a change of nodes last kept copies from moving

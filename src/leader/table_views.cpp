@@ -24,12 +24,11 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
                            uint64_t version = 0) {
   const StoredVersion& subject = repairer.subject();
   pb::TableSummary summary;
-  for (const pb::Manifest::Range& range : subject.manifest.ranges())
-    summary.set_parts(summary.parts() + range.parts());
+  summary.set_parts(subject.first_parts.back());
   summary.set_version(version);
   summary.set_name(name);
   summary.set_job(subject.record.id());
-  *summary.mutable_totals() = to_message(subject.totals());
+  *summary.mutable_totals() = to_message(subject.sum);
   summary.set_mirrored(repairer.mirrored());
   if (context.world.copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
   summary.set_ranges_at_risk(repairer.health().at_risk);
@@ -63,15 +62,14 @@ const pb::Manifest::Range& range_of(const StoredVersion& table, uint32_t number)
   return table.manifest.ranges(static_cast<int>(number));
 }
 
-pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number,
-                         uint64_t first_part) {
+pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint32_t number) {
   const StoredVersion& table = repairer.subject();
   const pb::Manifest::Range& range = range_of(table, number);
   pb::RangeView view;
   view.set_range(number);
   *view.mutable_segment() = table.file(number);
   *view.mutable_totals() = range.kept();
-  view.set_first_part(first_part);
+  view.set_first_part(table.first_parts[number]);
   view.set_parts(range.parts());
   const Safety safety = repairer.assess(number).safety;
   view.set_unreadable(safety == Safety::kLost);
@@ -94,11 +92,40 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
   pb::TableList list;
   for (const auto& [name, table] : context.records.tables()) {
     const pb::Table::Version current = current_version(table);
-    *list.add_tables() = summarize(context, tables.repairer(current.job()), name, current.number());
+    pb::TableSummary& summary = *list.add_tables() =
+        summarize(context, tables.repairer(current.job()), name, current.number());
+    for (const pb::Table::Version& version : table.versions()) {
+      if (version.number() != current.number())
+        *summary.add_other_versions() =
+            summarize(context, tables.repairer(version.job()), name, version.number());
+    }
   }
   for (const auto& [name, job] : context.records.datasets())
     *list.add_datasets() = summarize_dataset(context, tables, job, name);
+  for (const auto& [job, record] : context.records.jobs()) {
+    if (record.state() > pb::JOB_RUNNING) continue;
+    for (ReplicaRepairer* input : tables.inputs_of(record)) {
+      pb::TableSummary& summary = *list.add_job_inputs();
+      summary.set_job(job);
+      summary.set_ranges_at_risk(input->health().at_risk);
+      summary.set_ranges_unreadable(input->health().unreadable);
+    }
+  }
   return list;
+}
+
+pb::StatusReply view_status(LeaderContext& context) {
+  pb::StatusReply status = context.registry.status();
+  status.set_leader(context.host.self);
+  status.set_threads(context.host.cluster->threads);
+  for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
+    if (!context.world.nodes[node].drained) continue;
+    status.mutable_nodes(static_cast<int>(node))
+        ->set_unknown_files(std::ranges::count_if(context.files.files(node), [&](const auto& file) {
+          return !context.records.jobs().contains(std::get<0>(file.first));
+        }));
+  }
+  return status;
 }
 
 pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name) {
@@ -129,13 +156,14 @@ pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb:
   *view.mutable_summary() = summarize(context, repairer, table_name, version.number());
   *view.mutable_layout() = table.record.spec().layout();
   if (request.wants_splitters()) view.set_splitters(table.splitters.stored());
-  uint64_t first_part = 0;
-  for (uint32_t number = 0; number <= last; ++number) {
-    const uint64_t parts = table.manifest.ranges(static_cast<int>(number)).parts();
-    const bool has_part =
-        request.has_part() ? request.part() >= first_part && request.part() - first_part < parts : parts > 0;
-    if (number >= first && has_part) *view.add_ranges() = view_range(context, repairer, number, first_part);
-    first_part += parts;
+  if (request.has_part()) {
+    const auto after = std::ranges::upper_bound(table.first_parts, request.part());
+    const auto number = static_cast<uint32_t>(after - table.first_parts.begin() - 1);
+    if (number >= first && number <= last) *view.add_ranges() = view_range(context, repairer, number);
+  } else {
+    for (auto number = static_cast<uint32_t>(first); number <= last; ++number) {
+      if (table.range(number).parts() > 0) *view.add_ranges() = view_range(context, repairer, number);
+    }
   }
   if (view.summary().takedowns() != 0) {
     // Readers of one range share its list, and the others that of the whole table.
@@ -168,11 +196,7 @@ pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool wit
 }
 
 pb::RangeView locate_range(LeaderContext& context, TableManager& tables, const pb::Locate& request) {
-  ReplicaRepairer& repairer = tables.repairer(request.job());
-  uint64_t first_part = 0;
-  for (uint32_t number = 0; number < request.range(); ++number)
-    first_part += range_of(repairer.subject(), number).parts();
-  return view_range(context, repairer, request.range(), first_part);
+  return view_range(context, tables.repairer(request.job()), request.range());
 }
 
 // Readers ask before the leader knows of a loss, so recovery files stand in for every source that they can.

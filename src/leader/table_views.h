@@ -7,6 +7,8 @@ namespace prefixsort {
 // What clients are told of tables.
 
 pb::TableList list_tables(LeaderContext& context, TableManager& tables);
+// With the files on drained nodes whose jobs the catalogue does not know, and which are never cleared away.
+pb::StatusReply view_status(LeaderContext& context);
 pb::VersionList list_versions(LeaderContext& context, TableManager& tables, const std::string& name);
 pb::TableView view_table(LeaderContext& context, TableManager& tables, const pb::OpenTable& request);
 pb::RemovalChunks locate_removals(LeaderContext& context, uint64_t job, bool with_chunks);

@@ -89,9 +89,24 @@ pb::Receipt send_copy(const CopyOrder& order) {
   };
   if (!send_tight(order, upload)) {
     CopyRepacker repacker(order);
-    upload.append_file(node.store.open(name), node.store.info(name).tight() ? nullptr : &repacker);
+    const bool goes_as_stored = name.kind() == pb::KIND_RECOVERY || node.store.info(name).tight();
+    upload.append_file(node.store.open(name), goes_as_stored ? nullptr : &repacker);
   }
   return upload.seal(name);
+}
+
+pb::Receipt send_flattened(const CopyOrder& order) {
+  const pb::FileName& name = order.command.name();
+  const Segment segment = order.node.store.open_segment(name);
+  OutgoingFile upload(order.node.network, order.command.target(), order.charge, order.check);
+  std::optional<std::string> no_tail;
+  flatten(segment, std::make_unique<UploadMedium>(upload, no_tail), order.check);
+  pb::Receipt receipt = upload.seal(name);
+  pb::SegmentMetadata& metadata = *receipt.mutable_info()->mutable_segment();
+  metadata = order.node.store.info(name).segment();
+  metadata.clear_parent();
+  metadata.clear_parent_digest();
+  return receipt;
 }
 
 }  // namespace prefixsort

@@ -39,6 +39,7 @@ pb::Receipt copy_whole(NodeContext& node, Charge charge, const pb::CopyFile& com
   };
   pb::Receipt receipt = send_copy({node, command, charge, check});
   if (info.has_segment()) *receipt.mutable_info()->mutable_segment() = info.segment();
+  if (info.has_covers()) *receipt.mutable_info()->mutable_covers() = info.covers();
   return receipt;
 }
 
@@ -60,7 +61,13 @@ pb::Receipt copy_delta(NodeContext& node, Charge charge, const pb::CopyFile& com
   const std::vector<pb::FileInfo> layers = node.store.layers_of(command.name());
   const Charge whole{charge.job, Counter::kMirror};
   if (layers.size() == 1 || layers[1].name().kind() == pb::KIND_LAYER) {
-    flatten_stored(node, command.name(), check);
+    // Flattened here, it can go as a tight copy. But a last copy must also leave a disk that takes no writes.
+    try {
+      flatten_stored(node, command.name(), check);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kDisk) throw;
+      return send_flattened({node, command, whole, check});
+    }
     return copy_stored_file(node, whole, command, task);
   }
   pb::CopyFile parent = command;

@@ -123,17 +123,37 @@ class Recovery : public testing::Test {
   uint32_t kept_ranges_ = 0;
 };
 
+struct Opening : Incoming {
+  void answer(std::string /*view*/) override { outcome = "opened"; }
+  void refuse(const Error& error) override {
+    if (outcome == "unanswered") outcome = error.fault() == Fault::kMissing ? "missing" : "?";
+  }
+  std::string outcome = "unanswered";
+};
+
+TEST_F(Recovery, OpensThatWaitAreAnsweredByTheNextStep) {
+  start(pb::INPUT_SHARED);
+  run_to_commit();
+  pb::Request request;
+  request.mutable_open_table()->set_name(spec_.table());
+  std::vector<std::shared_ptr<Opening>> calls(100);
+  auto connection = std::make_shared<int>();
+  for (auto& call : calls) call = std::make_shared<Opening>();
+  calls.front()->connection = connection;
+  for (const auto& call : calls) cluster_.leader()->deliver_open(request, call);
+  connection.reset();
+  cluster_.leader()->step();
+  EXPECT_NE(calls.front()->outcome, "opened") << "its caller had gone";
+  EXPECT_EQ(std::ranges::count(calls, "opened", &Opening::outcome), 99);
+}
+
 TEST_F(Recovery, ATableIsOpenedAsItWasWhileItsCommitIsWritten) {
-  struct Opening : Incoming {
-    void answer(std::string /*view*/) override { outcome = "opened"; }
-    void refuse(const Error& error) override { outcome = error.fault() == Fault::kMissing ? "missing" : "?"; }
-    std::string outcome = "unanswered";
-  };
   const auto open = [&] {
     pb::Request request;
     request.mutable_open_table()->set_name(spec_.table());
     const auto call = std::make_shared<Opening>();
-    cluster_.leader()->open_table(request, call);
+    cluster_.leader()->deliver_open(request, call);
+    cluster_.leader()->open_tables();
     return call->outcome;
   };
   during_verdict_ = [&] { EXPECT_EQ(open(), "missing"); };

@@ -49,9 +49,11 @@ function showTables(stored) {
 
 function showAlerts(cluster, stragglers, stored) {
   const names = (list, test) => list.filter(test).map((each) => each.name);
+  const withOthers = (each) => (each.other_versions ?? []).map((other) => ({ ...other, name: `${each.name}@${other.version}` }));
+  const kept = [...stored, ...stored.flatMap(withOthers)];
   const alerts = [
-    ["bad", "Unreadable", names(stored, (each) => each.unreadable > 0)],
-    ["warn", "Would not survive one more lost machine", names(stored, (each) => each.at_risk > 0)],
+    ["bad", "Unreadable", names(kept, (each) => each.unreadable > 0)],
+    ["warn", "Would not survive one more lost machine", names(kept, (each) => each.at_risk > 0)],
     ["bad", "Down", names(cluster.nodes, (node) => !node.up && !node.drained)],
     ["warn", "Stragglers", stragglers],
   ].filter(([, , list]) => list.length > 0);
