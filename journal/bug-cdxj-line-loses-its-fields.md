@@ -9,3 +9,5 @@
 **Test.** `tests/test_cdx_lines.py`.
 
 **Cost.** None.
+
+**A tester's try at this fix.** Mending lines of a megabyte passed `--memory`. Only lines of up to 64 KiB are mended; a filter on a longer one gets a 400, and so does JSON that would need over 128 Ki escapes (`tests/cases/http/bad_bytes_take_memory.py`).

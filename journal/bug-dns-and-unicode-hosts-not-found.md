@@ -9,3 +9,5 @@
 **Test.** `tests/test_cdx_lines.py`, and `src/http/surt_test.cpp`.
 
 **Cost.** A new library, linked statically.
+
+**A tester's try at this fix.** Folding `ß` gave another site's captures for a host that 0.6.0 found. The folded name is now tried only if the table lacks the host as browsers write it.

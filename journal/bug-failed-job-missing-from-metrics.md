@@ -9,3 +9,5 @@
 **Test.** `tests/cases/http/failed_job_missing_from_metrics.py`.
 
 **Cost.** None.
+
+**A tester's try at this fix.** A job that failed while uploading was in no list, so the alert stayed at 0. It is now listed (`tests/cases/http/failed_upload_raises_no_alert.py`).

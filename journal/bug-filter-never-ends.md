@@ -10,3 +10,5 @@ RE2 is bounded by design, but lacks the lookaheads and back references that Pyth
 **Test.** `tests/cases/http/filter_never_ends.py`, `tests/cases/http/filter_takes_memory.py`, and `tests/test_http_limits.py`.
 
 **Cost.** A new library, linked statically. Callouts slow each match; that was not measured. `^` and `$` no longer match at a line end inside a field, as in Python.
+
+**A tester's try at this fix.** Java's `\p{Digit}`, which Boost took, silently matched nothing; such classes are now translated, and an expression with a backslash that does not compile gets a 400. A repeated group needed more than 2 MiB on a URL of 8 KB, so the limit is 4 MiB, as Boost's was.

@@ -9,3 +9,5 @@
 **Test.** `tests/cases/history/conditional_retry_refused.py`, `tests/cases/operator/retry_refused_after_drain.py`, and `tests/test_conditions.py`.
 
 **Cost.** A conditional upload with a request id learns of a 412 only after its body has been sent.
+
+**A tester's try at this fix.** A job of 0.6.0 has no stored `--nodes`, and so passed for a request on all nodes; it is now compared by its set of nodes alone. A stale tag with a new request id got 202 behind another job; conditions are now judged on arrival (`tests/test_conditions.py`).

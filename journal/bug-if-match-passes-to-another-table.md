@@ -11,4 +11,6 @@ A number that a client learnt before an `rm`, and sends after it, still names th
 
 **Test.** `tests/cases/history/if_match_overwrites_other_table.py`, and `tests/test_conditions.py`.
 
-**Cost.** A new field in the job's record. The headers of a change may have 4 KiB at most. A takedown changes the tag, so it now fails a conditional upload that is under way.
+**Cost.** A new field in the job's record. The headers of a change may have 4 KiB at most.
+
+**A tester's try at this fix.** Any takedown failed a conditional upload that was under way. The check at the commit now overlooks takedowns, which an upload cannot undo.

@@ -10,3 +10,5 @@ Making it a transfer was rejected, since lost ranges would then use up those tur
 **Test.** `tests/cases/http/head_scan_blocks_lookups.py`, `tests/cases/http/slow_takedown_blocks_lookups.py`, `tests/cases/http/lost_range_blocks_lookups.py`.
 
 **Cost.** None seen.
+
+**A tester's try at this fix.** Waiting look-ups used up the connections that transfers need. They now have an eighth of them, and the rest get 503 at once (`tests/cases/http/lost_range_refuses_transfers.py`).

@@ -9,3 +9,5 @@
 **Test.** `tests/cases/http/pywb_replays_wrong_capture.py`, and `tests/test_cdx_lines.py`. They send what pywb sent; pywb itself was not run again.
 
 **Cost.** Such a query opens the table twice.
+
+**A tester's try at this fix.** Milliseconds were taken but not compared rightly in `from` and `closest`. They are now.

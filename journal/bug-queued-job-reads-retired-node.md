@@ -10,3 +10,5 @@ The start is written to the catalogue, so that a later leader does not choose on
 **Test.** `tests/cases/operator/queued_job_ignores_retirement.py`.
 
 **Cost.** One more write to the catalogue for a `--local` job that has no base.
+
+**A tester's try at this fix.** Leaving added nodes out lost the keys of files that had moved to one while the job was queued. The nodes are now always chosen at the start, so an added node with no files fails the job, as it does one that is submitted later (`tests/cases/operator/queued_job_misses_added_node.py`).

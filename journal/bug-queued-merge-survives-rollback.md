@@ -10,3 +10,5 @@ One test relied on the bug, to get a removal list that was cut for another versi
 **Test.** `tests/cases/history/queued_merge_survives_rollback.py`, and `tests/test_conditions.py`.
 
 **Cost.** Two new fields in a record. A merge also fails if its table is rolled back and then forward again.
+
+**A tester's try at this fix.** An HTTP merge that is still within its first MiB commits across a rollback. It has not been submitted by then, which the manual now says; nothing was changed.

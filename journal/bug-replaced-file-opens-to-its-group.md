@@ -9,4 +9,6 @@ an ACL that the draft inherits from its folder, and a group that cannot be kept.
 
 **Test.** `tests/cases/connectors/sort_acl_widens_group.py`, and `tests/test_sort_files.py`.
 
-**Cost.** Where the group cannot be kept, the file is open to fewer people than before. ACLs of NFS version 4 are not copied.
+**Cost.** Where there is no ACL and the group cannot be kept, the file is open to fewer people than before. ACLs of NFS version 4 are not copied.
+
+**A tester's try at this fix.** The first fix took all rights from group and others if there was an ACL and the group could not be kept, which locked the owner out of their own file or folder. The ACL now names the old owner and group (`test_a_writer_whom_an_acl_lets_in_locks_nobody_out`).

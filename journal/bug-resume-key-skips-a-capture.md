@@ -8,4 +8,6 @@
 
 **Test.** `tests/cases/http/resume_key_skips_a_capture.py`, and `tests/test_cdx_lines.py`.
 
-**Cost.** Keys are longer. One that 0.6.0 gave may repeat the lines of its second.
+**Cost.** Keys are longer.
+
+**A tester's try at this fix.** Keys of 0.6.0 repeated lines, so the new ones have a mark, and old ones get a 400.

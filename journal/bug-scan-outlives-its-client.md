@@ -9,3 +9,5 @@
 **Test.** `tests/cases/http/scan_outlives_its_client.py`.
 
 **Cost.** A client that half-closes gets no answer to a query that is silent for over 2 s.
+
+**A tester's try at this fix.** A client that had only half-closed got no answer after waiting for a turn. It is now sent `100 Continue`, which draws a reset only if it has gone. In mid-response, or over HTTP/1.0, the 2 s still hold (`tests/cases/http/half_closed_client_gets_nothing.py`).

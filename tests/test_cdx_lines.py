@@ -2,6 +2,7 @@
 
 import json
 import socket
+from urllib.parse import urlencode
 
 import pytest
 from http_client import Api
@@ -82,3 +83,38 @@ def test_http_1_0_gets_up_to_64_kib(shared_cluster, tmp_path):
         head = f"GET /v1/tables/{tmp_path.name}/keys HTTP/1.0\r\nAuthorization: Bearer {api.token}\r\n\r\n"
         connection.sendall(head.encode())
         assert connection.makefile("rb").read().endswith(b"\r\n\r\n" + keys)
+
+
+def test_shifted_columns_are_not_taken_for_fields_but_collapse_keeps_odd_lines(ask):
+    lines = [b"org,example)/ 2020 u text/html; charset=utf-8 200 D - - 5 6 f", b'org,example)/ 2021 {"cut']
+    assert "neither" in ask("url=example.org&filter=status:200", *lines, status=400)
+    assert ask("url=example.org&collapse=digest") == lines
+
+
+def test_a_cdxj_field_goes_by_its_own_name_first(ask):
+    line = b'org,example)/ 2020 {"mimetype": "a", "mime": "b", "statuscode": "200"}'
+    assert ask("url=example.org&filter==mime:b&filter==mimetype:a&filter==status:200", line) == [line]
+
+
+def test_milliseconds_count(ask):
+    lines = [b"org,example)/ 20200101120000%s {}" % fraction for fraction in (b"", b"100", b"900")]
+    assert ask("url=example.org&from=20200101120000000", *lines) == lines
+    assert ask("url=example.org&closest=20200101120000900") == lines[::-1]
+
+
+def test_a_sharp_s_is_folded_only_if_its_own_host_is_absent(ask):
+    own, folded = b"org,xn--strae-oqa)/ 2020 {}", b"org,strasse)/ 2020 {}"
+    assert ask("url=stra%C3%9Fe.org", own, folded) == [own]
+    assert ask("url=stra%C3%9Fe.org/*", folded) == [folded]
+
+
+def test_javas_classes_and_repeated_groups_match(ask):
+    line = b"org,example)/ 2020 http://example.org/%s text/html 200 D 5" % (b"x" * 8000)
+    filters = r"statuscode:\p{Digit}+", r"mimetype:[\p{Alpha}/]+", "original:^((?!robots).)*$"
+    assert ask(urlencode({"url": "example.org", "filter": filters}, doseq=True), line) == [line]
+    assert "expression" in ask("url=example.org&filter=status:%5Cp{javaDigit}", status=400)
+
+
+def test_a_resume_key_that_counted_other_lines_is_refused(ask):
+    old = "1-" + b"org,example)/ 2020".hex()
+    assert "resumeKey" in ask(f"url=example.org&resumeKey={old}", b"org,example)/ 2020 {}", status=400)

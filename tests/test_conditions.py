@@ -91,3 +91,14 @@ def test_no_field_of_a_change_is_ignored(shared_cluster, name):
     api.call("POST", f"/v1/tables/{name}/takedowns", b'{"prefixes": ["a"], "prefixes": ["s"]}', status=400)
     assert read(shared_cluster, name) == [b"second"]
     assert api.call("POST", f"/v1/tables/{name}/rollback", {})["current"] == 1
+
+
+def test_a_stale_tag_is_refused_at_once_and_a_later_takedown_fails_no_upload(shared_cluster, name):
+    api = Api(shared_cluster)
+    with upload_under_way(shared_cluster, "submit", name) as ahead:
+        stale = {"If-Match": '"1-0123456789ab"'}
+        api.call("PUT", f"/v1/tables/{name}?request_id=a", b"put\n", stale, status=412)
+        job = put(api, name, {"If-Match": tag_of(api, name)})
+        shared_cluster.run("takedown", "add", name, "--prefix", "other")
+        ahead.kill()
+    assert verdict(api, job) == "committed"

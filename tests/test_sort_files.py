@@ -67,3 +67,20 @@ def test_an_export_keeps_the_acls_of_the_empty_folder(shared_cluster, tmp_path):
     before = shell("getfacl out", tmp_path)
     shared_cluster.run("export", tmp_path.name, tmp_path / "out")
     assert shell("getfacl out", tmp_path) == before
+
+
+def test_a_failed_write_leaves_an_open_file_as_it_was(tmp_path):
+    lines = b"".join(b"%d\n" % (number * 7919 % 200_000) for number in range(200_000))
+    (tmp_path / "file").write_bytes(lines)
+    shell('trap "" XFSZ; ulimit -f 500; ! "$0" sort file -o /dev/fd/3 3<>file', tmp_path)
+    assert (tmp_path / "file").read_bytes() == lines
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to run as another user")
+def test_a_writer_whom_an_acl_lets_in_locks_nobody_out():
+    with tempfile.TemporaryDirectory() as name:
+        shell(f"echo a > file; chmod 640 file; chown 7:8 file; setfacl -m u:{NOBODY}:rwx . file", name)
+        command = [shutil.copy(BINARY, name), "sort", "file", "-o", "file"]
+        subprocess.run(command, cwd=name, user=NOBODY, group=NOBODY, extra_groups=[], check=True)
+        entries = set(shell("getfacl -n file", name).split())
+        assert entries >= {b"user:7:rw-", b"group:8:r--", b"group::---", b"other::---"}

@@ -1,11 +1,16 @@
 #include "base/access.h"
 
 #include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstring>
+#include <map>
+#include <utility>
 
 #include "base/error.h"
 
@@ -19,17 +24,46 @@ namespace {
 
 bool says_no_acl(int number) { return number == ENODATA || number == ENOTSUP; }
 
-// Also removes one that the draft has inherited from its folder. Returns whether there is one.
-bool copy_acl(const Path& old, const File& draft, const char* name) {
-  std::string acl(XATTR_SIZE_MAX, '\0');
-  const ssize_t bytes = ::getxattr(old.c_str(), name, acl.data(), acl.size());
-  if (bytes >= 0) {
-    if (::fsetxattr(draft.descriptor(), name, acl.data(), static_cast<size_t>(bytes), 0) != 0)
-      fail_to_copy(old);
-  } else if (!says_no_acl(errno) || (::fremovexattr(draft.descriptor(), name) != 0 && !says_no_acl(errno))) {
-    fail_to_copy(old);
+constexpr const char* kAccessAcl = "system.posix_acl_access";
+constexpr const char* kDefaultAcl = "system.posix_acl_default";
+constexpr uint32_t kNoId = ACL_UNDEFINED_ID;
+
+// Rights by tag and id, which is the order that the kernel wants. Empty for none.
+using Acl = std::map<std::pair<uint16_t, uint32_t>, uint16_t>;
+
+Acl read_acl(const Path& old, const char* name) {
+  std::string stored(XATTR_SIZE_MAX, '\0');
+  const ssize_t bytes = ::getxattr(old.c_str(), name, stored.data(), stored.size());
+  if (bytes < 0 && !says_no_acl(errno)) fail_to_copy(old);
+  Acl acl;
+  posix_acl_xattr_entry entry{};
+  for (size_t at = sizeof(posix_acl_xattr_header); std::cmp_less(at, bytes); at += sizeof entry) {
+    std::memcpy(&entry, &stored[at], sizeof entry);
+    acl[{entry.e_tag, entry.e_id}] = entry.e_perm;
   }
-  return bytes >= 0;
+  return acl;
+}
+
+// An empty one removes what the draft has inherited from its folder.
+bool write_acl(const File& draft, const char* name, const Acl& acl) {
+  if (acl.empty()) return ::fremovexattr(draft.descriptor(), name) == 0 || says_no_acl(errno);
+  std::string stored;
+  const auto append = [&](const auto& record) {
+    stored.append(reinterpret_cast<const char*>(&record), sizeof record);
+  };
+  append(posix_acl_xattr_header{POSIX_ACL_XATTR_VERSION});
+  for (const auto& [who, rights] : acl) append(posix_acl_xattr_entry{who.first, rights, who.second});
+  return ::fsetxattr(draft.descriptor(), name, stored.data(), stored.size(), 0) == 0;
+}
+
+// The old group keeps its rights by name. The new one gets only what any of its members was sure to have.
+void hand_to_other_group(Acl& acl, gid_t old_group) {
+  acl[{ACL_GROUP, old_group}] |= acl[{ACL_GROUP_OBJ, kNoId}];
+  uint16_t common = acl[{ACL_OTHER, kNoId}];
+  for (const auto& [who, rights] : acl) {
+    if (who.first == ACL_GROUP) common &= rights;
+  }
+  acl[{ACL_GROUP_OBJ, kNoId}] = common;
 }
 
 }  // namespace
@@ -39,17 +73,22 @@ void copy_access(const Path& old, const File& draft) {
   if (::stat(old.c_str(), &status) != 0) fail_to_copy(old);
   const bool is_folder = S_ISDIR(status.st_mode);
   // Only root may give a file away, but any member may keep its group.
-  const bool keeps_group = ::fchown(draft.descriptor(), status.st_uid, status.st_gid) == 0 ||
-                           ::fchown(draft.descriptor(), static_cast<uid_t>(-1), status.st_gid) == 0;
-  const bool has_acl = copy_acl(old, draft, "system.posix_acl_access");
-  if (is_folder) copy_acl(old, draft, "system.posix_acl_default");
+  const bool keeps_owner = ::fchown(draft.descriptor(), status.st_uid, static_cast<gid_t>(-1)) == 0;
+  const bool keeps_group = ::fchown(draft.descriptor(), static_cast<uid_t>(-1), status.st_gid) == 0;
   mode_t mode = status.st_mode & (is_folder ? ALLPERMS : ACCESSPERMS);
-  if (!keeps_group) {
-    // The old group's members and the new one's change places. With an ACL, the group's bits are only its
-    // mask.
-    const mode_t common = has_acl ? 0 : (mode >> 3) & mode & S_IRWXO;
+  Acl acl = read_acl(old, kAccessAcl);
+  // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
+  if (acl.contains({ACL_MASK, kNoId}) && (mode & S_IRWXG) != 0) {
+    if (!keeps_owner) acl[{ACL_USER, status.st_uid}] = acl[{ACL_USER_OBJ, kNoId}];
+    if (!keeps_group) hand_to_other_group(acl, status.st_gid);
+  } else if (!keeps_group) {
+    // The old group's members and the new one's change places.
+    const mode_t common = (mode >> 3) & mode & S_IRWXO;
     mode = (mode & (S_IRWXU | S_ISVTX)) | (common << 3) | common;
   }
+  if (!write_acl(draft, kAccessAcl, acl) ||
+      (is_folder && !write_acl(draft, kDefaultAcl, read_acl(old, kDefaultAcl))))
+    fail_to_copy(old);
   // File systems such as FAT have one mode for all files, and refuse.
   ::fchmod(draft.descriptor(), mode);
 }

@@ -23,7 +23,9 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
   contains_ = !equals_ && has_tilde == is_from_wayback;
   if (equals_ || (has_tilde && contains_)) return;
   pattern_ = Pattern::compile(wanted_, has_tilde ? Pattern::Extent::kStart : Pattern::Extent::kWhole);
-  if (!pattern_ && !contains_) fail(Fault::kUsage, "the filter '{}' has no valid regular expression", text_);
+  // URLs seldom have a backslash, so one that is not understood was meant as an expression.
+  if (!pattern_ && (!contains_ || wanted_.find('\\') != std::string::npos))
+    fail(Fault::kUsage, "the filter '{}' has no valid regular expression", text_);
 }
 
 bool CdxFilter::passes(const CdxLine& line, MatchTime& time) const {

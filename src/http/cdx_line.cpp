@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <boost/regex.hpp>
 
 #include "base/error.h"
@@ -9,6 +10,10 @@
 
 namespace prefixsort {
 namespace {
+
+constexpr size_t kMostMendedBytes = 64 << 10;  // it takes several copies, each up to three times as long
+constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kWaybackNames = {
+    {{"original", "url"}, {"mimetype", "mime"}, {"statuscode", "status"}}};
 
 using Layout = std::vector<const char*>;
 
@@ -37,6 +42,11 @@ Json parse_columns(std::string_view text) {
   if (layout == layouts().end()) return {};
   Json fields;
   for (const char* name : *layout) fields[name] = take_word(text);
+  // A space in a URL or a type would have shifted the columns.
+  for (const char* name : {"status", "length", "offset"}) {
+    const std::string value = fields.value(name, "-");
+    if (value != "-" && !is_digits(value)) return {};
+  }
   return fields;
 }
 
@@ -75,28 +85,37 @@ const Json& CdxLine::fields() const {
   if (!fields_.is_null()) return fields_;
   fields_ = {{"urlkey", urlkey_}, {"timestamp", timestamp_}};
   Json more = is_cdxj() ? parse_object(rest_) : parse_columns(rest_);
-  if (more.is_discarded()) more = parse_object(with_valid_unicode(rest_));
+  if (more.is_discarded() && rest_.size() <= kMostMendedBytes) more = parse_object(with_valid_unicode(rest_));
   is_understood_ = more.is_object();
   if (!is_understood_) more = rest_.empty() ? Json::object() : Json{{"rest", rest_}};
-  for (const auto& [name, value] : more.items())
-    fields_.emplace(std::string(pywb_name(name)), std::move(value));
+  for (const auto& [name, value] : more.items()) fields_.emplace(name, std::move(value));
   return fields_;
 }
 
 std::optional<std::string> CdxLine::field(std::string_view name) const {
   if (name == "urlkey") return std::string(urlkey_);
   if (name == "timestamp") return std::string(timestamp_);
-  const auto found = fields().find(std::string(pywb_name(name)));
+  auto found = fields().find(std::string(name));
+  for (const auto& [waybacks, pywbs] : kWaybackNames) {
+    if (found == fields().end() && pywb_name(name) == pywbs)
+      found = fields().find(std::string(name == pywbs ? waybacks : pywbs));
+  }
   if (found == fields().end()) return std::nullopt;
   return found->is_string() ? found->get<std::string>() : found->dump();
+}
+
+bool CdxLine::is_understood() const {
+  fields();
+  return is_understood_;
 }
 
 void CdxLine::check_can_have(std::string_view name) const {
   constexpr size_t kShownBytes = 200;
   if (name == "rest" || field(name)) return;
   if (!is_understood_) {
-    fail(Fault::kUsage, "the field '{}' cannot be found in this line, which is neither CDX nor CDXJ: {}",
-         name, text_.substr(0, kShownBytes));
+    fail(Fault::kUsage,
+         "the field '{}' cannot be found in this line, which is neither CDX nor simple CDXJ: {}", name,
+         text_.substr(0, kShownBytes));
   }
   if (!is_cdxj() && std::ranges::count(layouts().front(), pywb_name(name)) == 0) {
     fail(Fault::kUsage, "CDX lines have no field '{}', but urlkey, timestamp, {}", name,
@@ -110,9 +129,10 @@ void CdxLine::set_field(const std::string& name, const std::string& value) {
 }
 
 std::string_view pywb_name(std::string_view name) {
-  if (name == "original") return "url";
-  if (name == "mimetype") return "mime";
-  return name == "statuscode" ? "status" : name;
+  for (const auto& [waybacks, pywbs] : kWaybackNames) {
+    if (name == waybacks) return pywbs;
+  }
+  return name;
 }
 
 }  // namespace prefixsort

@@ -23,6 +23,7 @@ class CdxLine {
   const Json& fields() const;
   // Also by wayback's names.
   std::optional<std::string> field(std::string_view name) const;
+  bool is_understood() const;
   // Throws kUsage if the field would seem empty only because its name, or this kind of line, is not known.
   void check_can_have(std::string_view name) const;
   // Leaves `text` as it is.

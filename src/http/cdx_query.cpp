@@ -3,6 +3,7 @@
 #include <boost/regex.hpp>
 #include <chrono>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "http/ascii.h"
 #include "http/surt.h"
@@ -33,7 +34,7 @@ std::string timestamp_option(const Target& target, const std::string& name) {
 }
 
 // As in pywb, a short timestamp stands for its last moment, and a number out of range for the nearest.
-int64_t seconds_of(std::string_view timestamp) {
+int64_t unix_ms_of(std::string_view timestamp) {
   using namespace std::chrono;
   const size_t digits =
       std::min({timestamp.find_first_not_of("0123456789"), timestamp.size(), kLatest.size()});
@@ -45,7 +46,10 @@ int64_t seconds_of(std::string_view timestamp) {
   const sys_days date = in_month / day(number(6, 1, static_cast<unsigned>((in_month / last).day())));
   const sys_seconds time =
       date + hours(number(8, 0, 23)) + minutes(number(10, 0, 59)) + seconds(number(12, 0, 59));
-  return time.time_since_epoch().count();
+  const std::string_view fraction = timestamp.substr(digits, 3);
+  const bool has_fraction = digits == kLatest.size() && is_digits(fraction);
+  return (1000 * time.time_since_epoch().count()) +
+         (has_fraction ? std::stoi(std::string(fraction).append(3 - fraction.size(), '0')) : 0);
 }
 
 // pywb's key for a form leaves out line ends, tabs and trailing spaces, but its request has them escaped,
@@ -55,6 +59,15 @@ std::string without_white_space(const std::string& url) {
   std::string rest = boost::regex_replace(url, breaks, "");
   while (rest.ends_with("%20")) rest.resize(rest.size() - 3);
   return rest;
+}
+
+// JSON takes six bytes for each.
+void check_escapes(const CdxLine& line) {
+  constexpr int kMostEscapes = 128 << 10;
+  const auto is_escaped = [](char byte) { return static_cast<uint8_t>(byte - ' ') > '~' - ' '; };
+  if (std::ranges::count_if(line.text(), is_escaped) > kMostEscapes)
+    fail(Fault::kUsage, "a line has over {} bytes that are not printable ASCII; ask for it as stored",
+         kMostEscapes);
 }
 
 // As pywb does. Its clients would take other bytes for Latin-1, and some of them for line ends.
@@ -76,6 +89,8 @@ CdxQuery::CdxQuery(const Target& target, bool takes_other_key)
       to_(timestamp_option(target, "to")),
       resolves_revisits_(target.flag("resolveRevisits")),
       gzip_(target.flag("gzip")) {
+  // A capture that has no milliseconds is at their start.
+  while (from_.size() > kLatest.size() && from_.ends_with('0')) from_.pop_back();
   take_scope(target, takes_other_key);
   take_order(target);
   take_window(target);
@@ -100,14 +115,20 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
     fail(Fault::kUsage, "url must be a URL of up to {} bytes, as in url=example.org/*", kMostUrlBytes);
 
   std::string key = to_surt(url);
+  // Python, and so pywb, writes "straße" as "strasse". Browsers do not.
+  const std::string folded = to_surt(url, true);
+  if (folded != key) usual_prefix_ = key.substr(0, key.find(")/"));
+  if (usual_prefix_ && takes_other_key) key = folded;
   const std::string host = key.substr(0, key.find(")/"));
   if (type.empty() || type == "exact") {
     // Java indexers give a DNS record the key of its host's home page.
     const bool is_dns = key.starts_with("dns:");
     const std::string other = is_dns ? java_dns_key(url.substr(url.find(':') + 1))
                                      : (has_body ? to_surt(without_white_space(text)) : key);
-    if (other != key) usual_prefix_ = key + " ";
-    if (takes_other_key) key = other;
+    if (other != key && !usual_prefix_) {
+      usual_prefix_ = key + " ";
+      if (takes_other_key) key = other;
+    }
     if (takes_other_key && is_dns) filters_.emplace_back("~url:(?i)dns:", false);
     bounds_.from = key + " " + from_;
     if (!to_.empty()) bounds_.to = key + " " + to_ + "\xff";
@@ -133,11 +154,11 @@ void CdxQuery::take_order(const Target& target) {
     fail(Fault::kUsage, "sort=closest needs closest=TIMESTAMP");
   reverse_ = sort == "reverse" || target.flag("reverse");
   if (option(target, "closest") == "now") {
-    closest_seconds_ = std::time(nullptr);
+    closest_ms_ = unix_ms();
   } else if (const std::string closest = timestamp_option(target, "closest"); !closest.empty()) {
-    closest_seconds_ = seconds_of(closest);
+    closest_ms_ = unix_ms_of(closest);
   }
-  if (reverse_ && closest_seconds_) fail(Fault::kUsage, "give closest or reverse order, not both");
+  if (reverse_ && closest_ms_) fail(Fault::kUsage, "give closest or reverse order, not both");
 }
 
 void CdxQuery::take_window(const Target& target) {
@@ -206,13 +227,15 @@ bool CdxQuery::matches(const CdxLine& line) const {
 }
 
 CdxQuery::Rank CdxQuery::rank(const CdxLine& line, int64_t position) const {
-  if (!closest_seconds_) return {0, -position};
-  return {std::abs(seconds_of(line.timestamp()) - *closest_seconds_), position};
+  if (!closest_ms_) return {0, -position};
+  return {std::abs(unix_ms_of(line.timestamp()) - *closest_ms_), position};
 }
 
 std::string CdxQuery::format(const CdxLine& line) const {
   if (output_ == Output::kStored && !resolves_revisits_) return fmt::format("{}\n", line.text());
-  if (output_ == Output::kCdxj || (output_ == Output::kStored && line.is_cdxj())) {
+  const bool gives_cdxj = output_ == Output::kCdxj || (output_ == Output::kStored && line.is_cdxj());
+  if (gives_cdxj || output_ == Output::kJson) check_escapes(line);
+  if (gives_cdxj) {
     Json rest = line.fields();
     rest.erase("urlkey");
     rest.erase("timestamp");

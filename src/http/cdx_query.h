@@ -38,7 +38,7 @@ class CdxQuery {
   // If the answer is not in the table's order, it is in the order of these.
   using Rank = std::pair<int64_t, int64_t>;
   bool is_reversed() const { return reverse_; }
-  bool is_sorted() const { return reverse_ || closest_seconds_; }
+  bool is_sorted() const { return reverse_ || closest_ms_; }
   Rank rank(const CdxLine& line, int64_t position) const;
 
   bool wants_json() const { return output_ == Output::kJson; }
@@ -63,7 +63,7 @@ class CdxQuery {
   CdxCollapser collapser_;
   Window window_;
   bool reverse_ = false;
-  std::optional<int64_t> closest_seconds_;
+  std::optional<int64_t> closest_ms_;
   Output output_ = Output::kStored;
   std::vector<std::string> fields_;  // empty for all
   bool resolves_revisits_;

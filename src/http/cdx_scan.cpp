@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMostResumeBytes = 1 << 10;  // it has to fit into a request
 
+constexpr std::string_view kResumeMark = "r";  // those of 0.6.0, which lack it, counted other lines
+
 // A field may have a megabyte.
 Hash128 hash_of(std::string_view value) {
   static const KeyedHash hash(KeyedHash::new_secret());
@@ -23,7 +25,7 @@ Hash128 hash_of(std::string_view value) {
 
 bool CdxCollapser::keeps(const CdxLine& line) {
   for (Field& field : fields_) {
-    line.check_can_have(field.name);
+    if (line.is_understood()) line.check_can_have(field.name);
     const std::optional<std::string> value = line.field(field.name);
     const auto hash =
         value ? std::optional(hash_of(std::string_view(*value).substr(0, field.bytes))) : std::nullopt;
@@ -57,14 +59,15 @@ void RevisitResolver::resolve(CdxLine& line) {
 }
 
 ResumeKey ResumeKey::parse(std::string_view text) {
+  const bool is_ours = take_prefix(text, kResumeMark);
   const std::vector<std::string_view> parts = split(text.substr(0, 4 * kMostResumeBytes), '-');
   const auto read = [](std::string_view digits, uint64_t& number) {
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
     return error == std::errc() && end == digits.end();
   };
   ResumeKey key;
-  if (parts.size() < 2 || parts.size() > 3 || !read(parts[0], key.copies) || parts[1].size() % 2 != 0 ||
-      parts[1].find_first_not_of("0123456789abcdef") != std::string_view::npos ||
+  if (!is_ours || parts.size() < 2 || parts.size() > 3 || !read(parts[0], key.copies) ||
+      parts[1].size() % 2 != 0 || parts[1].find_first_not_of("0123456789abcdef") != std::string_view::npos ||
       (parts.size() == 3 && !read(parts[2], key.long_line.emplace())))
     fail(Fault::kUsage, "resumeKey must be the last line of an answer to showResumeKey=true");
   key.from = boost::algorithm::unhex(std::string(parts[1]));
@@ -77,7 +80,7 @@ ResumeKey ResumeKey::of(std::string_view line, uint64_t copies) {
 }
 
 std::string ResumeKey::text() const {
-  return fmt::format("{}-{}{}", copies, boost::algorithm::hex_lower(from),
+  return fmt::format("{}{}-{}{}", kResumeMark, copies, boost::algorithm::hex_lower(from),
                      long_line ? fmt::format("-{}", *long_line) : "");
 }
 

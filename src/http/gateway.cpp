@@ -82,6 +82,11 @@ Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitFor
 
 Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
 
+Gateway::Slot Gateway::take_waiting_place() {
+  return std::make_shared<std::array<Slot, 2>>(
+      std::array{waiting_places_.take({}, "look-ups of ranges that cannot be read"), take_long_stay()});
+}
+
 // While some threads pack, others wait for the chunks that they send.
 Gateway::Threads Gateway::take_upload_threads() {
   std::unique_lock right(large_upload_, std::try_to_lock);

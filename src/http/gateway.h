@@ -37,6 +37,8 @@ class Gateway {
   Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
   Slot take_long_stay();
+  // The same, to wait for a lost range. These never crowd out transfers.
+  Slot take_waiting_place();
 
   // For an upload that has a turn. One at a time gets more than a turn's memory pays for.
   struct Threads {
@@ -68,6 +70,7 @@ class Gateway {
   Quota lookup_turns_;
   Quota listing_turns_{2};
   Quota long_stays_;
+  Quota waiting_places_{max_connections_ / 8};
   Quota transfers_;  // that have a turn or wait for one
   size_t most_upload_threads_;
   std::mutex large_upload_;

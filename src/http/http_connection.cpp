@@ -30,6 +30,7 @@ constexpr size_t kBodyPieceBytes = 64 << 10;
 constexpr int64_t kHeadLimitMs = 10'000;
 constexpr int64_t kPieceLimitMs = 60'000;
 constexpr int64_t kLingerMs = 2'000;
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 [[noreturn]] void refuse_head() {
   throw HttpError(431,
@@ -125,6 +126,7 @@ struct HttpConnection::State {
   RequestHead request;
   bool ending = false;
   bool responded = false;
+  bool probed = false;
   bool streaming = false;
   bool writing = false;  // stays set if that fails
 };
@@ -180,7 +182,7 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
   BodyCheck body(state.request);
   check_size(parser.content_length().value_or(0));
   if (state.request.field("expect") && state.request.version >= 11) {
-    state.write(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+    state.write(asio::buffer(kContinue));
   }
   state.input.reserve(kBodyPieceBytes);  // Beast reads no more at a time than there is room for
   std::string piece(kBodyPieceBytes, '\0');
@@ -235,9 +237,14 @@ void HttpConnection::end_stream() {
 
 void HttpConnection::end_after_response() { state_->ending = true; }
 
-bool HttpConnection::has_client_left() const {
-  pollfd closed{state_->socket.native_handle(), POLLRDHUP, 0};
-  return ::poll(&closed, 1, 0) > 0;
+bool HttpConnection::has_client_left() {
+  State& state = *state_;
+  pollfd closed{state.socket.native_handle(), POLLRDHUP, 0};
+  if (::poll(&closed, 1, 0) <= 0) return false;
+  if (closed.revents != POLLRDHUP || state.responded || state.request.version < 11) return true;
+  // It may only have stopped sending. If it has gone, this draws a reset.
+  if (!std::exchange(state.probed, true)) state.write(asio::buffer(kContinue));
+  return false;
 }
 
 bool HttpConnection::has_responded() const { return state_->responded; }

@@ -46,8 +46,8 @@ class HttpConnection {
 
   // The next response will say that it is the last.
   void end_after_response();
-  // Or has closed its sending side, which looks the same until something is written. Any thread may ask.
-  bool has_client_left() const;
+  // Call it repeatedly. In mid-response, or over HTTP/1.0, one that has only stopped sending looks the same.
+  bool has_client_left();
   bool has_responded() const;
   // Whether another request may follow. If not, call `close`.
   bool is_reusable() const;

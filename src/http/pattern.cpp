@@ -3,13 +3,16 @@
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
 
+#include <boost/regex.hpp>
+
 #include "base/usage.h"
+#include "http/ascii.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr uint64_t kMostMatchMs = 250;
-constexpr uint32_t kMostHeapKib = 2 << 10;
+constexpr uint32_t kMostHeapKib = 4 << 10;
 // A step takes no longer than a pass over the text.
 constexpr uint64_t kStepsPerLook = 256;
 
@@ -21,6 +24,21 @@ auto own(Object* object, void (*release)(Object*)) {
 
 PCRE2_SPTR start_of(std::string_view text) {
   return reinterpret_cast<PCRE2_SPTR>(text.empty() ? "" : text.begin());
+}
+
+// Java writes [[:alpha:]] as \p{Alpha}.
+std::string with_posix_classes(std::string_view expression) {
+  static const boost::regex token(
+      R"(\\(p)\{(Alpha|Alnum|ASCII|Blank|Cntrl|Digit|Graph|Lower|Print|Punct|Space|Upper|XDigit)\}|\\.|\[:\w+:\]|[][])",
+      boost::regex::icase);
+  bool is_in_set = false;
+  const auto translate = [&](const boost::smatch& found) {
+    if (found.length() == 1) is_in_set = found.str() == "[";
+    if (!found[1].matched) return found.str();
+    const std::string set = std::string(found.str(1) == "P" ? "[:^" : "[:") + lower_case(found.str(2)) + ":]";
+    return is_in_set ? set : "[" + set + "]";
+  };
+  return boost::regex_replace(std::string(expression), token, std::cref(translate));
 }
 
 int take_step(pcre2_callout_block* /*place*/, void* time) {
@@ -39,10 +57,10 @@ bool MatchTime::is_up() {
 std::optional<Pattern> Pattern::compile(std::string_view expression, Extent extent) {
   const uint32_t options = PCRE2_AUTO_CALLOUT | PCRE2_NEVER_UTF | PCRE2_DOTALL | PCRE2_ANCHORED |
                            (extent == Extent::kWhole ? PCRE2_ENDANCHORED : 0);
+  const std::string text = with_posix_classes(expression);
   int error = 0;
   PCRE2_SIZE offset = 0;
-  pcre2_code* code =
-      pcre2_compile(start_of(expression), expression.size(), options, &error, &offset, nullptr);
+  pcre2_code* code = pcre2_compile(start_of(text), text.size(), options, &error, &offset, nullptr);
   if (code == nullptr) return std::nullopt;
   Pattern pattern;
   pattern.code_ = own(code, pcre2_code_free);

@@ -70,13 +70,9 @@ std::string encode(const std::wstring& letters) {
   return "xn--" + out;
 }
 
-}  // namespace
-
-std::string normalize_host(const std::string& host) {
+std::string fold(const std::string& host) {
   constexpr auto kNameprep =
       UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE;
-  constexpr size_t kMostHostBytes = 4 * kMostLabelBytes;
-  if (host.size() > kMostHostBytes) return host;
   utf8proc_uint8_t* mapped = nullptr;
   const utf8proc_ssize_t bytes =
       utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(host.data()), std::ssize(host), &mapped,
@@ -85,6 +81,19 @@ std::string normalize_host(const std::string& host) {
   const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(mapped, &std::free);
   if (bytes < 0) return host;
   return boost::algorithm::replace_all_copy(std::string(mapped, mapped + bytes), "\u3002", ".");
+}
+
+}  // namespace
+
+std::string normalize_host(const std::string& host, bool folds_all) {
+  if (host.size() > 4 * kMostLabelBytes) return host;
+  if (folds_all) return fold(host);
+  for (const std::string kept : {"\u00df", "\u03c2", "\u200c", "\u200d"}) {
+    if (const size_t at = host.find(kept); at != std::string::npos)
+      return normalize_host(host.substr(0, at), false) + kept +
+             normalize_host(host.substr(at + kept.size()), false);
+  }
+  return fold(host);
 }
 
 std::string to_punycode(std::string_view label) {

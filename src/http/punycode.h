@@ -5,9 +5,9 @@
 
 namespace prefixsort {
 
-// Folds case and normalises, as RFC 3491 does: "Straße。ORG" gives "strasse.org". A name that is too long or
-// not UTF-8 is returned as it is.
-std::string normalize_host(const std::string& host);
+// Folds case and normalises. With `folds_all` it does so as RFC 3491 does: "Straße。ORG" gives "strasse.org".
+// Otherwise ß, ς and joiners stay, as in browsers. A name that is too long or not UTF-8 is returned as it is.
+std::string normalize_host(const std::string& host, bool folds_all);
 
 // One label of such a name as DNS has it: "bücher" gives "xn--bcher-kva" (RFC 3492). A label that is ASCII,
 // too long or not UTF-8 is returned as it is.

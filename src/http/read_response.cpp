@@ -63,7 +63,7 @@ class PieceWriter : public ReadResponse {
   // hours.
   bool look_up_from_work() {
     const int64_t now_ms = steady_ms();
-    if (now_ms < next_look_ms_) return false;
+    if (std::this_thread::get_id() != thread_ || now_ms < next_look_ms_) return false;
     next_look_ms_ = now_ms + kLookEveryMs;
     if (now_ms - sent_ms_ > kQuietMs && connection_.has_client_left()) throw ClientGone("it has hung up");
     return true;
@@ -94,8 +94,9 @@ class PieceWriter : public ReadResponse {
 
   HttpConnection& connection_;
   bool is_long_ = false;
-  std::atomic<int64_t> next_look_ms_ = 0;
-  std::atomic<int64_t> sent_ms_ = steady_ms();
+  const std::thread::id thread_ = std::this_thread::get_id();
+  int64_t next_look_ms_ = 0;
+  int64_t sent_ms_ = steady_ms();
   ResponseHead head_;
   std::string rest_;
 };
@@ -159,9 +160,7 @@ class LookupResponse final : public PieceWriter {
  private:
   void watch(ReadStep step) override {
     if (step != ReadStep::kGoOn) throw MustWait(step);
-    if (look_up_from_work() && std::this_thread::get_id() == thread_ &&
-        thread_cpu_ms() - cpu_ms_ > kMostLookupCpuMs)
-      throw TooLarge();
+    if (look_up_from_work() && thread_cpu_ms() - cpu_ms_ > kMostLookupCpuMs) throw TooLarge();
   }
 
   void take(std::string_view piece) override {
@@ -174,7 +173,6 @@ class LookupResponse final : public PieceWriter {
   }
 
   Gateway& gateway_;
-  const std::thread::id thread_ = std::this_thread::get_id();
   const uint64_t cpu_ms_ = thread_cpu_ms();
   ResponseSpool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
@@ -197,7 +195,7 @@ bool serve_lookup(const ApiCall& call, const std::function<void(ReadResponse&)>&
              call.names[0]);
       }
     }
-    if (!stay) stay = call.gateway.take_long_stay();
+    if (!stay) stay = call.gateway.take_waiting_place();
     std::this_thread::sleep_for(std::chrono::milliseconds(kRetryMs));
   }
 }

@@ -48,8 +48,8 @@ std::vector<std::string_view> split_keeping_empty(std::string_view text, char se
   return pieces;
 }
 
-std::string reverse_host(std::string_view escaped, bool keeps_www = false) {
-  std::string host = normalize_host(unescape_fully(escaped));
+std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_www = false) {
+  std::string host = normalize_host(unescape_fully(escaped), folds_all);
   // An address may be written as one number, or in octal.
   if (in_addr address{}; host.find_first_not_of("0123456789.") == std::string::npos &&
                          ::inet_aton(host.c_str(), &address) != 0) {
@@ -131,9 +131,11 @@ std::string_view take_until(std::string_view& text, std::string_view ends) {
 
 }  // namespace
 
-std::string java_dns_key(std::string_view host) { return reverse_host(trimmed(host, "/"), true) + ")/"; }
+std::string java_dns_key(std::string_view host) {
+  return reverse_host(trimmed(host, "/"), false, true) + ")/";
+}
 
-std::string to_surt(std::string_view url) {
+std::string to_surt(std::string_view url, bool folds_all) {
   std::string clean(trimmed(url, " \t\r\n\v\f"));
   std::erase_if(clean, [](char byte) { return byte == '\t' || byte == '\r' || byte == '\n'; });
   std::string_view rest = clean;
@@ -149,7 +151,7 @@ std::string to_surt(std::string_view url) {
     const size_t colon = std::min(host.find(':', host.starts_with('[') ? host.find(']') : 0), host.size());
     std::string_view port = host.substr(colon);
     port.remove_prefix(std::min(port.find_first_not_of(":0"), port.size()));
-    key = reverse_host(trimmed(host.substr(0, colon), "[]"));
+    key = reverse_host(trimmed(host.substr(0, colon), "[]"), folds_all);
     const bool is_usual = (scheme == "http" && port == "80") || (scheme == "https" && port == "443");
     if (!port.empty() && !is_usual) key += fmt::format(":{}", port);
   }

@@ -33,7 +33,7 @@ TEST(Surt, Canonicalises) {
       {"http://3221225991/", "7,2,0,192)/"},
       {"http://[2001:db8::1]:8080/", "2001:db8::1:8080)/"},
       {"http://Bu\u0308cher\u3002example/", "example,xn--bcher-kva)/"},
-      {"http://\uff57ww.Stra\u00dfe.o\u00adrg/", "org,strasse)/"},
+      {"http://\uff57ww.Stra\u00dfe.o\u00adrg/", "org,xn--strae-oqa)/"},
       {"http://BÜcher.example/", "example,xn--bcher-kva)/"},
       {"dns:example.org", "dns:example.org"},
   };

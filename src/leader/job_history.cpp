@@ -21,7 +21,8 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
   const pb::JobSpec& first = job.spec();
   if (first.merge() != spec.merge()) return first.merge() ? "was a merge" : "was a submit";
   nodes.resize(job.nodes());
-  const bool same_nodes = spec.input_kind() != pb::INPUT_LOCAL || spec.nodes() == first.nodes() ||
+  const bool same_nodes = spec.input_kind() != pb::INPUT_LOCAL ||
+                          (first.has_nodes() && spec.nodes() == first.nodes()) ||
                           select_nodes(nodes, spec.nodes()) == to_ids(job.local_nodes());
   const bool same_upload = first.upload_digest().empty() || spec.upload_digest().empty() ||
                            first.upload_digest() == spec.upload_digest();

@@ -86,8 +86,12 @@ void roll_back_once(Records& records, const pb::Rollback& request) {
   });
 }
 
-void check_table(const Records& records, const pb::JobSpec& spec) {
+void check_on_arrival(const Records& records, const pb::JobSpec& spec) {
   if (spec.has_conditions()) check_conditions(spec.conditions(), current_tag(records, spec.table()));
+}
+
+void check_table(const Records& records, const pb::JobSpec& spec) {
+  if (spec.has_conditions()) recheck_conditions(spec.conditions(), current_tag(records, spec.table()));
   check_expectations(records.table_or_empty(spec.table()), spec);
 }
 

@@ -13,6 +13,8 @@ pb::Ticket give_ticket(const Records& records);
 void remove_once(Records& records, const pb::Remove& request);
 void roll_back_once(Records& records, const pb::Rollback& request);
 
+// Throws kConflict unless a new request's conditions hold now, whatever jobs are ahead of it.
+void check_on_arrival(const Records& records, const pb::JobSpec& spec);
 // Throws unless the table is as the job expects, by `check_expectations` and by its conditions.
 void check_table(const Records& records, const pb::JobSpec& spec);
 // Throws kConflict if the job was meant for a table that has since been rolled back or removed.

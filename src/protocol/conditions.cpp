@@ -38,4 +38,14 @@ void check_conditions(const pb::Conditions& conditions, const std::string& tag) 
   if (fails_none_match(conditions, tag)) refuse("If-None-Match", tag);
 }
 
+void recheck_conditions(pb::Conditions conditions, const std::string& tag) {
+  const auto version_in = [](const std::string& one) {
+    return one.substr(0, one.find_first_of("-\"", one.find('-') + 1));
+  };
+  for (std::string& listed : *conditions.mutable_match()) {
+    if (version_in(listed) == version_in(tag)) listed = tag;
+  }
+  check_conditions(conditions, tag);
+}
+
 }  // namespace prefixsort

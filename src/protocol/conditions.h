@@ -14,6 +14,8 @@ std::string entity_tag(uint64_t version, uint64_t job, uint64_t hiding);
 // These throw kConflict.
 void check_match(const pb::Conditions& conditions, const std::string& tag);
 void check_conditions(const pb::Conditions& conditions, const std::string& tag);
+// For a job that has passed them once. Its output replaces no takedown, so If-Match overlooks later ones.
+void recheck_conditions(pb::Conditions conditions, const std::string& tag);
 
 bool fails_none_match(const pb::Conditions& conditions, const std::string& tag);
 

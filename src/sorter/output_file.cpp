@@ -84,7 +84,7 @@ Path draft_name_for(const Path& target) {
 
 }  // namespace
 
-OutputFile::OutputFile(const Path& path) {
+OutputFile::OutputFile(const Path& path, const Path& scratch) {
   if (path.empty()) {
     file_ = adopt(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0), "standard output");
     return;
@@ -96,7 +96,7 @@ OutputFile::OutputFile(const Path& path) {
   const Path target = follow_links(std::filesystem::absolute(path));
   if (exists && (!S_ISREG(old.st_mode) || std::filesystem::is_symlink(target))) {
     file_ = adopt(::open(path.c_str(), O_WRONLY | O_CLOEXEC), path);
-    has_old_content_ = S_ISREG(old.st_mode);
+    if (S_ISREG(old.st_mode) && old.st_size > 0) open_file_ = std::exchange(file_, File::temporary(scratch));
     return;
   }
   if (exists && ::faccessat(AT_FDCWD, target.c_str(), W_OK, AT_EACCESS) != 0) fail_to_write(path);
@@ -110,13 +110,17 @@ OutputFile::OutputFile(const Path& path) {
   }
 }
 
-bool OutputFile::overwrites_any(const std::vector<Path>& inputs) const {
-  return has_old_content_ && is_among(file_.path(), inputs);
-}
-
-void OutputFile::drop_old_content() {
-  if (std::exchange(has_old_content_, false) && ::ftruncate(file_.descriptor(), 0) != 0)
-    fail_to_write(file_.path());
+// Its room is taken first, so that a full disk leaves the old content.
+void OutputFile::copy_to_open_file(bool must_sync) const {
+  const int descriptor = open_file_.descriptor();
+  const uint64_t bytes = file_.size();
+  if (bytes > 0 && ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(bytes)) != 0 &&
+      errno != EOPNOTSUPP)
+    fail_to_write(open_file_.path());
+  for (uint64_t at = 0; at < bytes; at += kWindowBytes)
+    open_file_.write_at(at, file_.read_at(at, std::min(kWindowBytes, bytes - at)));
+  if (::ftruncate(descriptor, static_cast<off_t>(bytes)) != 0) fail_to_write(open_file_.path());
+  if (must_sync) open_file_.sync();
 }
 
 void OutputFile::open_draft(const Path& path, unsigned mode) {
@@ -142,7 +146,6 @@ void OutputFile::remove_draft() const {
 
 OutputFile::Claim OutputFile::claim(std::string_view bytes) {
   if (target_.empty()) {
-    drop_old_content();
     write_stream(file_, bytes);
     return {};
   }
@@ -193,12 +196,8 @@ void OutputFile::fill(const Claim& claim) const {
 }
 
 void OutputFile::commit(const std::vector<Path>& inputs) {
-  if (target_.empty()) {
-    const bool replaces_input = file_.size() > 0 && is_among(file_.path(), inputs);
-    drop_old_content();
-    if (replaces_input) file_.sync();
-    return;
-  }
+  if (open_file_.is_open()) copy_to_open_file(is_among(open_file_.path(), inputs));
+  if (target_.empty()) return;
   mapping_.reset();
   if (::ftruncate(file_.descriptor(), static_cast<off_t>(claimed_bytes_)) != 0) fail_to_write(file_.path());
   // Closing a descriptor is when a network file system reports a failed write.

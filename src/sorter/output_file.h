@@ -10,12 +10,12 @@
 namespace prefixsort {
 
 // Where sorted text goes. A regular file is written as a draft beside its final place and appears whole
-// or not at all. Standard output, a pipe or a device is written as it is. So is an open file that is named
-// through /dev/fd, which is emptied at the first write.
+// or not at all. Standard output, a pipe or a device is written as it is. An open file that is named
+// through /dev/fd cannot be renamed, so its draft lies in `scratch`, and is copied over it at the end.
 class OutputFile {
  public:
   // An empty path is standard output. Symbolic links are followed, and stay.
-  explicit OutputFile(const Path& path);
+  OutputFile(const Path& path, const Path& scratch);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
   ~OutputFile();
@@ -30,9 +30,6 @@ class OutputFile {
   Claim claim(std::string_view bytes);
   void fill(const Claim& claim) const;
 
-  // If so, all of them must be read before the first write.
-  bool overwrites_any(const std::vector<Path>& inputs) const;
-
   // Puts the draft in place. If it replaces one of the inputs, it is first made to survive a power cut.
   void commit(const std::vector<Path>& inputs);
 
@@ -41,18 +38,18 @@ class OutputFile {
  private:
   void open_draft(const Path& path, unsigned mode);
   void remove_draft() const;
-  void drop_old_content();
+  void copy_to_open_file(bool must_sync) const;
   void grow(uint64_t offset);
   void map(uint64_t begin);
 
   File file_;
+  File open_file_;
   Path target_;      // empty for a stream
   Path draft_name_;  // empty while the draft has none
   uint64_t claimed_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   std::shared_ptr<char> mapping_;  // from `mapped_from_` to `file_bytes_`
   uint64_t mapped_from_ = 0;
-  bool has_old_content_ = false;
   bool can_map_ = false;
   bool allocates_ahead_ = false;
 };

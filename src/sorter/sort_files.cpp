@@ -67,7 +67,7 @@ void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, c
 
 void sort_files(const SortOptions& options) {
   SharedInput input(options.inputs);
-  OutputFile output(options.output);
+  OutputFile output(options.output, options.scratch_folders.front());
   const uint64_t expected_bytes = input.expected_bytes().value_or(0);
   const uint64_t memory_bytes = working_bytes(options, expected_bytes);
   const size_t threads = input.expected_bytes()
@@ -114,11 +114,10 @@ void sort_files(const SortOptions& options) {
 
 void merge_files(const SortOptions& options) {
   SharedInput input(options.inputs);
-  OutputFile output(options.output);
+  OutputFile output(options.output, options.scratch_folders.front());
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
-  if (options.inputs.size() <= std::min(most_open, options.batch_size) &&
-      !output.overwrites_any(options.inputs)) {
+  if (options.inputs.size() <= std::min(most_open, options.batch_size)) {
     auto cursors = open_sorted(input.whole_files(), most_open, options);
     Turns turns;
     LineWriter(output, turns, 0, options.unique).write_stretch(0, MergedCursor(pointers_to(cursors)));

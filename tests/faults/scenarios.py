@@ -264,6 +264,7 @@ def rm_works_on_full_disks(bed: Testbed, client: Client) -> None:
     bed.kill(bed.nodes)
     disks = bed.root / "disks"
     tool("mount", "-t", "tmpfs", "-o", "size=500m", "small", disks)
+    bed.file.with_name("cluster.json.served").unlink()  # as the manual says, to begin again on empty disks
     client.await_everyone()
     for table in ("t", "u"):
         client.submit(table, FIRST, "shared", "--mirror", "before-commit")
