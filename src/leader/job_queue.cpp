@@ -118,12 +118,10 @@ Ids JobQueue::local_nodes(const pb::JobSpec& spec) const {
   return select_nodes(node_names(context_.world), context_.host.cluster->without_retired(spec.nodes()));
 }
 
-// Files are listed when a job starts, and by then a retired node's may have moved to any other. But a node
-// that has merely been added may have none yet.
-void JobQueue::follow_retirements(pb::JobRecord& record) const {
-  const Ids now = local_nodes(record.spec());
-  if (Ids(now.begin(), std::ranges::lower_bound(now, record.nodes())) == to_ids(record.local_nodes())) return;
-  *record.mutable_local_nodes() = to_id_set(now);
+// Files are listed when a job starts, and by then they may have moved from a retired node, or to an added
+// one.
+void JobQueue::choose_nodes(pb::JobRecord& record) const {
+  *record.mutable_local_nodes() = to_id_set(local_nodes(record.spec()));
   record.set_nodes(static_cast<uint32_t>(context_.world.nodes.size()));
 }
 
@@ -139,7 +137,7 @@ void JobQueue::start(Open& open) {
       record.base_job() == 0 && record.sequence() != 0 && !begun ? tables_.choose_base(spec) : 0;
   const bool is_changed = base != 0 || record.unstarted();
   try {
-    if (record.unstarted()) follow_retirements(record);
+    if (record.unstarted()) choose_nodes(record);
   } catch (const Error& error) {
     return end_unstarted(open.job, pb::JOB_FAILED, error.what());
   }
@@ -267,6 +265,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   if (const uint64_t earlier = find_request(request.spec()); earlier != 0) return accepted(earlier);
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
+  check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
   context_.memory.check(context_.memory.job_bytes(0));
   context_.records.write(Records::Change().put_job(record), {job, Counter::kLoad});
@@ -443,7 +442,8 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
 pb::JobList JobQueue::list() {
   pb::JobList list;
   for (const pb::JobRecord* record : oldest_first(context_.records)) {
-    if (record->has_spec() || record->state() == pb::JOB_LOADING)
+    const bool has_failed_upload = record->state() == pb::JOB_FAILED && !record->loading_for().empty();
+    if (record->has_spec() || record->state() == pb::JOB_LOADING || has_failed_upload)
       *list.add_jobs() = view(record->id(), false);
   }
   return list;

@@ -63,7 +63,7 @@ class JobQueue {
   void check_expected_version(const pb::JobRecord& record, const pb::JobSpec& spec) const;
   void check_memory(const pb::JobSpec& spec, const pb::Dataset& upload);
   Ids local_nodes(const pb::JobSpec& spec) const;
-  void follow_retirements(pb::JobRecord& record) const;
+  void choose_nodes(pb::JobRecord& record) const;
   void start(Open& open);
   void start_jobs();
   Open* find_open(uint64_t job);
