@@ -1,5 +1,7 @@
 """Files that several nodes can see are read once, or the job says why it cannot tell."""
 
+import gzip
+
 from sorted_keys import read, submit
 
 
@@ -19,3 +21,17 @@ def test_local_files_that_all_nodes_see_are_read_once(make_cluster):
         words = ["--local", cluster.inputs / "{node}-*", "--local", cluster.inputs / "day-0"]
         done = cluster.run(command, "t", *words, check=False)
         assert done.returncode == 1 and b"would both read" in done.stderr
+
+
+def test_a_retry_may_send_the_same_lines_another_way(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3)
+    submit(cluster, "t", keys=[b"a"])
+    (tmp_path / "plain").write_bytes(b"b\n")
+    (tmp_path / "packed").write_bytes(gzip.compress(b"b\n"))
+    merge = ["merge", "t", "--request-id", "night"]
+    cluster.run(*merge, tmp_path / "plain")
+    cluster.run(*merge, stdin=b"b\n")
+    cluster.run(*merge, tmp_path / "packed")
+    (tmp_path / "plain").write_bytes(b"c\n")
+    assert b"other input" in cluster.run(*merge, tmp_path / "plain", check=False).stderr
+    assert read(cluster, "t") == [b"a", b"b"]

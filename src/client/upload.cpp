@@ -188,13 +188,24 @@ void Upload::list_files(const pb::FileDigests& digests) {
 }
 
 void Upload::store_files(const std::vector<FixedFile>& inputs, UploadOptions options) {
-  if (!spec_.request_id().empty())
-    run_or_fail([&] { spec_.set_upload_digest(digest_files(inputs, options.threads)); });
-  if (is_repeat()) return;
+  if (is_repeat()) {
+    spec_.set_upload_digest(digest_files(inputs, options.threads));
+    try {
+      begin_load(client_, new_job_, spec_);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kTaken) throw;
+      spec_.clear_upload_digest();
+      store(open_fixed(inputs), options);
+    }
+    return;
+  }
   NewFiles files;
   run_or_fail([&] {
     fetch_base();
     files = find_new_files(base_, inputs, options.threads);
+    // Input is known by its lines, however it comes, unless some of them are never unpacked.
+    if (!spec_.request_id().empty() && files.base_job != 0)
+      spec_.set_upload_digest(digest_files(inputs, options.threads));
   });
   submit_.set_base_job(files.base_job);
   options.reading.secret = choose_lineage();
