@@ -56,7 +56,7 @@ void JobFiles::add(NodeId node, const pb::FileInfo& info) {
   if (name.kind() == pb::KIND_SOURCE) {
     if (!sources.contains(name.id())) {
       ++inputs_version;
-      if (!attempts.empty()) ++sources_removed;
+      if (!attempts.empty()) ++sources_changed;
     }
     sources[name.id()] = info.source();
   } else if (name.kind() == pb::KIND_CHUNK) {
@@ -83,7 +83,7 @@ void JobFiles::remove(NodeId node, const pb::FileName& name) {
   ++version;
   if (name.kind() == pb::KIND_SOURCE) {
     ++inputs_version;
-    sources_removed += sources.erase(name.id());
+    sources_changed += sources.erase(name.id());
   } else if (name.kind() == pb::KIND_CHUNK) {
     ++inputs_version;
     std::erase(chunks[name.id()], node);

@@ -41,7 +41,7 @@ struct JobFiles {
   uint64_t version = 1;
   uint64_t inputs_version = 1;  // rises when sources or chunks come or go
   // Rises when a source goes, or comes once a range may rest on it: its node may have taken it back.
-  uint64_t sources_removed = 0;
+  uint64_t sources_changed = 0;
   std::vector<uint32_t> changed_ranges;  // taken by whoever follows the job
 };
 

@@ -53,7 +53,7 @@ Assessment assess_copies(const World& world, const std::vector<NodeId>& holders)
 }
 
 const SafetyJudge::SourceSurvey& SafetyJudge::survey(const pb::IdSet& source_set) {
-  const std::pair versions(world_.version, files_.sources_removed);
+  const std::pair versions(world_.version, files_.sources_changed);
   if (std::exchange(surveyed_versions_, versions) != versions) source_sets_.clear();
   const auto [entry, fresh] =
       source_sets_.try_emplace(Ids(source_set.stretches().begin(), source_set.stretches().end()));

@@ -93,7 +93,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   if (job_.now_ms() - unsafe_ms_ > kCopyStallMs && unsynced_sources() > 0 &&
       unsynced_sources() <= (job_.files.sources.size() + 3) / 4)
     judge_.count_only_synced_runs();
-  const std::tuple versions(job_.world.version, job_.files.sources_removed,
+  const std::tuple versions(job_.world.version, job_.files.sources_changed,
                             job_.may_use_base() ? job_.base->version.files_version() : 0, awaits_input_,
                             judge_.counts_only_synced_runs());
   std::set<uint32_t> numbers = std::exchange(to_review_, {});
