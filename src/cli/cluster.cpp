@@ -2,6 +2,7 @@
 
 #include "base/size.h"
 #include "catalog/founding.h"
+#include "catalog/moved_members.h"
 #include "cli/arguments.h"
 #include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"
@@ -93,7 +94,7 @@ std::string notes_on(const Json& node, const Json& leader) {
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 
-void print_survey(const Json& survey, bool is_refused) {
+void print_survey(const Json& survey, bool is_explained) {
   constexpr std::string_view kRow = "{:<8} {:<8} {:<22} {:<6} {:>8} {:>10}  {}\n";
   const auto print = [&](const std::string& name, const Json& row, const std::string& stored,
                          const std::string& notes) {
@@ -115,7 +116,7 @@ void print_survey(const Json& survey, bool is_refused) {
     if (node["foreign_folder"])
       fmt::print(stderr, "{} of {} belongs to another catalogue: {}.\n", node["dir"].get<std::string>(),
                  node["name"].get<std::string>(), kForeignFolderAdvice);
-  if (survey["leader"].is_null() && !is_refused)
+  if (survey["leader"].is_null() && !is_explained)
     fmt::print(stderr,
                "No node leads. That takes most etcd members and most keepers to be up. If some are gone for "
                "good, run `prefixsort cluster recover --without NODES`.\n");
@@ -130,7 +131,10 @@ void define_status(CLI::App& parent) {
     const std::optional<std::string> refusal =
         survey["leader"].is_null() ? find_refusal(cluster) : std::nullopt;
     if (refusal) fmt::print(stderr, "Nodes that are shown as down may be running: {}.\n", *refusal);
-    if (as_json->count() == 0) return print_survey(survey, refusal.has_value());
+    const std::optional<std::string> moved =
+        survey["leader"].is_null() ? explain_moved_members(cluster) : std::nullopt;
+    if (moved) fmt::print(stderr, "{}.\n", *moved);
+    if (as_json->count() == 0) return print_survey(survey, refusal || moved);
     fmt::print("{}\n", survey.dump(2));
   });
 }

@@ -26,6 +26,9 @@ def show(control):
             c.install(i)
     c.start(*range(4))
     if not control and wait(lambda: "cluster init" in c.attempt("ls", timeout=8)[2], 30):
+        said = c.attempt("cluster", "status")[2]
+        if "cluster init" not in said or "recover" in said:
+            return True, f"status gives other advice: {said}"
         c.stop(*range(4))
         for folder in glob.glob(c.data + "/etcd-*"):
             shutil.rmtree(folder)
