@@ -5,10 +5,10 @@
 **Cause.** Draining a node that is down retired it just as `--retire` does, and did so before the drain had succeeded.
 
 **Fix.** Such a node is retired only once the drain has succeeded, and the file notes `retired_while_down`. While it is up, a `--local` job or load that would leave it out
-fails, and asks for `drain --undo` or `drain --retire`.
+fails, and asks for `drain --undo` or `drain --retire`. At first only the submission checked that, and a later tester showed a queued night that left the node out. The start now checks too.
 
 **Rejected.** Reading its files again unasked. The manual tells the operator to move them to another node, so their keys might come twice.
 
-**Tests.** The case `operator/returned-node-stays-retired`; `tests/test_cluster_file.py` has `merge`, `load` and a drain that fails.
+**Tests.** The cases `operator/returned-node-stays-retired` and `queued-night-omits-returned-node`; `tests/test_cluster_file.py` has `merge`, `load` and a drain that fails.
 
 **Cost.** A night may fail until someone decides. A file of 0.6.0 does not say why a node was retired, so those stay retired.

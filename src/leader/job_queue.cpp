@@ -115,6 +115,7 @@ void JobQueue::check_memory(const pb::JobSpec& spec, const pb::Dataset& upload) 
 
 // A node that is down or drained may have files too, so only the user can leave it out or retire it.
 Ids JobQueue::local_nodes(const pb::JobSpec& spec) const {
+  context_.host.cluster->refuse_returned(spec.nodes(), [&](NodeId node) { return context_.world.up(node); });
   return select_nodes(node_names(context_.world), context_.host.cluster->without_retired(spec.nodes()));
 }
 
@@ -363,8 +364,6 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
         record.add_more_chunks_jobs(load);
     }
   } else if (spec.input_kind() == pb::INPUT_LOCAL) {
-    context_.host.cluster->refuse_returned(spec.nodes(),
-                                           [&](NodeId node) { return context_.world.up(node); });
     *record.mutable_local_nodes() = to_id_set(local_nodes(spec));
     record.set_unstarted(true);
   } else if (spec.input_kind() != pb::INPUT_SHARED) {
