@@ -17,8 +17,9 @@ constexpr int kVersion = 1;
 constexpr int64_t kLeaseSeconds = 4;
 // We stop trusting the lease a little before etcd does, in case its clock runs faster.
 constexpr int64_t kTrustedMs = kLeaseSeconds * 1000 - 100;
-constexpr std::chrono::milliseconds kRenewalGap{500};
+constexpr int64_t kRenewalGapMs = 500;
 constexpr int64_t kPatienceMs = 2000;
+constexpr int64_t kQuorumPatienceMs = 2 * kPatienceMs;  // for twice the round trips
 constexpr int64_t kResignMs = 500;
 
 std::string leader_key() { return to_base64(kEtcdLeaderKey); }
@@ -91,11 +92,14 @@ Lease::Lease(EtcdAccess& access, NodeId self, const Grant& first)
     : etcd_(access),
       self_(self),
       first_id_(first.id),
-      raft_terms_{{first.id, first.raft_term}},
+      grants_{{first.id, first}},
       id_(first.id),
-      good_until_ms_(first.asked_ms + kTrustedMs) {
-  for (size_t member = 0; member < access.addresses.size(); ++member)
-    renewers_.emplace_back([this, &access, member] { renew_until_ended(access, member); });
+      good_until_ms_(first.asked_ms + kTrustedMs),
+      led_until_ms_(good_until_ms_) {
+  for (size_t member = 0; member < access.addresses.size(); ++member) {
+    for (const Step step : {&Lease::renew, &Lease::confirm})
+      threads_.emplace_back([=, this, &access] { repeat_until_ended(access, member, step); });
+  }
   member_ = access.preferred;
   etcd_.member_serves(member_, kResignMs);
 }
@@ -117,6 +121,13 @@ Lease::~Lease() {
 bool Lease::holds() const {
   const std::scoped_lock lock(mutex_);
   return boot_ms() < good_until_ms_;
+}
+
+std::function<bool()> Lease::proof() const {
+  return [this, now_ms = boot_ms()] {
+    const std::scoped_lock lock(mutex_);
+    return now_ms < led_until_ms_;
+  };
 }
 
 bool Lease::falters() const {
@@ -143,15 +154,15 @@ void Lease::announce(EtcdClient& etcd, uint64_t epoch) const {
 }
 
 // On a saturated link one lost packet can hold a connection up for seconds, and a new one costs several
-// round trips. So the lease is renewed through every member at once, each on a connection that is kept.
-void Lease::renew_until_ended(EtcdAccess& access, size_t member) {
+// round trips. So each step goes through every member at once, each on a connection that is kept.
+void Lease::repeat_until_ended(EtcdAccess& access, size_t member, Step step) {
   try {
     for (EtcdClient etcd(access);;) {
-      const auto next = std::chrono::steady_clock::now() + kRenewalGap;
+      const auto next = std::chrono::steady_clock::now() + std::chrono::milliseconds(kRenewalGapMs);
       try {
-        renew(etcd, member);
+        (this->*step)(etcd, member);
       } catch (const Error& error) {
-        if (error.fault() != Fault::kUnreachable) throw;
+        if (error.fault() == Fault::kStale) throw;
       }
       if (!holds()) fail(Fault::kStale, "the lease ran out");
       std::unique_lock lock(mutex_);
@@ -162,24 +173,39 @@ void Lease::renew_until_ended(EtcdAccess& access, size_t member) {
   }
 }
 
-// etcd's leader answers a keep-alive from its own memory, even if it was deposed and has not noticed. So
-// neither its yes nor its no counts by itself. A read through a quorum tells who has the key, and whether
-// etcd has held an election since the lease was granted.
+// etcd's leader answers from its own memory, even if it was deposed and has not noticed. So its no ends
+// nothing, and its yes is only enough to go on with work that etcd or the epoch fences.
 void Lease::renew(EtcdClient& etcd, size_t member) {
   const int64_t asked_ms = boot_ms();
   const uint64_t id = current_id();
   const Json kept = etcd.call_member(member, "lease/keepalive", {{"ID", std::to_string(id)}}, kPatienceMs);
-  if (!holds()) return;
-  const Json read = etcd.call_member(member, "kv/range", {{"key", leader_key()}}, kPatienceMs);
-  const uint64_t bound_id = read.contains("kvs") ? number_field(read["kvs"].at(0), "lease") : 0;
+  if (number_field(kept.at("result"), "TTL") == 0) return;
+  const std::scoped_lock lock(mutex_);
+  int64_t& renewed_ms = grants_.at(id).asked_ms;
+  renewed_ms = std::max(renewed_ms, asked_ms);
+  if (boot_ms() < good_until_ms_) good_until_ms_ = std::max(good_until_ms_, asked_ms + kTrustedMs);
+}
+
+// A read through a quorum shows who has the key. If etcd has held no election since the lease was granted, it
+// also shows that the renewals before it reached etcd's true leader.
+void Lease::confirm(EtcdClient& etcd, size_t member) {
   std::unique_lock lock(mutex_);
-  if (!raft_terms_.contains(bound_id)) fail(Fault::kStale, "the lease ran out");
-  const uint64_t granted_in = raft_terms_.at(bound_id);
-  if (granted_in > raft_terms_.at(id_)) id_ = bound_id;  // the answer to `replace` was lost, or is late
+  const Grant before = grants_.at(id_);
   lock.unlock();
-  if (raft_term_of(read) > granted_in) return replace(etcd, member, bound_id, raft_term_of(read));
-  if (raft_term_of(read) == granted_in && bound_id == id && number_field(kept.at("result"), "TTL") > 0)
-    trust(id, asked_ms);
+  const int64_t asked_ms = boot_ms();
+  const Json read = etcd.call_member(member, "kv/range", {{"key", leader_key()}}, kQuorumPatienceMs);
+  const uint64_t id = read.contains("kvs") ? number_field(read["kvs"].at(0), "lease") : 0;
+  const uint64_t raft_term = raft_term_of(read);
+  lock.lock();
+  if (!grants_.contains(id)) fail(Fault::kStale, "the lease ran out");
+  const uint64_t granted_in = grants_.at(id).raft_term;
+  if (granted_in > grants_.at(id_).raft_term) id_ = id;
+  const bool is_renewed = id == before.id && raft_term == granted_in;
+  led_until_ms_ = std::max({led_until_ms_, asked_ms, is_renewed ? before.asked_ms + kTrustedMs : 0});
+  lock.unlock();
+  // Over a slow link a new lease could run out before its first renewal.
+  if (raft_term > granted_in && boot_ms() - asked_ms < kRenewalGapMs && holds())
+    replace(etcd, member, id, raft_term);
 }
 
 // A deposed leader of etcd sees no more renewals, and may still revoke the leases that it knew, whatever its
@@ -188,20 +214,16 @@ void Lease::replace(EtcdClient& etcd, size_t member, uint64_t old_id, uint64_t r
   const int64_t asked_ms = boot_ms();
   const uint64_t id =
       number_field(etcd.call_member(member, "lease/grant", {{"TTL", kLeaseSeconds}}, kPatienceMs), "ID");
-  {
-    const std::scoped_lock lock(mutex_);
-    raft_terms_[id] = raft_term;
-  }
-  if (!holds()) return;
+  if (boot_ms() - asked_ms >= kRenewalGapMs || !holds()) return;
+  std::unique_lock lock(mutex_);
+  grants_[id] = {id, raft_term, asked_ms};
+  lock.unlock();
   const Json request = {{"compare", Json::array({leader_lease_is(old_id)})},
                         {"success", Json::array({rebind(leader_key(), id), rebind(holder_key(), id)})}};
-  if (etcd.call_member(member, "kv/txn", request, kPatienceMs).value("succeeded", false)) trust(id, asked_ms);
-}
-
-void Lease::trust(uint64_t id, int64_t asked_ms) {
-  const std::scoped_lock lock(mutex_);
-  if (raft_terms_.at(id) > raft_terms_.at(id_)) id_ = id;
-  if (boot_ms() < good_until_ms_) good_until_ms_ = std::max(good_until_ms_, asked_ms + kTrustedMs);
+  if (!etcd.call_member(member, "kv/txn", request, kPatienceMs).value("succeeded", false)) return;
+  lock.lock();
+  if (raft_term > grants_.at(id_).raft_term) id_ = id;
+  led_until_ms_ = std::max(led_until_ms_, asked_ms + kTrustedMs);
 }
 
 uint64_t Lease::current_id() const {

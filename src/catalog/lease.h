@@ -30,14 +30,14 @@ class Lease {
   struct Grant {
     uint64_t id = 0;
     uint64_t raft_term = 0;  // etcd's, read before the lease was asked for
-    int64_t asked_ms = 0;
+    int64_t asked_ms = 0;    // for it, or for its latest renewal
   };
 
   Lease(EtcdAccess& access, NodeId self, const Grant& first);
   ~Lease();
 
   bool holds() const;
-  std::function<bool()> proof() const { return while_held(); }  // see Catalog::Term
+  std::function<bool()> proof() const;  // see Catalog::Term
   bool falters() const;
   EtcdClient::KeepTrying while_held() const {
     return [this] { return holds(); };
@@ -50,10 +50,12 @@ class Lease {
   void announce(EtcdClient& etcd, uint64_t epoch) const;
 
  private:
-  void renew_until_ended(EtcdAccess& access, size_t member);
+  using Step = void (Lease::*)(EtcdClient& etcd, size_t member);
+
+  void repeat_until_ended(EtcdAccess& access, size_t member, Step step);
   void renew(EtcdClient& etcd, size_t member);
+  void confirm(EtcdClient& etcd, size_t member);
   void replace(EtcdClient& etcd, size_t member, uint64_t old_id, uint64_t raft_term);
-  void trust(uint64_t id, int64_t asked_ms);
   uint64_t current_id() const;
 
   EtcdClient etcd_;    // kept connected: a link that is too bad to lead over is too bad for a handshake
@@ -62,10 +64,11 @@ class Lease {
   const uint64_t first_id_;
   mutable std::mutex mutex_;
   std::condition_variable ended_;
-  std::map<uint64_t, uint64_t> raft_terms_;  // of every lease that was granted to us, by its id
-  uint64_t id_;                              // the latest that is known to have held the keys
+  std::map<uint64_t, Grant> grants_;  // all that may have held the keys, by id
+  uint64_t id_;                       // the latest that is known to have held the keys
   int64_t good_until_ms_;
-  std::vector<std::jthread> renewers_;  // one for each member
+  int64_t led_until_ms_;               // no other node can have the key before then
+  std::vector<std::jthread> threads_;  // two for each member
 };
 
 }  // namespace prefixsort

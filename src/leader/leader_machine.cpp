@@ -102,6 +102,8 @@ void LeaderMachine::turn(int64_t now_ms) {
   if (!context_.registry.assembled()) return;
   if (now_ms >= next_weighing_ms_) weigh_memory(now_ms);
   for (Mailbox::Event& event : std::exchange(deferred_, {})) mailbox_->post(std::move(event));
+  for (; !unproven_.empty() && unproven_.front().first(); unproven_.pop_front())
+    mailbox_->post(std::move(unproven_.front().second));
   jobs_.advance(now_ms);
   check_term();
   jobs_.answer_watchers(now_ms);
@@ -121,6 +123,14 @@ void LeaderMachine::serve(const pb::Request& request, const std::shared_ptr<Inco
     deferred_.emplace_back([this, request, call] { serve(request, call); });
     return;
   }
+  if (auto proof = context_.records.term().proof(); !proof()) {
+    unproven_.emplace_back(std::move(proof), [this, request, call] { dispatch(request, call); });
+    return;
+  }
+  dispatch(request, call);
+}
+
+void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<Incoming>& call) {
   const auto answer = [&](const auto& work) { answer_or_refuse(*call, work); };
   const auto hand_over = [&](const auto& work) {
     try {

@@ -40,6 +40,7 @@ class LeaderMachine {
   void turn(int64_t now_ms);
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);
+  void dispatch(const pb::Request& request, const std::shared_ptr<Incoming>& call);
   void pin(uint64_t job);
   pb::BaseFiles offer_base_files(const pb::JobSpec& spec);
 
@@ -51,6 +52,8 @@ class LeaderMachine {
   JobQueue jobs_{context_, tables_};
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
+  // Requests that wait for their term's proof, oldest first.
+  std::deque<std::pair<std::function<bool()>, Mailbox::Event>> unproven_;
   int64_t next_expiry_ms_ = 0;
   int64_t next_weighing_ms_ = 0;
 };
