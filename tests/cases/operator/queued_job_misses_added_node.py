@@ -29,7 +29,7 @@ def show(control):
     os.makedirs(f"{ROOT}/in/n3")
     os.rename(f"{ROOT}/in/n0/moved.txt", f"{ROOT}/in/n3/moved.txt")
     job = job or night()
-    if c.json("job", "status", job)["state"] != "queued":
+    if c.json("job", "status", job, "--json")["state"] != "queued":
         raise RuntimeError("the job has started")
     ahead.communicate(b"a\n")
     if c.attempt("job", "wait", job)[0] != 0:
