@@ -118,7 +118,7 @@ void EtcdClient::count_bytes(Charge charge) {
   const auto [sent, received] = connection_->take_wire_bytes();
   wire_bytes_ += sent + received;
   if (access_.meter == nullptr) return;
-  access_.meter->count_sent(charge, sent);
+  access_.meter->count_sent_to_etcd(charge, sent);
   access_.meter->count_received(charge, Peer{}, received);
 }
 

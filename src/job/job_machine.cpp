@@ -43,7 +43,7 @@ void JobMachine::watch_nodes() {
   const bool had_looked = next_poll_ms_ != 0;
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     const NodeView& view = job_.world.nodes[node];
-    if (node < job_.record.nodes() && view.started_ms > job_.submitted_ms) job_.crashed.insert(node);
+    if (node < job_.record.nodes() && job_.world.has_restarted(node, job_.record)) job_.crashed.insert(node);
     if (view.up) {
       absences_.erase(node);
       job_.awaited.erase(node);
@@ -92,7 +92,8 @@ std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
   std::set<NodeId> nodes = job_.crashed;
   for (NodeId node = 0; node < job_.record.nodes(); ++node) {
     const NodeView& view = job_.world.nodes.at(node);
-    if (view.started_ms > job_.submitted_ms || (at_verdict && !view.up && !view.drained)) nodes.insert(node);
+    if (job_.world.has_restarted(node, job_.record) || (at_verdict && !view.up && !view.drained))
+      nodes.insert(node);
   }
   return nodes;
 }

@@ -39,7 +39,6 @@ struct JobSetting {
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
   uint64_t keepers = 0;
-  int64_t submitted_ms = 0;  // on the world's clock
   bool inherited = false;    // an earlier leader may have started it
   std::set<NodeId> crashed;  // restarted, or silent for all of its patience; any one lifts the bound
 

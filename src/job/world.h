@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -21,9 +22,9 @@ struct NodeView {
   bool up = false;
   bool drained = false;
   bool disk_failed = false;
-  uint64_t admitted_version = 0;   // of the world, when it last came up
-  int64_t started_ms = INT64_MIN;  // its latest process began no earlier than this
+  uint64_t admitted_version = 0;  // of the world, when it last came up
   // These change without a new version.
+  uint64_t incarnation = 0;  // that it was last heard from in, if ever
   NodeId waiting_on = kNoNode;
   NodeId cut_from = kNoNode;
   unsigned waiting_ranges = 0;  // that only a few origins hold up
@@ -49,6 +50,20 @@ struct World {
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool keeps(NodeId node) const { return node < nodes.size() && nodes[node].keeps(); }
+  bool has_restarted(NodeId node, const pb::JobRecord& since) const {
+    const uint64_t then = std::cmp_less(node, since.lives_size()) ? since.lives(static_cast<int>(node)) : 0;
+    const uint64_t now = nodes.at(node).incarnation;
+    return then != 0 && now != 0 && then != now;
+  }
+  // Gives the record each node's present life, unless it has an earlier one.
+  void note_lives(pb::JobRecord& record) const {
+    while (std::cmp_less(record.lives_size(), nodes.size())) record.add_lives(0);
+    auto life = record.mutable_lives()->begin();
+    for (const NodeView& view : nodes) {
+      if (*life == 0) *life = view.incarnation;
+      ++life;
+    }
+  }
   uint32_t machine(NodeId node) const { return node < nodes.size() ? nodes[node].machine : UINT32_MAX; }
 };
 

@@ -7,6 +7,9 @@
 namespace prefixsort {
 namespace {
 
+// Bookkeeping is entered as one more life of each node, which no round of counts ever names.
+constexpr uint64_t kBookkeeping = UINT64_MAX;
+
 using Numbers = google::protobuf::RepeatedField<uint64_t>;
 
 template <typename Combine>
@@ -29,6 +32,7 @@ void merge_life(pb::NodeCounts& into, const pb::NodeCounts& from) {
   into.set_messages(larger(into.messages(), from.messages()));
   into.set_sample_bytes(larger(into.sample_bytes(), from.sample_bytes()));
   into.set_repeated_bytes(larger(into.repeated_bytes(), from.repeated_bytes()));
+  into.set_etcd_bytes(larger(into.etcd_bytes(), from.etcd_bytes()));
 }
 
 void add_answer(Round& round, pb::Counts counts) {
@@ -42,30 +46,39 @@ void add_answer(Round& round, pb::Counts counts) {
   round.answers.push_back(counts);  // a copy, since a cleared list keeps its memory
 }
 
-// Bookkeeping is entered as one more life of each node, which no round of counts ever names.
+// Those that are down, or have had another life during the job. Once that is over, its report has the lives.
+Ids lost_nodes(const LeaderContext& context, const pb::JobRecord& job) {
+  const World& world = context.world;
+  std::set<NodeId> lost;
+  for (NodeId node = 0; node < world.nodes.size(); ++node) {
+    if (!world.up(node) || world.has_restarted(node, job)) lost.insert(node);
+  }
+  const pb::Report report = context.records.get<pb::Report>("report", job.id()).value_or(pb::Report());
+  for (const pb::NodeCounts& life : report.nodes()) {
+    if (world.up(life.node()) && life.incarnation() != kBookkeeping &&
+        life.incarnation() != world.nodes[life.node()].incarnation)
+      lost.insert(life.node());
+  }
+  return {lost.begin(), lost.end()};
+}
+
 void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, Traffic>& by_peer) {
-  constexpr uint64_t kIncarnation = UINT64_MAX;
   std::map<NodeId, pb::NodeCounts*> entries;
   for (pb::NodeCounts& counts : *report.mutable_nodes()) {
-    if (counts.incarnation() == kIncarnation) entries[counts.node()] = &counts;
+    if (counts.incarnation() == kBookkeeping) entries[counts.node()] = &counts;
   }
   const auto add = [&](NodeId node, const ByteCounts& sent, const ByteCounts& received) {
     pb::NodeCounts*& entry = entries[node];
     if (entry == nullptr) entry = report.add_nodes();
     entry->set_node(node);
-    entry->set_incarnation(kIncarnation);
+    entry->set_incarnation(kBookkeeping);
     combine(*entry->mutable_sent(), {sent.begin(), sent.end()}, std::plus());
     combine(*entry->mutable_received(), {received.begin(), received.end()}, std::plus());
   };
   for (const auto& [peer, traffic] : by_peer) {
     add(leader, traffic.sent, traffic.received);
-    if (peer != kNoNode) {
-      add(peer, traffic.received, traffic.sent);
-      continue;
-    }
-    for (size_t at = 0; at < kCounters; ++at) {
-      report.set_etcd_bytes(report.etcd_bytes() + traffic.sent[at] + traffic.received[at]);
-    }
+    if (peer != kNoNode) add(peer, traffic.received, traffic.sent);
+    report.set_etcd_bytes(report.etcd_bytes() + traffic.to_etcd);
   }
 }
 
@@ -90,18 +103,22 @@ void merge_counts(pb::Report& report, const Round& round) {
       if (!known) lives[peer_of(earlier)].set_lost(true);
     }
   }
+  uint64_t etcd_bytes = report.etcd_bytes();  // with those of the bookkeeping, which are in no life's
+  for (const auto& [peer, counts] : lives) etcd_bytes += counts.etcd_bytes();
+  for (const pb::NodeCounts& before : report.nodes()) etcd_bytes -= before.etcd_bytes();
+  report.set_etcd_bytes(etcd_bytes);
   report.clear_nodes();
   for (auto& [peer, counts] : lives) *report.add_nodes() = std::move(counts);
 }
 
 void name_unknown(const LeaderContext& context, pb::Report& report, const Round& round,
                   const pb::JobRecord& job) {
-  const int64_t since_ms = context.host.steady_ms() - (context.host.unix_ms() - job.submitted_unix_ms());
   std::set<NodeId> sure;
   for (const pb::Counts& counts : round.answers) sure.insert(counts.own().node());
   for (NodeId node = 0; node < job.nodes(); ++node) {
     const NodeView& view = context.world.nodes[node];
-    if ((sure.contains(node) && view.started_ms <= since_ms) || (view.drained && !view.up)) continue;
+    if ((sure.contains(node) && !context.world.has_restarted(node, job)) || (view.drained && !view.up))
+      continue;
     pb::NodeCounts& unseen = *report.add_nodes();
     unseen.set_node(node);
     unseen.set_lost(true);
@@ -145,8 +162,7 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
   get.set_job(job.id());
   get.set_job_over(job_over);
   get.set_committed(job.state() == pb::JOB_COMMITTED);
-  *get.mutable_lost_nodes() =
-      to_id_set(context.registry.lost_within(context.host.unix_ms() - job.submitted_unix_ms()));
+  *get.mutable_lost_nodes() = to_id_set(lost_nodes(context, job));
   context.inventories.after_deletions(job.id(), [=, &context, done = std::move(done)] {
     std::vector<NodeId> nodes = context.registry.nodes_up();
     if (nodes.empty()) nodes.push_back(context.host.self);

@@ -83,6 +83,7 @@ pb::JobRecord JobQueue::new_record(uint64_t job) {
   record.set_id(job);
   record.set_submitted_unix_ms(context_.host.unix_ms());
   record.set_sequence(++last_sequence_);
+  context_.world.note_lives(record);
   return record;
 }
 
@@ -249,6 +250,7 @@ void JobQueue::end_unstarted(uint64_t job, pb::JobState state, const std::string
   invariant(find_run(job) == nullptr, "a job that has started ends itself");
   record.set_state(state);
   record.set_error(error);
+  record.clear_lives();
   record.set_ended_unix_ms(context_.host.unix_ms());
   context_.records.write(Records::Change().put_job(record), {job, Counter::kSort});
   loading_.erase(job);
@@ -300,6 +302,7 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
       }
       if (!shortfall.singles().empty()) return shortfall;
       record.set_state(pb::JOB_COMMITTED);
+      record.clear_lives();
       record.set_ended_unix_ms(context_.host.unix_ms());
       Records::Change change;
       change.put_job(record)
@@ -423,6 +426,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   pb::JobView view;
   *view.mutable_record() = context_.records.job(job);
   view.mutable_record()->set_state(shown_state(job));
+  view.mutable_record()->clear_lives();
   if (const JobRun* run = find_run(job)) {
     run->describe_progress(view);
     if (with_report) *view.mutable_report() = run->report();

@@ -30,6 +30,7 @@ void JobRun::advance(int64_t now_ms) {
 
 // Throws to fail the job.
 void JobRun::go_on() {
+  context_.world.note_lives(record_);  // of nodes that were late
   check_guards(std::nullopt);
   survey_.advance();
   askers_.remove_if([&](const Asker& asker) {
@@ -39,8 +40,10 @@ void JobRun::go_on() {
     return paid;
   });
   machine_.advance();
-  if (const auto& source_set = machine_.source_set(); source_set && machine_.wants_plan())
+  if (const auto& source_set = machine_.source_set(); source_set && machine_.wants_plan()) {
+    note_inputs();
     planner_.begin(*source_set);
+  }
   if (job_.failure.empty() && planner_.advance()) machine_.advance();
   record_crashes();
   for (NodeCommand& command : std::exchange(job_.commands, {}))
@@ -89,8 +92,13 @@ void JobRun::check_guards(std::optional<uint64_t> keys) {
   if (keys) check_shrinkage(spec, job_.tables.keys_of(table), *keys);
 }
 
+// What was noted for the plan stands if sources have been lost since, and no range needed them again.
 void JobRun::note_inputs() {
   const auto& sources = job_.files.sources;
+  const auto is_known = [&](uint64_t source) { return sources.contains(source); };
+  const bool is_whole = !machine_.sources().empty() && std::ranges::all_of(machine_.sources(), is_known);
+  if (!is_whole && !report_.node_inputs().empty()) return;
+  report_.clear_node_inputs();
   std::map<NodeId, pb::Report::NodeInput> inputs;
   for (const uint64_t source : machine_.sources()) {
     const auto found = sources.find(source);
@@ -186,8 +194,10 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   context_.calls.set_payer(record_.id(), nullptr);
   askers_.clear();
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
-  change.put_job(record_).put_report(record_.id(), report_);
-  report_.set_etcd_bytes(report_.etcd_bytes() + context_.records.write(change, job_.charge()));
+  pb::JobRecord ended = record_;
+  ended.clear_lives();
+  change.put_job(ended).put_report(record_.id(), report_);
+  context_.records.write(change, job_.charge());
   context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
   next_count_ms_ = context_.host.steady_ms();
   last_count_ms_ = next_count_ms_ + (2 * silence_limit_ms(record_.nodes()));

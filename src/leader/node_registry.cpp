@@ -35,21 +35,25 @@ void NodeRegistry::follow(const ClusterFile& cluster) {
   ++world_.version;
 }
 
+void NodeRegistry::set_incarnation(Peer peer) {
+  calls_.set_incarnation(peer);
+  world_.nodes[peer.node].incarnation = peer.incarnation;
+}
+
 // A frame of an earlier life may come late, so only a heartbeat shows a restart.
 void NodeRegistry::hear(Peer peer, int64_t at_ms) {
   if (peer.node >= members_.size()) return;
-  if (incarnation(peer.node) == 0) calls_.set_incarnation(peer);
+  if (incarnation(peer.node) == 0) set_incarnation(peer);
   if (incarnation(peer.node) == peer.incarnation) liveness_.hear(peer.node, at_ms);
 }
 
 void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms) {
   if (peer.node >= members_.size()) return;
   if (incarnation(peer.node) != 0 && incarnation(peer.node) != peer.incarnation) {
-    world_.nodes[peer.node].started_ms = liveness_.heard_ms(peer.node);
     liveness_.note_restart(peer.node);
     lose(peer.node, "it has restarted");
   }
-  calls_.set_incarnation(peer);
+  set_incarnation(peer);
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
@@ -73,10 +77,7 @@ void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
 }
 
 void NodeRegistry::admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms) {
-  const auto uptime_ms = static_cast<int64_t>(inventory.uptime_ms());
   NodeView& view = world_.nodes[node];
-  members_[node].started_ms = env_.steady_ms() - uptime_ms;
-  view.started_ms = std::max(view.started_ms, asked_ms - uptime_ms);
   view.up = true;
   view.overdue = false;
   gathering_ms_ = liveness_.listened_ms();
@@ -168,14 +169,6 @@ std::vector<NodeId> NodeRegistry::nodes_in_doubt(const std::vector<pb::Counts>& 
   }
   std::vector<NodeId> nodes = nodes_up();
   std::erase_if(nodes, [&](NodeId node) { return current.contains(node); });
-  return nodes;
-}
-
-Ids NodeRegistry::lost_within(int64_t age_ms) const {
-  Ids nodes;
-  for (NodeId node = 0; node < members_.size(); ++node) {
-    if (!world_.up(node) || env_.steady_ms() - members_[node].started_ms < age_ms) nodes.push_back(node);
-  }
   return nodes;
 }
 

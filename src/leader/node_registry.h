@@ -44,8 +44,6 @@ class NodeRegistry {
   }
   // When a node that was up was last lost.
   int64_t last_loss_ms() const { return last_loss_ms_; }
-  // The nodes that are down, or have started in the last `age_ms`.
-  Ids lost_within(int64_t age_ms) const;
   std::vector<NodeId> nodes_up() const;
   // Those that are up, but for the ones whose counts show that they hold just what they have listed.
   std::vector<NodeId> nodes_in_doubt(const std::vector<pb::Counts>& round) const;
@@ -57,7 +55,6 @@ class NodeRegistry {
 
  private:
   struct Member {
-    int64_t started_ms = 0;  // at the latest
     pb::Heartbeat heartbeat;
     int64_t next_check_ms = 0;  // whether its process has ended
   };
@@ -68,6 +65,7 @@ class NodeRegistry {
     NodeId needs = kNoNode;  // if none, it may need any
   };
 
+  void set_incarnation(Peer peer);
   void take_report(NodeId node, const pb::Heartbeat& heartbeat);
   void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);

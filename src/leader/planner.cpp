@@ -163,9 +163,11 @@ void Planner::store(Draft& draft) {
   const uint64_t bytes = memory.job_bytes(draft.plan->weights_size());
   memory.check(bytes);
   if (!memory.fits_now(bytes)) return;
-  job_.report.set_etcd_bytes(job_.context.records.write(
-      Records::Change().put("plan", job_.record.id(), *draft.plan), job_.charge()));
-  memory.reserve(job_.record.id(), bytes);
+  const uint64_t job = job_.record.id();
+  // A later leader cannot learn from a node that is lost what it has read.
+  job_.context.records.write(Records::Change().put("plan", job, *draft.plan).put_report(job, job_.report),
+                             job_.charge());
+  memory.reserve(job, bytes);
   job_.plan = std::move(draft.plan);
 }
 

@@ -30,7 +30,6 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
                        bool inherited) {
   const auto& cluster = context.host.cluster;
   const unsigned slots = range_slots(cluster->memory_bytes, cluster->threads, cluster->nodes.size());
-  const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
   std::vector<LoadedInput> loads;
   for (const uint64_t load : context.records.loads_of(record)) {
     if (const auto dataset = context.records.get<pb::Dataset>("chunks", load))
@@ -47,9 +46,7 @@ JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::J
           .memory_bytes = cluster->memory_bytes,
           .leader = context.host.self,
           .keepers = cluster->keepers.size(),
-          .submitted_ms = context.host.steady_ms() - (context.host.unix_ms() - record.submitted_unix_ms()),
           .inherited = inherited,
-          .crashed = {earlier.crashed().begin(), earlier.crashed().end()},
           .base = base_of(context, tables, record)};
 }
 
@@ -59,6 +56,13 @@ RunningJob::RunningJob(LeaderContext& leader_context, TableManager& table_manage
                        bool is_inherited)
     : JobSetting(setting_for(leader_context, table_manager, job, is_inherited)),
       context(leader_context),
-      tables(table_manager) {}
+      tables(table_manager) {
+  // Releases up to 0.6.0 recorded no lives, and no process of theirs is still in the cluster.
+  if (record.lives().empty()) record.mutable_lives()->Resize(static_cast<int>(record.nodes()), UINT64_MAX);
+  const pb::Report earlier = context.records.get<pb::Report>("report", record.id()).value_or(pb::Report());
+  *report.mutable_crashed() = earlier.crashed();
+  *report.mutable_node_inputs() = earlier.node_inputs();
+  crashed = {earlier.crashed().begin(), earlier.crashed().end()};
+}
 
 }  // namespace prefixsort

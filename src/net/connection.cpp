@@ -72,8 +72,11 @@ void Connection::close(const std::string& reason, Outage outage) {
   context_.throttle.forget(socket_.native_handle());
   if (metered() && outage == Outage::kBreak) ++context_.breaks;
   // Between nodes, an orderly close is left to a process that ends. A failed handshake still says why.
-  if (metered() && !context_.stopping && !(handshake_ && outage == Outage::kBreak))
+  if (metered() && !context_.stopping && !(handshake_ && outage == Outage::kBreak)) {
     forgo_orderly_close(socket_);
+    for (const auto& [charge, bytes] : written_.unsent(socket_))
+      context_.meter.count_unsent(charge, bytes, peer().node);
+  }
   close_socket(socket_);
   outbox_ = Outbox(role_);
 }
@@ -192,9 +195,13 @@ size_t Connection::write_once(std::string_view bytes) {
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
   if (result < 0) throw Error(Fault::kUnreachable, describe_errno(errno));
   outbox_.consume(result, [this](uint64_t call, Charge charge, uint64_t share) {
-    if (metered()) context_.meter.count_sent(charge, share, peer().node);
+    if (metered()) {
+      context_.meter.count_sent(charge, share, peer().node);
+      written_.add(charge, share);
+    }
     if (Reply* reply = reply_to(call)) reply->request_wire_bytes += share;
   });
+  written_.trim(socket_);
   return result;
 }
 

@@ -12,6 +12,7 @@
 #include "net/outbox.h"
 #include "net/socket.h"
 #include "net/throttle.h"
+#include "net/write_log.h"
 
 namespace prefixsort {
 
@@ -114,6 +115,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   RecordLayer records_{{}, {}};
   FrameParser parser_{role_};
   Outbox outbox_{role_};
+  WriteLog written_;
 };
 
 }  // namespace prefixsort

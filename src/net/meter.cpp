@@ -1,5 +1,6 @@
 #include "net/meter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -29,6 +30,20 @@ void Meter::count_sent(Charge charge, uint64_t bytes, NodeId to) {
   if (charge.repeated) traffic.repeated += bytes;
 }
 
+void Meter::count_sent_to_etcd(Charge charge, uint64_t bytes) {
+  const auto lock = hold();
+  count_sent(charge, bytes);
+  (charge.counter == Counter::kUpkeep ? upkeep_to_etcd_ : traffic_of(charge, kNoNode).to_etcd) += bytes;
+}
+
+void Meter::count_unsent(Charge charge, uint64_t bytes, NodeId to) {
+  const auto lock = hold();
+  Traffic& traffic = traffic_of(charge, to);
+  const auto lower = [&](uint64_t& count) { count -= std::min(count, bytes); };  // it may have been forgotten
+  lower(traffic.sent[index_of(charge.counter)]);
+  if (charge.repeated) lower(traffic.repeated);
+}
+
 void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {
   const auto lock = hold();
   total_.received[index_of(charge.counter)] += bytes;
@@ -39,6 +54,11 @@ void Meter::count_received(Charge charge, Peer from, uint64_t bytes) {
 Traffic Meter::total() const {
   const auto lock = hold();
   return total_;
+}
+
+uint64_t Meter::upkeep_to_nodes() const {
+  const auto lock = hold();
+  return total_.sent[index_of(Counter::kUpkeep)] - upkeep_to_etcd_;
 }
 
 template <typename Value>

@@ -44,6 +44,7 @@ struct Traffic {
   ByteCounts sent{};
   ByteCounts received{};
   uint64_t repeated = 0;  // of those sent
+  uint64_t to_etcd = 0;   // likewise
   bool operator==(const Traffic&) const = default;
 };
 
@@ -51,9 +52,13 @@ struct Traffic {
 class Meter {
  public:
   void count_sent(Charge charge, uint64_t bytes, NodeId to = kNoNode);
+  void count_sent_to_etcd(Charge charge, uint64_t bytes);
+  // Takes them off the job's figures. The total never falls.
+  void count_unsent(Charge charge, uint64_t bytes, NodeId to);
   void count_received(Charge charge, Peer from, uint64_t bytes);
 
-  Traffic total() const;  // since the node started
+  Traffic total() const;             // since the node started
+  uint64_t upkeep_to_nodes() const;  // likewise
   Traffic of_job(uint64_t job) const;
   // What this node has received for a job from each peer, so that a dead sender's bytes are known.
   using Senders =
@@ -76,6 +81,7 @@ class Meter {
 
   mutable std::recursive_mutex mutex_;
   Traffic total_;
+  uint64_t upkeep_to_etcd_ = 0;
   std::map<uint64_t, Traffic> jobs_;
   std::map<uint64_t, Senders> senders_;
   std::map<uint64_t, std::map<NodeId, Traffic>> bookkeeping_;

@@ -20,8 +20,8 @@ pb::NodeCounts counts_of(Peer peer, const ByteCounts& sent) {
 
 Accounts::Gauges Accounts::read_gauges() {
   const Traffic total = network_.meter().total();
-  return {total.sent[index_of(Counter::kUpkeep)], total.received[index_of(Counter::kUpkeep)],
-          process_cpu_ms(), network_.statistics().messages_sent};
+  return {network_.meter().upkeep_to_nodes(), total.received[index_of(Counter::kUpkeep)], process_cpu_ms(),
+          network_.statistics().messages_sent};
 }
 
 void Accounts::open(uint64_t job) {
@@ -33,6 +33,20 @@ void Accounts::count_samples(uint64_t job, uint64_t bytes) {
   open(job);
   const std::lock_guard lock(mutex_);
   accounts_[job].sample_bytes += bytes;
+}
+
+void Accounts::begin_range(uint64_t job, uint64_t range) {
+  open(job);
+  const std::lock_guard lock(mutex_);
+  accounts_[job].ranges.insert(range);
+}
+
+Ids Accounts::ranges_begun_earlier(uint64_t job) const {
+  std::set<uint64_t> ranges;
+  for (const auto& [incarnation, life] : saved_.earlier(job)) {
+    for (const uint64_t range : to_ids(life.own().ranges_begun())) ranges.insert(range);
+  }
+  return {ranges.begin(), ranges.end()};
 }
 
 uint64_t Accounts::sort_bytes(uint64_t job, const Ids& senders) {
@@ -57,6 +71,7 @@ pb::Counts Accounts::read_counts(uint64_t job, const Account& account,
   own.set_cpu_ms(end.cpu_ms - account.start.cpu_ms);
   own.set_messages(end.messages - account.start.messages);
   own.set_repeated_bytes(traffic.repeated);
+  own.set_etcd_bytes(traffic.to_etcd);
   own.set_sample_bytes(account.sample_bytes);
   for (const auto& [peer, bytes] : network_.meter().senders(job)) {
     if (lists_sender(peer.node)) *counts.add_senders() = counts_of(peer, bytes);
@@ -74,7 +89,9 @@ void Accounts::save(uint64_t job) {
   // the system calls that read the gauges, so it must not hold the lock there.
   const Account account = found->second;
   lock.unlock();
-  const pb::Counts counts = read_counts(job, account, [](NodeId) { return true; });
+  pb::Counts counts = read_counts(job, account, [](NodeId) { return true; });
+  *counts.mutable_own()->mutable_ranges_begun() =
+      to_id_set(Ids(account.ranges.begin(), account.ranges.end()));
   try {
     saved_.save(job, counts);
   } catch (const Error& error) {
@@ -98,7 +115,7 @@ pb::Counts Accounts::counts(const pb::GetCounts& request) {
   const auto is_lost = [&](NodeId node) { return std::ranges::binary_search(lost, node); };
   pb::Counts counts = read_counts(request.job(), account, is_lost);
   for (const auto& [incarnation, life] : saved_.earlier(request.job())) {
-    *counts.add_earlier() = life.own();
+    (*counts.add_earlier() = life.own()).clear_ranges_begun();
     for (const pb::NodeCounts& sender : life.senders()) {
       if (is_lost(sender.node())) *counts.add_senders() = sender;
     }

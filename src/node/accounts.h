@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "node/saved_counts.h"
 #include "protocol/ids.h"
@@ -19,6 +20,9 @@ class Accounts {
   // Starts the job's clock, unless it runs already.
   void open(uint64_t job);
   void count_samples(uint64_t job, uint64_t bytes);
+  void begin_range(uint64_t job, uint64_t range);
+  // As their owner, before this node restarted.
+  Ids ranges_begun_earlier(uint64_t job) const;
   pb::Counts counts(const pb::GetCounts& request);
   // Puts the counts that have changed on disk. A failure is only logged, since they are still in memory.
   void save(uint64_t job);
@@ -38,6 +42,7 @@ class Accounts {
     Gauges start;
     std::optional<Gauges> end;
     uint64_t sample_bytes = 0;
+    std::set<uint64_t> ranges;  // that it has begun to own
     Traffic saved;
   };
   Gauges read_gauges();

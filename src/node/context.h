@@ -59,7 +59,6 @@ struct NodeContext {
   const Peer self;
   const std::string name;
   const Limits limits;
-  const int64_t started_ms = steady_ms();
   Store store;
   AbandonedUploads abandoned_uploads;
   SortMemory sort_memory{limits.sort_bytes, std::min(limits.ranges_at_once, limits.threads + 2)};

@@ -124,7 +124,6 @@ pb::Inventory Node::take_inventory(const pb::GetInventory& request, NodeId leade
   context_.removals.forget_all_but(open_jobs);
   context_.unclosed_sessions.forget_all_but(open_jobs);
   context_.input_files.forget_all_but(open_jobs);
-  inventory.set_uptime_ms(static_cast<uint64_t>(steady_ms() - context_.started_ms));
   *inventory.mutable_heartbeat() = membership_.report_to(leader);
   return inventory;
 }
@@ -138,7 +137,10 @@ pb::AuditReply Node::audit(uint64_t job, const pb::Audit& request) {
     return reply;
   }
   slices_.fence(job, down);
-  *reply.mutable_ranges_begun() = to_id_set(slices_.ranges_served(job, down));
+  Ids begun;
+  std::ranges::set_union(slices_.ranges_served(job, down), context_.accounts.ranges_begun_earlier(job),
+                         std::back_inserter(begun));
+  *reply.mutable_ranges_begun() = to_id_set(begun);
   context_.tasks.list_attempts(job, reply);
   if (const uint64_t epoch = context_.plans.latest_epoch(job); epoch != 0)
     reply.set_plan_bytes(context_.plan(job, epoch)->stored.size());
@@ -354,6 +356,7 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       ranges_.post([=, this, task = context_.tasks.add_attempt(request->run_range(), call),
                     awaiting = std::weak_ptr(call)] {
         const pb::RunRange& command = request->run_range();
+        context_.accounts.begin_range(job, command.range());
         pb::RangeOutcome outcome = run_range(context_, job, command, *task, *task->budget);
         if (const Call awaited = awaiting.lock()) membership_.add_heartbeat(*awaited, outcome);
         context_.tasks.finish_attempt(*task, outcome);

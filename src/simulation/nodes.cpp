@@ -69,10 +69,7 @@ void SimulatedNodes::kill(NodeId node) {
   end_tasks(node, Fault::kUnreachable, [](const Task&) { return true; });
 }
 
-void SimulatedNodes::restart(NodeId node) {
-  alter(node).alive = true;
-  nodes_[node].started_ms = time_.now_ms();
-}
+void SimulatedNodes::restart(NodeId node) { alter(node).alive = true; }
 
 pb::Heartbeat SimulatedNodes::take_heartbeat(NodeId node) {
   pb::Heartbeat heartbeat;
@@ -153,7 +150,6 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
 pb::Inventory SimulatedNodes::inventory(NodeId node, const pb::GetInventory& request) {
   pb::Inventory inventory = nodes_[node].disk.inventory(request.since());
   if (request.since() != 0) return inventory;
-  inventory.set_uptime_ms(static_cast<uint64_t>(time_.now_ms() - nodes_[node].started_ms));
   *inventory.mutable_heartbeat() = take_heartbeat(node);
   const auto is_open = [&](uint64_t job) { return std::ranges::count(request.open_jobs(), job) > 0; };
   for (const Shared& task : nodes_[node].tasks) {

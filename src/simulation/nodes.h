@@ -54,7 +54,6 @@ class SimulatedNodes {
     unsigned pulls_to_fail = 0;       // as they begin, whatever other tasks the node has
     unsigned tasks_to_fail_late = 0;  // once they have pulled
     uint64_t life = 1;
-    int64_t started_ms = -60'000;
     uint64_t epoch = 0;  // the latest that it has seen
     SimulatedDisk disk;
     NodeId waiting_on = kNoNode;

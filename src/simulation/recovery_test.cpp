@@ -458,6 +458,18 @@ TEST_F(Recovery, OpenRangesKeepWhatTheyHaveWhileTheOnlyCopyOfSomeInputIsAway) {
 
 TEST_F(Recovery, NoRangeStartsWhileInputIsAwayAndNoneIsRepeatedAfter) {
   credit_bytes_per_split_ = 1 << 20;
+  start(pb::INPUT_LOCAL);
+  nodes_.kill(3);
+  run_until([&] { return time_.now_ms() - started_ms_ > 30'000; });
+  EXPECT_EQ(commands(pb::Request::kRunRange), 0U);
+  nodes_.restart(3);
+  run_to_commit();
+  EXPECT_FALSE(repeats_a_range());
+  EXPECT_EQ(crashed_, std::set<NodeId>{3});
+}
+
+TEST_F(Recovery, ANodeThatStartsLateIsWaitedForAndHasNotCrashed) {
+  credit_bytes_per_split_ = 1 << 20;
   nodes_.kill(3);
   start(pb::INPUT_LOCAL);
   run_until([&] { return time_.now_ms() - started_ms_ > 30'000; });
@@ -465,7 +477,7 @@ TEST_F(Recovery, NoRangeStartsWhileInputIsAwayAndNoneIsRepeatedAfter) {
   nodes_.restart(3);
   run_to_commit();
   EXPECT_FALSE(repeats_a_range());
-  EXPECT_EQ(crashed_, std::set<NodeId>{3});
+  EXPECT_TRUE(crashed_.empty());
 }
 
 TEST_F(Recovery, ALateNodeSetsOffNoRecoveryFilesAndABriefLossNoAudit) {
