@@ -21,10 +21,10 @@ class HostCluster(Client, Hosts):
     timeout = 90
     status_timeout = 30
 
-    def __init__(self, size, name="c", program=BINARY, start=True, memory="128M", inputs=ROOT):
+    def __init__(self, size, name="c", program=BINARY, start=True, memory="128M", inputs=ROOT, options=()):
         self.size, self.program = size, program
         os.makedirs(folder := f"{ROOT}/{name}", exist_ok=True)
-        super().__init__(folder, size, memory=memory, options=["--input-root", inputs])
+        super().__init__(folder, size, memory=memory, options=["--input-root", inputs, *options])
         self.admin, self.data = str(self.file.parent), f"{folder}/data"
         for machine in range(size):
             self.install(machine)

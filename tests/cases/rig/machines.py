@@ -30,13 +30,13 @@ class MachineCluster(HostCluster):
     timeout = 120
     status_timeout = 20
 
-    def __init__(self, size, memory="128M", own_disks=False):
+    def __init__(self, size, memory="128M", own_disks=False, options=()):
         need_root("named network namespaces")
         shell("mkdir -p in /run/netns && mount -t tmpfs none /run/netns")
         shell("ip link add name hub up type bridge && ip addr add 10.55.0.1/24 dev hub")
         for machine in range(size):
             plug_in(f"m{machine}", f"port{machine}", self.host(machine))
-        super().__init__(size, start=False, memory=memory, inputs=ROOT + "/in")
+        super().__init__(size, start=False, memory=memory, inputs=ROOT + "/in", options=options)
         for machine in range(size if own_disks else 0):
             mount_ext4(self.disk(machine)[0], 600, options="")
         self.frozen: set[int] = set()
