@@ -32,13 +32,27 @@ pb::Locate identify(const OpenTable& table, size_t range) {
 
 OpenTable::OpenTable(ClusterClient& client, const std::string& name, const std::optional<KeyBounds>& bounds,
                      std::optional<uint64_t> part, ReadWatcher watcher)
-    : OpenTable(client, open(client, name, bounds, part), std::move(watcher)) {}
+    : client_(client), watcher_(std::move(watcher)) {
+  // A takedown that is lifted before its keys have been fetched may have given way to another.
+  while (!taken_down_) {
+    try {
+      take_view(open(client, name, bounds, part));
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kConflict) throw;
+    }
+  }
+}
 
 OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watcher)
-    : client_(client),
-      watcher_(std::move(watcher)),
-      view_(std::move(view)),
-      pin_(client, view_.summary().job()) {}
+    : client_(client), watcher_(std::move(watcher)) {
+  take_view(std::move(view));
+}
+
+void OpenTable::take_view(pb::TableView view) {
+  view_ = std::move(view);
+  pin_.emplace(client_, view_.summary().job());
+  taken_down_ = share_taken_down(client_, std::move(*view_.mutable_taken_down()));
+}
 
 pb::RangeView OpenTable::range(size_t range) const {
   const std::lock_guard lock(mutex_);

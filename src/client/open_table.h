@@ -65,6 +65,8 @@ class OpenTable {
   std::mutex& cutting() { return cutting_; }
 
  private:
+  void take_view(pb::TableView view);
+
   ClusterClient& client_;
   ReadWatcher watcher_;
   mutable std::mutex mutex_;
@@ -75,9 +77,8 @@ class OpenTable {
     double lasting = 0;
   };
   std::map<NodeId, Delay> delays_;
-  Pin pin_;
-  std::shared_ptr<const TakenDown> taken_down_ =
-      share_taken_down(client_, std::move(*view_.mutable_taken_down()));
+  std::optional<Pin> pin_;
+  std::shared_ptr<const TakenDown> taken_down_;
 };
 
 }  // namespace prefixsort

@@ -1,5 +1,7 @@
 #include "delta/hidden_keys.h"
 
+#include <thread>
+
 #include "base/error.h"
 #include "base/size.h"
 #include "protocol/rpc.h"
@@ -36,6 +38,10 @@ pb::HiddenKeys fetch_hidden(const pb::Hiding& hiding,
   for (uint64_t checksum = 0;;) {
     request.mutable_read_hidden()->set_offset(whole.size());
     const auto page = ask(request);
+    if (page.checksum() == 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      continue;
+    }
     if (std::exchange(checksum, page.checksum()) != page.checksum() && !whole.empty()) {
       whole.clear();
       continue;

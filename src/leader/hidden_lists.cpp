@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kFewKeys = 256;
 // A thousand nodes may each have one under way.
 constexpr size_t kPageBytes = 64 << 10;
+constexpr int64_t kIdleMs = 2'000;
+constexpr int64_t kTurnMs = 10'000;
 
 std::pair<size_t, size_t> span_within(const KeyList& list, const Bounds& bounds) {
   const size_t begin = list.count_while([&](std::string_view key) { return key < bounds.from; });
@@ -67,27 +69,44 @@ pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, co
   return hiding;
 }
 
-const HiddenLists::Packed& HiddenLists::packed(const pb::HiddenList& list) {
-  const std::string name = list.SerializeAsString();
-  if (const auto found = std::ranges::find(packed_, name, &Packed::name); found != packed_.end()) {
-    packed_.splice(packed_.begin(), packed_, found);
-    return packed_.front();
-  }
+// Readers take turns, so if a list in use gave way, each page would need its list packed anew.
+bool HiddenLists::make_room(int64_t now_ms) {
   uint64_t bytes = 0;
-  packed_.remove_if(
-      [&](const Packed& one) { return (bytes += one.name.size() + one.bytes.size()) > most_bytes_; });
-  std::string whole =
-      collect(list.table(), to_ids(list.takedowns()), Bounds::of_message(list.bounds())).SerializeAsString();
-  const uint64_t sum = checksum(whole);
-  return packed_.emplace_front(name, std::move(whole), sum);
+  for (const Packed& one : packed_) bytes += one.name.size() + one.bytes.size();
+  packed_.remove_if([&](const Packed& one) {
+    const bool goes =
+        bytes > most_bytes_ && (now_ms - one.read_ms > kIdleMs || now_ms - one.packed_ms > kTurnMs);
+    if (goes) bytes -= one.name.size() + one.bytes.size();
+    return goes;
+  });
+  return bytes <= most_bytes_;
 }
 
-pb::HiddenPage HiddenLists::read(const pb::ReadHidden& request) {
-  const Packed& list = packed(request.list());
+void HiddenLists::check_keys_are_kept(const pb::HiddenList& list) const {
+  for (const uint64_t id : to_ids(list.takedowns())) {
+    if (hidden_by(list.table(), id).keys.size() == 0 &&
+        records_.takedowns(list.table()).at(id).record.key_count() > 0)
+      fail(Fault::kConflict, "takedown {} of table {} has been lifted", id, list.table());
+  }
+}
+
+pb::HiddenPage HiddenLists::read(const pb::ReadHidden& request, int64_t now_ms) {
+  const pb::HiddenList& list = request.list();
+  const std::string name = list.SerializeAsString();
+  auto found = std::ranges::find(packed_, name, &Packed::name);
+  if (found == packed_.end()) {
+    check_keys_are_kept(list);
+    if (!make_room(now_ms)) return {};
+    std::string whole = collect(list.table(), to_ids(list.takedowns()), Bounds::of_message(list.bounds()))
+                            .SerializeAsString();
+    const uint64_t sum = checksum(whole) | 1;
+    found = packed_.insert(packed_.end(), {name, std::move(whole), sum, now_ms});
+  }
+  found->read_ms = now_ms;
   pb::HiddenPage page;
-  page.set_bytes(list.bytes.substr(std::min<uint64_t>(request.offset(), list.bytes.size()), kPageBytes));
-  page.set_whole_bytes(list.bytes.size());
-  page.set_checksum(list.checksum);
+  page.set_bytes(found->bytes.substr(std::min<uint64_t>(request.offset(), found->bytes.size()), kPageBytes));
+  page.set_whole_bytes(found->bytes.size());
+  page.set_checksum(found->checksum);
   return page;
 }
 

@@ -195,7 +195,7 @@ void LeaderMachine::dispatch(const pb::Request& request, const std::shared_ptr<I
     case pb::Request::kTakedown:
       return answer([&] { return serve_takedown(context_, request.takedown()); });
     case pb::Request::kReadHidden:
-      return answer([&] { return context_.hidden.read(request.read_hidden()); });
+      return answer([&] { return context_.hidden.read(request.read_hidden(), context_.host.steady_ms()); });
     case pb::Request::kRemove:
       return answer([&] { remove_once(context_.records, request.remove()); });
     case pb::Request::kGetTicket:

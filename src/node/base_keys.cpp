@@ -32,8 +32,8 @@ bool SegmentsCursor::next() {
 bool SegmentsCursor::next_of_segment() {
   const bool is_first = !keys_;
   if (is_first) {
-    segment_.reset(
-        new Segment(store_.open_segment(*name_)));  // NOLINT(modernize-make-unique): it cannot move
+    // NOLINTNEXTLINE(modernize-make-unique): it cannot move
+    segment_.reset(new Segment(store_.open_segment(*name_)));
     keys_.emplace(*segment_, bounds_);
   }
   if (!keys_->next()) return false;
