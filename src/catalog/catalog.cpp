@@ -266,6 +266,7 @@ std::string Catalog::serve_peer(std::string_view request) {
     fail(Fault::kCorrupt, "a request to the catalogue's keeper does not parse");
   keeper::Answer answer = state_->keeper.serve(message);
   if (answer.standing() != keeper::SOUND) answer.set_served(state_->served());
+  if (answer.has_foreign_gap() && state_->served() != answer.founding()) answer.clear_has_foreign_gap();
   return answer.SerializeAsString();
 }
 

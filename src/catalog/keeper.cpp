@@ -46,6 +46,7 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   set_stamp(answer.mutable_stamp(), stamp());
   if (log_) answer.set_config(log_->config());
   answer.set_founding(founding_);
+  answer.set_has_foreign_gap(!gap_file_.empty() && last_gap_epoch() > noted_gap_);
   answer.set_incarnation(incarnation_);
   verified_ = verified_ && standing_ == keeper::SOUND;
   answer.set_verified(verified_);

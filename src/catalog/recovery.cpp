@@ -83,12 +83,43 @@ std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
            : "");
 }
 
+// A cluster that was made from a backup of this one has its founding, and later epochs. Its folders show by a
+// gap that no host here has stored, and that passes over writes which sound keepers have. They count as
+// emptied disks, unless most keepers have one: then that cluster has been moved here.
+void discount_clones(KeeperAnswers& answers, size_t keepers, const keeper::Config& in_etcd) {
+  const auto is_clone = [&](const keeper::Answer& suspect) {
+    const keeper::Config config = parse_config(suspect.config());
+    if (!suspect.has_foreign_gap() || config.gaps().empty()) return false;
+    const auto has_gap = [&](const keeper::Config& other) {
+      return std::ranges::count(other.gaps(), config.gaps().rbegin()->epoch(), &keeper::Gap::epoch) > 0;
+    };
+    bool is_contradicted = false;
+    for (const auto& [node, other] : answers) {
+      if (other.has_foreign_gap()) continue;
+      if (has_gap(parse_config(other.config()))) return false;
+      is_contradicted |=
+          other.standing() == keeper::SOUND && is_given_up(config, to_stamp(other.stamp()), other.config());
+    }
+    return is_contradicted && !has_gap(in_etcd);
+  };
+  NodeSet clones;
+  for (const auto& [node, answer] : answers)
+    if (is_clone(answer)) clones.insert(node);
+  if (2 * clones.size() > keepers) return;
+  for (const NodeId node : clones) {
+    answers[node].set_standing(keeper::EMPTY);
+    answers[node].clear_stamp();
+    answers[node].clear_config();
+  }
+}
+
 // A keeper of another founding counts as absent.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
-                              KnownConfig& known) {
+                              const keeper::Config& in_etcd, KnownConfig& known) {
   const auto without_strangers = [&](KeeperAnswers answers) {
     std::erase_if(answers,
                   [&](const auto& entry) { return !may_join(entry.second.founding(), request.founding()); });
+    discount_clones(answers, members_of(known.config).size(), in_etcd);
     return answers;
   };
   const auto is_enough = [&](const KeeperAnswers& all) {
@@ -169,7 +200,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   keeper::Request request;
   request.set_founding(founding);
-  const KeeperAnswers asked = ask_read_quorum(keepers, request, known);
+  const KeeperAnswers asked = ask_read_quorum(keepers, request, parse_config(etcd_config), known);
   const bool is_new = known.age.stamp.epoch == 0;
   if (is_new) require_new_cluster(keepers, cluster, asked);
   bool has_gap = !known.age.is_named || !is_sure_of_last_write(known.config, asked);
@@ -184,7 +215,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   request.set_epoch(epoch);
   request.set_fence(true);
-  const KeeperAnswers fenced = ask_read_quorum(keepers, request, known);
+  const KeeperAnswers fenced = ask_read_quorum(keepers, request, parse_config(etcd_config), known);
   // A keeper that has found rot still names its last write, but could not hand it over.
   const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
     return std::pair(Age(entry.second), entry.second.standing() == keeper::SOUND);
