@@ -96,6 +96,10 @@ struct HttpConnection::State {
     writing = false;
   }
 
+  void check_allowed() const {
+    if (is_allowed && !is_allowed()) throw ClientGone("its token has ended");
+  }
+
   bool may_keep_alive() const { return !ending && parser && parser->is_done() && parser->keep_alive(); }
   bool omits_body() const { return request.method == "HEAD"; }
 
@@ -124,6 +128,7 @@ struct HttpConnection::State {
   CappedMemory fields_memory{kMaxFieldsBytes, refuse_head};
   std::optional<http::request_parser<http::buffer_body, std::pmr::polymorphic_allocator<char>>> parser;
   RequestHead request;
+  std::function<bool()> is_allowed;
   bool ending = false;
   bool responded = false;
   bool probed = false;
@@ -150,6 +155,7 @@ const RequestHead& HttpConnection::read_head() {
   State& state = *state_;
   state.responded = false;
   state.request = {};
+  state.is_allowed = nullptr;
   state.ending = true;  // unless it is clear where the next request starts
   auto& parser =
       state.parser.emplace(std::piecewise_construct, std::tuple(), std::tuple(&state.fields_memory));
@@ -173,6 +179,10 @@ const RequestHead& HttpConnection::read_head() {
 
 const RequestHead& HttpConnection::request() const { return state_->request; }
 
+void HttpConnection::go_on_while(std::function<bool()> is_allowed) {
+  state_->is_allowed = std::move(is_allowed);
+}
+
 void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take) {
   State& state = *state_;
   auto& parser = *state.parser;
@@ -192,6 +202,7 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
     const Code code = state.wait_on_stream(
         kPieceLimitMs, [&](auto& stream, auto done) { http::async_read(stream, state.input, parser, done); });
     if (code != http::error::need_buffer) check_parsed(code);
+    state.check_allowed();
     const size_t size = piece.size() - parser.get().body().size;
     check_size(bytes += size);
     body.add({piece.data(), size});
@@ -214,7 +225,11 @@ void HttpConnection::respond(const ResponseHead& head, std::string_view body) {
 void HttpConnection::respond(const ResponseHead& head, const ResponseSpool& body) {
   state_->streaming = true;
   state_->write(asio::buffer(state_->format_head(head, body.bytes())));
-  if (!state_->omits_body()) body.read([&](std::string_view piece) { state_->write(asio::buffer(piece)); });
+  if (!state_->omits_body())
+    body.read([&](std::string_view piece) {
+      state_->check_allowed();
+      state_->write(asio::buffer(piece));
+    });
   state_->streaming = false;
 }
 
@@ -227,6 +242,7 @@ void HttpConnection::start_stream(const ResponseHead& head) {
 }
 
 void HttpConnection::write_chunk(std::string_view bytes) {
+  state_->check_allowed();
   if (!bytes.empty() && !state_->omits_body()) state_->write(http::make_chunk(asio::buffer(bytes)));
 }
 

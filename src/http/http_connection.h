@@ -32,6 +32,8 @@ class HttpConnection {
   // Throws HttpError if the request does not parse, or if it is unclear where its body ends.
   const RequestHead& read_head();
   const RequestHead& request() const;
+  // Until the next request, its body and a long response go on only while this holds.
+  void go_on_while(std::function<bool()> is_allowed);
   // Throws HttpError unless the body is whole, and is what its headers say.
   void read_body(uint64_t max_bytes, const std::function<void(std::string_view)>& take);
   std::optional<uint64_t> stated_body_bytes() const;

@@ -106,6 +106,7 @@ void serve_request(Gateway& gateway, HttpConnection& connection, const std::func
       throw HttpError(403, "the read-only token allows only GET and HEAD; send the one in the file 'token'");
     }
     on_authorized();
+    connection.go_on_while([&] { return gateway.access_of(request) != Gateway::Access::kNone; });
     route(gateway, connection, target);
   } catch (const ClientGone&) {
     throw;
