@@ -48,7 +48,14 @@ void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, 
   bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
 }
 
+bool is_intact(const pb::ConfigBundle& bundle) {
+  pb::ConfigBundle again;
+  fill(again, bundle.revision(), bundle.cluster_file(), {bundle.secrets().begin(), bundle.secrets().end()});
+  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
+}
+
 void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
+  if (!is_intact(bundle)) fail(Fault::kCorrupt, "the sender's cluster file or secrets are damaged");
   for (const Path& path :
        {cluster.token_file(), cluster.authority_file(), cluster.key_file(), cluster.certificate_file()})
     if (!bundle.secrets().contains(path.filename().string()))
@@ -129,7 +136,8 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
   cluster_.path = cluster_path;
   read();
   if (const auto pending = read_message<pb::ConfigBundle>(pending_file(cluster_))) {
-    if (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)) unpack(*pending);
+    if (is_intact(*pending) && (pending->revision() >= cluster_.revision || outranks(*pending, bundle_)))
+      unpack(*pending);
     remove(pending_file(cluster_));
   }
   if (!strays_.empty()) {
@@ -145,9 +153,12 @@ void ConfigFolder::read() {
   cluster_ = ClusterFile::parse(cluster_.path, text_);
   auto record = cluster_.local ? std::nullopt : read_message<pb::ConfigBundle>(record_file(cluster_));
   // A later file, or another cluster's, may have been copied here without a record.
-  has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record);
+  has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record) &&
+                is_intact(*record) &&
+                ClusterFile::parse(cluster_.path, record->cluster_file()).revision == record->revision();
   const bool is_new = record && record->cluster_file().empty() && cluster_.revision <= 1;
   is_as_created_ = is_new && includes(*record, text_);
+  has_first_edit_ = is_new && !is_as_created_;
   strays_ = has_record_ || is_new ? find_strays(cluster_, *record) : std::vector<Path>();
   bundle_.Clear();
   if (has_record_) return bundle_.Swap(&*record);
@@ -168,7 +179,7 @@ std::optional<Path> ConfigFolder::find_edited_secret() const {
 
 void ConfigFolder::install(const pb::ConfigBundle& bundle) {
   require_secrets(ClusterFile::parse(cluster_.path, bundle.cluster_file()), bundle);
-  if (is_edited() && !includes(bundle_, text_) && !includes(bundle, text_)) set_edit_aside();
+  if ((has_first_edit_ || !includes(bundle_, text_)) && !includes(bundle, text_)) set_edit_aside();
   const Path pending = pending_file(cluster_);
   write_for_owner(pending, bundle.SerializeAsString());
   unpack(bundle);

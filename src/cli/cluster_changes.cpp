@@ -109,6 +109,7 @@ void recover(const Path& path, const std::vector<std::string>& names) {
   for (const NodeId node : lost)
     if (const std::optional<size_t> member = now.find_member(now.nodes[node].machine))
       EtcdSetup(now, *member).expel();
+  confirm_config(path);
   const pb::TableList list = list_tables(client);
   fmt::print(stderr, "The cluster serves without {}. {}\n", fmt::join(names, ", "),
              list.tables().empty() ? "It has no tables." : "Its tables are at these commits:");

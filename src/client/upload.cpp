@@ -233,7 +233,7 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
   run_or_fail([&] {
     // The leader's file says which nodes have input, since this host's may be out of date.
     pb::Request request;
-    request.mutable_exchange_config();
+    request.mutable_exchange_config()->mutable_claim()->set_revision(0);
     const ClusterFile cluster = ClusterFile::parse(
         client_.cluster().path, client_.ask<pb::ConfigExchange>(request).bundle().cluster_file());
     cluster.refuse_returned(std::string(nodes), [&](NodeId node) { return is_up(status_, node); });

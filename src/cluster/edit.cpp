@@ -27,6 +27,8 @@ constexpr int64_t kPushMs = 5000;
 constexpr int64_t kLeaderMs = 10'000;
 constexpr int64_t kRivalryMs = 60'000;
 constexpr int64_t kRetryMs = 200;
+// Keepers that were given up may have revisions that the rest never saw.
+constexpr uint64_t kRevisionsInGap = 1000;
 
 // What some nodes have said.
 struct Answers {
@@ -167,6 +169,7 @@ bool agree(const ClusterFile& cluster, const Answers& pulled, const pb::ConfigBu
            });
   };
   *offer.mutable_bundle() = without_files(next);
+  *offer.mutable_bundle()->mutable_ancestors() = next.ancestors();
   if (!all_grant([&](NodeId node, uint64_t has) {
         return has == base.checksum() || has == pulled.of.at(node).bundle().checksum();
       }))
@@ -186,11 +189,12 @@ pb::ConfigBundle change_register(const Path& path, const ConfigChange& change, C
     // An earlier try may have taken effect after all, and must then only be confirmed.
     const bool is_made =
         std::ranges::any_of(offered, [&](const std::string& text) { return includes(proposal.base, text); });
-    const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) + 1;
+    const uint64_t revision = std::max(pulled.highest_revision(), proposal.base.revision()) +
+                              (consent == Consent::kOfSurvivors ? kRevisionsInGap : 1);
     pb::ConfigBundle next = proposal.make(revision, is_made ? [](ClusterFile&, Secrets&) {} : change);
     ClusterFile cluster = proposal.cluster;
     cluster.keepers = proposal.before().keepers;
-    const bool needs_most = consent == Consent::kOfMostKeepers;
+    const bool needs_most = consent != Consent::kOfThoseThatAnswer;
     if (pulled.has_most_of(cluster.keepers) || (needs_most && !pulled.of.empty() && has_leader(cluster))) {
       next.set_confirmed(revision);
     } else if (needs_most) {
@@ -262,6 +266,14 @@ Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consen
       folder.install(agreed);
   }
   return push_config(path);
+}
+
+void confirm_config(const Path& path) {
+  pull(path);
+  const pb::ConfigBundle own = ConfigFolder(path).bundle();
+  if (own.confirmed() < own.revision() && !own.ancestors().empty())
+    edit_cluster(
+        path, [](ClusterFile&, Secrets&) {}, Consent::kOfSurvivors);
 }
 
 Synced sync_cluster(const Path& path) {

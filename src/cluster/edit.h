@@ -27,6 +27,7 @@ enum class Consent : uint8_t {
   kOfMostKeepers,  // or of those that are left, if they have a leader
   // For changes that a cluster needs in order to get a leader again. They give way to any that had more.
   kOfThoseThatAnswer,
+  kOfSurvivors,  // as of most keepers, and outranks whatever those that were given up may have
 };
 
 // Is called again if another command gets ahead of this one, so it must write nothing that cannot be redone.
@@ -35,6 +36,9 @@ using ConfigChange = std::function<void(ClusterFile&, Secrets&)>;
 // Applies `change`, and any edit of this host's file, to the newest revision, and sends the result to every
 // node. Of two commands at once, one goes on from the other's result.
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent = Consent::kOfMostKeepers);
+
+// Once there is a leader again, makes the changes that only some keepers had agreed to final.
+void confirm_config(const Path& path);
 
 struct Synced {
   Edited edited;

@@ -14,14 +14,30 @@ pb::Request offer_of(pb::ConfigBundle bundle) {
   return request;
 }
 
+// Changes that no keeper has agreed to count only if they were made on top of what this host has.
+bool replaces(const pb::ConfigBundle& bundle, const pb::ConfigBundle& own) {
+  const bool is_from_stale_copy = bundle.confirmed() == 0 && own.ancestors().empty() &&
+                                  !bundle.ancestors().empty() && !includes(bundle, own.cluster_file()) &&
+                                  bundle.revision() < own.revision() + bundle.ancestors_size();
+  return outranks(bundle, own) && !is_from_stale_copy;
+}
+
+// This node runs on its file, which a revision that was made from the record would silently undo.
+void refuse_to_undo_edit(const ConfigFolder& folder, const pb::ConfigBundle& next) {
+  if (includes(folder.bundle(), folder.text()) || includes(next, folder.text())) return;
+  fail(Fault::kFailed,
+       "its {} has an edit that has not been sent: run `prefixsort cluster sync` on that host",
+       folder.cluster().path.string());
+}
+
 void take(ConfigFolder& folder, const pb::ConfigBundle& bundle) {
   if (bundle.cluster_file().empty() || folder.cluster().local) return;
   if (bundle.checksum() == folder.bundle().checksum()) return folder.install_under_edit(bundle);
-  if (outranks(bundle, folder.bundle())) folder.install(bundle);
+  if (replaces(bundle, folder.bundle())) folder.install(bundle);
 }
 
 void take_agreed(ClusterWatch& watch, ConfigFolder& folder, const pb::ConfigBundle& bundle) {
-  const bool is_news = outranks(bundle, folder.bundle());
+  const bool is_news = replaces(bundle, folder.bundle());
   try {
     take(folder, bundle);
   } catch (const std::exception&) {
@@ -61,6 +77,12 @@ pb::ConfigExchange ConfigSync::exchange(const pb::ConfigExchange& offer) {
   }
   const Path path = node_.cluster.get()->path;
   ConfigFolder folder(path);
+  // A claim of no revision asks for the file itself, with any edit.
+  if (offer.has_claim() && offer.claim().revision() == 0) {
+    answer.mutable_bundle()->set_cluster_file(folder.text());
+    return answer;
+  }
+  if (offer.has_claim() && theirs.cluster_file().empty()) refuse_to_undo_edit(folder, theirs);
   *answer.mutable_claim() = folder.claim(offer.claim());
   if (!offer.has_claim() && !theirs.cluster_file().empty() && theirs.confirmed() == theirs.revision()) {
     take_agreed(node_.cluster, folder, theirs);
