@@ -1,6 +1,6 @@
 // Beside the secrets, each as one message of messages.proto:
 //
-//   installed   the ConfigBundle that was last installed; a local cluster has only one folder, and needs none
+//   installed   the ConfigBundle that was last installed; a local cluster uses it only to see a stale edit
 //   pending     the ConfigBundle that is being installed
 //   claim       the highest ConfigClaim that a keeper has granted
 #include "catalog/config_bundle.h"
@@ -151,7 +151,8 @@ ConfigFolder::ConfigFolder(const Path& cluster_path) : lock_(lock_folder(cluster
 void ConfigFolder::read() {
   text_ = read_file(cluster_.path);
   cluster_ = ClusterFile::parse(cluster_.path, text_);
-  auto record = cluster_.local ? std::nullopt : read_message<pb::ConfigBundle>(record_file(cluster_));
+  auto record = read_message<pb::ConfigBundle>(record_file(cluster_));
+  if (cluster_.local && record && record->revision() <= cluster_.revision) record.reset();
   // A later file, or another cluster's, may have been copied here without a record.
   has_record_ = record && record->revision() >= cluster_.revision && has_token_of(cluster_, *record) &&
                 is_intact(*record) &&
@@ -190,7 +191,7 @@ void ConfigFolder::install(const pb::ConfigBundle& bundle) {
 void ConfigFolder::unpack(const pb::ConfigBundle& bundle) {
   const ClusterFile next = ClusterFile::parse(cluster_.path, bundle.cluster_file());
   write_secrets(next, bundle);
-  if (!next.local) write_for_owner(record_file(next), bundle.SerializeAsString());
+  write_for_owner(record_file(next), bundle.SerializeAsString());
   write_if_changed(next.path, bundle.cluster_file(), 0644);
   read();
 }

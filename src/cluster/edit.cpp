@@ -95,11 +95,23 @@ void adopt(ConfigFolder& folder, const pb::ConfigBundle& newest) {
   folder.install(newest);
 }
 
+void refuse_unsent_edit(const ConfigFolder& folder) {
+  if (const std::optional<Path> kept = folder.take_unsent_edit())
+    fail(Fault::kFailed,
+         "{} had a change that was not made on the cluster's latest revision, so nothing was sent. It now "
+         "has "
+         "revision {}: make the change again, from {}",
+         folder.cluster().path.string(), folder.cluster().revision, kept->string());
+}
+
 Answers pull(const Path& path) {
   Answers answers;
   for (bool has_changed = true; has_changed;) {
     const ClusterFile cluster = ConfigFolder(path).cluster();
-    if (cluster.local) return {};
+    if (cluster.local) {
+      refuse_unsent_edit(ConfigFolder(path));
+      return {};
+    }
     answers = exchange(cluster, cluster.keepers, {}, kPullMs);
     // This copy may be so old that the keepers are others by now.
     if (answers.of.empty() && cluster.nodes.size() > cluster.keepers.size())
@@ -109,12 +121,7 @@ Answers pull(const Path& path) {
            answers.errors[0]);
     ConfigFolder folder(path);
     if (const pb::ConfigBundle* newest = answers.newest()) adopt(folder, *newest);
-    if (const std::optional<Path> kept = folder.take_unsent_edit())
-      fail(Fault::kFailed,
-           "{} had a change that was not made on the cluster's latest revision, so nothing was sent. It now "
-           "has "
-           "revision {}: make the change again, from {}",
-           path.string(), folder.cluster().revision, kept->string());
+    refuse_unsent_edit(folder);
     has_changed = folder.cluster().keepers != cluster.keepers;
   }
   return answers;
@@ -272,8 +279,7 @@ void confirm_config(const Path& path) {
   pull(path);
   const pb::ConfigBundle own = ConfigFolder(path).bundle();
   if (own.confirmed() < own.revision() && !own.ancestors().empty())
-    edit_cluster(
-        path, [](ClusterFile&, Secrets&) {}, Consent::kOfSurvivors);
+    edit_cluster(path, [](ClusterFile&, Secrets&) {}, Consent::kOfSurvivors);
 }
 
 Synced sync_cluster(const Path& path) {

@@ -6,6 +6,7 @@
 
 #include "catalog/host_port.h"
 #include "catalog/topology.h"
+#include "cluster/edit.h"
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
@@ -166,6 +167,8 @@ ClusterFile lay_out_local_cluster(const LocalRequest& request) {
       blank_cluster(weakly_canonical(absolute(request.folder) / "cluster.json").parent_path());
   if (!request.nodes && !exists(cluster.path)) fail(Fault::kUsage, "a new cluster needs --nodes N");
   make_folder(cluster.path.parent_path());
+  if (exists(cluster.path) && ClusterFile::load(cluster.path).local)
+    pull_config(cluster.path);  // a stale edit
   const File lock = lock_folder(cluster.path.parent_path());
   if (exists(cluster.path)) return update_local_cluster(cluster.path, request);
   cluster.local = true;

@@ -27,7 +27,7 @@ def show(control):
     c.stop(*range(4))
     c.start(*range(4))
     c.ready(20, must=False)
-    say(open(c.log(2)).readlines()[-1][:400], [c.processes[i].poll() for i in range(4)])
+    say(c.log(2).splitlines()[-1][:400], [c.processes[i].poll() for i in range(4)])
     read, out, _ = c.attempt("cat", "index", timeout=45)
     return (
         damaged > 1,

@@ -52,7 +52,7 @@ def show(control):
     c.start(0, 1, 4, 5, 6)
     time.sleep(3)
     exits = {f"n{i}": c.processes[i].poll() for i in (0, 1, 4, 5, 6) if not c.running(i)}
-    say(open(c.log(5)).readlines()[-1])
+    say(c.log(5).splitlines()[-1])
     code, out, _ = c.attempt("cat", "after", at=laptop, timeout=70)
     c.attempt("cluster", "status", at=laptop, show=True)
     return (

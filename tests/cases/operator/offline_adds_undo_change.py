@@ -2,10 +2,10 @@
 behind."""
 
 import os
-import time
 
 from faults.network import tool
 
+from cases.rig.basics import wait
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import local_files
 
@@ -23,16 +23,17 @@ def show(control):
     for i in 4, 5:
         c.must("cluster", "add", c.host(i), show=True)
     c.start(*range(4))
-    c.ready(at=c.etc(0))
+    c.must("ls", at=c.etc(0))
     for i in 4, 5:
         c.install(i)
         c.start(i)
-    time.sleep(10)
+    has_spread = wait(lambda: len(c.config(c.etc(0))["nodes"]) > 4, 25)
     retired = [i for i in range(4) if c.config(c.etc(i))["nodes"][3]["retired"]]
-    code = c.attempt("submit", "index", "--local", pattern, "--nodes", "^n4,^n5", at=c.etc(0), show=True)[0]
+    without_new = ["--nodes", "^n4,^n5"] if has_spread else []
+    code = c.attempt("submit", "index", "--local", pattern, *without_new, at=c.etc(0), show=True)[0]
     got = c.must("cat", "index", at=c.etc(0))
     return (
-        bool(retired),
+        bool(retired) or len(got.splitlines()) != len(keys),
         f"n3 is retired again on {len(retired)} hosts; the night "
         f"exits {code} with {len(got.splitlines())} of {len(keys)} keys",
     )
