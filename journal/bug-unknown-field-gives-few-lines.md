@@ -10,4 +10,4 @@
 
 **Cost.** One malformed line now fails a filtered query that reaches it.
 
-**A tester's try at this fix.** A space in a type made a line pass for one of the new layouts; status, length and offset must now be numbers. `collapse` refused a whole query for one odd line that it would have kept. Renaming wayback's field names while parsing lost a field where a line had both names. One older test filtered lines with shifted columns, and now has that case without the filter.
+**A tester's try at this fix.** A space in a type made a line pass for one of the new layouts; status, length and offset must now be numbers. `collapse` refused a whole query for one odd line that it would have kept. Renaming wayback's field names while parsing lost a field where a line had both names. Refusing lines with stray spaces was [undone](bug-one-odd-line-fails-filter.md).

@@ -208,8 +208,7 @@ def test_the_wayback_client_gets_its_seven_columns(api, kind):
 def test_resume_keys_lose_and_repeat_nothing(api, shared_cluster, options, limit):
     """Even among captures of one second, and among equal lines."""
     rng = random.Random(1)
-    odd = "a-b" if "filter" in options else "a b"  # a filter refuses a line whose columns are shifted
-    starts = [f"org,example)/{path} {year}" for path in ["", odd, "x" * 2000] for year in [2014, 2015]]
+    starts = [f"org,example)/{path} {year}" for path in ["", "a b", "x" * 2000] for year in [2014, 2015]]
     lines = [f"{rng.choice(starts)} u m {rng.choice([200, 301])} {rng.choice('AB')} 9" for _ in range(40)]
     table = f"cdx-resumed-{limit}-{len(options)}"
     submit(shared_cluster, table, keys=[text.encode() for text in lines])

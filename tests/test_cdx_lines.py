@@ -85,10 +85,18 @@ def test_http_1_0_gets_up_to_64_kib(shared_cluster, tmp_path):
         assert connection.makefile("rb").read().endswith(b"\r\n\r\n" + keys)
 
 
-def test_shifted_columns_are_not_taken_for_fields_but_collapse_keeps_odd_lines(ask):
-    lines = [b"org,example)/ 2020 u text/html; charset=utf-8 200 D - - 5 6 f", b'org,example)/ 2021 {"cut']
-    assert "neither" in ask("url=example.org&filter=status:200", *lines, status=400)
-    assert ask("url=example.org&collapse=digest") == lines
+def test_spaces_shift_no_columns_and_collapse_keeps_odd_lines(ask):
+    lines = [
+        b"org,example)/ 2020 u text/html; charset=utf-8 200 D - - 500 6 f",
+        b"org,example)/ 2021 u v w text/html 200 E - - 500 6 f",
+    ]
+    answer = ask("url=example.org&filter=status:200&output=json&fl=url,mime,length", *lines)
+    assert [list(json.loads(line).values()) for line in answer] == [
+        ["u", "text/html; charset=utf-8", "500"],
+        ["u v w", "text/html", "500"],
+    ]
+    lines.append(b'org,example)/ 2022 {"cut')
+    assert ask("url=example.org&collapse=digest", *lines) == lines
 
 
 def test_a_cdxj_field_goes_by_its_own_name_first(ask):

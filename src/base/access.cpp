@@ -36,10 +36,21 @@ Acl read_acl(const Path& old, const char* name) {
   const ssize_t bytes = ::getxattr(old.c_str(), name, stored.data(), stored.size());
   if (bytes < 0 && !says_no_acl(errno)) fail_to_copy(old);
   Acl acl;
+  uint16_t strangers_rights = S_IRWXO;
   posix_acl_xattr_entry entry{};
   for (size_t at = sizeof(posix_acl_xattr_header); std::cmp_less(at, bytes); at += sizeof entry) {
     std::memcpy(&entry, &stored[at], sizeof entry);
-    acl[{entry.e_tag, entry.e_id}] = entry.e_perm;
+    const bool is_named = entry.e_tag == ACL_USER || entry.e_tag == ACL_GROUP;
+    if (is_named && entry.e_id == kNoId) {
+      strangers_rights &= entry.e_perm;
+    } else {
+      acl[{entry.e_tag, entry.e_id}] = entry.e_perm;
+    }
+  }
+  // A user namespace cannot name those outside it, so they fall to a group or to the others.
+  for (auto& [who, rights] : acl) {
+    if (who.first == ACL_GROUP_OBJ || who.first == ACL_GROUP || who.first == ACL_OTHER)
+      rights &= strangers_rights;
   }
   return acl;
 }
@@ -79,6 +90,7 @@ void copy_access(const Path& old, const File& draft) {
   Acl acl = read_acl(old, kAccessAcl);
   // With an ACL the group's bits are its mask, and the kernel ignores one whose mask is empty.
   if (acl.contains({ACL_MASK, kNoId}) && (mode & S_IRWXG) != 0) {
+    mode = (mode & ~S_IRWXO) | acl[{ACL_OTHER, kNoId}];
     if (!keeps_owner) acl[{ACL_USER, status.st_uid}] = acl[{ACL_USER_OBJ, kNoId}];
     if (!keeps_group) hand_to_other_group(acl, status.st_gid);
   } else if (!keeps_group) {

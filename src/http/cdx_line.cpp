@@ -35,19 +35,34 @@ const std::vector<Layout>& layouts() {
   return all;
 }
 
-Json parse_columns(std::string_view text) {
-  text = trimmed(text, "\r");
-  const auto layout =
-      std::ranges::find(layouts(), static_cast<size_t>(std::ranges::count(text, ' ')) + 1, &Layout::size);
-  if (layout == layouts().end()) return {};
-  Json fields;
-  for (const char* name : *layout) fields[name] = take_word(text);
-  // A space in a URL or a type would have shifted the columns.
+// The columns from the status on are counted from the right, since a URL or a type may have spaces.
+Json parse_as(const Layout& layout, std::string_view text) {
+  Json fields = {{"url", ""}, {"mime", ""}};
+  for (size_t at = 2; at < layout.size(); ++at) fields[layout[at]] = "";
+  for (size_t at = layout.size() - 1; at >= 2; --at) {
+    fields[layout[at]] = text.substr(text.rfind(' ') + 1);
+    text = text.substr(0, text.rfind(' '));
+  }
   for (const char* name : {"status", "length", "offset"}) {
     const std::string value = fields.value(name, "-");
     if (value != "-" && !is_digits(value)) return {};
   }
+  const bool has_spaces = text.find(' ') != text.rfind(' ');
+  if (has_spaces && fields.value("status", "").size() != 3) return {};
+  const size_t url_bytes = std::min(text.rfind(' ', has_spaces ? text.rfind("; ") : text.npos), text.size());
+  fields["url"] = text.substr(0, url_bytes);
+  fields["mime"] = text.substr(std::min(url_bytes + 1, text.size()));
   return fields;
+}
+
+Json parse_columns(std::string_view text) {
+  text = trimmed(text, "\r");
+  const size_t columns = static_cast<size_t>(std::ranges::count(text, ' ')) + 1;
+  for (const Layout& layout : layouts()) {
+    if (Json fields = layout.size() <= columns ? parse_as(layout, text) : Json(); fields.is_object())
+      return fields;
+  }
+  return {};
 }
 
 // Python writes a byte that is not UTF-8 as half of a surrogate pair, and other indexers write the byte
