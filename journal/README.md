@@ -110,3 +110,168 @@ Each entry records a decision: the problem, the options that were measured, and 
 | [spark](spark.md) | How Spark was tuned to be a fair peer |
 | [building](building.md) | Which packages are installed, how the Debian package links, and the sanitizers |
 | [code-size](code-size.md) | The source's lines, constants and assertions, by release |
+
+## Bugs
+
+One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes-cost.md) has their times.
+
+- [Another catalogue overwrites the real one](bug-another-catalogue-overwrites-the-real-one.md)
+- [A new file fails a `--local` job on common files](bug-arrival-fails-local-job-on-common-files.md)
+- [A folder that is renamed into place fails a running job](bug-arriving-folder-fails-a-job.md)
+- [A folder that is renamed into place and then marked fails a running job](bug-arriving-folder-with-marker-fails-job.md)
+- [A delta that is put back over its rewritten file counts as a copy](bug-backup-over-flattened-file.md)
+- [Three machines that lose one in a blackout, or four that lose two, wait for an operator](bug-blackout-waits-for-operator.md)
+- [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
+- [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
+- [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
+- [A step of the clock named every node as crashed, and so did starting late](bug-clock-step-names-every-node-crashed.md)
+- [One folder of a cluster that was made from a backup replaced the original's catalogue](bug-clone-folder-overwrites-catalogue.md)
+- [With standard input closed, `sort -o` emptied its file](bug-closed-input-empties-output.md)
+- [`collapse` on long lines was in no budget](bug-collapse-takes-memory.md)
+- [Any cluster command rewrote relative paths](bug-commands-rewrite-relative-paths.md)
+- [Connections outlived their token, and a replayed hello was charged to a job](bug-connections-outlive-secrets.md)
+- [Avro files and `ar` archives commit as keys](bug-containers-commit-as-keys.md)
+- [An edit that was copied to every host was ignored, and then undone](bug-copied-edit-is-undone.md)
+- [A folder that was copied over another kept that one's tokens, or turned back into it](bug-copied-folder-keeps-old-record.md)
+- [Both copies of a range stayed in one rack](bug-copies-stayed-in-one-rack.md)
+- [A copy of a job's folder makes a node delete the real files](bug-copy-of-a-folder-deletes-the-files.md)
+- [A removal list with CR line ends passes if a key has a control byte](bug-cr-list-with-control-byte-accepted.md)
+- [A removal list with CR line ends is accepted, and removes nothing](bug-cr-removal-list-removes-nothing.md)
+- [Damage that is found during a job is neither shown nor repaired](bug-damage-unseen-during-a-job.md)
+- [An etcd member with a zeroed log or a short database never rejoins](bug-damaged-etcd-never-rejoins.md)
+- [One flipped bit in a host's record damaged every host's key](bug-damaged-record-spreads.md)
+- [Bytes that are damaged on their way from or to S3 become keys](bug-damaged-s3-bytes-become-keys.md)
+- [One damaged S3 listing commits a table without an object](bug-damaged-s3-listing-commits-short.md)
+- [Files on a dead or unmounted disk count as copies for ever](bug-dead-disk-counts-as-a-copy.md)
+- [One dead node cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
+- [One long-dead machine slows every election](bug-dead-node-slows-every-election.md)
+- [A deposed leader went on serving old versions and taken-down keys](bug-deposed-leader-serves-stale-reads.md)
+- [`dns:` records of Java indexers, and some hosts, were not found](bug-dns-and-unicode-hosts-not-found.md)
+- [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
+- [Each read held two copies of a takedown](bug-each-read-copies-the-takedown.md)
+- [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
+- [An empty guard was left out](bug-empty-guard-is-dropped.md)
+- [An empty value took the next option](bug-empty-value-takes-next-option.md)
+- [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
+- [etcd stays down after a restore](bug-etcd-stays-down-after-a-restore.md)
+- [After a crash of the S3 server an export can never be finished](bug-export-is-stuck-after-server-crash.md)
+- [A half-published S3 export cannot be finished under another leader](bug-export-is-stuck-under-another-leader.md)
+- [An export lands on the disk of a node that lacks the mount](bug-export-lands-on-one-nodes-disk.md)
+- [`export --parts` gives unequal and empty files under a takedown](bug-export-parts-are-uneven-under-a-takedown.md)
+- [Two exports mix if the server ignores `If-None-Match`](bug-exports-mix-if-condition-is-ignored.md)
+- [The alert for a failed job stayed at 0](bug-failed-job-missing-from-metrics.md)
+- [`rollback` and `DELETE` ignored their body](bug-fields-in-body-are-ignored.md)
+- [A stored file is trusted by its name](bug-file-is-trusted-by-its-name.md)
+- [A file that was missing at a node's start is not taken back](bug-file-put-back-is-not-used.md)
+- [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
+- [`cluster sync` erased the first edit of a copy without a word](bug-first-edit-erased-by-sync.md)
+- [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
+- [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
+- [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
+- [gzip that is cut after a member that ends a line commits short](bug-gzip-cut-after-whole-line.md)
+- [gzip that is cut between members commits half a key](bug-gzip-cut-between-members.md)
+- [Requests with no token took any amount of memory](bug-heads-take-any-memory.md)
+- [The highest revision of the cluster file won, whatever it was made from](bug-highest-revision-undoes-changes.md)
+- [HTTP/1.0 was refused from 32 KiB on](bug-http-1-0-refused-early.md)
+- [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
+- [An identical retry was refused](bug-identical-retry-refused.md)
+- [`If-Match` overwrote a table that had another ETag](bug-if-match-passes-to-another-table.md)
+- [`per_node.input_bytes` counts packed sizes](bug-input-bytes-count-packed-sizes.md)
+- [An interrupted `rotate` kept the old tokens, or cut the nodes off from etcd](bug-interrupted-rotation.md)
+- [Lists of jobs over HTTP were in no budget](bug-job-lists-take-memory.md)
+- [URLs that are not ASCII reached cdx_toolkit garbled](bug-json-garbles-urls.md)
+- [Over slow links, a large takedown deposes the leader](bug-large-takedown-deposes-leader.md)
+- [A last copy on a full or read-only disk was never copied off it](bug-last-copy-stayed-on-a-full-disk.md)
+- [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
+- [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
+- [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
+- [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
+- [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
+- [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)
+- [`load --local` took its nodes from the client's stale file](bug-load-takes-nodes-from-stale-file.md)
+- [`--local` on a shared FUSE mount reads each file on every node](bug-local-doubles-on-fuse-mount.md)
+- [A file that two nodes share among many of their own is read twice](bug-local-doubles-one-shared-file.md)
+- [In a one-machine cluster, a stale edit undid a change](bug-local-stale-edit-undoes-change.md)
+- [A list of paths with CR line ends is refused above 1 MiB](bug-long-cr-list-is-refused.md)
+- [A look-up's answer passed through the disk unchecked](bug-lookup-spool-unchecked.md)
+- [A look-up's turn was held while waiting or scanning](bug-lookup-turn-held-while-waiting.md)
+- [`ls` and the alerts hid the loss of a kept version](bug-loss-of-a-kept-version-was-hidden.md)
+- [A lost cache fails a night that has an older new file](bug-lost-cache-and-late-folder-fails-job.md)
+- [A lost cache fails a night](bug-lost-cache-fails-a-night.md)
+- [Writes through a mapping commit as a blend](bug-mapped-writes-commit-as-a-blend.md)
+- [With no fault, a merge failed every time: "the bound cannot pay"](bug-merge-cannot-pay-with-no-fault.md)
+- [A mirror that does not fit never ends](bug-mirror-without-room-never-ends.md)
+- [A mixed load takes nodes past `--memory`](bug-mixed-load-passes-memory.md)
+- [A cluster whose addresses were edited has no leader, and names no cause](bug-moved-cluster-names-no-cause.md)
+- [Files that 0.4.0 set aside are never taken back](bug-nameless-files-are-never-taken-back.md)
+- [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
+- [A committed job was later called cancelled](bug-old-commit-called-cancelled.md)
+- [Old releases destroy newer tables](bug-old-releases-destroy-newer-tables.md)
+- [An old request id became free again](bug-old-request-id-is-free-again.md)
+- [One file under two paths, or on two nodes, is read twice](bug-one-file-is-read-twice.md)
+- [One odd line fails a whole filtered CDX query](bug-one-odd-line-fails-filter.md)
+- [Numbers with a leading zero were octal](bug-padded-numbers-are-octal.md)
+- [A paused publisher spoils a later export](bug-paused-publisher-spoils-a-later-export.md)
+- [`per_node` had no input after a late change of leader](bug-per-node-input-zero-after-leader-change.md)
+- [Two files with one inode number are taken for one](bug-pooled-disks-lose-a-file.md)
+- [A machine that loses power costs a small job all of `--patience`](bug-power-loss-costs-all-patience.md)
+- [A run that was put back did not restore its range](bug-put-back-run-was-not-used.md)
+- [pywb was given another capture than it asked for](bug-pywb-gets-another-capture.md)
+- [`job status` does not say why a fourth job waits](bug-queued-job-names-no-cause.md)
+- [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
+- [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
+- [Reads starved behind the leader's scans](bug-reads-starved-behind-the-leaders-scans.md)
+- [A rebuild held its range's bounds once for each origin](bug-rebuild-copies-bounds-per-origin.md)
+- [A new host at a dead one's address could never be a keeper](bug-rebuilt-host-never-keeper.md)
+- [`cluster recover` cannot rescue a minority of the keepers](bug-recover-cannot-rescue-a-minority.md)
+- [`recover` does not say that a keeper was restored](bug-recover-hides-a-restored-keeper.md)
+- [Cluster commands exited 0 when every node refused them](bug-refused-commands-exit-0.md)
+- [A second `load` commits on damaged chunks that it never read](bug-reload-commits-unread-damage.md)
+- [A merge with removals beside another table's night stopped the cluster](bug-removal-list-deadlocks-serving.md)
+- [`repeated_bytes` missed ranges after all nodes restarted](bug-repeated-bytes-miss-restarts.md)
+- [A repeated `drain` or `replace` exited 0 with its work undone](bug-repeated-drain-exits-0.md)
+- [`sort -o` opened a file with an ACL to its group](bug-replaced-file-opens-to-its-group.md)
+- [Replacing a takedown lets a slow reader print its keys](bug-replaced-takedown-leaks-keys.md)
+- [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
+- [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
+- [HTTP requests went on after their token had ended](bug-request-outlives-its-token.md)
+- [After resets, a job stood still on a sound network, and failed](bug-resets-fail-small-job.md)
+- [Another account's mapped write commits as a blend](bug-resting-mapped-write-commits-blend.md)
+- [After a restore, new files get the names of old ones](bug-restore-reuses-file-names.md)
+- [Restored keepers do not wait for the one that kept its disk](bug-restored-keepers-outvote-the-survivor.md)
+- [A resume key skipped a capture](bug-resume-key-skips-a-capture.md)
+- [A retry with the same lines is refused if they come another way](bug-retry-from-standard-input-is-refused.md)
+- [A node that was drained while down was left out of every night after its return](bug-returned-node-stays-retired.md)
+- [A returning node's unchecked copy replaces a sound one](bug-returning-copy-evicts-a-sound-one.md)
+- [Filters ran before `resolveRevisits`](bug-revisits-resolved-after-filter.md)
+- [A file that is rewritten during an upload or a load commits as a blend](bug-rewritten-file-commits-as-a-blend.md)
+- [One `rm` or `rollback` acted twice](bug-rm-or-rollback-acts-twice.md)
+- [A default `rollback` brought back a version that had been undone](bug-rollback-picks-undone-version.md)
+- [Cluster commands that ran as root left secrets which the node could not read](bug-root-leaves-unreadable-secrets.md)
+- [One wrong bit in one etcd member deletes a table](bug-rot-in-etcd-deletes-a-table.md)
+- [A server that streams whole objects in chunks is refused](bug-s3-chunked-whole-answer-refused.md)
+- [S3 bytes that are damaged behind the end of TLS become keys](bug-s3-damage-behind-tls-commits.md)
+- [A damaged continuation token commits a table short](bug-s3-damaged-token-commits-short.md)
+- [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
+- [A CDX scan outlived its client](bug-scan-outlives-its-client.md)
+- [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
+- [A snapshot with its memory undoes a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
+- [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
+- [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
+- [`sort -o` fails in a user namespace on a file with an ACL](bug-sort-refuses-acl-in-container.md)
+- [`{ read header; sort; } < FILE` was refused](bug-sort-refuses-input-after-header.md)
+- [A sound removal list with a CR inside a key is refused](bug-sound-removal-list-refused.md)
+- [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
+- [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
+- [On full disks, one takedown leaves no leader](bug-takedown-on-full-disks-stops-the-cluster.md)
+- [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
+- [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
+- [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
+- [An unknown field, or 14 columns, silently gave too few lines](bug-unknown-field-gives-few-lines.md)
+- [`unmatched` was wrong after a takedown, and marked exact](bug-unmatched-after-takedown.md)
+- [An object that the server unpacks commits short](bug-unpacked-object-commits-short.md)
+- [After an upgrade, later nights kept what an earlier release had misread](bug-upgrade-keeps-misread-input.md)
+- [An accepted upload could have one copy, and was never repaired](bug-uploads-were-never-repaired.md)
+- [`?` leaves out names that are not ASCII](bug-wildcards-match-bytes.md)
+- [The working folder's name is read as a pattern](bug-working-folder-is-read-as-a-pattern.md)
+- [A wrong run of the right size is served](bug-wrong-run-of-same-size.md)

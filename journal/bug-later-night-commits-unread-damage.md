@@ -14,3 +14,5 @@ A job that reused the base's input files does not start again by itself in that 
 **Tests.** The case `later-night-commits-unread-damage`; `test_a_merge_replaces_damaged_copies_of_its_base_before_it_commits` and `test_a_merge_into_lost_keys_fails_at_once`, which all failed before.
 
 **Cost.** Every later night and merge reads both stored copies of its base from disk, however little has changed, and waits for the slowest holder. The calls count as replication. It was not timed here.
+
+It was [timed](what-the-fixes-cost.md) later, together with the other fixes: an unchanged night of 2 GB went from 0.32 s to 0.67 s.
