@@ -1,5 +1,7 @@
 #include "job/copy_checks.h"
 
+#include <algorithm>
+
 namespace prefixsort {
 namespace {
 
@@ -56,6 +58,10 @@ bool CopyChecks::take_news() {
   if (!news_ms_ || (!due_.empty() && world_.now_ms - *news_ms_ < kPauseMs)) return false;
   news_ms_.reset();
   return true;
+}
+
+bool CopyChecks::are_running() const {
+  return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.is_busy; });
 }
 
 void CopyChecks::drop_waiting() {

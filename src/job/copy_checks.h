@@ -25,6 +25,7 @@ class CopyChecks {
   bool take_news();
 
   bool are_due() const { return !due_.empty() || news_ms_.has_value(); }
+  bool are_running() const;
   void drop_waiting();
   void forget() { passed_.clear(); }
 

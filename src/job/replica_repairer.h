@@ -36,6 +36,7 @@ class ReplicaRepairer {
 
   const StoredVersion& subject() const { return subject_; }
   bool idle() const { return work_.empty(); }
+  bool is_checking() const { return checks_.are_running(); }
   // Whether some of its work is for items at risk, and not only for the mirror.
   bool is_repairing() const { return !idle() && *work_.rbegin() >= Safety::kExposed; }
   // Whether it has nothing to do until something changes.

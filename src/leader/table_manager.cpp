@@ -311,9 +311,11 @@ void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
   const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
   if (!newly_mirrored && !entry.recount_due) return;
   has_work_ = true;
-  if (recording_ || !(newly_mirrored || rebalancer_.at_rest())) return;
+  // A count could miss the bytes of any call that is still open.
+  const bool is_quiet = rebalancer_.at_rest() && !entry.repairer.is_checking();
+  if (recording_ || !(newly_mirrored || is_quiet)) return;
   recording_ = true;
-  entry.recount_due = !rebalancer_.at_rest();
+  entry.recount_due = !is_quiet;
   recount(job, newly_mirrored, [this, job, newly_mirrored] {
     recording_ = false;
     has_work_ = true;
