@@ -62,7 +62,7 @@ It prices its plan at the worst case, and makes a coarser one until that fits. A
 | Samples | Their cap, once a source | An eighth at most |
 | Text models | Their size, twice a node | A quarter at most |
 | Splitters | Their size, twice a node and once for each copy of the catalogue | A half at most |
-| Ranges | 1,500 bytes, the list of sources five times, 8 bytes a source, 64 for each copy of the catalogue, and above 32 nodes 136 for a heartbeat | The rest |
+| Ranges | 1,500 bytes, the list of sources five times, 8 bytes a source, 64 for each copy of the catalogue, and above 32 nodes 144 for a heartbeat | The rest |
 | Slices | 3,804 bytes, for sources whose first and last keys span the range | The rest |
 | Handshakes | 500 bytes, once for each owner and origin, and C/64 for early ones | The rest |
 
