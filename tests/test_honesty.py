@@ -20,6 +20,8 @@ from placed_input import deal, gnu_sort, place, random_bytes, report_of, sort_pl
 from sorted_keys import as_lines, job_of, urls
 
 JOB_COUNTERS = ("sort", "replication", "mirror", "load")
+# With or without a job, a node that keeps a version's hashes but none of its files asks whether it is gone.
+VERSION_CHECK_BYTES = 36
 
 
 def random_keys(count):
@@ -70,6 +72,16 @@ class Audit:
         first = self.kernel_lead()
         return first == self.kernel_lead() and first
 
+    def leads_as(self, earlier):
+        """From the 128th heartbeat on, the call's number takes one byte more each way."""
+        least_upkeep_bytes = 127 * 160
+        leads, meters = self.kernel_lead(), self.meters()
+        return all(
+            lead == (sent, received)
+            or (lead == (sent + 1, received + 1) and meters[name]["sent"]["upkeep"] > least_upkeep_bytes)
+            for name, lead, (sent, received) in zip(self.followers, leads, earlier)
+        )
+
 
 @pytest.mark.timed
 @pytest.mark.parametrize("tls", [False, True])
@@ -85,7 +97,7 @@ def test_every_byte_that_the_kernel_carries_is_in_one_counter(cluster, tls):
     job = job_of(cluster.run("submit", "t", "--local", pattern))
     cluster.run("job", "wait", job, "--mirrored")
     report = report_of(cluster, job)
-    wait_until(lambda: audit.kernel_lead() == lead, "the meters to equal the kernel's count", timeout=10)
+    wait_until(lambda: audit.leads_as(lead), "the meters to equal the kernel's count", timeout=10)
 
     meters = audit.meters()
     for node in report["per_node"]:
@@ -111,25 +123,35 @@ def test_a_job_adds_no_upkeep(cluster):
     wait_until(audit.lead_at_rest, "the cluster to rest")
 
     def reading():
-        return time.monotonic(), audit.meters()[audit.followers[0]]["sent"]["upkeep"]
+        return time.monotonic(), {name: node["sent"]["upkeep"] for name, node in audit.meters().items()}
 
-    def most_between_heartbeats(heartbeats):
-        readings, steps = [reading()], []
+    def between_heartbeats(is_enough):
+        """What each follower has sent from one to the next."""
+        readings = [reading()]
+        steps: dict[str, list[int]] = {name: [] for name in audit.followers}
 
         def has_seen_enough():
             readings.append(reading())
             (start, before), (_, after) = readings[-2:]
-            # Readings that are further apart may have two heartbeats between them.
-            if after > before and time.monotonic() - start < 0.2:
-                steps.append(after - before)
-            return len(steps) == heartbeats
+            for name, seen in steps.items():
+                # Readings that are further apart may have two heartbeats between them.
+                if after[name] > before[name] and time.monotonic() - start < 0.2:
+                    seen.append(after[name] - before[name])
+            return all(map(is_enough, steps.values()))
 
         wait_until(has_seen_enough, "heartbeats", timeout=60)
-        return max(steps)
+        return steps
 
-    idle_bytes = most_between_heartbeats(8)
-    cluster.run("submit", "t", "--local", pattern, "--detach")
-    assert most_between_heartbeats(5) <= idle_bytes
+    # Some steps have a keeper's answer to the leader's probe in them, and some do not.
+    idle = between_heartbeats(lambda steps: len(steps) >= 8 and len(set(steps)) > 1)
+    job = cluster.run("submit", "t", "--local", pattern, "--detach").stdout.decode().strip()
+    busy = between_heartbeats(lambda steps: len(steps) >= 5)
+    cluster.run("job", "wait", job, "--mirrored")
+    holders = {node for part in cluster.json("ls", "t", "--json")["parts"] for node in part["nodes"]}
+    for name, steps in busy.items():
+        most = max(idle[name])
+        excess = {step - most for step in steps if step > most}
+        assert excess <= (set() if name in holders else {VERSION_CHECK_BYTES}), (name, idle, busy)
 
 
 def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):
