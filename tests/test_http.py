@@ -443,14 +443,16 @@ def test_a_long_body_is_stored_as_it_comes_and_commits_only_if_it_is_whole(clust
         return set(cluster.folder.glob("n*/**/*chunk*"))
 
     # Each ends between two lines, or two gzip members, so only HTTP can tell that more was to come.
+    ended = ["committed"]
     for sent in [body, gzip.compress(body, 0) * 2]:
         before = chunks()
         with contextlib.closing(api.connect()) as connection:
             headers = {"Authorization": f"Bearer {api.token}", "Content-Length": len(sent) + 1}
             connection.request("PUT", target, sent, headers)
             wait_until(lambda: chunks() - before, "chunks of the unfinished body")
-            assert states() == ["committed", "loading"]
-        wait_until(lambda: states() == ["committed"], "the load to end")
+            assert states() == [*ended, "loading"]
+        ended.append("failed")
+        wait_until(lambda: states() == ended, "the load to end")
         assert read(cluster, "t") == [b"old"]
 
     job = api.run_job("PUT", target, body)
