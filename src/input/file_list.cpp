@@ -5,11 +5,18 @@
 // Lists never outlive their process, so they carry no version.
 #include "input/file_list.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <climits>
+#include <map>
+#include <optional>
+#include <set>
 #include <tuple>
 #include <utility>
 
+#include "base/checksum.h"
+#include "base/error.h"
 #include "base/varint.h"
 #include "format/fixed_record.h"
 
@@ -41,6 +48,34 @@ bool precedes_by_inode(const ListedFile& left, const ListedFile& right) {
   const auto order = inode_of(left) <=> inode_of(right);
   return order == 0 ? precedes_by_path(left, right) : order < 0;
 }
+
+// Tells apart files that agree in `inode_of`, as two may if one mount pools several disks.
+class SeenFiles {
+ public:
+  // False if it is another name of an earlier one: by its real path, a hard link or a second mount.
+  bool add(const ListedFile& file) {
+    constexpr uint64_t kEndBytes = 64 << 10;
+    std::error_code gone;
+    const Path real = std::filesystem::canonical(file.path, gone);
+    struct statx status{};
+    if (gone || ::statx(AT_FDCWD, real.c_str(), 0, STATX_NLINK | STATX_MNT_ID, &status) != 0) return true;
+    if (!real_paths_.insert(real).second) return false;
+    try {
+      const File opened = File::open(real);
+      const uint64_t size = std::min(kEndBytes, file.bytes);
+      const uint64_t ends = checksum(opened.read_at(0, size) + opened.read_at(file.bytes - size, size));
+      const auto [first, is_new] = mounts_by_ends_.try_emplace(ends, status.stx_mnt_id);
+      const bool has_mount = (status.stx_mask & STATX_MNT_ID) != 0;
+      return is_new || (status.stx_nlink == 1 && has_mount && first->second == status.stx_mnt_id);
+    } catch (const Error&) {
+      return true;  // whoever reads it will name the cause
+    }
+  }
+
+ private:
+  std::set<Path> real_paths_;
+  std::map<uint64_t, uint64_t> mounts_by_ends_;
+};
 
 }  // namespace
 
@@ -98,9 +133,14 @@ FileSorter::FileSorter(const Path& scratch)
 
 void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
   ListedFile last;
+  std::optional<SeenFiles> alike;
   by_inode_.finish([&](const ListedFile& file) {
     // An object has no inode.
-    if (file.inode == 0 || inode_of(file) != inode_of(last)) by_path_.add(file);
+    if (file.inode == 0 || inode_of(file) != inode_of(last))
+      alike.reset();
+    else if (!alike)
+      alike.emplace().add(last);
+    if (!alike || alike->add(file)) by_path_.add(file);
     last = file;
   });
   std::string last_path;
