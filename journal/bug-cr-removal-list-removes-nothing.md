@@ -10,4 +10,4 @@ Found by independent testing of 0.6.0, by a model.
 
 **Tests.** The case `cr-removal-list-accepted`; `tests/test_removal_lists.py`.
 
-**Cost.** A list that really has a text key with a CR inside is refused if none of its keys with a CR is there to remove.
+**Cost.** A list that really has a text key with a CR inside is refused if none of its keys with a CR is there to remove. [A later fix](bug-sound-removal-list-refused.md) narrows that.

@@ -67,17 +67,24 @@ class ListCutter {
     size_t range = first_range;
     std::optional<std::string> end = Bounds::of_range(splitters_, range).to;
     std::string lines;
+    std::string with_cr;
     for (uint64_t bytes = 0; has_key_ && bytes < most_bytes_; has_key_ = keys_.next()) {
       const std::string_view key = keys_.entry().key;
       if (end && key >= *end) {
         if (bytes >= kLeastBytes) break;
         end = Bounds::of_range(splitters_, range = range_of(key)).to;
       }
-      if (is_text_with_inner_cr(key)) chunk.description.set_inner_cr(std::string(key.substr(0, kShownBytes)));
+      if (is_text_with_inner_cr(key)) {
+        with_cr = key.substr(0, kShownBytes);
+        if (std::ranges::count(key, '\r') > 1) chunk.description.set_inner_cr(with_cr);
+      }
+      ++keys_taken_;
       lines.append(key).push_back('\n');
       bytes += key.size() + 1;
       if (lines.size() > kMaxKeyBytes) chunk.file.add(std::exchange(lines, {}));
     }
+    // A single CR is taken to be part of a key, unless no other line shows that the list has LF line ends.
+    if (!has_key_ && keys_taken_ == 1 && !with_cr.empty()) chunk.description.set_inner_cr(with_cr);
     if (!lines.empty()) chunk.file.add(lines);
     chunk.file.finish();
 
@@ -102,6 +109,7 @@ class ListCutter {
   std::mutex mutex_;
   SliceCursor keys_;
   bool has_key_ = keys_.next();
+  uint64_t keys_taken_ = 0;
   pb::TableView table_;
   KeyList splitters_{table_.splitters()};
   uint64_t most_bytes_;
