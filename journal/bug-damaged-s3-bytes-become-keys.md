@@ -11,12 +11,12 @@ Found by independent testing of 0.6.0, by a model.
 | What | Check |
 |---|---|
 | An unsigned upload | It has `Content-MD5`. A signed one has its SHA-256 already |
-| A whole object | Its MD5 against the ETag. If they differ, a second read decides, since not every ETag is an MD5 |
+| A whole object | Its MD5 against the ETag. If they differ and [the ETag may be no MD5](bug-s3-wrong-md5-is-accepted.md), a second read decides |
 | A range, or an object that was uploaded in parts | S3 has no checksum of a range. TLS guards it, and without TLS it is read twice |
 
 Damage fails the sort, which is tried again. Compressed data that does not unpack is read again before the object is blamed.
 
-**What is not caught.** Damage to a range behind the point where TLS ends, and damage that is the same in both reads.
+**What is not caught.** Damage to a range behind the point where TLS ends, and damage that is the same in both reads where no MD5 decides.
 
 **Tests.** The case `s3-damaged-download-commits` and its variants; `tests/test_s3_faults.py`.
 

@@ -3,10 +3,12 @@
 #include <libdeflate.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
 #include <charconv>
 #include <random>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -190,6 +192,15 @@ S3Page to_page(const std::string& bucket, const Xml& listing) {
   return page;
 }
 
+// Uses up the answer. Stops once it is past `most`.
+uint64_t count_bytes(S3Call& call, uint64_t most) {
+  std::string buffer(size_t{64} << 10, '\0');
+  uint64_t bytes = 0;
+  for (size_t some = 1; some > 0 && bytes <= most; bytes += some)
+    some = call.read(buffer.data(), buffer.size());
+  return bytes;
+}
+
 }  // namespace
 
 void list_objects(const S3Url& prefix, const S3ListOptions& options,
@@ -203,11 +214,13 @@ void list_objects(const S3Url& prefix, const S3ListOptions& options,
     Xml listing = ask(request, "ListBucketResult");
     S3Page page = to_page(prefix.bucket, listing);
     // A listing has no checksum, so it counts once it has come twice. One that keeps changing is taken as it
-    // is.
+    // is. So is the token of a server that makes a new one each time.
+    std::set<std::string> tokens = {text_of(listing, "NextContinuationToken")};
     for (int tries = may_damage(prefix) ? kMostListings : 1; tries > 1; --tries) {
       listing = ask(request, "ListBucketResult");
       const S3Page earlier = std::exchange(page, to_page(prefix.bucket, listing));
-      if (page == earlier) break;
+      const bool is_repeated = !tokens.insert(text_of(listing, "NextContinuationToken")).second;
+      if (page == earlier && (is_repeated || tokens.size() > 2)) break;
     }
     if (!take(page) || page.is_last) return;
     const std::string token = text_of(listing, "NextContinuationToken");
@@ -262,9 +275,14 @@ void ObjectReader::verify() {
   std::optional<StreamHash> md5 = std::exchange(md5_, std::nullopt);
   bool is_in_doubt = !stretches.empty() && may_damage(object_.url);
   if (md5 && stretches.back().end == object_.bytes) {
-    // The ETag of an encrypted object only looks like an MD5, so a second read decides.
+    // The ETag of an encrypted object may only look like an MD5, so there a second read decides.
     if (object_.etag == '"' + to_hex(md5->finish()) + '"')
       stretches.pop_back();
+    else if (is_plain_ && object_.etag.find_first_not_of("\"0123456789abcdef") == std::string::npos)
+      fail(Fault::kFailed,
+           "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
+           "and any cache, or upload it again",
+           object_.url.text());
     else
       is_in_doubt = is_in_doubt || etag_is_md5_;
   }
@@ -307,14 +325,19 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   S3Request request{"GET", object_.url, {}, {{"if-match", object_.etag}, {"range", "bytes=" + range}}};
   request.accepts_gzip = accepts_gzip_;
   auto call = std::make_unique<S3Call>(request);
+  // An answer in chunks does not tell its length, which must be known before any of it is used.
+  std::string length = call->header("content-length");
+  if (call->status() == 200 && length.empty() && offset == 0) {
+    length = std::to_string(count_bytes(*call, object_.bytes));
+    call = std::make_unique<S3Call>(request);
+  }
   const unsigned status = call->status();
   const bool succeeded = status / 100 == 2;
   // Some servers unpack an object with Content-Encoding: gzip unless the request accepts that. Others would
   // then pack their answers, so it is asked for only when needed.
   const std::string etag = call->header("etag");
   if (status == 200 &&
-      (etag == "W/" + object_.etag ||
-       (etag == object_.etag && call->header("content-length") != std::to_string(object_.bytes)))) {
+      (etag == "W/" + object_.etag || (etag == object_.etag && length != std::to_string(object_.bytes)))) {
     if (!std::exchange(accepts_gzip_, true)) throw Error(Fault::kUnreachable, "the server has unpacked it");
     fail(Fault::kBadInput, "the server does not send {} as it is stored; store it without a Content-Encoding",
          object_.url.text());
@@ -329,6 +352,9 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
                     : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
   etag_is_md5_ = !call->header("x-amz-server-side-encryption").starts_with("aws:kms");
+  is_plain_ = std::ranges::all_of(
+      std::array{"x-amz-server-side-encryption", "x-goog-encryption-kms-key-name", "x-goog-component-count"},
+      [&](const char* name) { return call->header(name).empty(); });
   call_ = std::move(call);
   next_ = offset;
   end_ = end;

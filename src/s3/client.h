@@ -71,6 +71,7 @@ class ObjectReader {
   std::vector<Stretch> unverified_;
   std::optional<StreamHash> md5_;  // of the last of those, if it starts the object
   bool etag_is_md5_ = true;        // unless the server says otherwise
+  bool is_plain_ = false;          // the server tells of no encryption or composition
   bool accepts_gzip_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
   uint64_t next_ = 0;
