@@ -1,6 +1,6 @@
 # A machine that loses power costs a small job all of `--patience`
 
-Left by the fix in [bug-dead-node-costs-all-patience.md](bug-dead-node-costs-all-patience.md), as its author, a model, noted. **It is open.**
+Noted by a model that tried to fix [bug-dead-node-costs-all-patience.md](bug-dead-node-costs-all-patience.md). **It is open.**
 
 **How it showed.** A follower went silent as 20 MB of random keys began their exchange. The job committed 52 s later, with `--patience 45s`. The default is ten minutes.
 

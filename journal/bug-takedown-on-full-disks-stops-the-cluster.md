@@ -14,12 +14,14 @@ The record was larger than the 4 MiB that keepers and etcd held in reserve. On a
 
 Each keeper's answer says how much room it has: the free space, and up to 2 MiB of its reserve. A takedown is refused before anything is written, unless a quorum has room for four times its size. So many small ones cannot use up what `rm` needs either.
 
-**What is left.** The answers are up to a second old, so a disk that fills in that second is missed. Other records are not checked: jobs that fail on full disks still take a little of the reserve each.
+The first fix went by the keepers' last answers, which are a second old or more. On a loaded machine, `takedown-fits-on-no-keeper` showed the bug again. The leader now asks them afresh for each takedown.
+
+**What is left.** A disk that fills between that answer and the write is missed, since the room is not set aside. Other records are not checked: jobs that fail on full disks still take a little of the reserve each.
 
 ## Tests
 
-The cases `takedown-on-full-disks-stops-cluster` and `takedown-fits-on-no-keeper`.
+The cases `takedown-on-full-disks-stops-cluster`, `takedown-fits-on-no-keeper` and `takedown-as-disks-fill`.
 
 ## Cost
 
-A few bytes in each answer of a keeper. On full disks, a takedown of over about 500 KB waits for an `rm`.
+A few bytes in each answer of a keeper, and one more call to each keeper for a takedown. On full disks, a takedown of over about 500 KB waits for an `rm`.

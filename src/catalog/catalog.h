@@ -49,7 +49,7 @@ class Catalog {
     }
     // Whether the lease has gone unrenewed for over half of its time.
     virtual bool falters() const = 0;
-    // Throws kDisk if a write of this size would take the disk space that removals need. Never blocks.
+    // Throws kDisk if a write of this size would take the disk space that removals need. Asks the keepers.
     virtual void require_room(uint64_t /*bytes*/) const {}
     // Writes all or nothing, values of any size; an empty value removes its key. Returns once that is
     // durable. If it throws kStale the outcome is unknown and the term is over: the next leader knows.

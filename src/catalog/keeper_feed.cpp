@@ -109,12 +109,20 @@ void KeeperFeed::await_quorum() {
 void KeeperFeed::require_room(uint64_t bytes) {
   // The keeper's log and its next copy, and on the same disk perhaps etcd's log and database.
   const uint64_t needed_bytes = 4 * bytes;
-  const std::scoped_lock lock(mutex_);
-  const NodeSet full =
-      followers_where([&](const Follower& one) { return one.stamp && one.room_bytes < needed_bytes; });
-  const NodeSet roomy =
-      followers_where([&](const Follower& one) { return one.stamp && one.room_bytes >= needed_bytes; });
-  if (full.empty() || is_write_quorum(config_, roomy)) return;
+  std::unique_lock lock(mutex_);
+  const uint64_t check = ++room_checks_;
+  changed_.notify_all();
+  const auto is_awaited = [&](const Follower& one) { return one.stamp && one.room_checks_seen < check; };
+  const auto is_roomy = [&](const Follower& one) {
+    return one.stamp && !is_awaited(one) && one.room_bytes >= needed_bytes;
+  };
+  const auto is_full = [&](const Follower& one) { return one.stamp && !is_awaited(one) && !is_roomy(one); };
+  while (!is_write_quorum(config_, followers_where(is_roomy)) &&
+         is_write_quorum(config_, followers_where(std::not_fn(is_full))) &&
+         !followers_where(is_awaited).empty() && lease_.holds())
+    changed_.wait_for(lock, kLeaseCheckGap);
+  const NodeSet full = followers_where(is_full);
+  if (full.empty() || is_write_quorum(config_, followers_where(is_roomy))) return;
   std::vector<std::string> names;
   for (const NodeId keeper : full) names.push_back(group_.name(keeper));
   fail(Fault::kDisk,
@@ -175,7 +183,9 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
       return;
     }
     const auto has_work = [&] { return stamp < head_ || !lease_.holds(); };
-    changed_.wait_for(lock, kProbeGap, [&] { return has_work() || follower.failures_seen != failures_; });
+    changed_.wait_for(lock, kProbeGap, [&] {
+      return has_work() || follower.failures_seen != failures_ || follower.room_checks_seen != room_checks_;
+    });
     if (has_work()) return;
     known = false;
   }
@@ -203,6 +213,7 @@ keeper::Request KeeperFeed::new_request() const {
 keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Charge charge) {
   std::unique_lock lock(mutex_);
   const uint64_t failures = failures_;
+  const uint64_t room_checks = room_checks_;
   lock.unlock();
   keeper::Answer answer = group_.ask(keeper, request, charge);
   if (!may_join(answer.founding(), founding_))
@@ -219,6 +230,7 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();
   follower.room_bytes = answer.room_bytes();
+  follower.room_checks_seen = room_checks;
   follower.failures_seen = failures;
   changed_.notify_all();
   return answer;

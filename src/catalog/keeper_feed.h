@@ -18,7 +18,7 @@ class KeeperFeed {
   void add(Stamp stamp, const RecordMap& changes, Charge charge);
   // Returns once a quorum has synced the last write. Throws kStale.
   void await_quorum();
-  // Throws kDisk if too few keepers last had room for a write of this size.
+  // Asks the keepers afresh, and throws kDisk if too few have room for a write of this size.
   void require_room(uint64_t bytes);
   // Makes this the config of the writes to come.
   void set_config(keeper::Config config);
@@ -40,6 +40,7 @@ class KeeperFeed {
     int64_t progress_ms = 0;
     uint64_t incarnation = 0;
     uint64_t room_bytes = 0;
+    uint64_t room_checks_seen = 0;  // as `failures_seen`
     bool verified = false;
     bool failed = false;
     uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent
@@ -72,6 +73,7 @@ class KeeperFeed {
   NodeSet learners_;
   NodeSet fed_;            // the config's members and the learners
   uint64_t failures_ = 0;  // how often a keeper has begun to fail
+  uint64_t room_checks_ = 0;
   std::map<NodeId, Follower> followers_;
 };
 

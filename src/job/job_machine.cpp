@@ -52,10 +52,8 @@ void JobMachine::watch_nodes() {
     const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms(), !scheduler_);
     if (fresh && scheduler_) job_.awaited.insert(node);
     job_.lost_a_node |= fresh && had_looked;
-    // A job that can do without a dead node keeps the bound.
-    const bool is_missed = job_.awaited.contains(node) || waiting_for_ == kUnpaid;
-    if (!view.drained && ((view.ended && is_missed) || job_.out_of_patience(entry->second.since_ms)))
-      job_.crashed.insert(node);
+    // Closed and refused connections prove no crash: a proxy that restarts gives both.
+    if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
   }
   if (!job_.crashed.empty()) job_.budget.lift();
 }

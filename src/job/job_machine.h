@@ -30,8 +30,7 @@ class JobMachine {
   const std::optional<Scheduler>& scheduler() const { return scheduler_; }
   const JobSetting& setting() const { return job_; }
   const JobBudget& budget() const { return job_.budget; }
-  // The nodes that have restarted, ended, or been silent for all of the patience. At the verdict, the absent
-  // too.
+  // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
   std::set<NodeId> crashed(bool at_verdict) const;
   bool waiting() const { return !waiting_for_.empty(); }
   void describe_progress(pb::JobView& view) const;

@@ -30,7 +30,6 @@ struct NodeView {
   unsigned waiting_ranges = 0;  // that only a few origins hold up
   uint64_t sent_bytes = 0;      // since it started
   int64_t serving_wait_ms = 0;  // how long requests for its slices wait for a thread
-  bool ended = false;           // it is silent, and its process is known to be gone
   bool overdue = false;         // it has missed some heartbeats
   bool erratic = false;         // it has done so lately, and was heard again
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;

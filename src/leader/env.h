@@ -22,7 +22,6 @@ class LeaderEnv {
   // As in Network.
   virtual void call(NodeId node, std::string request, CallOptions options, Network::Callback done) = 0;
   virtual void disconnect(NodeId node) = 0;
-  virtual void check_ended(NodeId /*node*/, const std::function<void()>& /*ended*/) {}
   virtual Meter& meter() = 0;
 
   virtual void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) = 0;

@@ -36,9 +36,6 @@ class NodeEnv : public LeaderEnv {
     host_.network.call(node, std::move(request), options, std::move(done));
   }
   void disconnect(NodeId node) override { host_.network.disconnect(node); }
-  void check_ended(NodeId node, const std::function<void()>& ended) override {
-    host_.network.check_ended(node, ended);
-  }
   Meter& meter() override { return host_.network.meter(); }
   void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) override {
     host_.share_plan(job, epoch, plan);

@@ -103,7 +103,6 @@ void NodeRegistry::tick(int64_t now_ms) {
   for (NodeId node = 0; node < members_.size(); ++node) {
     NodeView& view = world_.nodes[node];
     if (liveness_.silent(node)) lose(node, "it is silent");
-    watch_for_end(node, now_ms);
     view.overdue = liveness_.overdue(node);
     view.erratic = liveness_.erratic(node);
     if (!view.up && !view.drained) absent_machines.insert(view.machine);
@@ -118,16 +117,6 @@ void NodeRegistry::tick(int64_t now_ms) {
   const bool gathered = listened_ms - gathering_ms_ > kGatheringMs && 8 * unanswered <= members_.size();
   assembled_ = assembled_ || complete_ || as_expected || gathered ||
                listened_ms > silence_limit_ms(members_.size()) * 3 / 2;
-}
-
-void NodeRegistry::watch_for_end(NodeId node, int64_t now_ms) {
-  bool& ended = world_.nodes[node].ended;
-  ended &= liveness_.silent(node);
-  if (ended || !liveness_.silent(node) || now_ms < members_[node].next_check_ms) return;
-  members_[node].next_check_ms = now_ms + heartbeat_ms(members_.size());
-  env_.check_ended(node, [this, node, mailbox = mailbox_] {
-    mailbox->post([this, node] { world_.nodes[node].ended = liveness_.silent(node); });
-  });
 }
 
 void NodeRegistry::lose(NodeId node, std::string_view why) {

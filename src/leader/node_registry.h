@@ -56,7 +56,6 @@ class NodeRegistry {
  private:
   struct Member {
     pb::Heartbeat heartbeat;
-    int64_t next_check_ms = 0;  // whether its process has ended
   };
   // A task that would wait for ever for another node that is paused.
   struct Dependent {
@@ -70,7 +69,6 @@ class NodeRegistry {
   void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void call_roll();
-  void watch_for_end(NodeId node, int64_t now_ms);
   void tell_dependents(NodeId lost);
 
   LeaderEnv& env_;

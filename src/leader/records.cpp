@@ -155,22 +155,28 @@ void Records::check(const Change& change) const {
                 "the current version has a manifest");
     } else if (key.starts_with("plan/") || key.starts_with("manifest/")) {
       invariant(value.empty() || !values_.contains(key), "a plan or a manifest is written once");
-    } else if (key.starts_with("takedown/")) {
-      // Of all large records, only this needs no file to be written first, which a full disk would refuse.
-      if (!values_.contains(key) || value.size() > values_.at(key).size()) term_->require_room(value.size());
     }
   }
 }
 
 uint64_t Records::write(const Change& change, Charge charge) {
   check(change);
+  // Of all large records, only a takedown needs no file to be written first, which a full disk would refuse.
+  uint64_t takedown_bytes = 0;
+  for (const auto& [key, value] : change.values_) {
+    if (key.starts_with("takedown/") && (!values_.contains(key) || value.size() > values_.at(key).size()))
+      takedown_bytes += value.size();
+  }
   uint64_t etcd_bytes = 0;
+  bool is_begun = false;
   state_mutex_.unlock();
   try {
+    if (takedown_bytes > 0) term_->require_room(takedown_bytes);
+    is_begun = true;
     etcd_bytes = term_->write(change.values_, charge);
   } catch (...) {
     state_mutex_.lock();
-    in_doubt_ = true;
+    in_doubt_ = in_doubt_ || is_begun;
     throw;
   }
   state_mutex_.lock();

@@ -49,7 +49,7 @@ class Records {
   Catalog::Term& term() { return *term_; }
   // False once the lease may have run out, or a write has left the catalogue in an unknown state.
   bool sound() const { return !in_doubt_ && term_->holds(); }
-  // Returns the bytes exchanged with etcd. If it throws, this leader's term is over.
+  // Returns the bytes exchanged with etcd. If it throws anything but kDisk, this leader's term is over.
   uint64_t write(const Change& change, Charge charge);
   // Changes only this leader's copy.
   void amend(const Change& change);

@@ -71,7 +71,7 @@ void Connection::close(const std::string& reason, Outage outage) {
   on_closed(reason, outage);
   context_.throttle.forget(socket_.native_handle());
   if (metered() && outage == Outage::kBreak) ++context_.breaks;
-  // Between nodes, an orderly close is left to a process that ends. A failed handshake still says why.
+  // A reset keeps what is unsent off the wire and the meter. A failed handshake still says why.
   if (metered() && !context_.stopping && !(handshake_ && outage == Outage::kBreak)) {
     forgo_orderly_close(socket_);
     for (const auto& [charge, bytes] : written_.unsent(socket_))
@@ -98,7 +98,6 @@ void Connection::read() {
   const ssize_t result = recv(socket_.native_handle(), buffer->data(), buffer->size(), 0);
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (result < 0) throw Error(Fault::kUnreachable, describe_errno(errno));
-  if (result == 0 && !handshake_ && metered()) context_.hung_up_ms[peer_.node] = steady_ms();
   if (result == 0) throw Error(Fault::kUnreachable, "it closed the connection");
   std::string_view input(buffer->data(), static_cast<size_t>(result));
   uncounted_bytes_ += input.size();

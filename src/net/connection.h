@@ -31,9 +31,6 @@ struct NetworkContext {
   // How long new connections have taken of late. Some networks hold up the first packets to a peer.
   double connect_ms = 0;
   std::unordered_map<NodeId, int64_t> heard_ms;  // when each node last sent anything, on any connection
-  // When each node last closed a connection in good order, and last refused one. See Network::check_ended.
-  std::unordered_map<NodeId, int64_t> hung_up_ms;
-  std::unordered_map<NodeId, int64_t> refused_ms;
   bool stopping = false;
   std::function<void(NodeId)> on_silence;  // at each tick while a connection to the peer is silent
   std::atomic<uint64_t> connection_count = 0;

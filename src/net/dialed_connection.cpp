@@ -105,7 +105,6 @@ void DialedConnection::connect(const Endpoint& endpoint) {
     double& usual_ms = self->context().connect_ms;
     if (!error) usual_ms += (static_cast<double>(steady_ms() - began_ms) - usual_ms) / 8;
     const bool refused = error == boost::asio::error::connection_refused;
-    if (refused) self->context().refused_ms[self->peer().node] = steady_ms();
     if (error) self->close(error.message(), refused ? Outage::kNone : Outage::kSilence);
     if (!self->closed()) self->begin();
   });

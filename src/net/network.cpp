@@ -257,17 +257,6 @@ void Network::disconnect(NodeId peer) {
   });
 }
 
-void Network::check_ended(NodeId peer, std::function<void()> ended) {
-  // What it had sent on its other connections may be read this much later.
-  constexpr int64_t kTrailingMs = 1000;
-  state_->post([state = state_.get(), peer, ended = std::move(ended)] {
-    NetworkContext& context = state->context;
-    const auto hung_up = context.hung_up_ms.find(peer);
-    if (hung_up == context.hung_up_ms.end() || context.heard_ms[peer] > hung_up->second + kTrailingMs) return;
-    context.refused_ms[peer] > hung_up->second + kTrailingMs ? ended() : state->dial(peer, {});
-  });
-}
-
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
 
 uint16_t Network::port() const { return state_->port; }

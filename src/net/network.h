@@ -106,10 +106,6 @@ class Network {
   void dial(NodeId peer, Charge charge);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
-  // Calls `ended`, on the network's thread, if the peer's process is known to be gone: it has closed a
-  // connection in good order, has sent nothing since, and its machine refuses new ones. A refusal alone
-  // proves nothing, since a firewall refuses too. Finding out takes a dial, so ask again later.
-  void check_ended(NodeId peer, std::function<void()> ended);
   // A node through which to call the peer while the link to it is dead, or kNoNode. Thread-safe.
   NodeId relay_for(NodeId peer) const;
 

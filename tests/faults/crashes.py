@@ -44,12 +44,12 @@ class Crashes:
                 yield from ((node, fault["end"], healed) for node in nodes)
 
     def lifting_the_bound(self, submit: Event, verdict: float) -> set[str]:
-        """Those that ended, came back as a new process, or were silent for all of `--patience`."""
+        """Those that came back as a new process, or were silent for all of `--patience`."""
         begun = submit["start"]
         patience_s = float((option(submit, "--patience") or str(DEFAULT_PATIENCE_S)).removesuffix("s"))
         absences = [*self.silences(), *((node, died, again) for node, died, again, _ in self.deaths())]
-        ended = {node for node, died, _, back in self.deaths() if died < verdict and back > begun}
-        return ended | {
+        restarted = {node for node, _, again, back in self.deaths() if again < verdict and back > begun}
+        return restarted | {
             node
             for node, start, end in absences
             if end > begun and min(end + RETURN_S, verdict) - start >= patience_s

@@ -21,7 +21,17 @@ def share_disks_with_etcd(c):
     c.ready()
 
 
-def show(control, etcd_apart=False):
+def fill_disks(c):
+    for i in range(c.size):
+        room = os.statvfs(c.disk(i)[0])
+        shell(
+            f"fallocate -l {room.f_bavail * room.f_frsize} "
+            f"{c.disk(i)[0]}/filler; cat /dev/zero > {c.disk(i)[0]}/filler2",
+            check=False,
+        )
+
+
+def show(control, etcd_apart=False, at_once=False):
     c = MachineCluster(4, memory="1G", own_disks=True)
     if not etcd_apart:
         share_disks_with_etcd(c)
@@ -34,13 +44,8 @@ def show(control, etcd_apart=False):
     c.must("submit", "small", "--mirror", "before-commit", stdin=b"key\n")
     time.sleep(3)
     full = range(c.size)
-    for i in full:
-        room = os.statvfs(c.disk(i)[0])
-        shell(
-            f"fallocate -l {room.f_bavail * room.f_frsize} "
-            f"{c.disk(i)[0]}/filler; cat /dev/zero > {c.disk(i)[0]}/filler2",
-            check=False,
-        )
+    if not at_once:
+        fill_disks(c)
     listed, size = [], 0
     for key in sorted({key for key in keys if b"\r" not in key})[1::2]:
         if (size := size + len(key) + 32) > (100_000 if control else 16_000_000):  # the limit is 16 MiB
@@ -58,7 +63,10 @@ def show(control, etcd_apart=False):
         )
         return status
 
-    tell("takedown", "add", "index", "--keys", c.write("list", listed))
+    list_path = c.write("list", listed)
+    if at_once:
+        fill_disks(c)
+    tell("takedown", "add", "index", "--keys", list_path)
     time.sleep(20)
     statuses = [tell("rm", "old"), tell("cat", "small")]
     for i in full:
