@@ -9,6 +9,6 @@
 **Fix.** That rule is gone, since nothing that TCP shows tells the two apart. As in 0.6.0, the bound is lifted only by a restart or by silence for all of `--patience`, and the fault tests' checker demands that again.
 Nodes still close connections to one another with a reset, because the meter relies on it to leave out unsent bytes.
 
-**Tests.** The case `live-node-called-crashed`.
+**Tests.** The cases `live-node-called-crashed` and `firewall-is-no-crash`.
 
 **Cost.** [One dead node can cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md) again.
