@@ -55,7 +55,9 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   // Enough to write the whole log afresh, and to go on appending.
   const uint64_t reserve_bytes = (log_ ? log_->size_bytes() : 0) + kSlackBytes;
   reserve_.refill(reserve_bytes);
-  answer.set_room_bytes(reserve_.room(reserve_bytes));
+  // No record needs more, and above it the size of this answer, which is upkeep, would vary with the disk.
+  constexpr uint64_t kAmpleBytes = uint64_t{16} << 30;
+  answer.set_room_bytes(std::min(reserve_.room(reserve_bytes), kAmpleBytes));
   return answer;
 }
 
