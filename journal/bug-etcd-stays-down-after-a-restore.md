@@ -14,7 +14,7 @@ Each way out was for one known state, and needed a serving peer or a disk that h
 
 ## The fix
 
-Every running member is audited, whatever its disk. And one rule covers all states (`src/cluster/etcd_outage.h`): if most members have run for 40 s, none has served, and the keepers have a quorum, each member
+Every running member is audited, whatever its disk. And one rule covers all states (`src/cluster/etcd_outage.h`): if most members have run for 30 s, none has served, and the keepers have a quorum, each member
 sets its files aside as `member.old`, and they found a new etcd, which the next leader fills. A member whose etcd reports damage needs only the keepers' quorum. If one member is down, the other two
 found it after 10 s more, so an empty disk beside a dead machine needs no operator either.
 
@@ -31,5 +31,5 @@ The cases `restored-etcd-member-stuck`, `restore-after-replace-wedge` and `etcd-
 
 ## Cost
 
-Two members that run but cannot reach each other, or whose disks hang, for 40 s, now start over where they would have resumed. Each member makes one more read of etcd every four seconds.
-A third member that returns after the two have begun again can stop etcd until it steps aside. In one run it had rejoined after 73 s.
+Two members that run but cannot reach each other, or whose disks hang, for 30 s, now start over where they would have resumed. Each member makes one more read of etcd every four seconds.
+A third member that returns after the two have begun again can stop etcd until it steps aside. See [bug-old-etcd-member-stops-the-cluster-for-a-minute.md](bug-old-etcd-member-stops-the-cluster-for-a-minute.md).

@@ -29,6 +29,7 @@ constexpr int64_t kAuditGapMs = 4000;
 // Members that are just starting still show their beacons, and must be given time to elect.
 constexpr int64_t kAbandonAfterMs = 5000;
 constexpr const char* kNeverSettles = "most members run, but for a long time none has served";
+constexpr const char* kLeadsInVain = "the others have elected this member but cannot follow it";
 constexpr const char* kRemoved = "it is no longer in etcd's member list";
 
 }  // namespace
@@ -186,7 +187,6 @@ class EtcdMember::Supervisor {
   // Returns etcd's wait status, or nothing if it is to be ended.
   std::optional<int> watch(EtcdRun& etcd, const std::string& authorities) {
     bool has_served = false;
-    int vain_audits = 0;
     int64_t hopeful_ms = steady_ms();
     int64_t next_audit_ms = steady_ms() + (setup_->disk() == EtcdDisk::kOwn ? kFirstAuditMs : kAuditGapMs);
     while (pause(has_served ? kSlowPollMs : kPollMs)) {
@@ -209,15 +209,15 @@ class EtcdMember::Supervisor {
           abandon_disk(kNeverSettles);
           break;
         }
-        disk_fault_ = audit();
-        if (!disk_fault_.empty()) break;
-        setup_->clear_space_alarm();
-        vain_audits = setup_->leads_in_vain() ? vain_audits + 1 : 0;
-        if (vain_audits > 1) {
-          log("etcd_stepping_aside", "the others have elected this member but cannot follow it");
-          etcd.process().send(SIGKILL);
-          pause(kAuditGapMs);
+        if (setup_->leads_in_vain() && pause(kAuditGapMs) && setup_->leads_in_vain()) {
+          step_aside(etcd, has_served);
           break;
+        }
+        // These need a member that serves. Without one, each of their calls would only delay the next look.
+        if (!outage_.has_begun()) {
+          disk_fault_ = audit();
+          if (!disk_fault_.empty()) break;
+          setup_->clear_space_alarm();
         }
         next_audit_ms = steady_ms() + kAuditGapMs;
       }
@@ -228,6 +228,15 @@ class EtcdMember::Supervisor {
       break;
     }
     return std::nullopt;
+  }
+
+  // The pause lets the others elect one of their own.
+  void step_aside(EtcdRun& etcd, bool has_served) {
+    log("etcd_stepping_aside", "{}", kLeadsInVain);
+    etcd.process().send(SIGKILL);
+    // If it has served with them, it may only be slow.
+    if (!has_served) disk_fault_ = kLeadsInVain;
+    pause(kAuditGapMs);
   }
 
   bool must_begin_again() {

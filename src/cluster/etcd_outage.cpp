@@ -8,7 +8,7 @@ namespace {
 
 constexpr int64_t kLookGapMs = 2000;
 // Longer than a member takes to step aside, which costs less.
-constexpr int64_t kHopelessMs = 40'000;
+constexpr int64_t kHopelessMs = 30'000;
 // Time in which this process was paused shows nothing.
 constexpr int kLeastLooks = 4;
 constexpr int64_t kLaggardMs = 10'000;

@@ -13,6 +13,8 @@ class EtcdOutage {
   // This member has served, or has begun again.
   void end() { *this = {}; }
 
+  // At the last look, no member served.
+  bool has_begun() const { return looks_ > 0; }
   // Most members have run for a long time and none has served, while the keepers have a quorum.
   bool is_hopeless() const;
   // By now, each member that runs has found that too.
