@@ -143,7 +143,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Bytes that are damaged on their way from or to S3 become keys](bug-damaged-s3-bytes-become-keys.md)
 - [One damaged S3 listing commits a table without an object](bug-damaged-s3-listing-commits-short.md)
 - [Files on a dead or unmounted disk count as copies for ever](bug-dead-disk-counts-as-a-copy.md)
-- [One dead node cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
+- [One dead node costs a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
 - [One long-dead machine slows every election](bug-dead-node-slows-every-election.md)
 - [A deposed leader went on serving old versions and taken-down keys](bug-deposed-leader-serves-stale-reads.md)
 - [`dns:` records of Java indexers, and some hosts, were not found](bug-dns-and-unicode-hosts-not-found.md)
@@ -183,11 +183,13 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Over slow links, a large takedown deposes the leader](bug-large-takedown-deposes-leader.md)
 - [A last copy on a full or read-only disk was never copied off it](bug-last-copy-stayed-on-a-full-disk.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
+- [A node that joined a job late, and crashed, is not named](bug-late-node-crash-not-named.md)
 - [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
 - [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
 - [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)
+- [A live node behind a restarted proxy was called crashed](bug-live-node-called-crashed.md)
 - [`load --local` took its nodes from the client's stale file](bug-load-takes-nodes-from-stale-file.md)
 - [`--local` on a shared FUSE mount reads each file on every node](bug-local-doubles-on-fuse-mount.md)
 - [A file that two nodes share among many of their own is read twice](bug-local-doubles-one-shared-file.md)
@@ -206,11 +208,13 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Files that 0.4.0 set aside are never taken back](bug-nameless-files-are-never-taken-back.md)
 - [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
 - [A committed job was later called cancelled](bug-old-commit-called-cancelled.md)
+- [An old etcd member stops the cluster for a minute](bug-old-etcd-member-stops-the-cluster-for-a-minute.md)
 - [Old releases destroy newer tables](bug-old-releases-destroy-newer-tables.md)
 - [An old request id became free again](bug-old-request-id-is-free-again.md)
 - [One file under two paths, or on two nodes, is read twice](bug-one-file-is-read-twice.md)
 - [One odd line fails a whole filtered CDX query](bug-one-odd-line-fails-filter.md)
 - [Numbers with a leading zero were octal](bug-padded-numbers-are-octal.md)
+- [A pause of two other nodes fails the drain of a healthy one](bug-pause-of-others-fails-drain.md)
 - [A paused publisher spoils a later export](bug-paused-publisher-spoils-a-later-export.md)
 - [`per_node` had no input after a late change of leader](bug-per-node-input-zero-after-leader-change.md)
 - [Two files with one inode number are taken for one](bug-pooled-disks-lose-a-file.md)
@@ -234,11 +238,14 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Replacing a takedown lets a slow reader print its keys](bug-replaced-takedown-leaks-keys.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
+- [A report misses the answers to checks of copies](bug-report-misses-the-answers-to-checks.md)
 - [HTTP requests went on after their token had ended](bug-request-outlives-its-token.md)
 - [After resets, a job stood still on a sound network, and failed](bug-resets-fail-small-job.md)
+- [A restart from before a job is reported as a crash in it](bug-restart-before-job-called-crash.md)
 - [Another account's mapped write commits as a blend](bug-resting-mapped-write-commits-blend.md)
 - [After a restore, new files get the names of old ones](bug-restore-reuses-file-names.md)
 - [Restored keepers do not wait for the one that kept its disk](bug-restored-keepers-outvote-the-survivor.md)
+- [Restored keepers undo the commits of one that was added after the backup](bug-restored-keepers-skip-newer-keeper.md)
 - [A resume key skipped a capture](bug-resume-key-skips-a-capture.md)
 - [A retry with the same lines is refused if they come another way](bug-retry-from-standard-input-is-refused.md)
 - [A node that was drained while down was left out of every night after its return](bug-returned-node-stays-retired.md)
@@ -255,6 +262,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
 - [A CDX scan outlived its client](bug-scan-outlives-its-client.md)
 - [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
+- [A short pause of two nodes fails an upload that is wholly stored](bug-short-pause-fails-stored-upload.md)
 - [A snapshot with its memory undoes a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
 - [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
