@@ -1,6 +1,6 @@
 # An old etcd member stops the cluster for a minute
 
-Found by the project's own tests: `test_a_cluster_that_has_served_does_not_begin_again_until_told` ran into its limit of 60 s in about one run of 60.
+Found by the project's own tests: `test_a_cluster_that_has_served_does_not_begin_again_until_told` gave up waiting for a healthy cluster in one run of 64.
 
 ## How it showed
 

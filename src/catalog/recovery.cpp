@@ -136,10 +136,15 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
   fail_for_absent(keepers, known.config, std::move(answers));
 }
 
-// The founding to lead, and an epoch that no leader of another has used.
-std::pair<Founding, uint64_t> find_founding(const KeeperGroup& keepers, const ClusterFile& cluster,
-                                            Founding own, Founding in_etcd) {
-  if (own == in_etcd && own > kUnnamedFounding) return {own, 0};
+struct FoundingToLead {
+  Founding founding = kNoFounding;
+  uint64_t epoch = 0;     // that no leader of another has used
+  KeeperAnswers answers;  // by which it was chosen
+};
+
+FoundingToLead find_founding(const KeeperGroup& keepers, const ClusterFile& cluster, Founding own,
+                             Founding in_etcd) {
+  if (own == in_etcd && own > kUnnamedFounding) return {own, 0, {}};
   const size_t size = cluster.keepers.size();
   const KeeperAnswers answers =
       keepers.ask_all({cluster.keepers.begin(), cluster.keepers.end()}, {}, [&](const KeeperAnswers& some) {
@@ -155,7 +160,7 @@ std::pair<Founding, uint64_t> find_founding(const KeeperGroup& keepers, const Cl
          kForeignFolderAdvice);
   uint64_t epoch = 0;
   for (const auto& [node, answer] : answers) epoch = std::max(epoch, answer.promised_epoch() + 1);
-  return {founding, epoch};
+  return {founding, epoch, answers};
 }
 
 // Disks that are not mounted look like those of a new cluster.
@@ -192,7 +197,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   const std::string etcd_config = in_etcd.records.contains(kConfigKey) ? in_etcd.records[kConfigKey] : "";
   const Founding etcd_founding =
       etcd_epoch == 0 ? kNoFounding : std::max(parse_config(etcd_config).founding(), kUnnamedFounding);
-  auto [founding, epoch] = find_founding(keepers, cluster, own, etcd_founding);
+  auto [founding, epoch, first_answers] = find_founding(keepers, cluster, own, etcd_founding);
   const bool is_own_etcd = !in_etcd.is_damaged && may_join(etcd_founding, founding);
   const Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
   KnownConfig known{majority_config(cluster.keepers), {}};
@@ -202,7 +207,12 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   request.set_founding(founding);
   const KeeperAnswers asked = ask_read_quorum(keepers, request, parse_config(etcd_config), known);
   const bool is_new = known.age.stamp.epoch == 0;
-  if (is_new) require_new_cluster(keepers, cluster, asked);
+  if (is_new) {
+    // A host's note may have been deleted since, and a new catalogue must not take the founding that it
+    // named.
+    require_new_cluster(keepers, cluster, first_answers);
+    require_new_cluster(keepers, cluster, asked);
+  }
   bool has_gap = !known.age.is_named || !is_sure_of_last_write(known.config, asked);
   for (const auto& [node, answer] : asked) {
     has_gap |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
