@@ -121,6 +121,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A folder that is renamed into place and then marked fails a running job](bug-arriving-folder-with-marker-fails-job.md)
 - [A delta that is put back over its rewritten file counts as a copy](bug-backup-over-flattened-file.md)
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](bug-blackout-waits-for-operator.md)
+- [One node's broken mount fails every shared job](bug-broken-mount-fails-shared-job.md)
 - [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
@@ -137,6 +138,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A copy of a job's folder makes a node delete the real files](bug-copy-of-a-folder-deletes-the-files.md)
 - [A removal list with CR line ends passes if a key has a control byte](bug-cr-list-with-control-byte-accepted.md)
 - [A removal list with CR line ends is accepted, and removes nothing](bug-cr-removal-list-removes-nothing.md)
+- [A cut of 27 s fails `load --local`](bug-cut-fails-local-load.md)
 - [Damage that is found during a job is neither shown nor repaired](bug-damage-unseen-during-a-job.md)
 - [An etcd member with a zeroed log or a short database never rejoins](bug-damaged-etcd-never-rejoins.md)
 - [One flipped bit in a host's record damaged every host's key](bug-damaged-record-spreads.md)
@@ -166,6 +168,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
 - [`cluster sync` erased the first edit of a copy without a word](bug-first-edit-erased-by-sync.md)
 - [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
+- [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
 - [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
 - [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
 - [gzip that is cut after a member that ends a line commits short](bug-gzip-cut-after-whole-line.md)
@@ -173,6 +176,8 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Requests with no token took any amount of memory](bug-heads-take-any-memory.md)
 - [The highest revision of the cluster file won, whatever it was made from](bug-highest-revision-undoes-changes.md)
 - [HTTP/1.0 was refused from 32 KiB on](bug-http-1-0-refused-early.md)
+- [One hung disk of three holds a job](bug-hung-disk-of-three-holds-job.md)
+- [Work on a node whose disk or mount hangs has no time limit](bug-hung-disk-stalls-work.md)
 - [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
 - [An identical retry was refused](bug-identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](bug-if-match-passes-to-another-table.md)
@@ -224,6 +229,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`job status` does not say why a fourth job waits](bug-queued-job-names-no-cause.md)
 - [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
 - [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
+- [300 readers take a node of 64 MiB to over 200](bug-readers-pass-memory.md)
 - [Reads starved behind the leader's scans](bug-reads-starved-behind-the-leaders-scans.md)
 - [A rebuild held its range's bounds once for each origin](bug-rebuild-copies-bounds-per-origin.md)
 - [A new host at a dead one's address could never be a keeper](bug-rebuilt-host-never-keeper.md)
@@ -239,6 +245,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
 - [A report misses the answers to checks of copies](bug-report-misses-the-answers-to-checks.md)
+- [A finished report shrinks when the leader restarts](bug-report-shrinks-after-leader-change.md)
 - [HTTP requests went on after their token had ended](bug-request-outlives-its-token.md)
 - [After resets, a job stood still on a sound network, and failed](bug-resets-fail-small-job.md)
 - [A restart from before a job is reported as a crash in it](bug-restart-before-job-called-crash.md)
@@ -266,8 +273,10 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A snapshot with its memory undoes a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
 - [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
+- [`sort` holds a zstd window for each input](bug-sort-holds-many-zstd-windows.md)
 - [`sort -o` fails in a user namespace on a file with an ACL](bug-sort-refuses-acl-in-container.md)
 - [`{ read header; sort; } < FILE` was refused](bug-sort-refuses-input-after-header.md)
+- [`sort` needs twice the scratch that it states](bug-sort-scratch-exceeds-input.md)
 - [A sound removal list with a CR inside a key is refused](bug-sound-removal-list-refused.md)
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
@@ -275,11 +284,13 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
 - [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
 - [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
+- [A node that cannot be dialled costs a job 49 s](bug-undiallable-node-costs-a-job.md)
 - [An unknown field, or 14 columns, silently gave too few lines](bug-unknown-field-gives-few-lines.md)
 - [`unmatched` was wrong after a takedown, and marked exact](bug-unmatched-after-takedown.md)
 - [An object that the server unpacks commits short](bug-unpacked-object-commits-short.md)
 - [After an upgrade, later nights kept what an earlier release had misread](bug-upgrade-keeps-misread-input.md)
 - [An accepted upload could have one copy, and was never repaired](bug-uploads-were-never-repaired.md)
+- [Jobs that waited for a node all run at once](bug-waiting-jobs-all-run.md)
 - [`?` leaves out names that are not ASCII](bug-wildcards-match-bytes.md)
 - [The working folder's name is read as a pattern](bug-working-folder-is-read-as-a-pattern.md)
 - [A wrong run of the right size is served](bug-wrong-run-of-same-size.md)
