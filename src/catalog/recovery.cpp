@@ -113,9 +113,21 @@ void discount_clones(KeeperAnswers& answers, size_t keepers, const keeper::Confi
   }
 }
 
+// Copies cannot know who became a keeper after the backup, so the cluster file's keepers need a quorum too.
+keeper::Config config_to_hear(keeper::Config known, const keeper::Config& in_file,
+                              const KeeperAnswers& answers) {
+  const bool has_copy = std::ranges::any_of(
+      answers, [](const auto& entry) { return entry.second.standing() == keeper::DOUBTFUL; });
+  if (has_copy && !std::ranges::includes(members_of(known), members_of(in_file)) &&
+      !is_sure_of_last_write(known, answers))
+    *known.add_rules() = in_file.rules(0);
+  return known;
+}
+
 // A keeper of another founding counts as absent.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
-                              const keeper::Config& in_etcd, KnownConfig& known) {
+                              const keeper::Config& in_etcd, const keeper::Config& in_file,
+                              KnownConfig& known) {
   const auto without_strangers = [&](KeeperAnswers answers) {
     std::erase_if(answers,
                   [&](const auto& entry) { return !may_join(entry.second.founding(), request.founding()); });
@@ -123,17 +135,20 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
     return answers;
   };
   const auto is_enough = [&](const KeeperAnswers& all) {
-    return is_read_quorum(known.config, without_strangers(all));
+    const KeeperAnswers answers = without_strangers(all);
+    return is_read_quorum(config_to_hear(known.config, in_file, answers), answers);
   };
   KeeperAnswers all;
   KeeperAnswers answers;
   do {
-    all = keepers.ask_all(members_of(known.config), request, is_enough);
+    NodeSet members = members_of(known.config);
+    members.merge(members_of(in_file));
+    all = keepers.ask_all(members, request, is_enough);
     answers = without_strangers(all);
   } while (known.learn(answers));
   if (is_enough(answers)) return answers;
   if (answers.size() < all.size()) fail_for_strangers(keepers, all, request.founding());
-  fail_for_absent(keepers, known.config, std::move(answers));
+  fail_for_absent(keepers, config_to_hear(known.config, in_file, answers), answers);
 }
 
 struct FoundingToLead {
@@ -200,12 +215,13 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   auto [founding, epoch, first_answers] = find_founding(keepers, cluster, own, etcd_founding);
   const bool is_own_etcd = !in_etcd.is_damaged && may_join(etcd_founding, founding);
   const Age etcd_age = is_own_etcd ? Age(in_etcd.head, etcd_config) : Age();
-  KnownConfig known{majority_config(cluster.keepers), {}};
+  const keeper::Config in_file = majority_config(cluster.keepers);
+  KnownConfig known{in_file, {}};
   known.learn(etcd_age, etcd_config);
 
   keeper::Request request;
   request.set_founding(founding);
-  const KeeperAnswers asked = ask_read_quorum(keepers, request, parse_config(etcd_config), known);
+  const KeeperAnswers asked = ask_read_quorum(keepers, request, parse_config(etcd_config), in_file, known);
   const bool is_new = known.age.stamp.epoch == 0;
   if (is_new) {
     // A host's note may have been deleted since, and a new catalogue must not take the founding that it
@@ -225,7 +241,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   request.set_epoch(epoch);
   request.set_fence(true);
-  const KeeperAnswers fenced = ask_read_quorum(keepers, request, parse_config(etcd_config), known);
+  const KeeperAnswers fenced = ask_read_quorum(keepers, request, parse_config(etcd_config), in_file, known);
   // A keeper that has found rot still names its last write, but could not hand it over.
   const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
     return std::pair(Age(entry.second), entry.second.standing() == keeper::SOUND);
