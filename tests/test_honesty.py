@@ -72,14 +72,15 @@ class Audit:
         first = self.kernel_lead()
         return first == self.kernel_lead() and first
 
+    def may_have_long_numbers(self, name):
+        """From about the 128th heartbeat on, a call's number takes one byte more each way."""
+        return self.meters()[name]["sent"]["upkeep"] > 127 * 160
+
     def leads_as(self, earlier):
-        """From the 128th heartbeat on, the call's number takes one byte more each way."""
-        least_upkeep_bytes = 127 * 160
-        leads, meters = self.kernel_lead(), self.meters()
         return all(
             lead == (sent, received)
-            or (lead == (sent + 1, received + 1) and meters[name]["sent"]["upkeep"] > least_upkeep_bytes)
-            for name, lead, (sent, received) in zip(self.followers, leads, earlier)
+            or (lead == (sent + 1, received + 1) and self.may_have_long_numbers(name))
+            for name, lead, (sent, received) in zip(self.followers, self.kernel_lead(), earlier)
         )
 
 
@@ -149,9 +150,11 @@ def test_a_job_adds_no_upkeep(cluster):
     cluster.run("job", "wait", job, "--mirrored")
     holders = {node for part in cluster.json("ls", "t", "--json")["parts"] for node in part["nodes"]}
     for name, steps in busy.items():
-        most = max(idle[name])
-        excess = {step - most for step in steps if step > most}
-        assert excess <= (set() if name in holders else {VERSION_CHECK_BYTES}), (name, idle, busy)
+        allowed = {0} if name in holders else {0, VERSION_CHECK_BYTES}
+        if audit.may_have_long_numbers(name):
+            calls = 2 if name in holders else 3
+            allowed = {size + more for size in allowed for more in range(calls + 1)}
+        assert {max(0, step - max(idle[name])) for step in steps} <= allowed, (name, idle, busy)
 
 
 def test_replication_is_one_copy_of_the_keys_and_the_total_is_shown(shared_cluster):
