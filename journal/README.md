@@ -211,6 +211,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A mixed load takes nodes past `--memory`](bug-mixed-load-passes-memory.md)
 - [A cluster whose addresses were edited has no leader, and names no cause](bug-moved-cluster-names-no-cause.md)
 - [Files that 0.4.0 set aside are never taken back](bug-nameless-files-are-never-taken-back.md)
+- [A new catalogue takes the old founding](bug-new-catalogue-takes-the-old-founding.md)
 - [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
 - [A committed job was later called cancelled](bug-old-commit-called-cancelled.md)
 - [An old etcd member stops the cluster for a minute](bug-old-etcd-member-stops-the-cluster-for-a-minute.md)
