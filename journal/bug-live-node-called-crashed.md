@@ -12,3 +12,6 @@ Nodes still close connections to one another with a reset, because the meter rel
 **Tests.** The cases `live-node-called-crashed` and `firewall-is-no-crash`.
 
 **Cost.** [One dead node can cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md) again.
+
+**Still open in part.** The case later showed its bug once more, on a loaded machine. By the logs, the job went round the node and committed at the end of the 8 s, before the node was heard again.
+A node that is absent at the verdict is named in `crashed`, as in 0.6.0 and as the manual says; the bound held. The case does not tell that from a lifted bound, so it is unchanged, and marked as one that can miss.
