@@ -1,9 +1,13 @@
 # A short pause of two nodes fails an upload that is wholly stored
 
-Found by a later tester, a model, in [this fix](bug-uploads-were-never-repaired.md). **It is open.**
+Found by a later tester, a model, in [this fix](bug-uploads-were-never-repaired.md).
 
 **How it showed.** Two nodes that shared a chunk were paused for 12 s, and the input ended meanwhile. `submit` exited 1. 0.6.0 waited, and committed.
 
-**Likely cause.** `JobQueue::accept` now counts an upload's copies, and fails at once if no holder of a chunk is up. The client does not wait and offer again.
+**Cause.** `JobQueue::accept` now counts an upload's copies, and fails at once if no holder of a chunk is up. The client does not wait and offer again.
 
-**Test.** The case `short-pause-fails-stored-upload`, which is expected to fail, and can miss.
+**Fix.** While some node is down, the leader says that a chunk has no holder, and the client offers its job again each second, for all of `--patience`. A `load` of a client's files has no patience, and fails at once, as it did in 0.6.0.
+
+**Test.** The case `short-pause-fails-stored-upload`.
+
+**Cost.** If both holders are gone for good, the upload fails only after `--patience`.

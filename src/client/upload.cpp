@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <thread>
 
 #include "base/duration.h"
 #include "catalog/copy_sets.h"
@@ -76,6 +77,21 @@ uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec
   request.mutable_begin_load()->set_job(job);
   *request.mutable_begin_load()->mutable_spec() = spec;
   return client.ask<pb::Accepted>(request).job();
+}
+
+// Offers again while some chunk has no holder that is up.
+pb::Shortfall await_holders(const std::function<pb::Shortfall()>& offer, int64_t patience_ms) {
+  for (const int64_t end_ms = steady_ms() + patience_ms;;
+       std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    pb::Shortfall shortfall = offer();
+    if (std::ranges::count(shortfall.singles(), kNoNode, &pb::Shortfall::Single::holder) == 0)
+      return shortfall;
+    if (steady_ms() >= end_ms) {
+      fail(Fault::kFailed,
+           "both nodes that hold some of the input are down, so nothing was stored; see `prefixsort cluster "
+           "status`, and send it again");
+    }
+  }
 }
 
 // A few nodes opposite this one that are apart from it, or failing that on other machines.
@@ -361,7 +377,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
 void Upload::hand_over(const std::function<pb::Shortfall()>& offer) {
   run_or_fail([&] {
     for (int round = 0; round < kCommitRounds; ++round) {
-      const pb::Shortfall shortfall = offer();
+      const pb::Shortfall shortfall = await_holders(offer, static_cast<int64_t>(spec_.patience_ms()));
       if (shortfall.singles().empty()) return;
       Placement placement = place_on(client_, find_targets(client_.cluster(), fetch_status(client_)));
       copy_again(client_.network(), shortfall, placement, {job_, kCopyThreads, [this] { check(); }});

@@ -45,7 +45,10 @@ void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dat
   for (const pb::Chunk& chunk : dataset.chunks()) {
     const auto found = chunks.find(chunk.id());
     if (found == chunks.end() || std::ranges::none_of(found->second, is_up)) {
-      fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
+      if (std::ranges::all_of(world.nodes, &NodeView::up))
+        fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
+      shortfall.add_singles()->set_holder(kNoNode);  // the client may wait for one to return
+      continue;
     }
     if (machines_keeping(world, found->second) >= 2) continue;
     pb::Shortfall::Single& single = *shortfall.add_singles();

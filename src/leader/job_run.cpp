@@ -30,7 +30,7 @@ void JobRun::advance(int64_t now_ms) {
 
 // Throws to fail the job.
 void JobRun::go_on() {
-  context_.world.note_lives(record_);  // of nodes that were late
+  record_late_lives();
   check_guards(std::nullopt);
   survey_.advance();
   askers_.remove_if([&](const Asker& asker) {
@@ -61,6 +61,17 @@ void JobRun::ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> ca
   if (phase_ >= Phase::kReporting) fail(Fault::kCancelled, "the job has ended");
   askers_.remove_if([&](const Asker& asker) { return asker.request.attempt() == request.attempt(); });
   askers_.push_back({request, std::move(call)});
+}
+
+// A later leader would take such a node's next life for its first.
+void JobRun::record_late_lives() {
+  context_.world.note_lives(record_);
+  const pb::JobRecord& stored = context_.records.job(record_.id());
+  if (std::ranges::equal(stored.lives(), record_.lives())) return;
+  pb::JobRecord noted = stored;
+  *noted.mutable_lives() = record_.lives();
+  if (job_.budget.pay((noted.ByteSizeLong() + PlanBudget::kTaskBytes) * (job_.keepers + 2)))
+    context_.records.write(Records::Change().put_job(noted), job_.charge());
 }
 
 // Before the bound is passed, since a later leader could not tell that a node had been silent for so long.

@@ -35,6 +35,7 @@ class JobRun {
   };
 
   void go_on();
+  void record_late_lives();
   void record_crashes();
   bool doubts_an_absence() const;
   void name_crashed();
