@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -84,3 +85,36 @@ def test_a_writer_whom_an_acl_lets_in_locks_nobody_out():
         subprocess.run(command, cwd=name, user=NOBODY, group=NOBODY, extra_groups=[], check=True)
         entries = set(shell("getfacl -n file", name).split())
         assert entries >= {b"user:7:rw-", b"group:8:r--", b"group::---", b"other::---"}
+
+
+def peak_mib(script, folder):
+    # A child of this large process would inherit its peak, so a small one starts the script.
+    measure = (
+        "import resource, subprocess, sys; subprocess.run(sys.argv[1:], check=True); "
+        "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"
+    )
+    command = [sys.executable, "-c", measure, "bash", "-ec", script, BINARY]
+    return int(subprocess.check_output(command, cwd=folder)) / 1024
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "?.zst",
+        "<(cat 0.zst) <(cat 1.zst) <(cat 2.zst) <(cat 3.zst)",
+        "-m ?.zst",
+        "-m <(cat 0.zst) <(cat 1.zst) <(cat 2.zst) <(cat 3.zst)",
+        "-m --batch-size 3 ?.zst",
+    ],
+)
+def test_only_one_zstd_window_comes_on_top_of_the_memory(tmp_path, words):
+    lines = [b"%08d%s\n" % (number, b"x" * 200) for number in range(200_000)]
+    # The large window shows only in each file's second frame.
+    frames = [
+        subprocess.check_output(["zstd", "-1", f"--zstd=wlog={window}"], input=b"".join(part))
+        for window, part in ((17, lines[:20_000]), (25, lines[20_000:]))
+    ]
+    for number in range(4):
+        (tmp_path / f"{number}.zst").write_bytes(b"".join(frames))
+    assert peak_mib(f'"$0" sort -S 48M --parallel 4 -T . {words} -o out', tmp_path) <= 48 + 32
+    assert (tmp_path / "out").read_bytes() == b"".join(4 * line for line in lines)

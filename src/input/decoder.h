@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -23,8 +24,10 @@ class Decoder {
 };
 
 std::unique_ptr<Decoder> gzip_decoder(FileSource& file);
-// Refuses a frame once it needs more than `max_window_bytes` of memory.
-std::unique_ptr<Decoder> zstd_decoder(FileSource& file, uint64_t max_window_bytes);
+// Refuses a frame once it needs more than `max_window_bytes` of memory. `note_window`, if set, is told what
+// each frame may come to need.
+std::unique_ptr<Decoder> zstd_decoder(FileSource& file, uint64_t max_window_bytes,
+                                      std::function<void(uint64_t)> note_window);
 
 // All members as one stream. Any of them may have been a file of its own, so with `checks_content` each
 // is refused, under the file's `name`, if it is not lines of keys.

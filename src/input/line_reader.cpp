@@ -21,7 +21,8 @@ namespace prefixsort {
 namespace {
 
 // Narrows the file to the piece. Returns what unpacks it, if it is compressed.
-std::unique_ptr<Source> open_piece(FileSource& file, const InputPiece& piece, uint64_t max_window_bytes) {
+std::unique_ptr<Source> open_piece(FileSource& file, const InputPiece& piece,
+                                   const LineReaderOptions& options) {
   const std::string name = file.name();
   const Compression compression = piece.is_chunk ? Compression::kZstd : detect_compression(file.head(), name);
   if (compression == Compression::kNone) {
@@ -35,9 +36,10 @@ std::unique_ptr<Source> open_piece(FileSource& file, const InputPiece& piece, ui
     file.keep_lines(0, 0);
     return nullptr;
   }
-  return join_members(
-      compression == Compression::kGzip ? gzip_decoder(file) : zstd_decoder(file, max_window_bytes), name,
-      !piece.is_chunk);
+  return join_members(compression == Compression::kGzip
+                          ? gzip_decoder(file)
+                          : zstd_decoder(file, options.max_window_bytes, options.note_window),
+                      name, !piece.is_chunk);
 }
 
 // In the state that a reader of the whole file has where the piece begins.
@@ -67,7 +69,7 @@ class PieceReader {
         options_(options),
         position_(piece.position),
         is_cut_(!piece.is_whole()) {
-    decoder_ = open_piece(file_, piece, options.max_window_bytes);
+    decoder_ = open_piece(file_, piece, options);
     is_packed_ = decoder_ && !piece.is_chunk;
     if (options.take_header) headers_ = headers_at_begin(file_);
     if (options.take_digest) start_digest(piece);
@@ -156,7 +158,8 @@ class PieceReader {
   uint64_t accepted_lines_ = 0;
 };
 
-bool is_users_zstd(const InputPiece& piece) {
+bool may_be_users_zstd(const InputPiece& piece) {
+  if (!piece.file.is_object() && !state_of(piece.file.descriptor())) return true;  // a pipe is read only once
   const std::string head = piece.file.read_at(0, std::min<uint64_t>(piece.file.size(), kHeadBytes));
   return !piece.is_chunk && detect_compression(head, piece.file.path().string()) == Compression::kZstd;
 }
@@ -178,7 +181,7 @@ class SharedPieces {
     const std::lock_guard lock(mutex_);
     if (!waiting_ && pieces_) waiting_ = pieces_();
     if (!waiting_) pieces_ = nullptr;
-    if (waiting_ && !for_first_reader && is_users_zstd(*waiting_)) return std::nullopt;
+    if (waiting_ && !for_first_reader && may_be_users_zstd(*waiting_)) return std::nullopt;
     return std::exchange(waiting_, std::nullopt);
   }
 

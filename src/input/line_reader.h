@@ -61,6 +61,8 @@ struct LineReaderOptions {
   bool cr_ends_lines = false;
   // A zstd frame that needs more memory than this is refused.
   uint64_t max_window_bytes = kMostWindowBytes;
+  // If set, told how much memory each zstd frame may come to need. Siblings call it at the same time.
+  std::function<void(uint64_t)> note_window;
   // If set, each piece's digest under the secret comes here once it is read. All must be regular files.
   std::function<void(const PieceDigest&)> take_digest;
   std::string secret;

@@ -15,8 +15,8 @@ namespace {
 // `zstd --long` states 128 MiB for any pipe.
 class ZstdDecoder final : public Decoder {
  public:
-  ZstdDecoder(FileSource& file, uint64_t max_window_bytes)
-      : input_(file), max_window_bytes_(max_window_bytes) {}
+  ZstdDecoder(FileSource& file, uint64_t max_window_bytes, std::function<void(uint64_t)> note_window)
+      : input_(file), max_window_bytes_(max_window_bytes), note_window_(std::move(note_window)) {}
 
   bool next_member() override {
     const std::string_view start = input_.peek(ZSTD_FRAMEHEADERSIZE_MAX);
@@ -33,6 +33,7 @@ class ZstdDecoder final : public Decoder {
     window_bytes_ = header.windowSize;
     if (header.frameType == ZSTD_frame && header.frameContentSize != ZSTD_CONTENTSIZE_UNKNOWN)
       check_memory(header.frameContentSize);
+    if (note_window_) note_window_(std::min<uint64_t>(window_bytes_, header.frameContentSize));
     unpacked_bytes_ = 0;
     in_frame_ = true;
     return true;
@@ -78,6 +79,7 @@ class ZstdDecoder final : public Decoder {
 
   PackedInput input_;
   uint64_t max_window_bytes_;
+  std::function<void(uint64_t)> note_window_;
   std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{nullptr, ZSTD_freeDCtx};
   bool in_frame_ = false;
   uint64_t frame_ = 0;
@@ -87,8 +89,9 @@ class ZstdDecoder final : public Decoder {
 
 }  // namespace
 
-std::unique_ptr<Decoder> zstd_decoder(FileSource& file, uint64_t max_window_bytes) {
-  return std::make_unique<ZstdDecoder>(file, max_window_bytes);
+std::unique_ptr<Decoder> zstd_decoder(FileSource& file, uint64_t max_window_bytes,
+                                      std::function<void(uint64_t)> note_window) {
+  return std::make_unique<ZstdDecoder>(file, max_window_bytes, std::move(note_window));
 }
 
 }  // namespace prefixsort

@@ -21,10 +21,23 @@ Run merge(std::span<const Run> runs, RunStore& store, const MergeOptions& option
   std::vector<KeyFileCursor> cursors;
   for (const Run& run : runs) cursors.emplace_back(files.emplace_back(store.open(run)));
   MergedCursor merged(pointers_to(cursors));
+  // The runs shrink as the result grows, so that a merge needs little more disk than its input had.
+  std::vector<uint64_t> first_kept_blocks(runs.size());
+  const auto discard_merged = [&] {
+    for (size_t i = 0; i < runs.size(); ++i) {
+      uint64_t block = first_kept_blocks[i];
+      while (block + 1 < files[i].blocks() && files[i].first_ordinal(block + 1) <= cursors[i].ordinal())
+        ++block;
+      if (std::exchange(first_kept_blocks[i], block) != block)
+        store.discard_start(runs[i], files[i].extent(block).begin);
+    }
+  };
   uint64_t unreported_bytes = 0;
   const Run result = store.write(merged, [&](const Entry& entry) {
     unreported_bytes += entry.key.size() + 1;
-    if (unreported_bytes >= kProgressBytes) options.progress(std::exchange(unreported_bytes, 0));
+    if (unreported_bytes < kProgressBytes) return;
+    options.progress(std::exchange(unreported_bytes, 0));
+    discard_merged();
   });
   for (const Run& run : runs) store.remove(run);
   return result;

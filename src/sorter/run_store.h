@@ -39,6 +39,8 @@ class RunStore {
 
   virtual std::unique_ptr<Medium> open(const Run& run) = 0;
   virtual void remove(const Run& run) = 0;
+  // Says that the run's first `bytes` will not be read again.
+  virtual void discard_start(const Run& /*run*/, uint64_t /*bytes*/) {}
 
   // The resident memory of one `write`, with its codec, and of one cursor over a run.
   uint64_t writer_memory_bytes(size_t longest_key_bytes) const {

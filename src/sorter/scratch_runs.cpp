@@ -145,4 +145,9 @@ void ScratchRuns::remove(const Run& run) {
   place.lane->discard(place.begin, place.end);
 }
 
+void ScratchRuns::discard_start(const Run& run, uint64_t bytes) {
+  const Place place = place_of(run);
+  place.lane->discard(place.begin, place.begin + bytes);
+}
+
 }  // namespace prefixsort

@@ -17,6 +17,7 @@ class ScratchRuns : public RunStore {
 
   std::unique_ptr<Medium> open(const Run& run) override;
   void remove(const Run& run) override;
+  void discard_start(const Run& run, uint64_t bytes) override;
 
  private:
   class Lane;

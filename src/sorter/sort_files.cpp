@@ -10,7 +10,7 @@
 #include "sorter/scratch_runs.h"
 #include "sorter/shared_input.h"
 #include "sorter/sort_chunks.h"
-#include "sorter/sorted_text_cursor.h"
+#include "sorter/sorted_inputs.h"
 #include "strings/loser_tree.h"
 
 namespace prefixsort {
@@ -34,33 +34,30 @@ uint64_t working_bytes(const SortOptions& options, uint64_t expected_bytes) {
   return std::clamp(wanted_bytes, usable_bytes / 8, usable_bytes - (1 << 20));
 }
 
-// Opens up to `count` more inputs. Fewer means that there are no more.
-std::deque<SortedTextCursor> open_sorted(const InputPieces& pieces, size_t count,
-                                         const SortOptions& options) {
-  std::deque<SortedTextCursor> cursors;
-  while (cursors.size() < count) {
-    std::optional<InputPiece> piece = pieces();
-    if (!piece) break;
-    cursors.emplace_back(std::move(*piece), SortedTextCursor::Options{.skip_header = options.skip_header});
-  }
-  return cursors;
+uint64_t left_beside(size_t cursors, uint64_t memory_bytes) {
+  return memory_bytes - std::min(memory_bytes, cursors * SortedTextCursor::kMemoryBytes);
 }
 
 // More inputs than can be open at once are merged in groups, through scratch runs.
 void merge_in_groups(SharedInput& input, size_t most_open, OutputFile& output, const SortOptions& options) {
   constexpr size_t kLeastGroup = 16;
-  const size_t threads = std::clamp<size_t>(most_open / kLeastGroup, 1, options.threads);
+  // Only one thread's zstd window comes on top of the limit, so the others' must fit into it.
+  constexpr uint64_t kThreadBytes = kMostWindowBytes + (kLeastGroup * SortedTextCursor::kMemoryBytes);
+  const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
+  const size_t threads =
+      std::clamp<size_t>(std::min(most_open / kLeastGroup, memory_bytes / kThreadBytes), 1, options.threads);
+  const uint64_t thread_bytes = (memory_bytes - ((threads - 1) * kMostWindowBytes)) / threads;
+  const size_t share = std::min(most_open / threads, thread_bytes / SortedTextCursor::kMemoryBytes);
   ScratchRuns store(options.scratch_folders, 0, threads, options.compress_scratch);
-  const size_t group_size =
-      std::min(options.batch_size, std::max<size_t>(most_open / threads, 3) - 2);  // less a writer's share
+  const size_t group_size = std::min(options.batch_size, std::max<size_t>(share, 3) - 2);  // less a writer's
   std::vector<Run> runs((options.inputs.size() + group_size - 1) / group_size);
   Crew().share(runs.size(), threads, [&](size_t group) {
-    auto cursors = open_sorted(input.whole_files(), group_size, options);
-    MergedCursor merged(pointers_to(cursors));
+    SortedInputs inputs(input.whole_files(), group_size, left_beside(group_size + 2, thread_bytes), options);
+    MergedCursor merged(pointers_to(inputs.cursors()));
     runs[group] = store.write(merged, [](const Entry&) {});
   });
   print_runs(std::move(runs), store, output,
-             {options.memory_bytes - kProgramBytes, std::min(options.threads, most_open), options.unique});
+             {memory_bytes, std::min(options.threads, most_open), options.unique});
 }
 
 }  // namespace
@@ -90,7 +87,8 @@ void sort_files(const SortOptions& options) {
   LineReaderOptions reading;
   if (options.skip_header) reading.take_header = [](std::string_view) {};
   std::deque<LineReader> readers;
-  while (readers.size() < plan.threads) readers.emplace_back(input.pieces(), reading);
+  readers.emplace_back(input.pieces(), reading);
+  while (readers.size() < plan.threads) readers.emplace_back(LineReader::SiblingOf{readers.front()});
   ReaderPool pool(pointers_to(readers));
   std::unique_ptr<Chunk> first;
   if (expected_bytes < kSmallInputBytes) {
@@ -118,9 +116,11 @@ void merge_files(const SortOptions& options) {
   const uint64_t memory_bytes = options.memory_bytes - kProgramBytes;
   const size_t most_open = std::min((memory_bytes / SortedTextCursor::kMemoryBytes) - 1, spare_descriptors());
   if (options.inputs.size() <= std::min(most_open, options.batch_size)) {
-    auto cursors = open_sorted(input.whole_files(), most_open, options);
+    SortedInputs inputs(input.whole_files(), most_open, left_beside(options.inputs.size() + 2, memory_bytes),
+                        options);
     Turns turns;
-    LineWriter(output, turns, 0, options.unique).write_stretch(0, MergedCursor(pointers_to(cursors)));
+    LineWriter(output, turns, 0, options.unique)
+        .write_stretch(0, MergedCursor(pointers_to(inputs.cursors())));
   } else {
     merge_in_groups(input, most_open, output, options);
   }

@@ -1,5 +1,8 @@
 #include "sorter/sorted_text_cursor.h"
 
+#include <zstd.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -22,25 +25,60 @@ std::string excerpt(std::string_view key) {
 }  // namespace
 
 SortedTextCursor::SortedTextCursor(InputPiece piece, Options options)
-    : name_(piece.file.path()),
-      piece_(std::move(piece)),
-      refuse_repeats_(options.refuse_repeats),
-      skip_header_(options.skip_header),
-      reader_([this] { return std::exchange(piece_, std::nullopt); }),
-      buffer_(kMaxKeyBytes + 1) {}
+    : name_(piece.file.path()), options_(std::move(options)), buffer_(kMaxKeyBytes + 1) {
+  open(std::move(piece));
+}
+
+void SortedTextCursor::open(InputPiece piece) {
+  LineReaderOptions reading;
+  if (!piece.is_chunk)
+    reading.note_window = [this](uint64_t bytes) { window_bytes_ = std::max(window_bytes_, bytes); };
+  piece_ = std::move(piece);
+  window_bytes_ = 0;
+  reader_.emplace([this] { return std::exchange(piece_, std::nullopt); }, reading);
+}
+
+void SortedTextCursor::drop_window(const Path& scratch_folder) {
+  constexpr int kWindowLog = 16;
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> packer(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!packer) throw std::bad_alloc();
+  ZSTD_CCtx_setParameter(packer.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(packer.get(), ZSTD_c_windowLog, kWindowLog);
+  ZSTD_CCtx_setParameter(packer.get(), ZSTD_c_checksumFlag, 1);
+  const Pages lines(kMaxKeyBytes + 1);
+  const Pages frame(ZSTD_compressBound(lines.size()));
+  File rest = File::temporary(scratch_folder);
+  // An empty rest is a frame too, since an empty zstd file is refused.
+  for (uint64_t end = 0, got = 1; got > 0;) {
+    got = reader_->read(lines.data(), lines.size());
+    const size_t bytes = ZSTD_compress2(packer.get(), frame.data(), frame.size(), lines.data(), got);
+    if (ZSTD_isError(bytes) != 0) throw std::bad_alloc();
+    rest.write_at(end, {frame.data(), bytes});
+    end += bytes;
+  }
+  open({.file = std::move(rest), .is_chunk = true});
+}
+
+size_t SortedTextCursor::refill() {
+  const uint64_t earlier_window_bytes = window_bytes_;
+  const size_t got = reader_->read(buffer_.data(), buffer_.size());
+  if (got == 0) window_bytes_ = 0;
+  if (window_bytes_ > earlier_window_bytes) options_.after_window_grew();
+  return got;
+}
 
 // Headers are skipped here and not by the reader, so that each key's line number is known.
 std::optional<std::string_view> SortedTextCursor::read_line() {
   while (true) {
     if (unread_.empty()) {
       entry_.key = kept_key_ = entry_.key;
-      unread_ = {buffer_.data(), reader_.read(buffer_.data(), buffer_.size())};
+      unread_ = {buffer_.data(), refill()};
       if (unread_.empty()) return std::nullopt;
     }
     const std::string_view line = unread_.substr(0, unread_.find('\n'));
     unread_.remove_prefix(line.size() + 1);
     ++lines_;
-    if (!skip_header_ || !headers_.is_header(line)) return line;
+    if (!options_.skip_header || !headers_.is_header(line)) return line;
   }
 }
 
@@ -53,7 +91,7 @@ bool SortedTextCursor::next() {
   while (const auto line = read_line()) {
     const size_t lcp = common_prefix(entry_.key, *line);
     const int step = byte_or_end(*line, lcp) - byte_or_end(entry_.key, lcp);
-    if (step < 0 || (step == 0 && refuse_repeats_)) refuse(*line, step == 0);
+    if (step < 0 || (step == 0 && options_.refuse_repeats)) refuse(*line, step == 0);
     if (step > 0) {
       ahead_ = Entry{*line, static_cast<uint32_t>(lcp)};
       break;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -22,6 +23,7 @@ class SortedTextCursor {
   struct Options {
     bool skip_header = false;
     bool refuse_repeats = false;
+    std::function<void()> after_window_grew = [] {};
   };
 
   SortedTextCursor(InputPiece piece, Options options);
@@ -29,17 +31,24 @@ class SortedTextCursor {
   bool next();
   const Entry& entry() const { return entry_; }
 
+  // The memory that the file's zstd window may take, beyond kMemoryBytes.
+  uint64_t window_bytes() const { return window_bytes_; }
+  // Frees that, by packing the rest of the file again into scratch. The entry stays valid.
+  void drop_window(const Path& scratch_folder);
+
  private:
+  void open(InputPiece piece);
+  size_t refill();
   std::optional<std::string_view> read_line();
   [[noreturn]] void refuse(std::string_view line, bool is_repeat) const;
 
   std::string name_;
   std::optional<InputPiece> piece_;
-  bool refuse_repeats_;
-  bool skip_header_;
+  Options options_;
   CdxHeaders headers_;
   uint64_t lines_ = 0;
-  LineReader reader_;
+  std::optional<LineReader> reader_;
+  uint64_t window_bytes_ = 0;
   Pages buffer_;
   std::string_view unread_;
   std::string kept_key_;  // the entry's, once the buffer has moved on
