@@ -22,6 +22,7 @@ class LeaderEnv {
   // As in Network.
   virtual void call(NodeId node, std::string request, CallOptions options, Network::Callback done) = 0;
   virtual void disconnect(NodeId node) = 0;
+  virtual int64_t unreached_ms(NodeId /*node*/) const { return 0; }
   virtual Meter& meter() = 0;
 
   virtual void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) = 0;

@@ -36,6 +36,7 @@ class NodeEnv : public LeaderEnv {
     host_.network.call(node, std::move(request), options, std::move(done));
   }
   void disconnect(NodeId node) override { host_.network.disconnect(node); }
+  int64_t unreached_ms(NodeId node) const override { return host_.network.unreached_ms(node); }
   Meter& meter() override { return host_.network.meter(); }
   void share_plan(uint64_t job, uint64_t epoch, const std::string& plan) override {
     host_.share_plan(job, epoch, plan);

@@ -50,6 +50,7 @@ struct Network::State {
   bool silent_since(NodeId peer, int64_t since_ms);
   void release_calls(NodeId peer);
   bool works_again(NodeId peer, int64_t since_ms);
+  void note_unreached(int64_t now_ms);
   void accept();
   void tick();
   void stop();
@@ -65,6 +66,8 @@ struct Network::State {
                 {std::bind_front(&State::call, this), std::bind_front(&State::is_connected, this),
                  std::bind_front(&State::silent_since, this), std::bind_front(&State::release_calls, this),
                  std::bind_front(&State::works_again, this)}};
+  std::mutex unreached_mutex;
+  std::map<NodeId, int64_t> unreached_since_ms;
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   std::thread thread;
@@ -161,6 +164,22 @@ bool Network::State::works_again(NodeId peer, int64_t since_ms) {
   return is_connected(peer, Lane::kMain);
 }
 
+void Network::State::note_unreached(int64_t now_ms) {
+  // As long as an open connection takes to be found silent.
+  constexpr int64_t kDialMs = 3000;
+  std::map<NodeId, int64_t> since_ms;
+  for (const auto& [peer, connection] : dialed[Lane::kControl]) {
+    if (connection->closed() || connection->idle_since_ms()) continue;
+    if (connection->connected() && !connection->is_silent(now_ms)) continue;
+    if (relays.relay_for(peer) != kNoNode) continue;
+    const auto known = unreached_since_ms.find(peer);
+    const bool goes_on = known != unreached_since_ms.end() && !connection->heard_since(known->second);
+    since_ms[peer] = goes_on ? known->second : now_ms + (connection->connected() ? 0 : kDialMs);
+  }
+  const std::lock_guard lock(unreached_mutex);
+  unreached_since_ms = std::move(since_ms);
+}
+
 // One at a time, so that a flood of connections gives way to those that are open.
 void Network::State::accept() try {
   if (context.stopping) return;
@@ -184,6 +203,7 @@ void Network::State::tick() {
     if (listens) connection->require_secret(secrets);
   }
   relays.tick(now_ms);
+  note_unreached(now_ms);
   context.connect_ms *= 0.87;  // so it halves each second without a new connection
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
@@ -258,6 +278,12 @@ void Network::disconnect(NodeId peer) {
 }
 
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
+
+int64_t Network::unreached_ms(NodeId peer) const {
+  const std::lock_guard lock(state_->unreached_mutex);
+  const auto found = state_->unreached_since_ms.find(peer);
+  return found == state_->unreached_since_ms.end() ? 0 : std::max<int64_t>(0, steady_ms() - found->second);
+}
 
 uint16_t Network::port() const { return state_->port; }
 

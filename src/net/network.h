@@ -108,6 +108,9 @@ class Network {
   void disconnect(NodeId peer);
   // A node through which to call the peer while the link to it is dead, or kNoNode. Thread-safe.
   NodeId relay_for(NodeId peer) const;
+  // For how long calls in the control lane have had no way to the peer's kernel, direct or relayed.
+  // Thread-safe.
+  int64_t unreached_ms(NodeId peer) const;
 
   // The port that `serve` listens on, for when `listen` asked for port 0.
   uint16_t port() const;
