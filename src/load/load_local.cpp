@@ -24,7 +24,9 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
   placement.follow(static_cast<uint8_t>(request.earlier_tries()));
-  pb::Dataset dataset = store_chunks(network, cutter, placement, {request.job(), kThreads, check});
+  pb::Dataset dataset = store_chunks(
+      network, cutter, placement,
+      {.job = request.job(), .threads = kThreads, .check = check, .patience_ms = request.patience_ms()});
   loaded.mutable_chunks()->Swap(dataset.mutable_chunks());
   *loaded.mutable_digests() = digests.finish();
   return loaded;

@@ -21,12 +21,13 @@ constexpr int kPartnersPerHolder = 2;
 // One chunk on its way to two machines. Copies left by failed tries are in no dataset, so they get deleted.
 class Delivery {
  public:
-  Delivery(Network& network, Placement& placement, Transfers& transfers, uint64_t job, uint64_t bytes,
-           const std::function<void()>& check, std::span<const NodeId> wanted = {})
+  Delivery(Network& network, Placement& placement, Transfers& transfers, const StoreOptions& options,
+           uint64_t bytes, const std::function<void()>& check, std::span<const NodeId> wanted = {})
       : network_(network),
         placement_(placement),
         transfers_(transfers),
-        charge_{job, Counter::kLoad},
+        charge_{options.job, Counter::kLoad},
+        patience_ms_(std::max(options.patience_ms, kRetryForMs)),
         bytes_(bytes),
         check_(check),
         wanted_(wanted) {}
@@ -136,8 +137,11 @@ class Delivery {
 
   void pause_or_give_up(const Error& error) {
     if (failures_++ == 0) first_failure_ms_ = steady_ms();
+    // A node that returns from a cut has its copies called off by the leader.
+    if (error.fault() == Fault::kUnreachable || error.fault() == Fault::kCancelled) cut_ms_ = steady_ms();
     if (failures_ < kLeastTries) return;
-    if (steady_ms() - first_failure_ms_ > kRetryForMs) {
+    if (steady_ms() - first_failure_ms_ > patience_ms_ ||
+        steady_ms() - std::max(first_failure_ms_, cut_ms_) > kRetryForMs) {
       fail(Fault::kFailed, "cannot store the input on two machines: {}; see `prefixsort cluster status`",
            error.what());
     }
@@ -148,6 +152,7 @@ class Delivery {
   Placement& placement_;
   Transfers& transfers_;
   Charge charge_;
+  int64_t patience_ms_;
   uint64_t bytes_;
   const Check& check_;
   std::span<const NodeId> wanted_;
@@ -158,6 +163,7 @@ class Delivery {
   bool copied_ = false;
   int failures_ = 0;
   int64_t first_failure_ms_ = 0;
+  int64_t cut_ms_ = 0;  // when the network last failed it
 };
 
 }  // namespace
@@ -176,7 +182,7 @@ pb::Dataset store_chunks(Network& network, const ChunkSource& next, Placement& p
     while (std::optional<NewChunk> chunk = next(check)) {
       const ChunkFile& file = chunk->file;
       chunk->description.set_id(
-          Delivery(network, placement, transfers, options.job, file.file().size(), check, chunk->wanted)
+          Delivery(network, placement, transfers, options, file.file().size(), check, chunk->wanted)
               .run(file.file()));
       *chunk->description.mutable_totals() = to_message(file.totals());
       options.stored(file.totals().bytes);
@@ -201,8 +207,8 @@ pb::Dataset store_chunks(Network& network, ChunkCutter& cutter, Placement& place
     chunk.description.set_header(true);
     return chunk;
   };
-  dataset.MergeFrom(
-      store_chunks(network, next_headers, placement, {options.job, 1, options.check, options.stored}));
+  dataset.MergeFrom(store_chunks(network, next_headers, placement,
+                                 {options.job, 1, options.check, options.stored, options.patience_ms}));
   std::sort(dataset.mutable_chunks()->begin(), dataset.mutable_chunks()->end(),
             [](const pb::Chunk& a, const pb::Chunk& b) { return a.id() < b.id(); });
   return dataset;
@@ -213,7 +219,7 @@ void copy_again(Network& network, const pb::Shortfall& shortfall, Placement& pla
   Transfers transfers;
   Crew().share(shortfall.singles().size(), options.threads, [&](size_t at) {
     const pb::Shortfall::Single& single = shortfall.singles(static_cast<int>(at));
-    Delivery(network, placement, transfers, options.job, kMostChunkBytes, options.check)
+    Delivery(network, placement, transfers, options, kMostChunkBytes, options.check)
         .add_copy(file_name(single.job(), pb::KIND_CHUNK, single.chunk()), single.holder());
   });
 }

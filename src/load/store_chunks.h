@@ -14,6 +14,7 @@ struct StoreOptions {
   // Both are called from all threads. `check` is called often, and may throw to stop.
   std::function<void()> check = [] {};
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};
+  int64_t patience_ms = 0;  // with nodes that cannot be reached; other failures are tried for seconds
 };
 
 // These store every chunk on two machines, going to other nodes when one fails or stalls.
