@@ -1,9 +1,16 @@
 # A mirror that does not fit never ends
 
-Found by a later tester, a model. **It is open.**
+Found by a later tester, a model.
 
 **How it showed.** Four disks had room for the commit, and for the mirrored table, but not for both. All filled up, and copies were sent again and again. `job status` said "mirror running". The table read correctly.
 
-**Likely cause.** `ReplicaRepairer` retries a failed copy without end, and keeps no error. It frees no run while any range is unmirrored, so the mirror never makes room for itself.
+**Cause.** `ReplicaRepairer` retried a failed copy without end, and kept no error. A drain whose copies found no room waited for ever in the same way.
 
-**Test.** The case `mirror-without-room-never-ends`, which is expected to fail, and can miss.
+**The fix.** The repairer keeps the last refusal by a disk until some copy succeeds, and shows it unless a copy is running that has been refused fewer than three times. `job status` gives it as what the mirror waits for.
+`job wait --mirrored` and `cluster drain` fail with it once they have seen it for 45 s, which outlasts the freeing of a table that was just removed. The leader keeps trying, so the mirror ends once there is room.
+
+**Not done.** Making room. Every run has keys of every range, so none can go until the last range is mirrored.
+
+**Tests.** The cases `mirror-without-room-never-ends` and `drain-without-room-never-ends`.
+
+**Cost.** `TableSummary` has a new field. The retries still use the links, with a rest of 6.4 s for each disk that refuses.

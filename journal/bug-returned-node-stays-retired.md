@@ -7,6 +7,8 @@
 **Fix.** Such a node is retired only once the drain has succeeded, and the file notes `retired_while_down`. While it is up, a `--local` job or load that would leave it out
 fails, and asks for `drain --undo` or `drain --retire`. At first only the submission checked that, and a later tester showed a queued night that left the node out. The start now checks too.
 
+`--retire` still took effect before its drain had succeeded, so a drain that failed or was interrupted took that node's keys from later nights. It now waits too.
+
 **Rejected.** Reading its files again unasked. The manual tells the operator to move them to another node, so their keys might come twice.
 
 **Tests.** The cases `operator/returned-node-stays-retired` and `queued-night-omits-returned-node`; `tests/test_cluster_file.py` has `merge`, `load` and a drain that fails.

@@ -160,13 +160,14 @@ def test_a_node_that_was_retired_while_down_and_returns_is_left_out_only_if_some
     assert cluster.run("cat", "t").stdout.count(b"\n") == 4
 
 
-def test_a_drain_that_fails_does_not_retire_its_node(make_cluster):
+@pytest.mark.parametrize("options", [[], ["--retire"]])
+def test_a_drain_that_fails_does_not_retire_its_node(make_cluster, options):
     cluster = make_cluster(nodes=6)
     cluster.run("submit", "t", "-", "--mirror", "before-commit", stdin=b"a\n")
     dead = cluster.json("ls", "t", "--json")["parts"][0]["nodes"]
     cluster.pause(*dead)
     cluster.destroy(*dead)
-    assert cluster.run("cluster", "drain", dead[0], check=False, timeout=60).returncode == 1
+    assert cluster.run("cluster", "drain", dead[0], *options, check=False, timeout=60).returncode == 1
     assert not any(node["retired"] for node in cluster.status()["nodes"])
 
 

@@ -152,20 +152,15 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
     set_drained(file, node, !undo);
     if (undo) top_up_keepers(file);
-    if (retire) set_retired(file.nodes[node], false);
   }));
   if (undo) return;
-  const auto tell_of_retirement = [&] {
-    fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
-  };
-  if (retire) tell_of_retirement();
   const bool runs =
       await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
   // Only now, so that a drain which fails or is cut short takes no keys from later nights.
-  if (!runs && !cluster.nodes[node].retired) {
+  if (retire || (!runs && !cluster.nodes[node].retired)) {
     cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
       if (!file.nodes[node].drained) fail(Fault::kFailed, "the drain of {} has been undone meanwhile", name);
-      if (!file.nodes[node].retired) set_retired(file.nodes[node], true);
+      if (retire || !file.nodes[node].retired) set_retired(file.nodes[node], !retire);
     }));
   }
   if (!cluster.nodes[node].retired) {
@@ -173,8 +168,8 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
                "--local jobs still need the files of {}. To end that, run this again with --retire, or once "
                "it is stopped.\n",
                name);
-  } else if (!retire) {
-    tell_of_retirement();
+  } else {
+    fmt::print(stderr, "{} is retired: from now on, --local input leaves out its files.\n", name);
   }
   if (cluster.nodes[node].retired_while_down)
     fmt::print(stderr, "Whenever it runs, --local jobs fail until you run this with --undo or --retire.\n");

@@ -18,9 +18,10 @@ struct JobOptions {
 
 std::string describe_detail(const Json& job) {
   if (job.contains("error")) return job["error"];
-  if (job["state"] == "committed")
-    return job["mirror_state"] == "none" ? "" : "mirror " + job["mirror_state"].get<std::string>();
-  std::string detail = job["phase"];
+  const bool is_committed = job["state"] == "committed";
+  if (is_committed && job["mirror_state"] == "none") return "";
+  std::string detail =
+      is_committed ? "mirror " + job["mirror_state"].get<std::string>() : job["phase"].get<std::string>();
   if (job["total"] > 0)
     detail += fmt::format(" {:.0f}%", 100 * job["done"].get<double>() / job["total"].get<double>());
   if (job["waiting_for"] != "" && !detail.starts_with("waiting"))

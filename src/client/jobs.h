@@ -1,11 +1,15 @@
 #pragma once
 
 #include "client/cluster_client.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 
 // Handing over input that is already stored is worth outlasting a restart of the cluster.
 constexpr int64_t kHandOverPatienceMs = 120'000;
+
+// How long a command waits for disks that refuse every copy. What was just removed is freed within that.
+constexpr int64_t kRoomPatienceMs = kPinMs + 15'000;
 
 uint64_t new_job_id();
 uint64_t parse_job_id(const std::string& text);  // throws kUsage
@@ -29,6 +33,7 @@ struct WaitOptions {
 };
 
 // Waits for the verdict, through changes of leader and restarts of the cluster. The result has the report.
+// Throws if it waits for a mirror that the disks keep refusing.
 pb::JobView wait_for_job(ClusterClient& client, uint64_t job, const WaitOptions& options);
 
 }  // namespace prefixsort

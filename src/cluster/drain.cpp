@@ -6,7 +6,10 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/duration.h"
 #include "base/error.h"
+#include "client/job_spec.h"
+#include "client/jobs.h"
 #include "client/status.h"
 #include "client/tables.h"
 #include "cluster/call_nodes.h"
@@ -23,6 +26,8 @@ struct Damage {
   void add(const std::string& name, const pb::TableSummary& stored) {
     repairable += stored.ranges_at_risk() - stored.ranges_unreadable();
     if (stored.ranges_unreadable() > 0) unreadable.push_back(name);
+    if (stored.ranges_at_risk() > stored.ranges_unreadable() && !stored.disk_error().empty())
+      disk_error = stored.disk_error();
   }
   void add_version(const pb::TableSummary& version) {
     add(fmt::format("table {} version {}", version.name(), version.version()), version);
@@ -30,6 +35,7 @@ struct Damage {
 
   uint64_t repairable = 0;  // ranges and chunks
   std::vector<std::string> unreadable;
+  std::string disk_error;  // that holds up a repair
 };
 
 Damage find_damage(ClusterClient& client) {
@@ -43,6 +49,16 @@ Damage find_damage(ClusterClient& client) {
   for (const pb::TableSummary& input : list.job_inputs())
     damage.add("the input of job " + job_name(input.job()), input);
   return damage;
+}
+
+// Those that may yet bring back copies.
+std::vector<std::string> names_of_absent(const ClusterFile& cluster, const pb::StatusReply& status) {
+  std::vector<std::string> names;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const bool is_present = is_up(status, node) && !status.nodes(static_cast<int>(node)).last().disk_failed();
+    if (!is_present && !cluster.nodes[node].drained) names.push_back(cluster.nodes[node].name);
+  }
+  return names;
 }
 
 pb::NodeStatus fetch_node_status(ClusterClient& client, NodeId node) {
@@ -87,18 +103,37 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
   const auto tell = [&](const std::string& news) {
     if (std::exchange(last_news, news) != news) progress(news);
   };
-  // Beside a node that is up, what cannot be read is on others, which may only be restarting.
+  // Beside a node that is up, what cannot be read is on others. They get as long to return as a job gives
+  // them.
+  const int64_t patience_ms = parse_patience_ms(JobRequest().patience);
   const int64_t grace_ms = 2 * silence_limit_ms(cluster.nodes.size());
+  int64_t absent_ms = 0;
+  int64_t progress_ms = steady_ms();
+  uint64_t repairable = 0;
   for (int64_t readable_ms = steady_ms();; std::this_thread::sleep_for(kPollGap)) {
     const pb::NodeStatus status = fetch_node_status(client, node);
     const Damage damage = find_damage(client);
     if (damage.unreadable.empty()) readable_ms = steady_ms();
     if (fetch_node_status(client, node).up() != status.up()) continue;
     const std::string who = status.up() ? name + " is being emptied" : name + " is down";
-    if (damage.repairable > 0) {
+    if (std::exchange(repairable, damage.repairable) != damage.repairable || damage.disk_error.empty())
+      progress_ms = steady_ms();
+    if (steady_ms() - progress_ms > kRoomPatienceMs) {
+      fail(Fault::kDisk,
+           "{}, but no disk takes the copies that {} ranges or chunks need ({}): free space or add nodes, "
+           "and drain again",
+           who, damage.repairable, damage.disk_error);
+    } else if (damage.repairable > 0) {
       tell(fmt::format("{}, and {} ranges or chunks still need another copy", who, damage.repairable));
     } else if (!damage.unreadable.empty()) {
-      if (status.up() && steady_ms() - readable_ms < grace_ms) continue;
+      const std::vector<std::string> absent = names_of_absent(cluster, fetch_status(client));
+      if (status.up() && !absent.empty() && steady_ms() - readable_ms < patience_ms) {
+        absent_ms = steady_ms();
+        tell(fmt::format("{}, and waits up to {} for {}, since parts of {} cannot be read", who,
+                         format_duration(patience_ms), fmt::join(absent, ", "),
+                         fmt::join(damage.unreadable, ", ")));
+      }
+      if (status.up() && steady_ms() - std::max(readable_ms, absent_ms) < grace_ms) continue;
       fail(Fault::kFailed,
            "{}, and parts of {} cannot be read: start the nodes that are down and mount all disks, or give "
            "those up with `prefixsort rm` or `prefixsort job cancel`, and drain again",

@@ -169,6 +169,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   load_.clear();
   incoming_.clear();
   detoured_.clear();
+  refusals_.clear();
   if (files_.sources.empty()) judge_.emplace(world_, files_, true);
   return {};
 }
@@ -204,6 +205,11 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
     --load_[queue];
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
+    if (!outcome.error) refusals_.clear();
+    if (outcome.error && outcome.error->fault() == Fault::kDisk) {
+      ++refusals_[item];
+      last_refusal_ = outcome.error->what();
+    }
     --incoming_[target];
     in_work_[item] = false;
     work_.erase(work);
@@ -215,6 +221,14 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
     to_visit_.insert(queue);
     enqueue(item);
   };
+}
+
+std::string ReplicaRepairer::disk_error() const {
+  constexpr unsigned kHopelessRefusals = 3;
+  const auto hopeless_work = std::ranges::count_if(refusals_, [&](const auto& entry) {
+    return in_work_[entry.first] && entry.second >= kHopelessRefusals;
+  });
+  return refusals_.empty() || hopeless_work < std::ssize(work_) ? "" : last_refusal_;
 }
 
 bool ReplicaRepairer::are_checked(const pb::FileName& name, const std::vector<NodeId>& holders) {

@@ -44,6 +44,8 @@ class ReplicaRepairer {
     return idle() && to_visit_.empty() && !checks_.are_due() &&
            swept_ == Versions(world_.version, subject_.files_version());
   }
+  // The last refusal by a full or failing disk, while nothing that runs is likely to fare better.
+  std::string disk_error() const;
   size_t items() const { return subject_.items(); }
   Assessment assess(size_t item);
   const Health& health();
@@ -76,6 +78,8 @@ class ReplicaRepairer {
   std::vector<bool> in_work_;
   // Items whose usual remedy met a full or failing disk. Their next writes nothing on the node that had it.
   std::set<size_t> detoured_;
+  std::map<size_t, unsigned> refusals_;  // by disks, of each item since any work last succeeded
+  std::string last_refusal_;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;

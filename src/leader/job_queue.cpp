@@ -436,6 +436,10 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
     return view;
   }
   view.set_mirror_state(tables_.mirror_state(view.record()));
+  if (view.mirror_state() == pb::MIRROR_STATE_RUNNING) {
+    if (const std::string error = tables_.repairer(job).disk_error(); !error.empty())
+      view.set_waiting_for(fmt::format("a disk that takes its copies ({})", error));
+  }
   if (const uint64_t ahead = view.record().state() == pb::JOB_QUEUED ? job_ahead_of(view.record()) : 0)
     view.set_phase(fmt::format("waiting: job {} was submitted to this table first", job_name(ahead)));
   if (with_report)
