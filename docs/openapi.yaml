@@ -526,6 +526,7 @@ components:
         machine: {type: string}
         up: {type: boolean}
         drained: {type: boolean}
+        disk_failed: {type: boolean, description: None of its files counts as a copy}
         files: {type: integer}
         stored_bytes: {type: integer}
         tasks: {type: integer}

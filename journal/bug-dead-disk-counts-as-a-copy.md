@@ -16,6 +16,7 @@ Nothing judged a disk. An error from `open`, other than a missing file, was not 
 - After two failures the store *withholds* every file: the leader hears that they are gone, and so neither counts nor deletes them. When the disk is back, each is listed again after a check.
   Setting them aside was rejected, since the leader deletes those once the version is safe.
 - A file that cannot be opened twice is damaged, unless the process lacks descriptors or memory. Any disk error in a read prompts a check.
+- `cluster status`, `/v1/cluster`, the metric `node_disk_failed` and the status page show it. At first only the command did.
 - Every 15 s the folders are listed, and files that have gone are checked at once.
 
 ## Tests

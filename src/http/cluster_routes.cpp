@@ -25,6 +25,7 @@ Json node_json(const ClusterClient& client, const std::vector<NodeConfig>& confi
           {"machine", client.machine_name(id)},
           {"up", node.up()},
           {"drained", id < configs.size() && configs[id].drained},
+          {"disk_failed", node.up() && last.disk_failed()},
           {"files", node.files()},
           {"stored_bytes", node.stored_bytes()},
           {"tasks", last.tasks()},

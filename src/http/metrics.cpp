@@ -18,6 +18,8 @@ struct Metric {
 
 constexpr auto kNodeMetrics = std::to_array<Metric>({
     {"node_up", "up", "Whether the leader hears from the node."},
+    {"node_disk_failed", "disk_failed",
+     "Whether the node's disk has failed, so that none of its files counts."},
     {"node_stored_bytes", "stored_bytes", "The size of the node's data files."},
     {"node_tasks", "tasks", "Tasks that the node is working on."},
     {"node_connections", "connections", "Open connections of the node."},

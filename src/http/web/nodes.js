@@ -26,8 +26,11 @@ function withRates(fresh) {
   }));
 }
 
+const isOut = (node) => node.disk_failed || (!node.up && !node.drained);
+
 function state(node) {
   if (!node.up) return node.drained ? "drained" : styled("bad", "down");
+  if (node.disk_failed) return styled("bad", "disk failed");
   if (node.slow) return styled("warn", "straggler");
   const roles = [node.leads && "leader", node.drained && "drained", node.waiting_on && `waits for ${node.waiting_on}`];
   return ["up", ...roles.filter(Boolean)].join(", ");
@@ -36,7 +39,7 @@ function state(node) {
 function square(node, topRate) {
   const made = element("i", { title: `${node.name} on ${node.machine}`, className: "idle" });
   made.dataset.name = node.name;
-  if (!node.up && !node.drained) {
+  if (isOut(node)) {
     Object.assign(made, { className: "down", textContent: "×" });
   } else if (node.slow) {
     Object.assign(made, { className: "slow", textContent: "!" });
@@ -51,7 +54,7 @@ function showList() {
   const wanted = filter.value.trim();
   const exact = nodes.filter((node) => node.name === wanted || node.machine === wanted);
   const found = exact.length > 0 ? exact : nodes.filter((node) => `${node.name} ${node.machine}`.includes(wanted));
-  const urgency = (node) => (!node.up && !node.drained ? 3 : node.slow ? 2 : Number(node.leads));
+  const urgency = (node) => (isOut(node) ? 3 : node.slow ? 2 : Number(node.leads));
   if (found.length > NODES_SHOWN) found.sort((a, b) => urgency(b) - urgency(a));
   const live = (read) => (node) => (node.up ? read(node) : "–");
   const columns = [

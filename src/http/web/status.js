@@ -55,6 +55,7 @@ function showAlerts(cluster, stragglers, stored) {
     ["bad", "Unreadable", names(kept, (each) => each.unreadable > 0)],
     ["warn", "Would not survive one more lost machine", names(kept, (each) => each.at_risk > 0)],
     ["bad", "Down", names(cluster.nodes, (node) => !node.up && !node.drained)],
+    ["bad", "Disk failed", names(cluster.nodes, (node) => node.disk_failed)],
     ["warn", "Stragglers", stragglers],
   ].filter(([, , list]) => list.length > 0);
   fill("alerts", ...alerts.map(([style, title, list]) => element("li", {}, styled(style, `${title}: `), someOf(list))));
