@@ -6,8 +6,8 @@ Found by a later tester, a model.
 
 **Cause.** Only a look that had failed was followed by one at the disk, and each round of checks kept the file cached.
 
-**The fix.** Every check drops the file's cached pages first. A new copy is still checked in the cache as it arrives, and first read from its disk by the scrubber, by `verify`, or by a job that builds on it.
+**The fix.** Every check drops the file's cached pages first. At first a new copy was still checked in the cache as it arrived, though a move, a mirror or a flattening then gave up another for it. It is now synced, and read back from its disk.
 
-**Test.** The case `verify-reads-the-cache`.
+**Tests.** The cases `verify-reads-the-cache` and `new-copy-checked-in-cache`. The second counts reads of the disk, and plants no damage.
 
-**Cost.** Each check reads the disk. It was not timed.
+**Cost.** Each check reads the disk, and each uploaded, copied or flattened file is read once more before it counts. It was not timed.

@@ -18,17 +18,17 @@ A check compared a file only with its own checksums. Nobody compared what it hel
 | The same, before the leader has seen it | The digest that each read names | The node |
 | The same, swapped under a running node | The digest that it was listed with | The node, at each opening |
 | A layer | The count of keys that its delta implies, and in new deltas the parent's digest | The node |
-| A source | The name inside it, and the total size of its runs | The node |
+| A source | The name inside it, and the size and [digest](bug-wrong-run-of-same-size.md) of its runs | The node |
 | A chunk | The dataset's digest | The leader, once a check has unpacked it; the sender, before a repair's copy |
 
 Writing each file's name into it was considered. It does nothing for stored files, which need the catalogue's word in any case, so it would have been a second mechanism.
 
-**What is left.** Two runs of exactly the same size that swap names between sources pass the node's checks; a rebuild from them fails on its digest. So does a wrong layer with exactly the right number of keys under a delta of 0.6.0 or before.
+**What is left.** A wrong layer with exactly the right number of keys under a delta of 0.6.0 or before passes the node's checks.
 A chunk that was wrong before its node started counts until it is checked, sorted or copied, like any rot.
 
 ## Tests
 
-The cases `wrong-file-is-served`, `swapped-files-commit-out-of-order` and `chunk-cut-between-frames`; `store_content_test.cpp`; `test_a_chunk_under_anothers_name_is_replaced_and_not_copied`.
+The cases `wrong-file-is-served`, `swapped-files-commit-out-of-order` and `chunk-cut-between-frames`; `store_content_test.cpp`; `test_a_chunk_under_anothers_name_is_replaced_and_not_copied`; `test_a_read_soon_leaves_a_wrong_file_that_is_shorter`, since such a read had waited 47 s.
 
 ## Cost
 

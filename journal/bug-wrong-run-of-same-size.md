@@ -1,9 +1,16 @@
 # A wrong run of the right size is served
 
-Found by a later tester, a model, as what [this fix](bug-file-is-trusted-by-its-name.md) leaves. **It is open.**
+Found by a later tester, a model, as what [this fix](bug-file-is-trusted-by-its-name.md) leaves.
 
 **How it showed.** Two tables' keys differed only in a date, and the wrong job's run was put back. `verify` exited 0. After one more machine was lost, 6 of 20 bounded reads were wrong with exit 0.
 
-**Likely cause.** A source knows its runs only by the sum of their sizes.
+**Cause.** A source knew its runs only by the sum of their sizes.
 
-**Test.** The case `wrong-run-of-same-size`, which is expected to fail, and can miss.
+**The fix.** A run ends with a digest of its blocks' checksums, and its source's file has those of all its runs. They are compared at the start, at each opening and in each check.
+Runs of 0.6.0 and before have none. A check unpacks those and compares their keys with the source's totals, and a reader's first request after a start waits for such a check.
+
+**Rejected.** The footer's checksum covers only offsets and counts, which were equal here. Sampling blocks misses two nights that differ in one key.
+
+**Tests.** The case `wrong-run-of-same-size`; `ARunOfTheSameSizeIsNotTakenForAnother` and `RunsWithoutDigestsAreHeldToTheTotalsOfTheirSource` in `store_content_test.cpp`.
+
+**Cost.** 56 bytes in each run, and two small reads when it is opened. A starting node opens its runs. Nothing was timed.

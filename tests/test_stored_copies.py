@@ -7,6 +7,8 @@ import shutil
 import pytest
 
 from cluster_fixture import Cluster, wait_until
+from http_client import Api
+from test_http import scrape
 
 
 @pytest.fixture
@@ -99,6 +101,9 @@ def test_the_files_of_a_disk_that_is_away_are_replaced_and_kept(five, tmp_path):
     wait_until(lambda: all(len(copies(five, "segment-*")[name]) == 2 for name in held), "new copies", 20)
     assert len(list((tmp_path / "away").glob("data/*/segment-*"))) == len(held)
     assert [node["name"] for node in five.status()["nodes"] if node["disk_failed"]] == [sick]
+    api = Api(five)
+    assert [node["name"] for node in api.get("/v1/cluster")["nodes"] if node["disk_failed"]] == [sick]
+    assert scrape(api)["prefixsort_node_disk_failed", sick] == 1
     five.run("merge", "t", "-", stdin=b"zzz\n")
 
     shutil.rmtree(five.dir(sick), ignore_errors=True)
@@ -127,3 +132,28 @@ def test_a_merge_into_lost_keys_fails_at_once(five):
     done = five.run("merge", "t", "-", stdin=b"zzz\n", check=False, timeout=30)
     assert done.returncode != 0 and b"no sound copy" in done.stderr
     assert shown(five)["version"] == 1
+
+
+def test_a_read_soon_leaves_a_wrong_file_that_is_shorter(five):
+    keys = mirrored_table(five)
+    five.run("submit", "short", "-", "--mirror", "before-commit", stdin=b"key\n")
+    job = five.json("ls", "t", "--json")["job"]
+    short = next(paths[0] for (other, _), paths in copies(five, "segment-*").items() if other != job)
+    five.down()
+    for (other, _), paths in copies(five, "segment-*").items():
+        if other == job:
+            shutil.copy(short, max(paths, key=lambda path: path.stat().st_size))  # the one that is read first
+    five.up()
+    assert five.run("cat", "t", timeout=15).stdout == keys
+
+
+def test_a_node_whose_inventory_takes_several_pages_comes_up_with_all_of_it(five):
+    keys = mirrored_table(five)
+    five.down()
+    segment = next(five.dir("n4").glob("data/*/segment-*"))
+    (unknown_job := segment.parents[1] / "000000000001").mkdir()
+    for number in range(30_000):
+        (unknown_job / f"segment-{number:x}-0").hardlink_to(segment)
+    five.up()
+    assert five.status()["nodes"][4]["files"] == len(list(five.dir("n4").glob("data/*/*")))
+    assert five.run("cat", "t").stdout == keys

@@ -89,12 +89,16 @@ struct KeyFile::State {
   std::optional<Signposts> loaded_signposts;
   File direct;  // the same file, if its signposts ask for it
 
+  bool has_signposts() const {
+    const auto& slots = contents.footer.slots;
+    return slots[list_of(Section::kMetadata)] == 0 && slots[list_of(Section::kParts)] == 1;
+  }
+
   // A file that has none gets an empty set.
   const Signposts& signposts() {
     const std::lock_guard lock(signposts_mutex);
     if (loaded_signposts) return *loaded_signposts;
-    const auto& slots = contents.footer.slots;
-    if (slots[list_of(Section::kMetadata)] == 0 && slots[list_of(Section::kParts)] == 1) {
+    if (has_signposts()) {
       const Slot place = slot(list_of(Section::kParts), 0);
       loaded_signposts = Signposts::of_record(content(place, place.offset, place.bytes));
     }
@@ -196,6 +200,8 @@ KeyFile::~KeyFile() = default;
 
 const Path& KeyFile::path() const { return state_->file.path(); }
 
+uint64_t KeyFile::bytes() const { return state_->file.size(); }
+
 uint64_t KeyFile::keys() const { return state_->contents.footer.keys; }
 
 uint64_t KeyFile::blocks() const { return state_->contents.footer.slots[kBlockList]; }
@@ -291,6 +297,13 @@ void KeyFile::check() const {
       checked_bytes += sizeof(Slot) + record(section, number).size();
   }
   if (checked_bytes != contents.directory_offset) fail_damaged(state_->file, "it holds stray bytes");
+}
+
+uint64_t KeyFile::run_digest() const {
+  if (!state_->has_signposts() || records(Section::kOrder) == 0) return 0;
+  const std::string stored = record(Section::kOrder, 0);
+  ByteReader reader(stored);
+  return take_record<uint64_t>(reader);
 }
 
 BlockSpan BlockReader::span_of(const KeyFile& run, std::string_view from,

@@ -92,6 +92,7 @@ class KeyFile {
   ~KeyFile();
 
   const Path& path() const;
+  uint64_t bytes() const;
   uint64_t keys() const;
   uint64_t blocks() const;
   std::string first_key(uint64_t block) const;
@@ -113,6 +114,8 @@ class KeyFile {
   std::string record(Section section, uint64_t number) const;
   // Checks every byte of the file against a checksum, without unpacking.
   void check() const;
+  // Of a run's blocks, as its writer noted it. 0 up to release 0.6.0, and for other files.
+  uint64_t run_digest() const;
 
   // Whether it has a text model, for blocks that are tight (tight_block.h).
   bool is_tight() const;

@@ -34,6 +34,7 @@ struct KeyFileWriter::State {
   uint64_t front_coded_bytes = 0;
   size_t plain_blocks_left = 0;
   uint32_t features = 0;
+  uint64_t blocks_digest = 0;
   Signposts signposts{options.signpost_bytes};
 
   uint64_t offset() const { return written_bytes + pending.size(); }
@@ -74,6 +75,7 @@ struct KeyFileWriter::State {
   void add_block_slot(Slot slot) {
     const std::string_view block = std::string_view(pending).substr(pending.size() - slot.bytes);
     if (stored_codec_of(parts_of(block).packed_body) == Codec::kFields) features |= kFieldsFeature;
+    blocks_digest = checksum(block.substr(0, sizeof(uint64_t)), blocks_digest);  // its own checksum
     add_slot(kBlockList, slot);
   }
 
@@ -138,6 +140,7 @@ void KeyFileWriter::finish() {
   if (state_->options.signpost_bytes > 0) {
     state_->signposts.bypasses_cache = state_->medium->bypasses_cache();
     add_record(Section::kParts, state_->signposts.record());
+    add_record(Section::kOrder, bytes_of(state_->blocks_digest));
   }
   state_->finish(block_.keys());
 }

@@ -28,6 +28,11 @@ void Inventories::ask(NodeId node) {
   invariant(!state.asking && state.asked.empty(), "a node is asked for one inventory at a time");
   state.asking = true;
   state.asked = std::exchange(state.waiting, {});
+  ask_for_page(node);
+}
+
+void Inventories::ask_for_page(NodeId node) {
+  const Node& state = nodes_[node];
   pb::Request request;
   request.mutable_get_inventory()->set_since(state.version);
   if (state.version == 0) {
@@ -39,7 +44,11 @@ void Inventories::ask(NodeId node) {
     if (calls_.session(node).generation != generation) return;
     if (reply.error || reply.from.incarnation != calls_.session(node).incarnation)
       return calls_.lose(node, reply.error ? reply.error->what() : "it has restarted");
-    take(node, parse<pb::Inventory>(reply.body), asked_ms);
+    const auto inventory = parse<pb::Inventory>(reply.body);
+    take(node, inventory);
+    if (inventory.more()) return ask_for_page(node);
+    if (const auto first = std::exchange(nodes_[node].reporting_in, std::nullopt))
+      listed_(node, *first, asked_ms);
     nodes_[node].asking = false;
     const std::vector<Done> served = std::exchange(nodes_[node].asked, {});
     if (!nodes_[node].waiting.empty()) ask(node);
@@ -48,12 +57,12 @@ void Inventories::ask(NodeId node) {
   calls_.call_with_retry(node, request, state.next_charge, answered);
 }
 
-void Inventories::take(NodeId node, const pb::Inventory& inventory, int64_t asked_ms) {
+void Inventories::take(NodeId node, const pb::Inventory& inventory) {
   Node& state = nodes_[node];
   if (state.version == 0) {
     index_.clear(node);
     state.fence = inventory.fence();
-    listed_(node, inventory, asked_ms);
+    *state.reporting_in.emplace().mutable_heartbeat() = inventory.heartbeat();
   }
   state.version = inventory.version();
   for (const pb::FileName& name : inventory.removed()) {
@@ -182,8 +191,9 @@ void Inventories::order_deletion(NodeId node, pb::Request order, Charge charge) 
     if (reply.error && stands) calls_.lose(node, reply.error->what());
     // An inventory that is on its way could be older than this one.
     if (reply.error || !stands || nodes_[node].asking) return refresh({node}, charge, listed);
-    if (const auto inventory = parse<pb::Inventory>(reply.body); inventory.version() > nodes_[node].version)
-      take(node, inventory, 0);
+    const auto inventory = parse<pb::Inventory>(reply.body);
+    if (inventory.version() > nodes_[node].version) take(node, inventory);
+    if (inventory.more()) return refresh({node}, charge, listed);
     listed();
   });
 }

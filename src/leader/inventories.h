@@ -15,7 +15,8 @@ namespace prefixsort {
 class Inventories {
  public:
   using Done = std::function<void()>;
-  // Called when a node that was down has listed all of its files, as it was asked to at that time.
+  // Called when a node that was down has listed all of its files, with when it was asked for the last of
+  // them.
   using Listed = std::function<void(NodeId, const pb::Inventory&, int64_t asked_ms)>;
 
   Inventories(LeaderEnv& env, Mailbox& mailbox, NodeCalls& calls, const World& world, KeptDigests* digests,
@@ -60,6 +61,7 @@ class Inventories {
     uint64_t version = 0;
     uint64_t fence = 0;
     bool asking = false;
+    std::optional<pb::Inventory> reporting_in;  // has the heartbeat of a whole inventory, until its last page
     int changes_due = 0;
     Charge next_charge;
     std::vector<Done> asked;    // wait for the inventory that is on its way
@@ -75,7 +77,8 @@ class Inventories {
   };
 
   void ask(NodeId node);
-  void take(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
+  void ask_for_page(NodeId node);
+  void take(NodeId node, const pb::Inventory& inventory);
   void add_file(NodeId node, const pb::FileInfo& info);
   bool holds_what_is_due(NodeId node, const pb::FileInfo& info);
   void order_deletion(NodeId node, pb::Request order, Charge charge);

@@ -65,7 +65,9 @@ void flatten_stored(NodeContext& node, const pb::FileName& name, const std::func
   // A second copy stays small.
   const Draft tight(node.store.draft_path());
   if (model) write_tight_copy(KeyFile(File::open(whole.path())), *model, File::create(tight.path()), check);
-  node.store.publish((model ? tight : whole).path(), name, true);
+  const Path& flat = (model ? tight : whole).path();
+  check_written(File::open(flat), name.kind());
+  node.store.publish(flat, name, true);
 }
 
 void limit_layers(NodeContext& node, const pb::FileName& name) {

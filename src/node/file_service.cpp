@@ -100,8 +100,7 @@ pb::Receipt seal_upload(NodeContext& node, const pb::SealFile& request) {
   if (request.has_parcel()) {
     store_parcel(node, KeyFile(std::move(file)), request);
   } else {
-    file.start_sync();
-    check_file(std::move(file), request.name().kind());
+    check_written(std::move(file), request.name().kind());
     node.store.publish(draft.path(), request.name());
   }
   pb::Receipt receipt = node.receipt(request.name());

@@ -103,6 +103,7 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY && name.kind() != pb::KIND_SEGMENT)
     fail(Fault::kUsage, "that kind of file is not read by key");
   if (request.has_digest()) node.store.expect(name, request.digest());
+  node.store.prove_runs(name);
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.check_on_failure(name, [&] {

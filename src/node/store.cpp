@@ -7,6 +7,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kInventoryPageBytes = 1 << 20;
+
 void move_file(const Path& from, const Path& to) {
   std::error_code error;
   fs::rename(from, to, error);
@@ -107,8 +109,8 @@ void Store::add_source(const pb::FileName& name, const pb::SourceMetadata& metad
   *stored.info.mutable_name() = name;
   *stored.info.mutable_source() = metadata;
   stored.info.mutable_source()->set_runs(static_cast<uint32_t>(runs.size()));
-  for (const Path& run : runs) stored.runs_bytes += File::open(run).size();
-  stored.info.set_bytes(stored.runs_bytes);
+  for (const Path& run : runs) stored.runs.add(KeyFile(File::open(run)));
+  stored.info.set_bytes(stored.runs.bytes);
   const std::lock_guard lock(changing_);
   try {
     make_folder(folder_of(name.job()));
@@ -144,6 +146,7 @@ void Store::sync_source(const pb::FileName& name) {
   try {
     sync_folder(folder_of(name.job()));
     source.info.mutable_source()->set_durable(true);
+    source.info.set_runs_digest(source.runs.digest);
     const Draft draft(draft_path());
     KeyFileWriter writer(File::create(draft.path()), {});
     writer.add_record(Section::kMetadata, source.info.SerializeAsString());
@@ -222,7 +225,7 @@ File Store::open(const pb::FileName& name) const {
   const Stored& stored = listed(name);
   const Path path = path_of(stored);
   if (stored.info.has_segment() &&
-      digest_of(read_content(File::open(path), stored.info.name()).info) != digest_of(stored.info))
+      !have_same_keys(read_content(File::open(path), stored.info.name()).info, stored.info))
     fail_on_other_keys(path);
   File file = File::open(path);
   if (name.kind() == pb::KIND_CHUNK && file.size() != stored.info.bytes()) fail_on_other_keys(path);
@@ -241,10 +244,7 @@ Segment Store::open_segment(const pb::FileName& name) const {
     return File::open(path_of(*opened.emplace_back(stored)));
   };
   return {name, open_layer, [&](const pb::FileInfo& found) {
-            // A recovery file has its segment's digest, but only some of the keys.
-            const pb::FileInfo& due = opened.back()->info;
-            if (digest_of(found) != digest_of(due) || found.has_covers() != due.has_covers())
-              fail_on_other_keys(path_of(*opened.back()));
+            if (!have_same_keys(found, opened.back()->info)) fail_on_other_keys(path_of(*opened.back()));
           }};
 }
 
@@ -252,13 +252,12 @@ SourceRuns Store::open_runs(const pb::FileName& source) const {
   const std::shared_lock lock(opening_);
   const Stored& stored = listed(source);
   SourceRuns runs(stored.info.source().runs());
-  uint64_t bytes = 0;
+  RunsMark found;
   for (uint32_t run = 0; run < runs.size(); ++run) {
-    File file = File::open(run_path(source, run));
-    bytes += file.size();
-    runs[run] = std::make_unique<KeyFile>(std::move(file));
+    runs[run] = std::make_unique<KeyFile>(File::open(run_path(source, run)));
+    found.add(*runs[run]);
   }
-  if (bytes != stored.runs_bytes) fail_on_other_keys(path_of(source));
+  if (found != stored.runs) fail_on_other_runs(path_of(source));
   return runs;
 }
 
@@ -480,13 +479,26 @@ uint64_t Store::news_version() const {
 pb::Inventory Store::inventory(uint64_t since) {
   const std::lock_guard lock(mutex_);
   pb::Inventory inventory;
-  inventory.set_version(version_);
   if (since == 0) inventory.set_fence(fence_ = random_id());
   removed_.erase(removed_.begin(), removed_.upper_bound(since == 0 ? version_ : since));
-  for (const auto& [version, key] : removed_) *inventory.add_removed() = to_name(key);
-  for (auto at = added_.upper_bound(since); at != added_.end(); ++at) {
-    if (!withheld_.contains(at->second)) *inventory.add_added() = files_.at(at->second).listed_info();
+  auto removed = removed_.begin();
+  auto added = added_.upper_bound(since);
+  for (size_t bytes = 0; removed != removed_.end() || added != added_.end();) {
+    const bool is_removal =
+        added == added_.end() || (removed != removed_.end() && removed->first < added->first);
+    const auto& [version, key] = *(is_removal ? removed : added)++;
+    if (bytes >= kInventoryPageBytes) {
+      inventory.set_version(version - 1);
+      inventory.set_more(true);
+      return inventory;
+    }
+    if (is_removal) {
+      bytes += (*inventory.add_removed() = to_name(key)).ByteSizeLong();
+    } else if (!withheld_.contains(key)) {
+      bytes += (*inventory.add_added() = files_.at(key).listed_info()).ByteSizeLong();
+    }
   }
+  inventory.set_version(version_);
   return inventory;
 }
 

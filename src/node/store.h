@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <set>
 #include <shared_mutex>
 #include <vector>
@@ -97,7 +98,10 @@ class Store {
   void restore_name(const pb::FileName& found_as, const pb::FileName& name, uint64_t digest);
   // Throws kCorrupt if the file is listed with another digest.
   void expect(const pb::FileName& name, uint64_t digest) const;
-  // Lists the folders. It checks the files that have gone, and takes those that someone has put back.
+  // Checks a source of release 0.6.0 or before, unless it has passed since the start.
+  void prove_runs(const pb::FileName& source);
+  // Lists the folders. It checks the files that have gone or changed size, and takes those that someone has
+  // put back.
   void rescan();
   // Runs `read`. An error that damage could cause is passed on after a `check` of the file.
   template <typename Read>
@@ -121,6 +125,7 @@ class Store {
   uint64_t version() const;
   // The version after the last change that no order made, and which the leader would not ask about.
   uint64_t news_version() const;
+  // The changes after that version, or the first page of them.
   pb::Inventory inventory(uint64_t since);
 
  private:
@@ -153,6 +158,7 @@ class Store {
   void load_job(uint64_t job, std::vector<Path>& strays);
   void load_file(Stored stored, std::set<Path>& unclaimed_runs);
   static std::optional<Stored> recognise(uint64_t job, const std::string& file);
+  void check_changed(uint64_t job);
   void rescan_job(uint64_t job, std::map<Path, std::string>& seen);
   bool take_put_back(Stored stored);
   Path folder_of(uint64_t job) const;
@@ -167,6 +173,10 @@ class Store {
 
   // These need any one of the three mutexes.
   const Stored* find(const std::optional<FileKey>& key) const;
+  auto files_of(uint64_t job) const {
+    return std::ranges::subrange(files_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0}),
+                                 files_.upper_bound({job, pb::Kind_MAX, UINT64_MAX, UINT64_MAX}));
+  }
   const Stored* find_listed(const pb::FileName& name) const;
   const Stored& listed(const pb::FileName& name) const;  // throws kMissing
   std::vector<FileKey> deltas_on(const FileKey& key) const;
@@ -191,6 +201,7 @@ class Store {
   Path data_;
   Path scratch_;
   DiskHealth disk_;
+  std::mutex proving_;
   std::mutex changing_;                // held through each change, with its syncs
   mutable std::shared_mutex opening_;  // keeps files from coming, going or moving while a reader opens them
   mutable std::mutex mutex_;           // never held across the disk

@@ -16,18 +16,21 @@ Content Store::examine(const Stored& stored, std::vector<File> files) const {
   // The cache may hold sound pages of a file that the disk has lost.
   for (const File& file : files) file.drop_cache();
   if (stored.file.empty()) {
-    uint64_t bytes = 0;
-    for (File& run : files) {
-      bytes += run.size();
-      check_file(std::move(run), pb::KIND_SOURCE);
+    RunsMark found;
+    for (File& file : files) {
+      const KeyFile run(std::move(file));
+      run.check();
+      found.add(run);
     }
-    if (bytes != stored.runs_bytes) fail_on_other_keys(path_of(stored.info.name()));
+    if (found != stored.runs) fail_on_other_runs(path_of(stored.info.name()));
     return stored.content();
   }
   Content content = check_content(std::move(files), stored.info.name());
   // No version names a layer. Each delta on it says whether it is the right one.
   const bool has_other_keys = stored.digest && !stored.is_removed && digest_of(content.info) != stored.digest;
-  if (const std::lock_guard lock(mutex_); has_other_keys || rests_on_itself(content))
+  const bool has_other_sources = stored.info.has_covers() && stored.digest == digest_of(stored.info) &&
+                                 !have_same_keys(stored.info, content.info);
+  if (const std::lock_guard lock(mutex_); has_other_keys || has_other_sources || rests_on_itself(content))
     fail_on_other_keys(path_of(stored));
   return content;
 }
@@ -59,7 +62,8 @@ std::optional<Error> Store::scrub(const FileKey& key) {
   Finding finding = find_damage(key);
   const auto is_news = [&](const Stored& known) {
     if (finding.damage) return !known.is_damaged;
-    return known.is_damaged || digest_of(finding.content.info) != digest_of(known.info);
+    return known.is_damaged || digest_of(finding.content.info) != digest_of(known.info) ||
+           !known.has_form_of(finding.content) || known.are_runs_read != finding.content.are_runs_read;
   };
   if (!is_news(before)) return finding.damage;
 
@@ -76,12 +80,19 @@ std::optional<Error> Store::scrub(const FileKey& key) {
     return finding.damage;
   }
   Stored sound = *stored;
+  // Someone has put another form back. It must outlast a power cut before the old form's parent goes.
+  const std::optional<FileKey> old_parent = sound.parent();
+  if (!sound.has_form_of(finding.content)) {
+    for (const File& file : open_all(sound)) file.sync();
+    sync_folder(folder_of(sound.info.name().job()));
+  }
   sound.take(std::move(finding.content));
   sound.has_unknown_parent = false;
   // One without a name is only listed anew, so that the leader looks for its name.
   if (!sound.is_nameless() && std::exchange(sound.is_damaged, false))
     log("file_taken_back", "{} passes its checks", path_of(sound).string());
   put_unasked(std::move(sound));
+  delete_unused(old_parent);
   return std::nullopt;
 }
 
@@ -93,18 +104,29 @@ void Store::scrub(const pb::FileName& name) {
 }
 
 void Store::check(const pb::FileName& name) {
-  std::vector<FileKey> layers;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const Stored* layer = &listed(name); layer != nullptr; layer = find(layer->parent()))
-      layers.push_back(layer->key());
+  std::unique_lock lock(mutex_);
+  const FileKey key = listed(name).key();
+  // Each parent is the one that the file above has just named.
+  for (const Stored* layer = find(key); layer != nullptr;) {
+    const FileKey checked = layer->key();
+    lock.unlock();
+    if (const std::optional<Error> damage = scrub(checked)) throw Error(*damage);
+    lock.lock();
+    layer = find(checked);
+    if (layer != nullptr) layer = find(layer->parent());
   }
-  for (const FileKey& layer : layers) {
-    if (const std::optional<Error> damage = scrub(layer)) throw Error(*damage);
-  }
-  const std::lock_guard lock(mutex_);
-  if (const Stored* top = find(layers.front()); top != nullptr && !top->is_readable)
+  if (const Stored* top = find(key); top != nullptr && !top->is_readable)
     fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
+}
+
+void Store::prove_runs(const pb::FileName& source) {
+  const auto is_due = [&] {
+    const std::lock_guard lock(mutex_);
+    return listed(source).has_unproven_runs();
+  };
+  if (!is_due()) return;
+  const std::lock_guard turn(proving_);
+  if (is_due()) check(source);
 }
 
 void Store::set_aside(const FileKey& key) {

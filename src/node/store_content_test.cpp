@@ -24,12 +24,15 @@ class StoreContentTest : public testing::Test {
     rename(other, one);
     rename(backup(), other);
   }
-  void add_source(uint64_t id, const std::string& key) const {
+  // Without signposts, a run has no digest, as up to release 0.6.0.
+  void add_source(uint64_t id, const std::string& key, size_t signpost_bytes = 0) const {
     const Draft run(store_->draft_path());
-    KeyFileWriter writer(File::create(run.path()), {});
+    KeyFileWriter writer(File::create(run.path()), {.signpost_bytes = signpost_bytes});
     writer.add({key});
     writer.finish();
-    store_->add_source(file_name(9, pb::KIND_SOURCE, id), {}, {run.path()});
+    pb::SourceMetadata metadata;
+    *metadata.mutable_input()->mutable_totals() = to_message(totals_of(key + "\n"));
+    store_->add_source(file_name(9, pb::KIND_SOURCE, id), metadata, {run.path()});
     store_->sync_source(file_name(9, pb::KIND_SOURCE, id));
   }
 
@@ -106,6 +109,52 @@ TEST_F(StoreContentTest, ASourceHasOnlyItsOwnNameAndRuns) {
   copy_file(path_of(9, "source-1-0"), path_of(9, "source-3-0"), fs::copy_options::overwrite_existing);
   store_.restart();
   EXPECT_EQ(set_aside(), 3U);
+}
+
+TEST_F(StoreContentTest, ARunOfTheSameSizeIsNotTakenForAnother) {
+  add_source(1, "day 1", 1000);
+  add_source(2, "day 2", 1000);
+  exchange(path_of(9, "run-1-0"), path_of(9, "run-2-0"));
+  EXPECT_THROW(store_->open_runs(file_name(9, pb::KIND_SOURCE, 1)), Error);
+  EXPECT_THROW(store_->check(file_name(9, pb::KIND_SOURCE, 1)), Error);
+  store_.restart();
+  EXPECT_EQ(set_aside(), 2U);
+}
+
+TEST_F(StoreContentTest, RunsWithoutDigestsAreHeldToTheTotalsOfTheirSource) {
+  for (const uint64_t id : {1, 2, 3}) add_source(id, fmt::format("day {}", id));
+  exchange(path_of(9, "run-1-0"), path_of(9, "run-2-0"));
+  store_.restart();
+  EXPECT_THROW(store_->prove_runs(file_name(9, pb::KIND_SOURCE, 1)), Error);
+  EXPECT_THROW(store_->check(file_name(9, pb::KIND_SOURCE, 2)), Error);
+  store_->prove_runs(file_name(9, pb::KIND_SOURCE, 3));
+  EXPECT_EQ(set_aside(), 2U);
+}
+
+TEST_F(StoreContentTest, ADeltaThatIsPutBackOverItsWholeFormKeepsItsParent) {
+  store_.add_whole(1);
+  store_.add_delta(2);
+  fs::copy(store_.folder() / "data", backup(), fs::copy_options::recursive);
+  store_.flatten(2);
+  store_.remove(name_of(1));
+  fs::copy(backup(), store_.folder() / "data",
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  store_->rescan();
+  store_.remove(name_of(1));
+  EXPECT_TRUE(store_.reads_right(2));
+  fs::remove(path_of(1, "layer-51-0"));
+  EXPECT_THROW(store_->check(name_of(2)), Error);
+}
+
+TEST_F(StoreContentTest, ADeltaThatIsPutBackWithoutItsParentIsNoCopy) {
+  store_.add_whole(1);
+  store_.add_delta(2);
+  copy_file(path_of(2), backup());
+  store_.flatten(2);
+  store_.remove(name_of(1));
+  rename(backup(), path_of(2));
+  EXPECT_THROW(store_->check(name_of(2)), Error);
+  EXPECT_EQ(set_aside(), 1U);
 }
 
 TEST_F(StoreContentTest, AChunkThatIsCutBetweenFramesIsListedWithWhatItHolds) {
@@ -186,6 +235,28 @@ TEST_F(StoreContentTest, AFileThatCannotBeOpenedOrIsGoneIsSetAside) {
   fs::remove(path_of(2));
   store_->rescan();
   EXPECT_EQ(set_aside(), 2U);
+}
+
+TEST_F(StoreContentTest, ALongInventoryComesInPages) {
+  constexpr size_t kFiles = 40'000;
+  store_.add_whole(1);
+  for (size_t id = 1; id < kFiles; ++id)
+    create_hard_link(path_of(1), store_->path_of(file_name(1, pb::KIND_SEGMENT, id << 8)));
+  store_.restart();
+  pb::Inventory page = store_->inventory(0);
+  ASSERT_TRUE(page.more());
+  pb::DeleteFiles order;
+  order.set_fence(page.fence());
+  *order.add_names() = page.added(0).name();
+  store_->remove(order);
+  std::set<FileKey> listed;
+  for (;; page = store_->inventory(page.version())) {
+    for (const pb::FileName& name : page.removed()) listed.erase(to_key(name));
+    for (const pb::FileInfo& info : page.added()) listed.insert(to_key(info.name()));
+    if (!page.more()) break;
+  }
+  EXPECT_EQ(page.version(), store_->version());
+  EXPECT_EQ(listed.size(), kFiles - 1);
 }
 
 TEST_F(StoreContentTest, AFailedDisksFilesAreWithheldUntilEachHasPassed) {

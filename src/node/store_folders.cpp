@@ -119,16 +119,20 @@ void Store::load_file(Stored stored, std::set<Path>& unclaimed_runs) {
     for (uint32_t run = 0; name.kind() == pb::KIND_SOURCE && unclaimed_runs.contains(run_path(name, run));)
       stored.info.mutable_source()->set_runs(++run);
   }
-  uint64_t runs_bytes = 0;
   for (uint32_t run = 0; run < stored.info.source().runs(); ++run) {
-    if (unclaimed_runs.erase(run_path(name, run)) == 0) {
+    if (unclaimed_runs.erase(run_path(name, run)) == 0)
       note_damage(run_path(name, run).string() + " is gone");
-    } else {
-      runs_bytes += fs::file_size(run_path(name, run));
-    }
   }
-  if (runs_bytes != stored.runs_bytes)
-    note_damage(fmt::format("the runs beside {} are not those that it lists", path_of(stored).string()));
+  try {
+    RunsMark found;
+    for (uint32_t run = 0; !stored.is_damaged && run < stored.info.source().runs(); ++run)
+      found.add(KeyFile(File::open(run_path(name, run))));
+    if (found != stored.runs) fail_on_other_runs(path_of(stored));
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kCorrupt) note_damage(error.what());
+    // A disk's error may pass, so it is left to a check.
+    if (error.fault() != Fault::kCorrupt && error.fault() != Fault::kDisk) throw;
+  }
   put(std::move(stored));
 }
 
@@ -141,25 +145,48 @@ void Store::rescan() {
     const std::lock_guard lock(mutex_);
     for (const auto& [key, stored] : files_) jobs.insert(stored.info.name().job());
   }
+  // First, since a file that was overwritten may now rest on one that has come back beside it.
+  for (const uint64_t job : jobs) check_changed(job);
   std::map<Path, std::string> seen;
   for (const uint64_t job : jobs) rescan_job(job, seen);
   looked_at_ = std::move(seen);
 }
 
+void Store::check_changed(uint64_t job) {
+  std::vector<std::tuple<FileKey, std::vector<Path>, uint64_t>> sound;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, stored] : files_of(job)) {
+      if (!stored.is_damaged) sound.emplace_back(key, paths_of(stored), stored.info.bytes());
+    }
+  }
+  for (const auto& [key, paths, listed_bytes] : sound) {
+    std::error_code error;
+    uint64_t bytes = 0;
+    for (auto path = paths.begin(); !error && path != paths.end(); ++path)
+      bytes += fs::file_size(*path, error);
+    if (error || bytes != listed_bytes) scrub(key);
+  }
+}
+
 void Store::rescan_job(uint64_t job, std::map<Path, std::string>& seen) {
-  std::map<std::string, FileKey> sound;
+  std::set<std::string> sound;
   std::map<std::string, FileKey> damaged;
   {
     const std::lock_guard lock(mutex_);
-    for (auto at = files_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
-         at != files_.end() && at->second.info.name().job() == job; ++at) {
-      for (const Path& path : paths_of(at->second))
-        (at->second.is_damaged ? damaged : sound)[path.filename()] = at->first;
+    for (const auto& [key, stored] : files_of(job)) {
+      for (const Path& path : paths_of(stored)) {
+        if (stored.is_damaged) {
+          damaged[path.filename()] = key;
+        } else {
+          sound.insert(path.filename());
+        }
+      }
     }
   }
   std::set<FileKey> in_doubt;
   for (const std::string& file : try_to_list(folder_of(job))) {
-    if (sound.erase(file) > 0) continue;
+    if (sound.contains(file)) continue;
     const Path path = folder_of(job) / file;
     const std::string& stamp = seen[path] = stamp_of(path);
     if (looked_at_[path] == stamp) continue;
@@ -169,7 +196,6 @@ void Store::rescan_job(uint64_t job, std::map<Path, std::string>& seen) {
       seen.erase(path);
     }
   }
-  for (const auto& [file, key] : sound) in_doubt.insert(key);
   for (const FileKey& key : in_doubt) scrub(key);
 }
 

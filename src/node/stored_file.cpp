@@ -40,10 +40,11 @@ Content content_of(const KeyFile& keys, const Path& path, uint64_t bytes, const 
     content.parent_keys =
         info.segment().kept().keys() + SpanReader(keys, kEnd).removed_below(kEnd) - keys.keys();
   }
-  content.runs_bytes = info.bytes();
+  content.runs = {info.bytes(), info.runs_digest()};
+  info.clear_runs_digest();
   *info.mutable_name() = name;
   info.set_tight(keys.is_tight());
-  info.set_bytes(content.runs_bytes + bytes);
+  info.set_bytes(content.runs.bytes + bytes);
   return content;
 }
 
@@ -98,6 +99,22 @@ pb::FileName published_name(const pb::FileName& name) {
   return name.kind() == pb::KIND_LAYER ? as_kind(name, pb::KIND_SEGMENT) : name;
 }
 
+void RunsMark::add(const KeyFile& run) {
+  bytes += run.bytes();
+  digest = (3 * digest) + run.run_digest();
+}
+
+// A sifted source's runs have only some of its keys, and are never a copy.
+bool Content::has_unproven_runs() const {
+  return info.source().input().has_totals() && !info.source().has_sifted() && runs.digest == 0 &&
+         !are_runs_read;
+}
+
+bool Content::has_form_of(const Content& other) const {
+  return info.bytes() == other.info.bytes() &&
+         to_key(info.segment().parent()) == to_key(other.info.segment().parent());
+}
+
 bool Content::fits(const pb::FileInfo& parent) const {
   const pb::Totals& kept = parent.segment().kept();
   return kept.keys() == parent_keys &&
@@ -123,19 +140,40 @@ Content check_content(std::vector<File> files, const pb::FileName& name) {
   const KeyFile keys(std::move(file));
   keys.check();
   Content content = content_of(keys, path, bytes, name);
-  uint64_t runs_bytes = 0;
-  for (File& run : std::span(files).subspan(1)) {
-    runs_bytes += run.size();
-    KeyFile(std::move(run)).check();
+  content.are_runs_read = content.has_unproven_runs();
+  RunsMark runs;
+  Totals totals;
+  for (File& stored : std::span(files).subspan(1)) {
+    const KeyFile run(std::move(stored));
+    run.check();
+    runs.add(run);
+    for (KeyFileCursor cursor(run); content.are_runs_read && cursor.next();)
+      totals.add(cursor.entry().key, cursor.entry().count);
   }
-  if (runs_bytes != content.runs_bytes)
-    fail(Fault::kCorrupt, "the runs beside {} are not those that it lists", path.string());
+  if (runs != content.runs ||
+      (content.are_runs_read && totals != to_totals(content.info.source().input().totals())))
+    fail_on_other_runs(path);
   return content;
 }
 
 void check_file(File file, pb::Kind kind) {
   if (kind == pb::KIND_CHUNK) return check_chunk(std::move(file));
   KeyFile(std::move(file)).check();
+}
+
+void check_written(File file, pb::Kind kind) {
+  file.sync();
+  file.drop_cache();
+  check_file(std::move(file), kind);
+}
+
+bool have_same_keys(const pb::FileInfo& one, const pb::FileInfo& other) {
+  return digest_of(one) == digest_of(other) && one.has_covers() == other.has_covers() &&
+         std::ranges::equal(one.covers().stretches(), other.covers().stretches());
+}
+
+void fail_on_other_runs(const Path& source) {
+  fail(Fault::kCorrupt, "the runs beside {} are not those that it lists", source.string());
 }
 
 void fail_on_other_keys(const Path& path) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "format/key_file.h"
 #include "protocol/ids.h"
 
 // The names of the files in a data folder (docs/formats.md), and what a file itself says that it is.
@@ -22,11 +23,25 @@ pb::FileName as_kind(pb::FileName name, pb::Kind kind);
 // A layer's was that of a segment.
 pb::FileName published_name(const pb::FileName& name);
 
+// How a source knows its runs without reading them.
+struct RunsMark {
+  uint64_t bytes = 0;
+  uint64_t digest = 0;  // 0 up to release 0.6.0
+
+  void add(const KeyFile& run);
+  bool operator==(const RunsMark&) const = default;
+};
+
 struct Content {
   pb::FileInfo info;
-  uint64_t runs_bytes = 0;   // of a source
-  uint64_t parent_keys = 0;  // of a delta
+  RunsMark runs;               // of a source
+  bool are_runs_read = false;  // their keys have added up to the source's totals
+  uint64_t parent_keys = 0;    // of a delta
 
+  // Whether only reading them can show that the runs are this source's.
+  bool has_unproven_runs() const;
+  // One name's keys may be stored whole or as a delta, and tight or not.
+  bool has_form_of(const Content& other) const;
   // Whether this delta was made from that segment.
   bool fits(const pb::FileInfo& parent) const;
 };
@@ -37,7 +52,13 @@ Content read_content(File file, const pb::FileName& name);
 Content check_content(std::vector<File> files, const pb::FileName& name);
 // Reads every byte of a file of the given kind against its checksums. Throws kCorrupt.
 void check_file(File file, pb::Kind kind);
+// The same for a new file, as its disk has it. Another copy may be given up for this one.
+void check_written(File file, pb::Kind kind);
+
+// Whether they agree in their digests and, if they are recovery files, in the sources that they cover.
+bool have_same_keys(const pb::FileInfo& one, const pb::FileInfo& other);
 
 [[noreturn]] void fail_on_other_keys(const Path& path);
+[[noreturn]] void fail_on_other_runs(const Path& source);
 
 }  // namespace prefixsort
