@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 
 namespace prefixsort {
@@ -25,6 +26,7 @@ namespace {
 }
 
 File open_with(const Path& path, int flags, unsigned mode, const char* action) {
+  const DiskCall call(path);
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
   if (descriptor < 0) fail_on(action, path);
   return {descriptor, path};
@@ -43,6 +45,7 @@ File File::create(const Path& path, unsigned mode) {
 File File::open_for_writing(const Path& path) { return open_with(path, O_RDWR | O_CREAT, 0600, "create"); }
 
 File File::temporary(const Path& folder) {
+  const DiskCall call(folder);
   const int nameless = ::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
   if (nameless >= 0) return {nameless, folder / "(scratch)"};
   // NFS and some other file systems lack O_TMPFILE. There the file has a name for an instant.
@@ -66,10 +69,13 @@ File& File::operator=(File&& other) noexcept {
 }
 
 File::~File() {
-  if (is_open()) ::close(descriptor_);
+  if (!is_open()) return;
+  const DiskCall call(path_, true);  // NFS and FUSE write the file now
+  ::close(descriptor_);
 }
 
 uint64_t File::size() const {
+  const DiskCall call(path_);
   struct stat status{};
   if (::fstat(descriptor_, &status) != 0) fail_on("inspect", path_);
   return static_cast<uint64_t>(status.st_size);
@@ -77,6 +83,7 @@ uint64_t File::size() const {
 
 void File::read_at(uint64_t offset, char* out, size_t size) const {
   for (size_t done = 0; done < size;) {
+    const DiskCall call(path_);
     const ssize_t got = ::pread(descriptor_, out + done, size - done, static_cast<off_t>(offset + done));
     if (got == 0) fail(Fault::kCorrupt, "{} is cut short", path_.string());
     if (got < 0 && errno != EINTR) fail_on("read", path_);
@@ -92,6 +99,7 @@ std::string File::read_at(uint64_t offset, size_t size) const {
 
 void File::write_at(uint64_t offset, std::string_view bytes) const {
   for (size_t done = 0; done < bytes.size();) {
+    const DiskCall call(path_);
     const ssize_t put =
         ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
     if (put < 0 && errno != EINTR) fail_on("write", path_);
@@ -100,6 +108,7 @@ void File::write_at(uint64_t offset, std::string_view bytes) const {
 }
 
 void File::start_sync() const {
+  const DiskCall call(path_, true);
   // Only a hint: the sync that follows reports any failure.
   ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
 }
@@ -107,6 +116,7 @@ void File::start_sync() const {
 void File::drop_cache() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 void File::write_back() const {
+  const DiskCall call(path_, true);
   // Some sandboxes refuse the call, which leaves the work to the sync.
   if (::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
       errno != ENOSYS && errno != EPERM) {
@@ -115,12 +125,14 @@ void File::write_back() const {
 }
 
 void File::sync() const {
+  const DiskCall call(path_, true);
   if (::fsync(descriptor_) != 0) fail_on("sync", path_);
 }
 
 void sync_folder(const Path& folder) { File::open(folder).sync(); }
 
 void make_folder(const Path& folder) {
+  const DiskCall call(folder);
   if (std::filesystem::is_directory(folder)) return;
   make_folder(folder_of(folder));
   if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) fail_on("create", folder);

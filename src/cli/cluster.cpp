@@ -91,6 +91,8 @@ std::string notes_on(const Json& node, const Json& leader) {
   if (node["keeper"]) notes.emplace_back(node["caught_up"] ? "keeper" : "keeper (behind)");
   if (node["drained"] || node["retired"]) notes.emplace_back(node["retired"] ? "retired" : "drained");
   if (node["disk_failed"]) notes.emplace_back("disk failed");
+  if (node["disk_hangs"]) notes.emplace_back("disk hangs");
+  if (node["mount_hangs"]) notes.emplace_back("a mount hangs");
   return fmt::format("{}", fmt::join(notes, ", "));
 }
 

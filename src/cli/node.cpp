@@ -7,6 +7,7 @@
 
 #include "base/block_cache.h"
 #include "base/borrowed.h"
+#include "base/disk_call.h"
 #include "base/usage.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
@@ -78,6 +79,7 @@ const Command command([](CLI::App& program) {
       prepare_process(cluster = std::move(newest));
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    DiskCall::set_own_folder(cluster.nodes[id].dir);
     Node server(cluster, id);
     const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;

@@ -2,19 +2,20 @@
 
 #include <condition_variable>
 
+#include "base/disk_call.h"
 #include "base/haste.h"
 #include "client/cluster_client.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
 
-Pin::Pin(ClusterClient& client, uint64_t job) : lost_(client.pins().add(job)) {}
+Pin::Pin(ClusterClient& client, uint64_t job, Use use) : lost_(client.pins().add(job, use)) {}
 
-std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job) {
+std::shared_ptr<const std::atomic<bool>> PinRenewer::add(uint64_t job, Pin::Use use) {
   const std::lock_guard lock(mutex_);
   if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-  auto lost = pins_[job].lock();
-  if (!lost) pins_[job] = lost = std::make_shared<std::atomic<bool>>(false);
+  auto lost = pins_[{job, use}].lock();
+  if (!lost) pins_[{job, use}] = lost = std::make_shared<std::atomic<bool>>(false);
   return lost;
 }
 
@@ -26,7 +27,9 @@ void PinRenewer::run(const std::stop_token& stop) {
     std::erase_if(pins_, [](const auto& pin) { return pin.second.expired(); });
     const auto pins = pins_;
     lock.unlock();
-    for (const auto& [job, pin] : pins) {
+    for (const auto& [held, pin] : pins) {
+      const auto [job, use] = held;
+      if (use == Pin::Use::kLoad && hang_watch().hangs(Storage::kOwn)) continue;
       if (const auto lost = pin.lock(); lost && !*lost) renew(job, *lost, stop);
     }
     lock.lock();

@@ -13,7 +13,9 @@ class ClusterClient;
 // Keeps a table's version, or a load, from being deleted for as long as it lives.
 class Pin {
  public:
-  Pin(ClusterClient& client, uint64_t job);
+  // A load cannot get on while the disk of the node that runs it hangs, so its pin lapses then.
+  enum class Use : uint8_t { kLoad, kRead };
+  Pin(ClusterClient& client, uint64_t job, Use use = Use::kLoad);
 
   // Whether the leader has said that what was pinned is gone.
   bool is_lost() const { return *lost_; }
@@ -28,7 +30,7 @@ class PinRenewer {
   explicit PinRenewer(ClusterClient& client) : client_(client) {}
 
   // Renews the job's pin while the result lives, and sets it if the pin is lost.
-  std::shared_ptr<const std::atomic<bool>> add(uint64_t job);
+  std::shared_ptr<const std::atomic<bool>> add(uint64_t job, Pin::Use use);
 
  private:
   void run(const std::stop_token& stop);
@@ -36,7 +38,7 @@ class PinRenewer {
 
   ClusterClient& client_;
   std::mutex mutex_;
-  std::map<uint64_t, std::weak_ptr<std::atomic<bool>>> pins_;
+  std::map<std::pair<uint64_t, Pin::Use>, std::weak_ptr<std::atomic<bool>>> pins_;
   std::jthread thread_;
 };
 

@@ -70,6 +70,9 @@ Json describe_node(const ClusterFile& cluster, NodeId node, const pb::NodeStatus
           {"later_records", find_later_records(config, keepers[node], keepers)},
           {"foreign_folder", is_foreign(keepers[node], keepers)},
           {"disk_failed", seen.up() && seen.last().disk_failed()},
+          {"disk_hangs", seen.last().hangs().disk()},
+          {"mount_hangs",
+           seen.last().hangs().input() || seen.last().hangs().listing() || seen.last().hangs().output()},
           {"files", seen.files()},
           {"stored_bytes", seen.stored_bytes()}};
 }

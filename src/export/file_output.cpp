@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/disk_call.h"
+
 namespace prefixsort {
 namespace {
 
@@ -12,17 +14,23 @@ class FileOutput final : public Output {
   FileOutput(const Path& temporary, Path path)
       : file_(File::create(temporary, 0666)), path_(std::move(path)) {}
   ~FileOutput() override {
+    const DiskCall call(Storage::kOutput);
     std::error_code renamed_already;
     std::filesystem::remove(file_.path(), renamed_already);
+    file_ = {};
   }
 
   void write(std::string_view bytes) override {
+    const DiskCall call(Storage::kOutput);
     file_.write_at(bytes_, bytes);
     file_.start_sync();
     bytes_ += bytes.size();
   }
 
-  void finish() override { publish_file(file_.path(), path_); }
+  void finish() override {
+    const DiskCall call(Storage::kOutput);
+    publish_file(file_.path(), path_);
+  }
 
  private:
   File file_;

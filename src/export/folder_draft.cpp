@@ -6,6 +6,7 @@
 #include <random>
 #include "base/access.h"
 
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "export/draft_folder.h"
 #include "export/file_output.h"
@@ -31,9 +32,13 @@ class FolderDraft final : public SharedDraft {
   std::unique_ptr<Output> create_note(const std::string& name) const override {
     return create_at(notes() / name);
   }
-  InputFile open_note(const std::string& name) const override { return File::open(notes() / name); }
+  InputFile open_note(const std::string& name) const override {
+    const DiskCall call(Storage::kOutput);
+    return File::open(notes() / name);
+  }
 
   std::set<std::string> begin() const override {
+    const DiskCall call(Storage::kOutput);
     check_replaceable(target_);
     if (!fs::exists(files())) fs::remove_all(gates());
     make_folder(partial());
@@ -47,6 +52,7 @@ class FolderDraft final : public SharedDraft {
   }
 
   void publish(const std::vector<std::string>& names) const override {
+    const DiskCall call(Storage::kOutput);
     write_whole(create(kIdFile), id_);
     // A later export of the same keys has the same paths, but not this gate. So a node that is paused after
     // its check cannot rename that one's files.
@@ -60,10 +66,14 @@ class FolderDraft final : public SharedDraft {
   }
 
   bool is_published() const override {
+    const DiskCall call(Storage::kOutput);
     return !fs::exists(files()) && fs::exists(target_ / kIdFile) && read_file(target_ / kIdFile) == id_;
   }
 
-  void clear() const override { fs::remove_all(folder_.parent_path()); }
+  void clear() const override {
+    const DiskCall call(Storage::kOutput);
+    fs::remove_all(folder_.parent_path());
+  }
 
  private:
   Path files() const { return folder_ / "files"; }
@@ -73,6 +83,7 @@ class FolderDraft final : public SharedDraft {
 
   // Only `begin` makes the folders, so a node that has other storage under this path finds none.
   std::unique_ptr<Output> create_at(const Path& path) const {
+    const DiskCall call(Storage::kOutput);
     if (!fs::is_directory(partial()))
       fail(Fault::kBadInput, "cannot find the draft {}; export to a folder that all nodes share",
            folder_.string());
@@ -88,6 +99,7 @@ class FolderDraft final : public SharedDraft {
 
 std::unique_ptr<SharedDraft> open_folder_draft(const Path& target, const std::string& id,
                                                const Roots& roots) {
+  const DiskCall call(Storage::kOutput);
   return std::make_unique<FolderDraft>(target, id, roots);
 }
 

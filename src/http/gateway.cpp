@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/disk_call.h"
 #include "http/http_error.h"
 
 namespace prefixsort {
@@ -89,6 +90,8 @@ Gateway::Slot Gateway::take_waiting_place() {
 
 // While some threads pack, others wait for the chunks that they send.
 Gateway::Threads Gateway::take_upload_threads() {
+  if (hang_watch().hangs(Storage::kOwn))
+    throw HttpError(503, "this node's disk hangs; send it to another node");
   std::unique_lock right(large_upload_, std::try_to_lock);
   return {std::max<size_t>(2, right ? most_upload_threads_ : 0), std::move(right)};
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "input/compression.h"
 #include "strings/entry.h"
@@ -20,8 +21,11 @@ constexpr size_t kScanBytes = 4096;
 
 FileSource::FileSource(InputFile file, std::function<void(uint64_t)> note_read)
     : file_(std::move(file)), note_read_(std::move(note_read)) {
-  struct stat status{};
-  seekable_ = ::fstat(file_.descriptor(), &status) == 0 && S_ISREG(status.st_mode);
+  {
+    const DiskCall call(Storage::kInput);
+    struct stat status{};
+    seekable_ = ::fstat(file_.descriptor(), &status) == 0 && S_ISREG(status.st_mode);
+  }
   if (seekable_) origin_ = static_cast<uint64_t>(::lseek(file_.descriptor(), 0, SEEK_CUR));
   seekable_ = seekable_ || file_.is_object();
   head_ = peek(0, kHeadBytes);
@@ -106,6 +110,7 @@ size_t FileSource::read_once(uint64_t offset, char* out, size_t size, uint64_t r
     return size;
   }
   while (true) {
+    const DiskCall call(seekable_ ? Storage::kInput : Storage::kOther);  // a pipe may rightly be silent
     const ssize_t got = seekable_
                             ? ::pread(file_.descriptor(), out, size, static_cast<off_t>(origin_ + offset))
                             : ::read(file_.descriptor(), out, size);

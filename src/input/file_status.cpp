@@ -11,12 +11,14 @@
 #include <fstream>
 #include <thread>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 
 namespace prefixsort {
 namespace {
 
 std::optional<FileState> ask_state(int descriptor, const char* path, int flags) {
+  const DiskCall call(Storage::kInput);
   const auto to_ns = [](statx_timestamp time) {
     return (static_cast<uint64_t>(time.tv_sec) * 1'000'000'000) + time.tv_nsec;
   };

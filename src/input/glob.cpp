@@ -11,6 +11,7 @@
 #include <clocale>
 #include <memory>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 
 namespace prefixsort {
@@ -54,6 +55,7 @@ class Walker {
  private:
   void walk_folder(const std::string& folder, GlobSteps steps) const {
     const std::string base = folder + "/";
+    const DiskCall call(Storage::kInput);
     if (::access(base.c_str(), F_OK) != 0 && is_absent(errno)) return;
     const Roots::Place place = roots_.place_of(base);
     if (place == Roots::Place::kOutside) roots_.refuse(base);
@@ -75,6 +77,7 @@ class Walker {
   }
 
   static const dirent* next_entry(DIR* entries, const std::string& folder) {
+    const DiskCall call(Storage::kInput);
     errno = 0;
     const dirent* entry = ::readdir(entries);
     if (entry == nullptr && errno != 0) refuse_unreadable(folder);
@@ -89,6 +92,7 @@ class Walker {
 
   // Looking a name up in its open folder takes half as long as following the whole path.
   void visit_file(const std::string& path, int folder, const char* name, bool folder_is_inside) const {
+    const DiskCall call(Storage::kInput);
     struct stat status{};
     if (::fstatat(folder, name, &status, AT_SYMLINK_NOFOLLOW) != 0) {
       if (is_absent(errno)) return;
@@ -107,6 +111,7 @@ class Walker {
 
 // Judges the part before any wildcard first, so that the answer does not depend on what exists outside.
 void check_stem(const std::string& pattern, GlobSteps steps, const Roots& roots) {
+  const DiskCall call(Storage::kInput);
   Path stem = "/";
   for (; !steps.empty() && !has_wildcard(steps[0]); steps = steps.subspan(1)) stem /= steps[0];
   const Roots::Place place = roots.place_of(stem);

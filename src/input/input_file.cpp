@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "input/compression.h"
 
@@ -10,7 +11,10 @@ namespace prefixsort {
 InputFile::InputFile(const S3Object& object)
     : file_(-1, object.url.text()), object_(std::make_unique<Object>(ObjectReader(object))) {}
 
-uint64_t InputFile::size() const { return object_ ? object_->reader.object().bytes : file_.size(); }
+uint64_t InputFile::size() const {
+  const DiskCall call(Storage::kInput);
+  return object_ ? object_->reader.object().bytes : file_.size();
+}
 
 void InputFile::fix_state(std::optional<FileState> state) {
   if (object_ || state_) return;
@@ -34,7 +38,10 @@ void InputFile::check_unchanged() const {
 }
 
 void InputFile::read_at(uint64_t offset, char* out, size_t size, uint64_t read_on_to) const {
-  if (!object_) return file_.read_at(offset, out, size);
+  if (!object_) {
+    const DiskCall call(Storage::kInput);
+    return file_.read_at(offset, out, size);
+  }
   if (offset + size > kHeadBytes) return object_->reader.read(offset, out, size, read_on_to);
   if (object_->head.empty()) {
     std::string head(std::min<uint64_t>(kHeadBytes, this->size()), '\0');

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 
 namespace prefixsort {
@@ -17,6 +18,7 @@ std::string with_slash(const Path& path) { return (path / "").string(); }
 }  // namespace
 
 Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind) {
+  const DiskCall call(Storage::kInput);
   for (const Path& root : roots) {
     folders_.push_back(is_s3_url(root.native())
                            ? S3Url::parse_folder(root.native()).text()
@@ -25,6 +27,7 @@ Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind
 }
 
 Roots::Place Roots::place_of(const Path& path) const {
+  const DiskCall call(Storage::kInput);
   std::error_code error;
   const Path real = std::filesystem::weakly_canonical(path, error);
   if (error) fail(Fault::kBadInput, "cannot read {}: {}", path.string(), error.message());
@@ -42,6 +45,7 @@ Roots::Place Roots::place_of_real(const Path& real) const {
 }
 
 File Roots::open(const Path& path) const {
+  const DiskCall call(Storage::kInput);
   // O_PATH pins the file without opening it. The kernel then says where it lies, and opens that very one.
   const int pin_descriptor = ::open(path.c_str(), O_PATH | O_CLOEXEC);
   if (pin_descriptor < 0) refuse_unreadable(path);

@@ -27,6 +27,7 @@ void JobMachine::advance() {
   if (now_ms >= next_poll_ms_) {
     next_poll_ms_ = now_ms + 200;
     replace_slow_origin();
+    weigh_hangs();
     watch_patience();
   }
   sourcing_.advance(!scheduler_ || scheduler_->needs_source_set());
@@ -52,6 +53,7 @@ void JobMachine::watch_nodes() {
     const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms(), !scheduler_);
     if (fresh && scheduler_) job_.awaited.insert(node);
     job_.lost_a_node |= fresh && had_looked;
+    if (view.disk_hangs) entry->second.since_ms = job_.now_ms();  // it is not silent
     // Closed and refused connections prove no crash: a proxy that restarts gives both.
     if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
   }
@@ -90,7 +92,8 @@ std::set<NodeId> JobMachine::crashed(bool at_verdict) const {
   std::set<NodeId> nodes = job_.crashed;
   for (NodeId node = 0; node < job_.record.nodes(); ++node) {
     const NodeView& view = job_.world.nodes.at(node);
-    if (job_.world.has_restarted(node, job_.record) || (at_verdict && !view.up && !view.drained))
+    if (job_.world.has_restarted(node, job_.record) ||
+        (at_verdict && !view.up && !view.drained && !view.disk_hangs))
       nodes.insert(node);
   }
   return nodes;
@@ -123,6 +126,29 @@ void JobMachine::replace_slow_origin() {
   sourcing_.look_again();
 }
 
+void JobMachine::weigh_hangs() {
+  needed_hung_.clear();
+  for (NodeId node = 0; node < job_.nodes(); ++node) {
+    if (const NodeView& view = job_.world.nodes[node]; !view.up || !view.disk_hangs) continue;
+    const std::optional<size_t> splits = sourcing_.splits_to_replace(node);
+    if (!splits || (*splits > 0 && scheduler_ && !can_restart(*splits, true, node)))
+      needed_hung_.insert(node);
+  }
+}
+
+// Once the input is sorted, any node with a hung disk that is still counted on may be why no range ends.
+std::set<NodeId> JobMachine::find_hung_holdups() {
+  const double share_done = scheduler_ ? scheduler_->share_done() : -1;
+  if (std::exchange(share_done_, share_done) != share_done || (!scheduler_ && !source_set()))
+    progressed_ms_ = job_.now_ms();
+  std::set<NodeId> hung = job_.hung_listers;
+  for (NodeId node = 0; node < job_.nodes() && job_.now_ms() - progressed_ms_ > kCopyStallMs; ++node) {
+    const NodeView& view = job_.world.nodes[node];
+    if (view.disk_hangs && (view.up || job_.awaited.contains(node))) hung.insert(node);
+  }
+  return hung;
+}
+
 void JobMachine::watch_patience() {
   std::vector<NodeId> everyone(job_.nodes());
   std::iota(everyone.begin(), everyone.end(), 0);
@@ -134,9 +160,10 @@ void JobMachine::watch_patience() {
   if (stuck) reason = scheduler_->obstacle();
   if (reason.empty() && auditor_.overdue() && job_.budget.audited()) reason = kUnpaid;
   if (waiting_for_.empty()) waiting_since_ms_ = job_.now_ms();
-  waiting_for_ = reason;
   // Other owners may get through, and prepaid attempts can use bytes that self-funded ones tie up.
   if (!stuck || reason.empty()) moved_ms_ = job_.now_ms();
+  if (const std::set<NodeId> hung = find_hung_holdups(); reason.empty()) reason = job_.describe_hangs(hung);
+  waiting_for_ = reason;
   if (job_.now_ms() - moved_ms_ > link_patience_ms(job_.nodes())) {
     // Waiting brings no bytes. But it costs none either, while breaking connections would take the rest.
     const bool is_time =

@@ -32,6 +32,9 @@ class JobMachine {
   const JobBudget& budget() const { return job_.budget; }
   // The nodes that have restarted, or been silent for all of the patience. At the verdict, the absent too.
   std::set<NodeId> crashed(bool at_verdict) const;
+  // Whether the job cannot do without the runs of this node, whose disk hangs. They may be served from
+  // memory.
+  bool needs_hung(NodeId node) const { return needed_hung_.contains(node); }
   bool waiting() const { return !waiting_for_.empty(); }
   void describe_progress(pb::JobView& view) const;
 
@@ -48,6 +51,8 @@ class JobMachine {
   void weigh_absences();
   bool can_restart(size_t new_splits, bool replaceable, NodeId straggler = kNoNode);
   void replace_slow_origin();
+  void weigh_hangs();
+  std::set<NodeId> find_hung_holdups();
   void watch_patience();
 
   JobSetting& job_;
@@ -59,6 +64,9 @@ class JobMachine {
     bool given_up = false;  // no attempt waits for it
   };
   std::map<NodeId, Absence> absences_;
+  std::set<NodeId> needed_hung_;
+  double share_done_ = -1;
+  int64_t progressed_ms_ = 0;  // when that last changed
   uint64_t seen_version_ = 0;
   std::string waiting_for_;
   int64_t waiting_since_ms_ = 0;

@@ -1,6 +1,22 @@
 #include "job/job_setting.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 namespace prefixsort {
+
+std::string JobSetting::describe_hangs(const std::set<NodeId>& hung) const {
+  constexpr size_t kMostNames = 3;
+  std::vector<std::string> texts;
+  for (const NodeId node : hung | std::views::take(kMostNames)) {
+    const NodeView& view = world.nodes.at(node);
+    texts.push_back(view.disk_hangs ? fmt::format("the disk of {} hangs", view.name)
+                                    : fmt::format("a disk or mount with input hangs on {}", view.name));
+  }
+  if (hung.size() > kMostNames) texts.push_back(fmt::format("so do {} more", hung.size() - kMostNames));
+  return fmt::format("{}", fmt::join(texts, ", and "));
+}
 
 void JobSetting::note_failure(const Outcome& outcome, NodeId node, unsigned& failures) {
   if (!outcome.error || outcome.error->fault() == Fault::kCancelled) return;

@@ -50,6 +50,7 @@ struct JobSetting {
   std::vector<NodeCommand> commands;  // to be sent
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort
   std::string failure;                // once set, the job has failed
+  std::set<NodeId> hung_listers;      // that the input's listing waits for, with no other node to turn to
   std::string blocked;                // why it cannot go on just now
 
   JobBudget budget{record.nodes(), inherited};
@@ -81,6 +82,9 @@ struct JobSetting {
   bool out_of_patience(int64_t since_ms) const {
     return static_cast<uint64_t>(now_ms() - since_ms) > record.spec().patience_ms();
   }
+
+  // Says which storage of these nodes does not answer.
+  std::string describe_hangs(const std::set<NodeId>& hung) const;
 
   void call_off(NodeId node, uint64_t source_or_attempt) {
     commands.emplace_back(node).request.mutable_cancel()->add_tasks(source_or_attempt);

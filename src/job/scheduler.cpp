@@ -74,11 +74,12 @@ uint32_t Scheduler::kept_ranges() const {
   }));
 }
 
-// A source on a node that is down is no copy in any case: recovery files stand in for it.
+// A source on a node that is down or left out is no copy in any case: recovery files stand in for it.
 size_t Scheduler::unsynced_sources() const {
   if (job_.may_use_base() || judge_.counts_only_synced_runs()) return 0;
   return std::ranges::count_if(job_.files.sources, [&](const auto& source) {
-    return !source.second.durable() && job_.world.up(origin_of(source.first));
+    const NodeView& origin = job_.world.nodes[origin_of(source.first)];
+    return !source.second.durable() && origin.up && !origin.left_out;
   });
 }
 

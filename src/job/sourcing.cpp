@@ -113,14 +113,19 @@ bool Sourcing::join_sources(const Ids& sources) {
     first_joined_source_ = source_id(job_.epoch, generation_ + 1, 0);
     start_sorts(std::move(shares));
   }
-  return sorts_.lower_bound(first_joined_source_) != sorts_.end();
+  return std::any_of(sorts_.lower_bound(first_joined_source_), sorts_.end(),
+                     [&](const auto& sort) { return job_.world.nodes[origin_of(sort.first)].can_sort(); });
 }
 
 void Sourcing::assign(std::vector<bool> covered) {
+  const auto hangs = [&](NodeId node) { return !job_.world.nodes[node].can_sort(); };
   std::vector<bool> overdue(job_.nodes());
   for (const auto& [source, sort] : sorts_) {
-    if (sort.overdue) overdue[origin_of(source)] = true;
-    for (const uint64_t split : sort.overdue ? Ids() : sort.splits) covered[split] = true;
+    if (sort.overdue || hangs(origin_of(source))) {
+      overdue[origin_of(source)] = true;
+    } else {
+      for (const uint64_t split : sort.splits) covered[split] = true;
+    }
   }
   Ids open;
   for (uint64_t split = 0; split < covered.size(); ++split) {
@@ -129,18 +134,26 @@ void Sourcing::assign(std::vector<bool> covered) {
   if (open.empty()) return;
 
   std::vector<NodeId> anyone;
+  std::set<NodeId> hung;  // and no other node can read in their place
   for (NodeId node = 0; node < job_.nodes() && splits_.shared(); ++node) {
-    if (job_.picker.usable(node) && !overdue[node]) anyone.push_back(node);
+    if (hangs(node)) {
+      hung.insert(node);
+    } else if (job_.picker.usable(node) && !overdue[node]) {
+      anyone.push_back(node);
+    }
   }
+  if (!anyone.empty()) hung.clear();
   std::map<NodeId, Ids> shares;
   std::vector<uint64_t> load(job_.nodes());
   Ids unreadable;
   for (size_t at = 0; at < open.size(); ++at) {
     std::vector<NodeId> readers = splits_.holders(open[at]);
     if (!anyone.empty()) readers = {anyone[at * anyone.size() / open.size()]};
-    std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node); });
+    std::erase_if(readers, [&](NodeId node) { return !job_.world.up(node) && !hangs(node); });
     if (readers.empty()) unreadable.push_back(open[at]);
-    std::erase_if(readers, [&](NodeId node) { return overdue[node] || !job_.picker.rested(node); });
+    if (std::ranges::all_of(readers, hangs)) hung.insert(readers.begin(), readers.end());
+    std::erase_if(readers,
+                  [&](NodeId node) { return hangs(node) || overdue[node] || !job_.picker.rested(node); });
     if (readers.empty() || !splits_.fixed(open[at])) continue;
     const NodeId reader = std::ranges::min(
         readers, {}, [&](NodeId node) { return std::pair(job_.picker.slow(node), load[node]); });
@@ -148,6 +161,7 @@ void Sourcing::assign(std::vector<bool> covered) {
     shares[reader].push_back(open[at]);
   }
   if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
+  if (!hung.empty()) job_.blocked = job_.describe_hangs(hung);
 
   if (!shares.empty()) start_sorts(std::move(shares));
 }

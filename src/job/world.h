@@ -22,6 +22,11 @@ struct NodeView {
   bool up = false;
   bool drained = false;
   bool disk_failed = false;
+  // As a node that is still heard says of itself. See base/disk_call.h.
+  bool disk_hangs = false;
+  bool input_hangs = false;
+  bool listing_hangs = false;
+  bool left_out = false;          // its disk hangs, and enough others do not
   uint64_t admitted_version = 0;  // of the world, when it last came up
   // These change without a new version.
   uint64_t incarnation = 0;  // that it was last heard from in, if ever
@@ -35,7 +40,10 @@ struct NodeView {
   pb::Bottleneck bottleneck = pb::BOTTLENECK_NONE;
 
   // Whether a file here counts as a copy, and new work may go here.
-  bool keeps() const { return up && !drained && !disk_failed; }
+  bool keeps() const { return up && !drained && !disk_failed && !left_out; }
+  // A node has one sort at a time, so input that hangs holds up those of all jobs.
+  bool can_sort() const { return !disk_hangs && !input_hangs; }
+  bool can_list() const { return !disk_hangs && !listing_hangs; }
 };
 
 struct World {

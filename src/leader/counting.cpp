@@ -167,7 +167,12 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
     std::vector<NodeId> nodes = context.registry.nodes_up();
     if (nodes.empty()) nodes.push_back(context.host.self);
     std::vector<NodeId> others;
-    std::ranges::set_difference(absent, nodes, std::back_inserter(others));
+    for (NodeId node = 0; node < context.world.nodes.size(); ++node) {
+      // One whose disk hangs has its counts in memory.
+      const bool may_answer =
+          context.world.nodes[node].disk_hangs || std::ranges::binary_search(absent, node);
+      if (may_answer && !std::ranges::binary_search(nodes, node)) others.push_back(node);
+    }
     const auto take = [done, round = std::make_shared<Round>(),
                        left = std::make_shared<size_t>(nodes.size() + others.size())](const Reply& reply) {
       if (!reply.error) add_answer(*round, parse<pb::Counts>(reply.body));

@@ -67,7 +67,8 @@ void InputSurvey::fix_datasets() {
 
 // Listings come in rounds, so that a large cluster makes one write to the catalogue and not a thousand.
 void InputSurvey::advance() {
-  if (open_calls_ > 0) return;
+  leave_hung_digests();
+  if (awaits_listings() || !digesting_.empty()) return;
   check_matches();
   if (job_.failure.empty()) give_files_owners();
   if (!job_.failure.empty()) return;
@@ -80,12 +81,35 @@ void InputSurvey::advance() {
     return store();
   }
   const auto can_list = [&](NodeId node) {
-    return job_.picker.rested(node) && (local() ? job_.world.up(node) : job_.world.keeps(node));
+    return !listing_.contains(node) && job_.picker.rested(node) &&
+           (local() ? job_.world.up(node) : job_.world.keeps(node));
   };
-  if (!local() && unlisted_.contains(job_.leader) && can_list(job_.leader)) return ask(job_.leader);
-  for (const NodeId node : unlisted_) {
-    if (can_list(node) && (local() || open_calls_ == 0)) ask(node);
+  std::vector<NodeId> listers;
+  std::ranges::copy_if(unlisted_, std::back_inserter(listers), can_list);
+  if (local()) {
+    for (const NodeId node : listers) ask(node);
+  } else if (!listers.empty()) {
+    // What hangs on a node may be another mount, so it is only the last to be asked.
+    ask(std::ranges::min(listers, {}, [&](NodeId node) {
+      return std::pair(!job_.world.nodes[node].can_list(), node != job_.leader);
+    }));
   }
+  // One machine may be at fault, but a second that hangs points to the files' server.
+  const bool has_hope = !local() && job_.hung_listers.size() < 2 && !listers.empty();
+  if (has_hope) job_.hung_listers.clear();
+}
+
+// Any node can list shared files in place of one that hangs, and the first answer counts.
+bool InputSurvey::awaits_listings() {
+  job_.hung_listers.clear();
+  if (!local() && (!listed_.empty() || unlisted_.empty())) return false;
+  for (const NodeId node : listing_) {
+    if (!job_.world.nodes[node].can_list()) job_.hung_listers.insert(node);
+  }
+  if (local()) return !listing_.empty();
+  const bool awaits = job_.hung_listers.size() < listing_.size();
+  if (awaits && job_.hung_listers.size() < 2) job_.hung_listers.clear();
+  return awaits;
 }
 
 void InputSurvey::ask(NodeId node) {
@@ -100,13 +124,14 @@ void InputSurvey::ask(NodeId node) {
   }
   if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + PlanBudget::kTaskBytes))
     return;
-  ++open_calls_;
+  listing_.insert(node);
   job_.call(node, request, 0, std::bind_front(&InputSurvey::take, this, node));
 }
 
 void InputSurvey::take(NodeId node, const Reply& reply) {
-  --open_calls_;
+  listing_.erase(node);
   if (matcher_) job_.budget.charge(reply.body.size());
+  if (!local() && (!listed_.empty() || unlisted_.empty())) return;  // another node was quicker
   if (!reply.error) {
     listed_[node] = parse<pb::ListedInput>(reply.body);
     unlisted_.erase(node);
@@ -154,7 +179,8 @@ bool InputSurvey::start_digests() {
     std::vector<NodeId> readers = {listing.node()};
     if (!local()) {
       readers = job_.context.registry.nodes_up();
-      std::erase_if(readers, [&](NodeId one) { return !job_.world.keeps(one); });
+      std::erase_if(readers,
+                    [&](NodeId one) { return !job_.world.keeps(one) || !job_.world.nodes[one].can_sort(); });
     }
     command.set_split_count(static_cast<uint32_t>(readers.size()));
     for (uint64_t share = 0; share < readers.size(); ++share) {
@@ -162,26 +188,41 @@ bool InputSurvey::start_digests() {
       digest(readers[share], command);
     }
   }
-  return open_calls_ > 0;
+  return !digesting_.empty();
 }
 
-// Shared files that a node fails to read are read here. After that they stay unknown, and the job compares
-// keys. So it does if that node could not sort either, for not recalling which files are known.
 void InputSurvey::digest(NodeId node, const pb::SortSplits& command) {
   pb::Request request;
   *request.mutable_digest_splits() = command;
   job_.budget.charge(request.ByteSizeLong());
-  ++open_calls_;
-  job_.call(node, request, 0, [=, this](const Reply& reply) {
-    --open_calls_;
+  digesting_[++last_digest_] = {node, command};
+  job_.call(node, request, 0, [=, this, serial = last_digest_](const Reply& reply) {
     job_.budget.charge(reply.body.size());
-    if (!reply.error) {
-      matcher_->add(parse<pb::FileDigests>(reply.body), command.listing().node());
-    } else if (!local() && command.listing().has_known() && node != job_.leader &&
-               job_.budget.pay(command.ByteSizeLong())) {
-      digest(job_.leader, command);
-    }
+    if (digesting_.erase(serial) == 0) return;
+    if (reply.error) return digest_elsewhere(node, command);
+    matcher_->add(parse<pb::FileDigests>(reply.body), command.listing().node());
   });
+}
+
+// Shared files that a node fails to read are read by the one that listed them. After that they stay unknown,
+// and the job compares keys. So it does if that node could not sort either, for not recalling which files are
+// known.
+void InputSurvey::digest_elsewhere(NodeId failed, const pb::SortSplits& command) {
+  const NodeId lister = command.listing().node();
+  if (!local() && command.listing().has_known() && failed != lister &&
+      job_.world.nodes.at(lister).can_sort() && job_.budget.pay(command.ByteSizeLong()))
+    digest(lister, command);
+}
+
+void InputSurvey::leave_hung_digests() {
+  Ids hung;
+  for (const auto& [serial, call] : digesting_) {
+    if (!job_.world.nodes[call.first].can_sort()) hung.push_back(serial);
+  }
+  for (const uint64_t serial : hung) {
+    const auto [node, command] = std::move(digesting_.extract(serial).mapped());
+    digest_elsewhere(node, command);
+  }
 }
 
 void InputSurvey::store() {

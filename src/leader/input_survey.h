@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "job/file_owners.h"
@@ -26,6 +27,9 @@ class InputSurvey {
   void give_files_owners();
   bool start_digests();
   void digest(NodeId node, const pb::SortSplits& command);
+  void digest_elsewhere(NodeId failed, const pb::SortSplits& command);
+  void leave_hung_digests();
+  bool awaits_listings();
   void start_lineage();
   void store();
 
@@ -39,7 +43,9 @@ class InputSurvey {
   Listings listed_;  // and not yet stored
   FileOwners owners_;
   bool guessed_ = false;
-  size_t open_calls_ = 0;
+  std::set<NodeId> listing_;                                         // whose calls are open
+  std::map<uint64_t, std::pair<NodeId, pb::SortSplits>> digesting_;  // the calls that are waited for
+  uint64_t last_digest_ = 0;
   bool machine_failed_ = false;  // to list shared files
 };
 

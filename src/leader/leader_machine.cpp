@@ -83,6 +83,22 @@ bool LeaderMachine::jobs_need_their_origins() const {
   return any && context_.registry.assembled();
 }
 
+void LeaderMachine::leave_out_hung_nodes() {
+  const auto needs = [&](NodeId node) {
+    return std::ranges::any_of(jobs_.jobs_in_use().open, [&](uint64_t job) {
+      const JobRun* run = jobs_.find_run(job);
+      return run != nullptr && context_.records.job(job).state() <= pb::JOB_RUNNING &&
+             run->machine().needs_hung(node);
+    });
+  };
+  if (context_.registry.leave_out_hung_nodes(needs)) return;
+  // No other node could take office without most keepers, while this one can still answer reads.
+  const auto sound = std::ranges::count_if(cluster_->keepers, [&](NodeId node) {
+    return context_.world.up(node) && !context_.world.nodes[node].disk_hangs;
+  });
+  if (2 * sound > std::ssize(cluster_->keepers)) fail(Fault::kStale, "its disk hangs");
+}
+
 void LeaderMachine::turn(int64_t now_ms) {
   // Each turn goes through all nodes, so among many it serves a whole tick's news.
   constexpr size_t kManyNodes = 200;
@@ -92,6 +108,7 @@ void LeaderMachine::turn(int64_t now_ms) {
     Liveness& liveness = context_.registry.liveness();
     liveness.set_patient(jobs_need_their_origins());
     context_.registry.tick(now_ms);
+    leave_out_hung_nodes();
     // A leader that can dial but not be dialled would keep its lease, and stall the cluster for ever.
     if (liveness.hears_no_other_machine()) fail(Fault::kStale, "no other machine reaches it");
     // Over a clogged link the lease lingers for seconds, while sound nodes seem lost and jobs stand still.

@@ -37,6 +37,7 @@ class LeaderMachine {
   void check_term();
   void answer_opens();
   bool jobs_need_their_origins() const;
+  void leave_out_hung_nodes();
   void turn(int64_t now_ms);
   void weigh_memory(int64_t now_ms);
   void serve(const pb::Request& request, const std::shared_ptr<Incoming>& call);

@@ -57,6 +57,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
+  if (const NodeView& view = world_.nodes[peer.node]; view.left_out && !view.up) return;
   inventories_.catch_up(peer.node, heartbeat.inventory_version(), heartbeat.news_version());
 }
 
@@ -71,9 +72,38 @@ void NodeRegistry::take_report(NodeId node, const pb::Heartbeat& heartbeat) {
   view.serving_wait_ms = heartbeat.serving_wait_ms();
   view.bottleneck = heartbeat.bottleneck();
   if (heartbeat.connection_broke()) world_.broken_ms = env_.steady_ms();
+  take_hangs(node, heartbeat.hangs());
   if (std::exchange(view.disk_failed, heartbeat.disk_failed()) == view.disk_failed) return;
   ++world_.version;
   if (view.disk_failed) env_.log("disk_failed", "the disk of {} has failed or is not mounted", view.name);
+}
+
+void NodeRegistry::take_hangs(NodeId node, const pb::Hangs& hangs) {
+  NodeView& view = world_.nodes[node];
+  if (!hangs.disk()) members_[node].disk_sound_ms = env_.steady_ms();
+  const auto take = [&](bool& known, bool is_hung, std::string_view storage) {
+    if (std::exchange(known, is_hung) == is_hung) return;
+    ++world_.version;
+    // This node's log may be on that disk.
+    if (is_hung && node != env_.self) env_.log("storage_hangs", "{} hangs on {}", storage, view.name);
+  };
+  take(view.disk_hangs, hangs.disk(), "the disk");
+  take(view.input_hangs, hangs.input(), "the reading of input");
+  take(view.listing_hangs, hangs.listing(), "the listing of input");
+}
+
+bool NodeRegistry::leave_out_hung_nodes(const std::function<bool(NodeId)>& needs) {
+  const auto hung = static_cast<size_t>(std::ranges::count(world_.nodes, true, &NodeView::disk_hangs));
+  // By then the others have said whether theirs hang too.
+  const int64_t heard_all_ms = env_.steady_ms() - (3 * overdue_limit_ms(members_.size()));
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    NodeView& view = world_.nodes[node];
+    const bool left_out =
+        view.disk_hangs && 2 * hung < members_.size() && members_[node].disk_sound_ms <= heard_all_ms;
+    if (std::exchange(view.left_out, left_out) != left_out) ++world_.version;
+    if (left_out && view.up && node != env_.self && !needs(node)) lose(node, "its disk hangs");
+  }
+  return !world_.nodes[env_.self].left_out || needs(env_.self);
 }
 
 void NodeRegistry::admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms) {
@@ -102,7 +132,11 @@ void NodeRegistry::tick(int64_t now_ms) {
   size_t unanswered = 0;
   for (NodeId node = 0; node < members_.size(); ++node) {
     NodeView& view = world_.nodes[node];
-    if (liveness_.silent(node)) lose(node, "it is silent");
+    if (liveness_.silent(node)) {
+      lose(node, "it is silent");
+      take_hangs(node, {});
+      members_[node].heartbeat.clear_hangs();
+    }
     view.overdue = liveness_.overdue(node);
     view.erratic = liveness_.erratic(node);
     if (!view.up && !view.drained) absent_machines.insert(view.machine);

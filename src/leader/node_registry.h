@@ -27,6 +27,10 @@ class NodeRegistry {
   void hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms);
   // Calls the roll, and declares silent nodes lost.
   void tick(int64_t now_ms);
+  // A node whose disk hangs gets no work, and is given up as a silent one is, unless a job `needs` it. Not so
+  // if half of the nodes say that: they may only be slow, there is nowhere better to go, and they may serve
+  // reads. Returns false if that is this node's lot.
+  bool leave_out_hung_nodes(const std::function<bool(NodeId)>& needs);
   // Gives up the calls to the node, and stops the tasks that need it. It is up again once it has listed its
   // files.
   void lose(NodeId node, std::string_view why);
@@ -56,6 +60,7 @@ class NodeRegistry {
  private:
   struct Member {
     pb::Heartbeat heartbeat;
+    int64_t disk_sound_ms = 0;  // when it last said so
   };
   // A task that would wait for ever for another node that is paused.
   struct Dependent {
@@ -66,6 +71,7 @@ class NodeRegistry {
 
   void set_incarnation(Peer peer);
   void take_report(NodeId node, const pb::Heartbeat& heartbeat);
+  void take_hangs(NodeId node, const pb::Hangs& hangs);
   void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void call_roll();

@@ -22,6 +22,13 @@ void StallWatch::check() {
     if (watched == heard_ms_.end()) continue;
     if (finished->reply.error) {
       on_silence(watched->first, *finished->reply.error);
+      continue;
+    }
+    const pb::Hangs hangs = parse<pb::LeaderHint>(finished->reply.body).hangs();
+    if (needs_disk && hangs.disk()) {
+      on_silence(watched->first, {Fault::kUnreachable, "its disk hangs"});
+    } else if (needs_input && hangs.input()) {
+      on_silence(watched->first, {Fault::kUnreachable, "its disk or mount with the input hangs"});
     } else {
       watched->second = probed_ms_;
     }

@@ -18,6 +18,10 @@ class StallWatch {
     throw Error(error);
   };
 
+  // The work needs these, so a node where one of them hangs counts as silent.
+  bool needs_disk = false;
+  bool needs_input = false;
+
   // Call this often while waiting.
   void check();
   // The node has done its share, so it may go silent.

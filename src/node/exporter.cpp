@@ -1,5 +1,6 @@
 #include "node/exporter.h"
 
+#include "base/disk_call.h"
 #include "base/log.h"
 #include "client/export_table.h"
 #include "export/shared_draft.h"
@@ -14,6 +15,7 @@ constexpr const char* kBlockBytesNote = "block-bytes";
 
 std::string read_note(const SharedDraft& draft, const std::string& name) {
   const InputFile note = draft.open_note(name);
+  const DiskCall call(Storage::kOutput);
   return note.read_at(0, note.size());
 }
 
@@ -97,8 +99,11 @@ pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>&
   check();
   uint64_t text_bytes = step.publish().totals().bytes();
   for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
-  const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()),
-                                       Roots(node_.cluster.get()->output_roots, "output"),
+  const Roots roots = [&] {
+    const DiskCall call(Storage::kOutput);
+    return Roots(node_.cluster.get()->output_roots, "output");
+  }();
+  const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));
   if (step.has_find_mark()) draft->open_note(mark_name(step));

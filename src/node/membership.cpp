@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/disk_call.h"
 #include "base/log.h"
 #include "base/usage.h"
 #include "catalog/config_bundle.h"
@@ -86,6 +87,7 @@ pb::Heartbeat Membership::take_heartbeat() {
   beat.set_inventory_version(node_.store.version());
   beat.set_news_version(node_.store.news_version());
   beat.set_disk_failed(node_.store.disk().has_failed());
+  if (const auto hangs = own_hangs()) *beat.mutable_hangs() = *hangs;
   beat.set_pid(static_cast<uint32_t>(::getpid()));
   beat.set_waiting_on(node_.waiting_on.exchange(kNoNode));
   beat.set_waiting_ranges(node_.waiting_ranges);
@@ -186,7 +188,8 @@ bool Membership::may_campaign(const ClusterFile& cluster) const {
   const NodeConfig& self = cluster.nodes[node_.self.node];
   const bool defers = departed_ == kNoNode && cluster.nodes.size() >= kPlentyOfNodes &&
                       std::ranges::count(cluster.etcd, self.machine, &EtcdConfig::machine) > 0;
-  return !self.drained && reads_secrets_ && !node_.cluster.is_behind() && steady_ms() >= next_campaign_ms_ &&
+  return !self.drained && !hang_watch().hangs(Storage::kOwn) && reads_secrets_ &&
+         !node_.cluster.is_behind() && steady_ms() >= next_campaign_ms_ &&
          (!defers || steady_ms() - vacant_since_ms_ > 2 * heartbeat_ms(pace(cluster)));
 }
 
