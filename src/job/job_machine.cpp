@@ -127,7 +127,9 @@ void JobMachine::replace_slow_origin() {
 }
 
 void JobMachine::weigh_hangs() {
+  // They are of no use either if the job stands still with them, and its ranges hold memory that others need.
   needed_hung_.clear();
+  if (job_.now_ms() - progressed_ms_ > 3 * kCopyStallMs) return;
   for (NodeId node = 0; node < job_.nodes(); ++node) {
     if (const NodeView& view = job_.world.nodes[node]; !view.up || !view.disk_hangs) continue;
     const std::optional<size_t> splits = sourcing_.splits_to_replace(node);
