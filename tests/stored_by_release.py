@@ -8,6 +8,7 @@ import random
 import signal
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from cluster_fixture import PIN_SECONDS, Cluster, freeze_when, run, wait_until
@@ -146,19 +147,47 @@ def fill(cluster):
     )
 
 
-def main():
-    version = run("--version").stdout.decode().strip()
+def numbered_captures(count):
+    """A model of words does not shrink their blocks, which so keep their fields in a tight file."""
+    rng = random.Random(1)
+    line = b"org,host4)/%04d 20260101000000 %0100d text/html 200 - - - 1 1 file.warc.gz"
+    return [line % (at, rng.randrange(10**100)) for at in range(count)]
+
+
+MERGED = [*numbered_captures(1300), *(key + b"/new" for key in OLD[::4])]
+
+
+def tight_with_fields(cluster):
+    """The key files of version 4."""
+    segments = cluster.folder.glob("*/data/*/segment-*")
+    return [path for path in segments if path.read_bytes().endswith(b"\4\0\0\0PSKF")]
+
+
+def fill_fields(cluster):
+    """From 0.6.0 on."""
+    submit_files(cluster, {"old": OLD, "bulk": pages(b"bulk", 600_000)}, "--keep", 1)
+    cluster.run("merge", "nightly", "--remove-prefix", "org,bulk)")
+    cluster.run("merge", "nightly", stdin=as_lines(MERGED))
+    time.sleep(2 * PIN_SECONDS)  # until the deltas have been flattened
+    assert tight_with_fields(cluster)
+
+
+def write_archive(name, *fillers):
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
-            fill_nights(cluster)
-            fill_takedowns(cluster)
-            fill_shortened(cluster)
-            fill(cluster)
+            for filler in fillers:
+                filler(cluster)
         cluster.file.write_text(json.dumps(json.loads(cluster.file.read_text()) | {"input_roots": ["/data"]}))
         # etcd's folders are large and name their ports. The keepers have the same records.
-        with tarfile.open(ARCHIVES / f"{version}.tar.xz", "w:xz") as archive:
-            for name in [*NODES, cluster.file.name]:
-                archive.add(cluster.folder / name, name)
+        with tarfile.open(ARCHIVES / f"{name}.tar.xz", "w:xz") as archive:
+            for member in [*NODES, cluster.file.name]:
+                archive.add(cluster.folder / member, member)
+
+
+def main():
+    version = run("--version").stdout.decode().strip()
+    write_archive(version, fill_nights, fill_takedowns, fill_shortened, fill)
+    write_archive(f"{version}-fields", fill_fields)
 
 
 if __name__ == "__main__":

@@ -13,11 +13,14 @@ from stored_by_release import (
     CDX_KEYS,
     CDX_TABLES,
     KEYS,
+    MERGED,
     NIGHTS,
+    OLD,
     SHORTENED,
     TABLES,
     keys_of,
     submit_files,
+    tight_with_fields,
     write_shortened,
 )
 
@@ -107,6 +110,21 @@ def test_deltas_and_tight_copies_open_whole_and_bear_the_next_nights(cluster, re
     cluster.run("load", "grown", *(cluster.inputs / name for name in NIGHTS[3]))
     assert set(glob.glob(f"{cluster.folder}/*/data/*/chunk-*")) - chunks, "its files were not read again"
     assert not glob.glob(f"{cluster.folder}/*/data/*/damaged-*")  # pathlib's fails if a folder goes meanwhile
+
+
+def test_tight_files_with_fields_open_whole(cluster):
+    restore(cluster, ARCHIVES / "0.6.0-fields.tar.xz", None)
+    cluster.run("verify", "nightly")
+    cluster.down()
+    assert (tight := tight_with_fields(cluster))
+    for path in tight:
+        (other,) = set(cluster.folder.glob(f"*/data/{path.parent.name}/{path.name}")) - {path}
+        other.unlink()
+    cluster.up()
+    assert read(cluster, "nightly") == sorted(OLD + MERGED)
+    cluster.run("merge", "nightly", stdin=as_lines(MERGED))
+    assert read(cluster, "nightly") == sorted(OLD + MERGED + MERGED)
+    cluster.run("verify", "nightly")
 
 
 @pytest.mark.parametrize("release", WITH_TAKEDOWNS)
