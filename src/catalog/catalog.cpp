@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 #include "catalog/keeper.h"
 #include "catalog/keeper_feed.h"
 #include "catalog/moved_members.h"
@@ -61,9 +62,10 @@ class LeaderTerm final : public Catalog::Term {
     // What was found may never have reached a quorum. It must, under this epoch, before it is served.
     feed_ = std::make_unique<KeeperFeed>(keepers_, *access_, *lease_, recovered);
     feed_->await_quorum();
+    config_thread_ = std::jthread([this] { maintain_config(); });
+    feed_->await_watchers(recovered.head, recovered.config);
     EtcdClient etcd(*access_);
     lease_->announce(etcd, epoch_);
-    config_thread_ = std::jthread([this] { maintain_config(); });
   }
 
   uint64_t epoch() const override { return epoch_; }
@@ -75,8 +77,10 @@ class LeaderTerm final : public Catalog::Term {
   void require_room(uint64_t bytes) const override { feed_->require_room(bytes); }
 
   uint64_t write(const Catalog::Records& changes, Charge charge) override {
-    const std::scoped_lock lock(write_mutex_);
-    return write_locked(changes, charge);
+    std::unique_lock lock(write_mutex_);
+    const uint64_t bytes = write_locked(changes, charge);
+    await_watchers(lock);
+    return bytes;
   }
 
  private:
@@ -98,10 +102,20 @@ class LeaderTerm final : public Catalog::Term {
 
   // A config applies from its own write on.
   void write_config(keeper::Config config) {
-    const std::scoped_lock lock(write_mutex_);
+    std::unique_lock lock(write_mutex_);
+    const bool has_new_members = members_of(config) != members_of(config_);
     config_ = std::move(config);
     feed_->set_config(config_);
     write_locked({{kConfigKey, config_.SerializeAsString()}}, {});
+    // A record of who is out must not wait, since it is what lets the rest restart.
+    if (has_new_members) await_watchers(lock);
+  }
+
+  void await_watchers(std::unique_lock<std::mutex>& lock) {
+    const Stamp write = head_;
+    const keeper::Config config = config_;
+    lock.unlock();
+    feed_->await_watchers(write, config);
   }
 
   // Follows the cluster file's list of keepers, and records which are out.
@@ -150,9 +164,10 @@ class LeaderTerm final : public Catalog::Term {
 
 struct Catalog::State {
   explicit State(Options options)
-      : keeper(options.folder, Keeper::kBelievedMs, gap_file(*options.cluster(), options.self)),
+      : keeper(std::make_shared<Keeper>(options.folder, options.self,
+                                        gap_file(*options.cluster(), options.self))),
         shared(std::make_shared<Shared>(std::move(options))) {
-    if (const Founding founding = keeper.founding(); founding == served()) joined = founding;
+    if (const Founding founding = keeper->founding(); founding == served()) joined = founding;
   }
 
   Founding served() const { return read_founding(served_file(*shared->options.cluster())); }
@@ -169,7 +184,7 @@ struct Catalog::State {
     return obstacle && (!last || std::string_view(last->what()) != obstacle->what());
   }
 
-  Keeper keeper;
+  std::shared_ptr<Keeper> keeper;  // with the polls that are under way
   std::shared_ptr<Shared> shared;
   std::atomic<Founding> joined = kNoFounding;  // both the folder and the host are on record for it
   std::atomic<Founding> refused = kNoFounding;
@@ -214,7 +229,7 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
     if (!lease) return nullptr;
     won_ms = steady_ms();
     auto term = std::make_unique<LeaderTerm>(state.shared, access, std::move(lease));
-    term->begin(state.keeper.founding());
+    term->begin(state.keeper->founding());
     state.note_obstacle({});
     return term;
   } catch (const Error& error) {
@@ -225,7 +240,7 @@ std::unique_ptr<Catalog::Term> Catalog::campaign() {
   }
 }
 
-uint64_t Catalog::scrub() { return state_->keeper.scrub(); }
+uint64_t Catalog::scrub() { return state_->keeper->scrub(); }
 
 bool Catalog::has_joined(const std::string& lineage) const {
   return parse_config(lineage).founding() == state_->joined;
@@ -235,7 +250,7 @@ void Catalog::join(const std::string& lineage) {
   if (has_joined(lineage)) return;
   const Options& options = state_->shared->options;
   const Founding founding = parse_config(lineage).founding();
-  if (!state_->keeper.join(founding)) {
+  if (!state_->keeper->join(founding)) {
     const std::string cause = fmt::format("{} belongs to another catalogue, and is not used: {}",
                                           options.folder.parent_path().string(), kForeignFolderAdvice);
     if (state_->refused.exchange(founding) != founding) write_log("foreign_folder", cause);
@@ -250,7 +265,7 @@ void Catalog::join(const std::string& lineage) {
 }
 
 void Catalog::keep_if_given_up(const std::string& lineage) {
-  if (parse_config(lineage).gaps_size() > 0) state_->keeper.keep_if_given_up(lineage);
+  if (parse_config(lineage).gaps_size() > 0) state_->keeper->keep_if_given_up(lineage);
 }
 
 void Catalog::forget_obstacle() { state_->note_obstacle({}); }
@@ -264,10 +279,30 @@ std::string Catalog::serve_peer(std::string_view request) {
   keeper::Request message;
   if (!message.ParseFromArray(request.data(), static_cast<int>(request.size())))
     fail(Fault::kCorrupt, "a request to the catalogue's keeper does not parse");
-  keeper::Answer answer = state_->keeper.serve(message);
+  if (message.has_poll()) return state_->keeper->watch().serve(message, boot_ms()).SerializeAsString();
+  keeper::Answer answer = state_->keeper->serve(message);
   if (answer.standing() != keeper::SOUND) answer.set_served(state_->served());
   if (answer.has_foreign_gap() && state_->served() != answer.founding()) answer.clear_has_foreign_gap();
   return answer.SerializeAsString();
+}
+
+bool Catalog::is_poll(std::string_view request) {
+  constexpr size_t kMostBytes = 256;
+  keeper::Request message;
+  return request.size() <= kMostBytes &&
+         message.ParseFromArray(request.data(), static_cast<int>(request.size())) && message.has_poll();
+}
+
+void Catalog::poll_keepers() {
+  const int64_t sent_ms = boot_ms();
+  const KeeperWatch::Round round = state_->keeper->watch().next_round(sent_ms);
+  for (const NodeId peer : round.keepers) {
+    const auto answered = [keeper = state_->keeper, peer, sent_ms](const Reply& reply) {
+      if (keeper::Answer answer; !reply.error && answer.ParseFromString(reply.body))
+        keeper->watch().note_answer(peer, answer, sent_ms, boot_ms());
+    };
+    state_->shared->options.call_peer(peer, round.request.SerializeAsString(), {}, answered);
+  }
 }
 
 }  // namespace prefixsort

@@ -77,8 +77,11 @@ class Catalog {
   // Call before deleting files for a leader. If this disk has writes that were given up, it may have the only
   // trace of a confirmed commit, so all of its files are first linked into another folder.
   void keep_if_given_up(const std::string& lineage);
-  // Answers another node's `call_peer`. Blocks on the disk. Thread-safe.
+  // Answers another node's `call_peer`. Blocks on the disk, unless it `is_poll`. Thread-safe.
   std::string serve_peer(std::string_view request);
+  static bool is_poll(std::string_view request);
+  // Keeps this keeper in touch with the others. Call it many times a second; it never waits.
+  void poll_keepers();
 
  private:
   struct State;

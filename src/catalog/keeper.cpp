@@ -6,9 +6,9 @@
 
 #include <random>
 
-#include "base/clock.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 #include "catalog/number_file.h"
 
 namespace prefixsort {
@@ -27,17 +27,15 @@ uint64_t random_incarnation() {
 
 }  // namespace
 
-Keeper::Keeper(Path folder, int64_t believed_ms, Path gap_file)
+Keeper::Keeper(Path folder, NodeId self, Path gap_file)
     : folder_(std::move(folder)),
       gap_file_(std::move(gap_file)),
-      incarnation_(random_incarnation()),
-      believed_ms_(believed_ms) {}
+      first_incarnation_(random_incarnation()),
+      watch_(self, boot_ms()) {}
 
 keeper::Answer Keeper::serve(const keeper::Request& request) {
   const std::scoped_lock lock(mutex_);
   if (!loaded_) load();
-  verified_ = verified_ && steady_ms() - called_ms_ < believed_ms_;
-  if (request.epoch() != 0 && request.epoch() >= promised_epoch()) called_ms_ = steady_ms();
   keeper::Answer answer;
   answer.set_accepted(act(request, answer));
   if (answer.accepted() && (request.has_append() || request.install().last())) note_last_gap();
@@ -47,9 +45,13 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   if (log_) answer.set_config(log_->config());
   answer.set_founding(founding_);
   answer.set_has_foreign_gap(!gap_file_.empty() && last_gap_epoch() > noted_gap_);
-  answer.set_incarnation(incarnation_);
-  verified_ = verified_ && standing_ == keeper::SOUND;
-  answer.set_verified(verified_);
+  watch_.follow(founding_, stamp(), parse_config(answer.config()), boot_ms());
+  const KeeperWatch::State watch = watch_.state(boot_ms());
+  answer.set_incarnation(first_incarnation_ + watch.spell);
+  if (standing_ != keeper::SOUND) verified_.reset();
+  answer.set_verified(watch.is_unbroken && verified_ == answer.incarnation());
+  if (watch.heard > stamp()) set_stamp(answer.mutable_heard(), watch.heard);
+  answer.set_accepts_loss(accepts_loss_ && !lost_.empty());
   answer.mutable_lost()->Assign(lost_.begin(), lost_.end());
   if (std::error_code ignored; exists(kept_folder_, ignored)) answer.set_kept_folder(kept_folder_);
   // Enough to write the whole log afresh, and to go on appending.
@@ -135,6 +137,7 @@ bool Keeper::act(const keeper::Request& request, keeper::Answer& answer) {
   if (request.action_case() == keeper::Request::ACTION_NOT_SET) return true;
   if (request.has_give_up()) {
     lost_.insert(request.give_up());
+    accepts_loss_ = request.accepts_loss();
     return true;
   }
   if (!may_join(founding_, request.founding()) || request.epoch() < promised_epoch()) return false;
@@ -155,8 +158,8 @@ bool Keeper::fence(uint64_t epoch) {
 }
 
 bool Keeper::verify(uint64_t incarnation) {
-  if (incarnation != incarnation_) return false;
-  verified_ = true;
+  if (incarnation != first_incarnation_ + watch_.state(boot_ms()).spell) return false;
+  verified_ = incarnation;
   lost_.clear();
   return true;
 }

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "catalog/founding.h"
+#include "catalog/keeper_watch.h"
 #include "catalog/record_log.h"
 #include "catalog/reserve.h"
 
@@ -14,13 +14,8 @@ namespace prefixsort {
 // latest leader that it has heard of. It also knows which founding the whole data folder belongs to.
 class Keeper {
  public:
-  // A keeper that has not restarted is believed only while leaders call it. Cut off for longer, it may have
-  // missed a write that another has since forgotten, by a snapshot with its memory. This outlasts an
-  // election, even one that waits for etcd to begin again.
-  static constexpr int64_t kBelievedMs = 90'000;
-
   // `gap_file` lies on another disk, and so shows if this one goes back to before the last gap.
-  explicit Keeper(Path folder, int64_t believed_ms = kBelievedMs, Path gap_file = {});
+  explicit Keeper(Path folder, NodeId self = 0, Path gap_file = {});
   static Reserve reserve_of(const Path& folder) { return Reserve(folder / "reserve"); }
 
   // Whatever it accepts is synced before it returns. Thread-safe.
@@ -33,6 +28,7 @@ class Keeper {
   // Makes the data folder part of this founding, or returns false if it is of another. Thread-safe.
   bool join(Founding founding);
   Founding founding() const { return founding_; }  // never waits for the disk
+  KeeperWatch& watch() { return watch_; }
 
  private:
   void load();
@@ -60,11 +56,11 @@ class Keeper {
   std::mutex mutex_;
   bool loaded_ = false;
   keeper::Standing standing_ = keeper::EMPTY;
-  const uint64_t incarnation_;
-  const int64_t believed_ms_;
-  bool verified_ = false;
-  int64_t called_ms_ = 0;  // by a leader
-  NodeSet lost_;           // forgotten once a leader serves
+  const uint64_t first_incarnation_;
+  KeeperWatch watch_;
+  std::optional<uint64_t> verified_;  // the incarnation that a leader found level
+  NodeSet lost_;                      // forgotten once a leader serves
+  bool accepts_loss_ = false;         // of writes that only those had
   uint64_t fenced_epoch_ = 0;
   std::optional<RecordLog> log_;
   uint64_t compact_bytes_ = 0;  // the log's size when it was last written afresh

@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/keeper_watch.h"
 
 namespace prefixsort {
 namespace {
@@ -14,6 +16,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kProbeGap{1000};
 constexpr milliseconds kRetryGap{200};
+constexpr milliseconds kWatchersGap{100};
 constexpr milliseconds kLeaseCheckGap{25};
 // After a quorum, the others get a moment: each further copy is one more that may be lost.
 constexpr milliseconds kGrace{50};
@@ -47,6 +50,7 @@ KeeperFeed::~KeeperFeed() {
 void KeeperFeed::set_config(keeper::Config config) {
   const std::scoped_lock lock(mutex_);
   config_ = std::move(config);
+  config_after_ = head_;
   start_followers();
 }
 
@@ -104,6 +108,33 @@ void KeeperFeed::await_quorum() {
   changed_.wait_for(lock, kGrace, [&] { return followers_where(is_awaited).empty(); });
   for (auto& [keeper, follower] : followers_) follower.answers = is_level(follower);
   charge_ = {};
+}
+
+void KeeperFeed::await_watchers(Stamp write, const keeper::Config& config) {
+  const NodeSet members = members_of(config);
+  keeper::Request poll = new_request();
+  set_stamp(poll.mutable_poll()->mutable_heard(), write);
+  poll.mutable_poll()->mutable_about()->Assign(members.begin(), members.end());
+  const int64_t deadline_ms = steady_ms() + KeeperWatch::kLeaseMs + kOutOfReachMs;
+  std::unique_lock lock(mutex_);
+  // Whoever knows that some keepers are required will ask all of those.
+  const bool has_required = config.rules_size() == 1 && config.rules(0).required_size() > 0;
+  if (has_required && std::min(write, known_) > config_after_) return;
+  const auto level = [&] { return followers_where([&](const Follower& one) { return one.stamp >= write; }); };
+  const auto is_quorum = [&](const KeeperAnswers& some) {
+    const auto keepers = std::views::keys(some);
+    return is_write_quorum(config, {keepers.begin(), keepers.end()});
+  };
+  bool is_first = true;
+  for (KeeperAnswers polls; !is_known_widely(config, write, level(), polls);) {
+    if (steady_ms() > deadline_ms) lease_.end("too many keepers are out of reach");
+    if (!lease_.holds()) fail(Fault::kStale, "the term ended before enough keepers knew of the write");
+    if (!std::exchange(is_first, false)) changed_.wait_for(lock, kWatchersGap);
+    lock.unlock();
+    polls = group_.ask_all(members, poll, is_quorum);
+    lock.lock();
+  }
+  known_ = std::max(known_, write);
 }
 
 void KeeperFeed::require_room(uint64_t bytes) {
@@ -179,11 +210,14 @@ void KeeperFeed::step(NodeId keeper, bool& known) {
       keeper::Request verify = new_request();
       verify.set_verify(follower.incarnation);
       lock.unlock();
-      ask(keeper, verify);
-      return;
+      const keeper::Answer answer = ask(keeper, verify);
+      if (answer.verified() || answer.incarnation() != verify.verify()) return;
+      lock.lock();
     }
+    follower.verify_gap = follower.verified ? milliseconds() : 2 * follower.verify_gap + kLeaseCheckGap;
+    follower.verify_gap = std::min(follower.verify_gap, kProbeGap);
     const auto has_work = [&] { return stamp < head_ || !lease_.holds(); };
-    changed_.wait_for(lock, kProbeGap, [&] {
+    changed_.wait_for(lock, follower.verified ? kProbeGap : follower.verify_gap, [&] {
       return has_work() || follower.failures_seen != failures_ || follower.room_checks_seen != room_checks_;
     });
     if (has_work()) return;

@@ -18,6 +18,8 @@ class KeeperFeed {
   void add(Stamp stamp, const RecordMap& changes, Charge charge);
   // Returns once a quorum has synced the last write. Throws kStale.
   void await_quorum();
+  // Returns once no snapshot of one keeper could hide this write, which a quorum has. Throws kStale.
+  void await_watchers(Stamp write, const keeper::Config& config);
   // Asks the keepers afresh, and throws kDisk if too few have room for a write of this size.
   void require_room(uint64_t bytes);
   // Makes this the config of the writes to come.
@@ -42,6 +44,7 @@ class KeeperFeed {
     uint64_t room_bytes = 0;
     uint64_t room_checks_seen = 0;  // as `failures_seen`
     bool verified = false;
+    std::chrono::milliseconds verify_gap{};  // grows while the keeper's watch is broken
     bool failed = false;
     uint64_t failures_seen = 0;  // `failures_` when the last call that it answered was sent
     std::jthread thread{};
@@ -70,6 +73,8 @@ class KeeperFeed {
   std::deque<Write> recent_;
   size_t recent_bytes_ = 0;
   keeper::Config config_;
+  Stamp known_;         // the last write that `await_watchers` has passed
+  Stamp config_after_;  // the last write before the config's
   NodeSet learners_;
   NodeSet fed_;            // the config's members and the learners
   uint64_t failures_ = 0;  // how often a keeper has begun to fail

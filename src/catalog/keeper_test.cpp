@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <thread>
+
+#include "catalog/boot_clock.h"
 
 namespace prefixsort {
 namespace {
@@ -17,7 +18,8 @@ class KeeperTest : public testing::Test {
   }
   ~KeeperTest() override { remove_all(folder_); }
 
-  void restart(int64_t believed_ms = Keeper::kBelievedMs) { keeper_.emplace(folder_, believed_ms); }
+  void restart() { keeper_.emplace(folder_); }
+  KeeperWatch& watch() { return keeper_->watch(); }
   keeper::Answer inspect() { return keeper_->serve({}); }
   keeper::Answer serve(const keeper::Request& request) { return keeper_->serve(request); }
   void scrub() { keeper_->scrub(); }
@@ -59,24 +61,23 @@ class KeeperTest : public testing::Test {
   std::optional<Keeper> keeper_;
 };
 
-TEST_F(KeeperTest, IsNotBelievedOnceNoLeaderHasCalledForLong) {
-  using namespace std::chrono_literals;
-  restart(1000);
-  ASSERT_TRUE(install({1, 1}, {{"a", "1"}}));
-  keeper::Request request;
-  request.set_epoch(1);
-  request.set_verify(inspect().incarnation());
-  ASSERT_TRUE(serve(request).verified());
-  request.clear_verify();
-  for (int probe = 0; probe < 12; ++probe) {
-    std::this_thread::sleep_for(100ms);
-    EXPECT_TRUE(serve(request).verified());
-  }
-  for (int probe = 0; probe < 11; ++probe) {
-    std::this_thread::sleep_for(100ms);
-    inspect();
-  }
-  EXPECT_FALSE(serve(request).verified());
+TEST_F(KeeperTest, OneOfThreeIsBelievedOnlyInTheWatchInWhichItWasVerified) {
+  const std::vector<NodeId> keepers = {0, 1, 2};
+  ASSERT_TRUE(install({1, 1}, {{kConfigKey, majority_config(keepers).SerializeAsString()}}));
+  const auto verify = [&](uint64_t incarnation) {
+    keeper::Request request;
+    request.set_epoch(1);
+    request.set_verify(incarnation);
+    return serve(request).verified();
+  };
+  const uint64_t unwatched = inspect().incarnation();
+  EXPECT_FALSE(verify(unwatched));
+  watch().note_answer(1, inspect(), boot_ms(), boot_ms());
+  EXPECT_FALSE(verify(unwatched));
+  EXPECT_TRUE(verify(inspect().incarnation()));
+  const int64_t later_ms = boot_ms() + KeeperWatch::kLeaseMs;
+  watch().note_answer(1, inspect(), later_ms, later_ms);
+  EXPECT_FALSE(inspect().verified());
 }
 
 TEST_F(KeeperTest, GrantsAnEpochOnceAndThenRefusesEarlierLeaders) {

@@ -2,11 +2,11 @@
 // So is the key "holder". It has the id of the holder's first lease, in decimal, and fences its writes.
 #include "catalog/lease.h"
 
-#include <ctime>
 #include <sstream>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "catalog/boot_clock.h"
 
 namespace prefixsort {
 namespace {
@@ -30,13 +30,6 @@ std::string leader_value(NodeId node, uint64_t epoch) {
 }
 
 std::string holder_value(uint64_t first_id) { return to_base64(std::to_string(first_id)); }
-
-// Unlike the steady clock, this one runs on while the machine is suspended, as etcd's does elsewhere.
-int64_t boot_ms() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return (now.tv_sec * 1000) + (now.tv_nsec / 1'000'000);
-}
 
 uint64_t raft_term_of(const Json& response) { return number_field(response.at("header"), "raft_term"); }
 

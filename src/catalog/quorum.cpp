@@ -1,5 +1,7 @@
 #include "catalog/quorum.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -110,6 +112,31 @@ keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& 
     }
   }
   return config;
+}
+
+Doubt find_doubt(const keeper::Config& config, const KeeperAnswers& answers) {
+  const Witnesses witnesses(answers);
+  for (const keeper::Rule& rule : config.rules()) {
+    const size_t size = rule.keepers_size();
+    if (rule.required().empty() ? count_among(rule.keepers(), witnesses.sound) + majority_of(size) > size
+                                : count_among(rule.required(), witnesses.sound) > 0)
+      continue;
+    Doubt doubt;
+    for (const NodeId node : rule.keepers()) {
+      if (witnesses.lost.contains(node)) doubt.lost.insert(node);
+      if (witnesses.present.contains(node) && !witnesses.sound.contains(node)) doubt.forgetful.insert(node);
+    }
+    if (!doubt.lost.empty() && !doubt.forgetful.empty()) return doubt;
+  }
+  return {};
+}
+
+std::string describe_refusal(std::string_view forgetful, std::string_view lost) {
+  return fmt::format(
+      "The records of {0} are restored, damaged or empty, so confirmed writes may be on {1} alone. Start {1} "
+      "if you can. To go on and lose such writes, run `prefixsort cluster recover --without {1} "
+      "--accept-loss`",
+      forgetful, lost);
 }
 
 bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config) {

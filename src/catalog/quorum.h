@@ -35,6 +35,16 @@ bool is_sure_of_last_write(const keeper::Config& config, const KeeperAnswers& an
 // The config, but not waiting for the absent keepers that an operator has given up.
 keeper::Config without_lost_keepers(keeper::Config config, const KeeperAnswers& answers);
 
+// Keepers that may have forgotten a confirmed write, and absent ones that were given up and may still have
+// it. Both are empty if a sound keeper must have every such write.
+struct Doubt {
+  NodeSet forgetful;
+  NodeSet lost;
+};
+Doubt find_doubt(const keeper::Config& config, const KeeperAnswers& answers);
+// Says what an operator can do about it, given their names.
+std::string describe_refusal(std::string_view forgetful, std::string_view lost);
+
 // Whether a keeper with this stamp and this config of its own has writes that the catalogue has gone on
 // without.
 bool is_given_up(const keeper::Config& config, Stamp stamp, const std::string& own_config);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "catalog/keeper_watch.h"
 #include "catalog/record_log.h"
 #include "protocol/ids.h"
 
@@ -124,14 +125,23 @@ keeper::Config config_to_hear(keeper::Config known, const keeper::Config& in_fil
   return known;
 }
 
+// The command checks this too, but a restored keeper may start after it.
+void require_consent(const KeeperGroup& keepers, const keeper::Config& config, const KeeperAnswers& answers) {
+  if (std::ranges::any_of(answers, [](const auto& entry) { return entry.second.accepts_loss(); })) return;
+  if (const Doubt doubt = find_doubt(config, answers); !doubt.forgetful.empty())
+    fail(Fault::kUnreachable, "{}",
+         describe_refusal(names_of(keepers, doubt.forgetful), names_of(keepers, doubt.lost)));
+}
+
 // A keeper of another founding counts as absent.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
-                              const keeper::Config& in_etcd, const keeper::Config& in_file,
+                              const keeper::Config& in_etcd, Stamp etcd_head, const keeper::Config& in_file,
                               KnownConfig& known) {
   const auto without_strangers = [&](KeeperAnswers answers) {
     std::erase_if(answers,
                   [&](const auto& entry) { return !may_join(entry.second.founding(), request.founding()); });
     discount_clones(answers, members_of(known.config).size(), in_etcd);
+    doubt_watchers(answers, known.config, etcd_head);
     return answers;
   };
   const auto is_enough = [&](const KeeperAnswers& all) {
@@ -146,7 +156,10 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
     all = keepers.ask_all(members, request, is_enough);
     answers = without_strangers(all);
   } while (known.learn(answers));
-  if (is_enough(answers)) return answers;
+  if (is_enough(answers)) {
+    require_consent(keepers, known.config, answers);
+    return answers;
+  }
   if (answers.size() < all.size()) fail_for_strangers(keepers, all, request.founding());
   fail_for_absent(keepers, config_to_hear(known.config, in_file, answers), answers);
 }
@@ -221,7 +234,9 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   keeper::Request request;
   request.set_founding(founding);
-  const KeeperAnswers asked = ask_read_quorum(keepers, request, parse_config(etcd_config), in_file, known);
+  const keeper::Config of_etcd = parse_config(etcd_config);
+  const auto ask = [&] { return ask_read_quorum(keepers, request, of_etcd, etcd_age.stamp, in_file, known); };
+  const KeeperAnswers asked = ask();
   const bool is_new = known.age.stamp.epoch == 0;
   if (is_new) {
     // A host's note may have been deleted since, and a new catalogue must not take the founding that it
@@ -241,7 +256,7 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   request.set_epoch(epoch);
   request.set_fence(true);
-  const KeeperAnswers fenced = ask_read_quorum(keepers, request, parse_config(etcd_config), in_file, known);
+  const KeeperAnswers fenced = ask();
   // A keeper that has found rot still names its last write, but could not hand it over.
   const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
     return std::pair(Age(entry.second), entry.second.standing() == keeper::SOUND);

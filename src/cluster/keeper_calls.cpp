@@ -52,6 +52,7 @@ bool give_up(ClusterClient& client, const NodeSet& lost) {
   for (const NodeId node : lost) {
     keeper::Request request;
     request.set_give_up(node);
+    request.set_accepts_loss(true);
     answers = ask_keepers(client, left, request);
     if (answers.empty())
       fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");

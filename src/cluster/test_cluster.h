@@ -32,9 +32,14 @@ class TestCluster {
     make_folder(pid_folder(file));
     for (size_t member = 0; member < members_.size(); ++member) start_etcd(member);
     for (NodeId node = 0; node < nodes; ++node) start_node(node);
+    poller_ = std::jthread([this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(20)))
+        poll_keepers();
+    });
     await_etcd();
   }
   ~TestCluster() {
+    poller_ = {};
     members_ = {};
     remove_all(folder_);
   }
@@ -121,12 +126,20 @@ class TestCluster {
  private:
   static constexpr auto kEverything =
       std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing;
+  void poll_keepers() {
+    std::unique_lock lock(mutex_);
+    const auto running = catalogs_;
+    lock.unlock();
+    for (const auto& catalog : running)
+      if (catalog) catalog->poll_keepers();
+  }
   Path saved(const Path& dir) const { return folder_ / ("saved-" + dir.filename().string()); }
 
   Path folder_;
   std::array<std::unique_ptr<EtcdMember>, 3> members_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Catalog>> catalogs_;
+  std::jthread poller_;
 };
 
 }  // namespace prefixsort

@@ -60,6 +60,7 @@ void Node::run() {
   const std::jthread heartbeats([&] {
     repeat(tick, [&] {
       backlog_.age(tick.count());
+      catalog_.poll_keepers();
       membership_.send_heartbeat();
     });
   });
@@ -251,9 +252,11 @@ bool Node::route_peer_request(const Call& call, const std::shared_ptr<const pb::
     case pb::Request::kHandOver:
       answer(call, [&] { membership_.note_hand_over(call->from.node, request->hand_over()); });
       return true;
-    case pb::Request::kCatalog:
-      answer_on(records_, call, [=, this] { return catalog_.serve_peer(request->catalog()); });
+    case pb::Request::kCatalog: {
+      const auto serve = [=, this] { return catalog_.serve_peer(request->catalog()); };
+      Catalog::is_poll(request->catalog()) ? answer(call, serve) : answer_on(records_, call, serve);
       return true;
+    }
     default:
       return false;
   }
