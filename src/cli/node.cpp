@@ -65,6 +65,12 @@ void stop_when_told(Node& server, const std::optional<EtcdMember>& etcd) {
   static_cast<void>(std::raise(signal));
 }
 
+// On a thread of its own, since any other may be the one that hangs.
+[[noreturn]] void watch_for_hangs() {
+  constexpr std::chrono::milliseconds kTick{1000};
+  for (;; std::this_thread::sleep_for(kTick)) hang_watch().age(kTick.count());
+}
+
 const Command command([](CLI::App& program) {
   CLI::App& node = *program.add_subcommand("node", "Run one node of a cluster, in the foreground");
   const auto load_cluster = add_cluster_option(node);
@@ -80,6 +86,7 @@ const Command command([](CLI::App& program) {
     const sigset_t signals = stop_signals();
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     DiskCall::set_own_folder(cluster.nodes[id].dir);
+    std::thread(watch_for_hangs).detach();
     Node server(cluster, id);
     const HttpServer http(cluster, id);
     std::optional<EtcdMember> etcd;

@@ -129,7 +129,7 @@ class Verifier {
     pb::Request request;
     *request.mutable_check_file() = name;
     StallWatch stalls(client_.network(), {node});
-    stalls.needs_disk = true;
+    stalls.needs.set_disk(true);
     Calls calls(client_.network(), [&] { stalls.check(); });
     calls.start(0, node, request, {});
     calls.next_success();

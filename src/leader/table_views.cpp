@@ -80,7 +80,9 @@ pb::RangeView view_range(LeaderContext& context, ReplicaRepairer& repairer, uint
   const auto found = attempts.find(range.attempt());
   if (found == attempts.end()) return view;
   for (const NodeId node : found->second.copies) {
-    if (context.world.up(node)) view.add_holders(node);
+    // A disk may hang only for writes, as a frozen one does.
+    const bool is_last_hope = safety == Safety::kLost && context.world.nodes[node].disk_hangs;
+    if (context.world.up(node) || is_last_hope) view.add_holders(node);
   }
   for (const JobFiles::RecoveryFile& recovery : found->second.recovery_files) {
     if (context.world.up(recovery.node)) view.add_recovery_holders(recovery.node);

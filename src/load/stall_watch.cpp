@@ -25,9 +25,9 @@ void StallWatch::check() {
       continue;
     }
     const pb::Hangs hangs = parse<pb::LeaderHint>(finished->reply.body).hangs();
-    if (needs_disk && hangs.disk()) {
+    if (needs.disk() && hangs.disk()) {
       on_silence(watched->first, {Fault::kUnreachable, "its disk hangs"});
-    } else if (needs_input && hangs.input()) {
+    } else if ((needs.input() && hangs.input()) || (needs.listing() && hangs.listing())) {
       on_silence(watched->first, {Fault::kUnreachable, "its disk or mount with the input hangs"});
     } else {
       watched->second = probed_ms_;

@@ -18,9 +18,8 @@ class StallWatch {
     throw Error(error);
   };
 
-  // The work needs these, so a node where one of them hangs counts as silent.
-  bool needs_disk = false;
-  bool needs_input = false;
+  // The work needs this storage, so a node where it hangs counts as silent.
+  pb::Hangs needs;
 
   // Call this often while waiting.
   void check();
