@@ -189,9 +189,7 @@ def test_receivers_report_what_a_dead_node_sent(cluster):
     (cluster.inputs / "keys").write_bytes(as_lines(random_keys(300_000)))
     victim = "n1" if cluster.leader() == "n0" else "n0"
     kernel = KernelCounts(cluster)
-    # The bound on these keys may be too tight to redo the node's work, and then the job waits this long.
-    options = ["--patience", "10s", "--detach"]
-    job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", *options).stdout.decode().strip()
+    job = cluster.run("submit", "t", "--shared", cluster.inputs / "keys", "--detach").stdout.decode().strip()
     names = {f"n{node}" for node in range(cluster.nodes)}
     pids = list(map(cluster.pid, names))
     freeze_when(pids, lambda: sent_by(kernel.read(), victim) > 4 << 20, "the node to send")

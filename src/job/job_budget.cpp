@@ -10,6 +10,8 @@ namespace prefixsort {
 namespace {
 
 constexpr int64_t kUsualSliceBytes = 700;  // its calls' framing
+// Below this mean length, heads take most of what their prefixes earn.
+constexpr uint64_t kShortPrefixBytes = 8;
 
 constexpr int64_t as_signed(uint64_t number) { return static_cast<int64_t>(number); }
 // The last eighth of the prefixes is in the planner's budget.
@@ -44,6 +46,7 @@ void JobBudget::set_sources(const SourceSet& source_set, ClusterShape cluster,
   prefix_credit_ = std::max(prefix_credit_, as_signed(source_set.prefix_credit));
   base_bytes_ = prices.fixed_bytes() + (prefix_credit_ / 8);
   command_bytes_ = as_signed(prices.range_bytes());
+  has_short_prefixes_ = source_set.prefix_credit < kShortPrefixBytes * source_set.input.totals().keys();
   raw_.bytes = as_signed(source_set.front_coded_bytes);
   worth_bytes_ = 0;
   uint64_t all_slices = 0;
@@ -129,6 +132,7 @@ void JobBudget::open(uint64_t id, const Attempt& attempt) {
 
 void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
   const Attempt attempt = attempts_.extract(id).mapped();
+  most_at_risk_ = SIZE_MAX;
   if (attempt.prepaid) return;
   --self_funded_;
   change(attempt.range, [&](Range& range) {
@@ -137,7 +141,23 @@ void JobBudget::close(uint64_t id, int64_t wasted_bytes) {
   });
 }
 
+// The loss of an origin wastes all open attempts. It cannot be told from a cut, so the bound must pay for
+// them, or the job waits. Each node may have one range in any case, which keeps the links busy.
+bool JobBudget::may_risk_another() {
+  constexpr size_t kLeastShare = 16;
+  const size_t open = attempts_.size();
+  if (lifted_ || !plans_for_loss_ || !has_short_prefixes_ ||
+      open < std::max(static_cast<size_t>(nodes_), ranges_.size() / kLeastShare))
+    return true;
+  // With room to spare, for this attempt and for what the estimates miss.
+  const Ids more(1 + (open / 2), 0);
+  if (open < most_at_risk_ && can_restart(more, static_cast<uint64_t>(nodes_) - 1, true)) return true;
+  most_at_risk_ = open;
+  return false;
+}
+
 std::optional<pb::Funds> JobBudget::reserve(uint64_t attempt, uint32_t range, bool moves_base) {
+  if (!may_risk_another()) return std::nullopt;
   const Range& now = ranges_.at(range);
   const int64_t its_price_bytes = price_bytes(now, moves_base);
   // Enough must be left for calls that fail.
@@ -294,10 +314,12 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
   for (const auto& [id, attempt] : attempts_) waste_bytes += attempt.prepaid ? 0 : usual_bytes(attempt.range);
   for (const uint64_t range : lost) waste_bytes += usual_bytes(static_cast<uint32_t>(range));
   uint64_t rest_bytes = 0;
+  int64_t framing_bytes = 0;  // of that
   uint64_t new_slices = lost.size() * new_sources;
   for (uint32_t range = 0; range < ranges_.size(); ++range) {
     if (ranges_[range].prefix_sum && !ranges_[range].self_funded) continue;
     rest_bytes += usual_bytes(range) + static_cast<uint64_t>(command_bytes_);
+    framing_bytes += (ranges_[range].slices * kUsualSliceBytes) + command_bytes_;
     new_slices += new_sources;
   }
   const uint64_t worst_bytes = (new_sources * PlanBudget::kSourceDebtBytes) + (new_slices * kSliceCostBytes);
@@ -310,8 +332,14 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
   const auto likely_prefix_sum = static_cast<int64_t>(0.8 * scale * static_cast<double>(prefix_sum_));
   const int64_t unproven_bytes =
       earnings_bytes(std::max<int64_t>(0, likely_prefix_sum - std::max(prefix_credit_, prefix_sum_)));
-  return may_overdraw && left_bytes >= as_signed(std::min(rest_bytes, 3 * usual_bytes(0))) &&
-         left_bytes + unproven_bytes >= as_signed(rest_bytes) / 4 * 5;
+  if (!may_overdraw || left_bytes < as_signed(std::min(rest_bytes, 3 * usual_bytes(0)))) return false;
+  if (left_bytes + unproven_bytes >= as_signed(rest_bytes) / 4 * 5) return true;
+  if (finished_.weight > 0) return false;
+  // No range has shown what its keys earn. But heads cost no more than that, except for short keys' debts.
+  const uint64_t more_sources = std::max<uint64_t>(new_sources, 1) - 1;  // one takes the lost one's place
+  const int64_t debt_bytes = held_bytes_ + as_signed(more_sources * PlanBudget::kSourceDebtBytes);
+  framing_bytes += as_signed(new_slices) * kUsualSliceBytes;
+  return left_bytes - earnings_bytes(prefix_credit_) >= debt_bytes + (framing_bytes / 4 * 5);
 }
 
 }  // namespace prefixsort

@@ -25,6 +25,8 @@ class JobBudget {
   void set_sources(const SourceSet& source_set, ClusterShape cluster, const std::vector<uint32_t>& slices);
   // A segment shows the range's part of D. It is income once the range has no self-funded attempt open.
   void prove(const pb::SegmentMetadata& metadata);
+  // Others can read a node's input, so the job should be able to pay for going on without one.
+  void plan_for_a_loss() { plans_for_loss_ = true; }
   // After a crash, the bound no longer applies.
   void lift() { lifted_ = true; }
 
@@ -111,6 +113,7 @@ class JobBudget {
   int64_t proven_bound_bytes() const;
   bool in_doubt() const { return surplus_bytes() < 0 && surplus_bytes() + doubt_bytes_ >= 0; }
 
+  bool may_risk_another();
   bool resume(const pb::RunningAttempt& attempt, bool inherited);
   void open(uint64_t id, const Attempt& attempt);
   void close(uint64_t id, int64_t wasted_bytes);
@@ -118,7 +121,10 @@ class JobBudget {
   int64_t nodes_;
   bool audited_;
   bool lifted_ = false;
-  bool overdrawn_ = false;  // it has spent beyond its surplus
+  bool plans_for_loss_ = false;
+  bool has_short_prefixes_ = false;
+  size_t most_at_risk_ = SIZE_MAX;  // attempts, until one of them ends
+  bool overdrawn_ = false;          // it has spent beyond its surplus
   std::vector<Range> ranges_;
   std::map<uint64_t, Attempt> attempts_;
   size_t self_funded_ = 0;  // of those

@@ -52,6 +52,26 @@ TEST(JobBudget, EachRangesFirstAttemptNeedsNothing) {
   EXPECT_EQ(budget.surplus_bytes(), before);
 }
 
+TEST(JobBudget, WithShortPrefixesNoMoreIsUnderWayThanALossCouldWaste) {
+  JobBudget budget(kNodes, false);
+  budget.plan_for_a_loss();
+  pb::Plan plan;
+  plan.mutable_weights()->Resize(kRanges, 1);
+  budget.set_plan(plan);
+  SourceSet source_set{.sources = {1, 2, 3, 4}, .front_coded_bytes = 10 * kRanges * kPrefixSum};
+  source_set.input.mutable_totals()->set_keys(kRanges * kPrefixSum / 3);
+  budget.set_sources(source_set, {kNodes, 3}, std::vector<uint32_t>(kRanges, kNodes));
+  for (uint32_t range = 0; range < kNodes; ++range) EXPECT_TRUE(self_funded(budget.reserve(range, range)));
+  EXPECT_FALSE(budget.reserve(kNodes, kNodes));
+
+  // The range has cost so little that all others could be done twice.
+  budget.prove(segment(0, kPrefixSum / 50));
+  budget.settle(0, spent(kPrefixSum / 50));
+  for (uint32_t range = kNodes; range < kRanges; ++range)
+    EXPECT_TRUE(self_funded(budget.reserve(range, range)));
+  EXPECT_TRUE(budget.can_restart({}, kNodes - 1, true));
+}
+
 TEST(JobBudget, TheBasesPrefixesAreFreeOnlyWhileItsKeysStayWithTheirHolder) {
   JobBudget budget(kNodes, false);
   pb::Plan plan;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr NodeId kNodes = 8;
 constexpr uint32_t kRanges = 240;
+// Of a split's one key. It earns next to nothing, but the job then fills every slot from the start.
+constexpr uint64_t kLongPrefixBytes = 8;
 
 class Recovery : public testing::Test {
  protected:
@@ -259,6 +261,7 @@ TEST_F(Recovery, SoIsANodeThatSeldomRuns) {
 
 TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
   ranges_ = 6 * kNodes;
+  credit_bytes_per_split_ = kLongPrefixBytes;
   nodes_.leave_nothing_over();
   start(pb::INPUT_SHARED);
   run_until([&] { return commands(pb::Request::kRunRange) > 0; });
@@ -273,6 +276,7 @@ class TightJob : public Recovery {
  protected:
   void begin(pb::InputKind kind) {
     ranges_ = 3 * kNodes;
+    credit_bytes_per_split_ = kLongPrefixBytes;
     nodes_.leave_nothing_over();
     start(kind);
     run_until([&] { return commands(pb::Request::kRunRange) == ranges_; });
