@@ -11,7 +11,8 @@ Nodes still close connections to one another with a reset, because the meter rel
 
 **Tests.** The cases `live-node-called-crashed` and `firewall-is-no-crash`.
 
-**Cost.** [One dead node can cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md) again.
+**Cost.** One dead node could cost a small job all of `--patience` again, until [that was fixed in another way](bug-dead-node-costs-all-patience.md).
 
-**Still open in part.** The case later showed its bug once more, on a loaded machine. By the logs, the job went round the node and committed at the end of the 8 s, before the node was heard again.
-A node that is absent at the verdict is named in `crashed`, as in 0.6.0 and as the manual says; the bound held. The case does not tell that from a lifted bound, so it is unchanged, and marked as one that can miss.
+**The case was too strict.** It later failed once more, on a loaded machine, where the job went round the node and committed before the node was heard again.
+The manual says that a node which is down and given up at the verdict is named, and the leader cannot know that it will return. So the case now allows that name only if the job ended before the node was back.
+It demands the bound in any event, which it did not before, and goes on until a job has outlasted the absence.

@@ -1,5 +1,7 @@
 """One node's traffic passes a sidecar proxy, which is down for 8 s in mid-exchange. No node ends, so the
-report must name none as crashed. Up to two jobs are tried. In the control, the proxy is only paused."""
+bound must hold, and a job that outlasts the node's absence must name none as crashed. One that ends without
+the node may name it, as down and given up. Two jobs are tried, and more until one has outlasted it. In the
+control, the proxy is only paused."""
 
 import signal
 import subprocess
@@ -54,8 +56,10 @@ def show(control):
     c.start(victim)
     time.sleep(2)
     c.slow_links("6mbit")
-    for table in ("t0", "t1"):
+    outlasted = 0
+    for turn in range(5):
         c.ready()
+        table = f"t{turn}"
         job = c.detach("submit", table, "--shared", path, "--mirror", "never")
 
         def phase(job=job):
@@ -68,12 +72,19 @@ def show(control):
             proxy.send_signal(signal.SIGCONT)
         else:
             proxy = start_proxy(victim)
+        until(lambda: c.status()["nodes"][victim]["state"] == "up", "the node to return")
+        is_back = c.json("job", "status", job, "--json")["state"] == "running"
+        outlasted += is_back
         status, _ = c.follow(job, 180)
         assert all(map(c.running, range(c.size))), "a node died"
         if status.get("state") != "committed":
             return True, f"the job is {status.get('state')}: {status.get('error')}"
         c.require_table(table, wanted)
-        if (report := c.report(job))["crashed"]:
+        report = c.report(job)
+        excused = set() if is_back else {f"n{victim}"}
+        if set(report["crashed"]) - excused or report["bytes"]["sort"] > report["sort_bound"]:
             spent = f"{report['bytes']['sort']} bytes of a bound of {report['sort_bound']}"
             return True, f"no node ended, but the report names {report['crashed']} as crashed, with {spent}"
-    return False, "no live node was called crashed"
+        if outlasted and turn > 0:
+            return False, "no live node was called crashed"
+    raise RuntimeError("each job ended before the node was back")
