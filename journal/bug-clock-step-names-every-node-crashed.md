@@ -10,4 +10,4 @@ The step was found by independent testing of 0.6.0, by a model. The late node wa
 
 **Tests.** The cases `clock-step-crashed` and `late-node-crashed`.
 
-**Cost.** Eight bytes a node in the record of an open job. A late node's first life is not stored, so if it restarts during a change of leader it is missing from `crashed`, and the job keeps the bound.
+**Cost.** Eight bytes a node in the record of an open job. It brought two bugs: [a late node's crash was missed](bug-late-node-crash-not-named.md), and [an earlier restart was named](bug-restart-before-job-called-crash.md).

@@ -24,3 +24,6 @@ An [earlier fix](starved-updates.md) took the lightest ranges first, and was onl
 
 **Cost.** With removals, the proof reads part of the base once more, and each holder fetches the whole list. Joining rewrites the table. Neither was timed.
 Stored plans have two more fields, and the messages that name a base's segments have changed.
+
+**What is left.** Even a joined plan must name each of the base's segments to its holder, at up to 130 bytes each. A merge that removes nearly all of a table with over 1,000 ranges a node cannot pay for that, and fails.
+That is by arithmetic; no case makes so many ranges in CI's time, and no fix has been tried. A holder could find its segments from the base's job and the range's bounds.

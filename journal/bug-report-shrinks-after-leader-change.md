@@ -1,9 +1,20 @@
-# A finished report shrinks when the leader restarts
+# A finished report shrank when the leader restarted
 
-Found by independent testing of 0.6.0, by a model. **It is open,** and no fix has been tried.
+Found by independent testing of 0.6.0, by a model.
 
-**How it showed.** Its total fell by about 600 bytes.
+**How it showed.** Its total fell by about 600 bytes between nodes, and 2,100 to etcd. That of a dropped version fell by 5,700.
 
-**Likely cause.** The bytes of storing the report live only in the leader's meter.
+**Cause.** A report cannot hold the bytes of its own storing. Those, and the orders that delete a dropped job's files, lived only in the leader's meter.
 
-**Test.** The case `report-lacks-bytes-after-leader-change`, expected to fail.
+**Fix.** A small record, the *closing*, follows each storing of a report (`src/leader/closing.h`). Its size is fixed, so one write shows what the next will cost, and the second holds its own bytes.
+The leader checks that against its meter, and writes again, six times at most, if a keeper was late or a call's number grew longer. With three at most, a report once lost 2 bytes. A later leader adds the closing to the report.
+The report is also stored again after the job's files are deleted, and after older versions are dropped on its account.
+
+**Not chosen.** Storing the rest as the leader hands over does not survive a kill. Counting a last write as `upkeep` would hide bytes that the job caused.
+Working out the price from the message would repeat what the framing, TLS and etcd's client know.
+
+**Tests.** The cases `report-lacks-bytes-after-leader-change` and `reports-change-when-leader-is-killed`.
+
+**Cost.** Two small writes to the catalogue for each storing of a report, one pair of them before the client gets its verdict, and three writes when a job's files are deleted. They count in the report. It was not timed.
+
+**What is left.** A leader that dies within those writes takes their bytes along, as it does those of any last second. If a keeper is late for the last of them, a later leader's figure is off by that keeper's answer.

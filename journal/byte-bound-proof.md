@@ -119,7 +119,7 @@ audits when it is short of bytes, since the counters are usually lower than the 
 
 | Case | What happens |
 |---|---|
-| A node is silent, and redoing its work costs too much. This is likely only early in a small job whose keys have short, random prefixes | The job waits. If the node returns, nothing is done twice. If its process ends or restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
+| A node is silent, and redoing its work costs too much. A job [keeps room for one loss](bug-dead-node-costs-all-patience.md), so this takes more than one fault, or heads that cost nearly all that they earn | The job waits. If the node returns, nothing is done twice. If it restarts, or `--patience` ends, it has crashed, and the job goes on without the bound |
 | A node is slow | The job goes at its pace until other ranges have earned enough |
 | Attempts keep failing, as on full disks, with every node alive | The job fails after `--patience`, within the bound, and says so |
 
@@ -135,18 +135,19 @@ audits when it is short of bytes, since the counters are usually lower than the 
 - A merge can name its base's ranges, at up to 130 bytes each. With next to no D left, the allowance covers about 1,000 ranges a node. A merge that cannot even pay for that fails.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
   blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound.
-  Loads cannot: a job has at most 100 datasets of 32 each, and 3,072 loads of one blank line cost 136 KB of the 786 KB of three nodes.
-- A stored report cannot hold the bytes of its own storing, nor of later deletions. The leader adds them from its meter, so after a
-  change of leader the report lacks them.
+  A job has at most 100 datasets of 32 loads each, and 3,072 loads of one blank line cost 136 KB of the 786 KB of three nodes.
+  [Repeated sorts](bug-lists-of-chunks-can-pass-the-bound.md) of as many `--local` loads could pass it.
 
 ## Details of counting
 
 A reply is counted as its request is. Deleting a job's files counts as its
 `mirror` if the table is mirrored, and otherwise as `sort`, or `load` for chunks.
 
+A report cannot hold the bytes of its own storing, so a [record of fixed size](bug-report-shrinks-after-leader-change.md) follows it. That and the report's
+storing after a deletion are among the job's records, as priced above.
+
 `repeated_bytes` is the part of the total that was sent again, raced, or relayed on a second hop. If an owner cannot say
-how far it got with a range, all of the next attempt counts. After a restart of every node, what their unfinished ranges
-had moved does not.
+how far it got with a range, as after its restart, all of the next attempt counts.
 
 Each node puts its counts on disk every second, and before it finishes a range. A node that restarted or does not answer
 is named in `unknown`, and is credited with what it saved or what others received from it, whichever is more.

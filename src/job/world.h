@@ -29,7 +29,8 @@ struct NodeView {
   bool left_out = false;          // its disk hangs, and enough others do not
   uint64_t admitted_version = 0;  // of the world, when it last came up
   // These change without a new version.
-  uint64_t incarnation = 0;  // that it was last heard from in, if ever
+  uint64_t incarnation = 0;     // that it was last heard from in, if ever
+  int64_t born_ms = INT64_MAX;  // that life had begun by then
   NodeId waiting_on = kNoNode;
   NodeId cut_from = kNoNode;
   unsigned waiting_ranges = 0;  // that only a few origins hold up
@@ -62,12 +63,13 @@ struct World {
     const uint64_t now = nodes.at(node).incarnation;
     return then != 0 && now != 0 && then != now;
   }
-  // Gives the record each node's present life, unless it has an earlier one.
-  void note_lives(pb::JobRecord& record) const {
+  // Gives the record the present life of each node that is up, unless it has an earlier one. A life that is
+  // heard late takes that one's place if it began before the job did.
+  void note_lives(pb::JobRecord& record, int64_t begun_ms = INT64_MIN) const {
     while (std::cmp_less(record.lives_size(), nodes.size())) record.add_lives(0);
     auto life = record.mutable_lives()->begin();
     for (const NodeView& view : nodes) {
-      if (*life == 0) *life = view.incarnation;
+      if (*life == 0 ? view.up : view.born_ms < begun_ms) *life = view.incarnation;
       ++life;
     }
   }

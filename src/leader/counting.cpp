@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "leader/closing.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -82,6 +83,12 @@ void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, T
   }
 }
 
+// Only an earlier leader's closing is still among the records.
+void add_closing(const LeaderContext& context, pb::Report& report, uint64_t job) {
+  if (const auto closing = context.records.get<pb::Closing>("closing", job))
+    add_bookkeeping(report, closing->leader(), traffic_of(*closing));
+}
+
 }  // namespace
 
 void merge_counts(pb::Report& report, const Round& round) {
@@ -119,10 +126,14 @@ void name_unknown(const LeaderContext& context, pb::Report& report, const Round&
     const NodeView& view = context.world.nodes[node];
     if ((sure.contains(node) && !context.world.has_restarted(node, job)) || (view.drained && !view.up))
       continue;
-    pb::NodeCounts& unseen = *report.add_nodes();
-    unseen.set_node(node);
-    unseen.set_lost(true);
+    name_unknown(report, node);
   }
+}
+
+void name_unknown(pb::Report& report, NodeId node) {
+  pb::NodeCounts& unseen = *report.add_nodes();
+  unseen.set_node(node);
+  unseen.set_lost(true);
 }
 
 bool has_restarted(const pb::Report& report, NodeId node) {
@@ -191,21 +202,25 @@ Charge clearing_charge(const pb::JobRecord& job) {
 }
 
 void store_report(LeaderContext& context, pb::Report report, Charge charge) {
+  add_closing(context, report, charge.job);
   add_bookkeeping(report, context.host.self, context.host.meter().take_bookkeeping(charge.job));
-  context.records.write(Records::Change().put_report(charge.job, report), charge);
+  context.records.write(Records::Change().put_report(charge.job, report).drop("closing", charge.job), charge);
+  store_closing(context, charge);
 }
 
-void fold_bookkeeping(LeaderContext& context, uint64_t job) {
-  const std::map<NodeId, Traffic> by_peer = context.host.meter().take_bookkeeping(job);
+void store_bookkeeping(LeaderContext& context, uint64_t job) {
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
-  if (!report) return;
-  add_bookkeeping(*report, context.host.self, by_peer);
-  context.records.amend(Records::Change().put_report(job, *report));
+  if (!report) {
+    context.host.meter().take_bookkeeping(job);
+  } else if (!report->provisional()) {
+    store_report(context, std::move(*report), clearing_charge(context.records.job(job)));
+  }
 }
 
 pb::Report read_report(LeaderContext& context, uint64_t job) {
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return {};
+  add_closing(context, *report, job);
   add_bookkeeping(*report, context.host.self, context.host.meter().bookkeeping(job));
   return *report;
 }

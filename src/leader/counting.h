@@ -23,6 +23,7 @@ void merge_counts(pb::Report& report, const Round& round);
 // known.
 void name_unknown(const LeaderContext& context, pb::Report& report, const Round& round,
                   const pb::JobRecord& job);
+void name_unknown(pb::Report& report, NodeId node);
 // Whether the report has more than one life of the node.
 bool has_restarted(const pb::Report& report, NodeId node);
 // What all nodes have sent and received for sorting and replication.
@@ -42,10 +43,10 @@ Charge clearing_charge(const pb::JobRecord& job);
 
 // No round of counts can hold its own bytes, nor a report those of its storing. All such bookkeeping starts
 // at the leader, so its meter has both directions. Storing a report takes them in, and reading one adds
-// what has come since.
+// what has come since. A later leader has that from the closing (closing.h).
 void store_report(LeaderContext& context, pb::Report report, Charge charge);
-// The meter has an entry for each node that was told to delete files. They take less room in the report.
-void fold_bookkeeping(LeaderContext& context, uint64_t job);
+// For bookkeeping that no count follows, such as orders to delete files.
+void store_bookkeeping(LeaderContext& context, uint64_t job);
 pb::Report read_report(LeaderContext& context, uint64_t job);
 
 }  // namespace prefixsort

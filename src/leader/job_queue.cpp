@@ -203,6 +203,7 @@ void JobQueue::advance(int64_t now_ms) {
     context_.memory.release(open.job);
     return true;
   });
+  last_counts_.advance();
   start_jobs();
   for (const Open& open : open_) {
     if (open.run) open.run->advance(now_ms);
@@ -224,6 +225,7 @@ void JobQueue::advance(int64_t now_ms) {
 
 TableManager::Jobs JobQueue::jobs_in_use() const {
   TableManager::Jobs jobs{.open = loading_, .running = busy()};
+  jobs.open.insert(last_counts_.jobs().begin(), last_counts_.jobs().end());
   for (const Open& open : open_) {
     jobs.open.insert(open.job);
     const pb::JobRecord& record = context_.records.job(open.job);
@@ -419,10 +421,15 @@ void JobQueue::cancel(uint64_t job, const Call& call) {
   watchers_.push_back({verdict, call, INT64_MAX});
 }
 
+// Until its report is complete.
+bool JobQueue::is_running(uint64_t job) const {
+  return find_run(job) != nullptr || last_counts_.jobs().contains(job);
+}
+
 // The verdict is shown only with its full report. But whoever cancels a job need not wait for that.
 pb::JobState JobQueue::shown_state(uint64_t job) const {
   const pb::JobState state = context_.records.job(job).state();
-  return state != pb::JOB_CANCELLED && find_run(job) != nullptr ? pb::JOB_RUNNING : state;
+  return state != pb::JOB_CANCELLED && is_running(job) ? pb::JOB_RUNNING : state;
 }
 
 pb::JobView JobQueue::view(uint64_t job, bool with_report) {
@@ -476,11 +483,10 @@ void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
 void JobQueue::answer_watchers(int64_t now_ms) {
   watchers_.remove_if([&](const Watcher& watcher) {
     const uint64_t job = watcher.request.job();
-    const bool is_running = find_run(job) != nullptr;
     const bool waits = shown_state(job) <= pb::JOB_RUNNING ||
-                       (watcher.request.mirrored() && !is_running &&
+                       (watcher.request.mirrored() && !is_running(job) &&
                         tables_.mirror_state(context_.records.job(job)) == pb::MIRROR_STATE_RUNNING);
-    if (waits ? now_ms < watcher.deadline_ms : watcher.request.report() && is_running) return false;
+    if (waits ? now_ms < watcher.deadline_ms : watcher.request.report() && is_running(job)) return false;
     watcher.call->answer(view(job, watcher.request.report()).SerializeAsString());
     return true;
   });

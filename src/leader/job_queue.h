@@ -5,6 +5,7 @@
 
 #include "leader/job_history.h"
 #include "leader/job_run.h"
+#include "leader/last_counts.h"
 #include "leader/table_manager.h"
 
 namespace prefixsort {
@@ -69,12 +70,14 @@ class JobQueue {
   Open* find_open(uint64_t job);
   pb::JobRecord loading_record(uint64_t job) const;
   void end_unstarted(uint64_t job, pb::JobState state, const std::string& error);
+  bool is_running(uint64_t job) const;
   pb::JobState shown_state(uint64_t job) const;
   pb::JobView view(uint64_t job, bool with_report);
 
   LeaderContext& context_;
   TableManager& tables_;
   JobHistory history_{context_.records, context_.files, context_.memory.limit_bytes()};
+  LastCounts last_counts_{context_};
   std::list<Open> open_;
   std::set<uint64_t> loading_;
   std::map<uint64_t, Loader> loaders_;  // their clients

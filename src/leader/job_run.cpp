@@ -15,9 +15,12 @@ namespace prefixsort {
 JobRun::JobRun(LeaderContext& context, TableManager& tables, const pb::JobRecord& record, bool inherited)
     : context_(context), job_(context, tables, record, inherited), cpu_at_start_ms_(thread_cpu_ms()) {
   context.calls.set_payer(record.id(), [this](uint64_t bytes) { return job_.budget.pay(bytes); });
+  if (record.spec().input_kind() != pb::INPUT_LOCAL) job_.budget.plan_for_a_loss();
+  if (!inherited) begun_ms_ = context.world.now_ms;
 }
 
 void JobRun::advance(int64_t now_ms) {
+  note_lives();
   if (phase_ >= Phase::kReporting) return count_finally(now_ms);
   try {
     if (job_.failure.empty()) go_on();
@@ -63,9 +66,17 @@ void JobRun::ask_funds(const pb::AskFunds& request, std::shared_ptr<Incoming> ca
   askers_.push_back({request, std::move(call)});
 }
 
+// A node that restarted before the job began has not crashed in it. But it may have taken part in the upload.
+void JobRun::note_lives() {
+  const auto earlier = record_.lives();
+  context_.world.note_lives(record_, begun_ms_);
+  for (int node = 0; node < earlier.size() && !job_.chunks.chunks().empty(); ++node) {
+    if (earlier[node] != 0 && earlier[node] != record_.lives(node)) name_unknown(report_, node);
+  }
+}
+
 // A later leader would take such a node's next life for its first.
 void JobRun::record_late_lives() {
-  context_.world.note_lives(record_);
   const pb::JobRecord& stored = context_.records.job(record_.id());
   if (std::ranges::equal(stored.lives(), record_.lives())) return;
   pb::JobRecord noted = stored;
@@ -194,6 +205,7 @@ void JobRun::cancel() {
 void JobRun::end(pb::JobState state, const std::string& error, Records::Change change) {
   invariant(phase_ < Phase::kReporting, "a job has one verdict");
   phase_ = Phase::kReporting;
+  note_lives();
   record_.set_state(state);
   record_.set_error(error);
   record_.set_ended_unix_ms(context_.host.unix_ms());
@@ -207,7 +219,11 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
   report_.set_coordinator_cpu_ms(thread_cpu_ms() - cpu_at_start_ms_);
   pb::JobRecord ended = record_;
   ended.clear_lives();
-  change.put_job(ended).put_report(record_.id(), report_);
+  // If another leader must complete the report, it cannot learn all that this one has sent meanwhile.
+  pb::Report provisional = report_;
+  provisional.set_provisional(true);
+  name_unknown(provisional, context_.host.self);
+  change.put_job(ended).put_report(record_.id(), provisional);
   context_.records.write(change, job_.charge());
   context_.host.log("job_ended", "{} {}", job_name(record_.id()), error.empty() ? "is committed" : error);
   next_count_ms_ = context_.host.steady_ms();
@@ -219,7 +235,9 @@ void JobRun::end(pb::JobState state, const std::string& error, Records::Change c
 // it also stays silent for the whole limit, so the report waits for that or for its return.
 bool JobRun::doubts_an_absence() const {
   const Liveness& liveness = context_.registry.liveness();
-  const bool is_early = context_.host.steady_ms() < last_count_ms_;
+  // One that is heard but has not returned for so long cannot be dialled.
+  const int64_t due_ms = context_.registry.last_loss_ms() + (2 * silence_limit_ms(record_.nodes()));
+  const bool is_early = context_.host.steady_ms() < std::min(last_count_ms_, due_ms);
   return std::ranges::any_of(absent_, [&](NodeId node) {
     return !context_.world.up(node) && !liveness.silent(node) && (is_early || liveness.overdue(node));
   });

@@ -35,6 +35,7 @@ class JobRun {
   };
 
   void go_on();
+  void note_lives();
   void record_late_lives();
   void record_crashes();
   bool doubts_an_absence() const;
@@ -58,6 +59,7 @@ class JobRun {
   FileListBuilder file_list_{job_};
   std::list<Asker> askers_;
   Phase phase_ = Phase::kRunning;
+  int64_t begun_ms_ = INT64_MIN;       // if no earlier leader can have begun it
   int64_t next_count_ms_ = INT64_MAX;  // after the verdict
   int64_t last_count_ms_ = 0;
   bool counted_ = false;

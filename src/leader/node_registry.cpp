@@ -54,6 +54,7 @@ void NodeRegistry::hear(Peer peer, const pb::Heartbeat& heartbeat, int64_t at_ms
     lose(peer.node, "it has restarted");
   }
   set_incarnation(peer);
+  world_.nodes[peer.node].born_ms = at_ms - static_cast<int64_t>(heartbeat.uptime_ms());
   liveness_.hear_heartbeat(peer.node, at_ms);
   if (heartbeat.has_own_sent_ms()) liveness_.note_backlog(at_ms - heartbeat.own_sent_ms());
   take_report(peer.node, heartbeat);
@@ -137,6 +138,8 @@ void NodeRegistry::tick(int64_t now_ms) {
       take_hangs(node, {});
       members_[node].heartbeat.clear_hangs();
     }
+    // Its own calls prove only that it lives.
+    if (view.up && env_.unreached_ms(node) > liveness_.limit_ms(node)) lose(node, "calls do not reach it");
     view.overdue = liveness_.overdue(node);
     view.erratic = liveness_.erratic(node);
     if (!view.up && !view.drained) absent_machines.insert(view.machine);

@@ -18,6 +18,7 @@ namespace prefixsort {
 //   plan/ID       Plan         manifest/ID   Manifest
 //   chunks/ID     Dataset      report/ID     Report
 //   input/ID      JobInput     files/ID      InputFiles
+//   closing/ID    Closing; see closing.h
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
 //

@@ -231,8 +231,10 @@ void TableManager::drop_old_versions() {
   const auto state_of = [&](uint64_t job) { return mirror_state(context_.records.job(job)); };
   for (auto [name, table] : std::map(context_.records.tables())) {
     if (!prefixsort::drop_old_versions(table, state_of)) continue;
+    const uint64_t job = current_version(table).job();
     context_.records.write(Records::Change().put_table(name, table),
-                           clearing_charge(context_.records.job(current_version(table).job())));
+                           clearing_charge(context_.records.job(job)));
+    store_bookkeeping(context_, job);
   }
 }
 
@@ -396,7 +398,7 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
     if (at == 0 || (at < kReportsKept && reports_bytes <= context_.memory.reports_bytes())) continue;
     pb::JobRecord record = context_.records.job(reported[at]);
     *record.mutable_summary() = abridged(read_report(context_, record.id()));
-    change.put_job(record).drop("report", record.id());
+    change.put_job(record).drop("report", record.id()).drop("closing", record.id());
   }
   if (!change.empty()) context_.records.write(change, charge);
 
@@ -444,7 +446,7 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
     });
     remove(job, garbage);
     if (!garbage.empty())
-      context_.inventories.after_deletions(job, [this, job] { fold_bookkeeping(context_, job); });
+      context_.inventories.after_deletions(job, [this, job] { store_bookkeeping(context_, job); });
     const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
     if (shared == shared_segments_.end() || std::get<0>(*shared) != job) context_.files.forget_if_empty(job);
     // Files that arrive late start a new count, which could match the old one.
