@@ -13,6 +13,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/borrowed.h"
 #include "base/cpu.h"
 #include "text/bits.h"
 #include "text/room.h"
@@ -187,8 +188,9 @@ size_t ascii_frame_reach(std::string_view text) {
 size_t write_ascii_frame(std::string_view text, std::span<char> out) {
   constexpr size_t kLiteralsAt = 10;
   constexpr size_t kSizesAt = kLiteralsAt + 1 + (kLetters / 2);
-  thread_local text::Room<char> room;
-  char* const frame = room.make((text.size() * kMostBits / 8) + (2 * kSizesAt));
+  struct FrameRoom : text::Room<char> {};
+  Borrowed<FrameRoom> room;
+  char* const frame = room->make((text.size() * kMostBits / 8) + (2 * kSizesAt));
   const Widths widths = run_fastest<choose_widths>(text);
   const Codes codes = codes_of(widths);
 

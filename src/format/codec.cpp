@@ -15,6 +15,7 @@
 #include <array>
 #include <span>
 
+#include "base/borrowed.h"
 #include "base/padded.h"
 #include "base/varint.h"
 #include "format/ascii_frame.h"
@@ -62,9 +63,12 @@ size_t pack_without_repeats(std::string_view raw, size_t least_ascii_bytes, std:
   return first_bytes > 0 && rest_bytes > 0 ? first_bytes + rest_bytes : 0;
 }
 
+using UnpackedFields = std::array<std::string, FieldStreams::kCount>;
+
 bool unpack_fields(ByteReader body, std::string& raw) {
   if (raw.size() > kMostFieldTextBytes) return false;
-  thread_local std::array<std::string, FieldStreams::kCount> rooms;
+  Borrowed<UnpackedFields> borrowed;
+  UnpackedFields& rooms = *borrowed;
   FieldStreams streams;
   for (size_t stream = 0; stream < rooms.size(); ++stream) {
     const std::string_view packed = body.sized();
@@ -137,7 +141,8 @@ class Packer {
 
   void pack_fields() {
     if (raw_.size() > kMostFieldTextBytes || raw_.size() < kLeastPackedBytes) return pack_quickly();
-    const FieldStreams streams = split_fields(raw_);
+    Borrowed<FieldRoom> room;
+    const FieldStreams streams = split_fields(raw_, *room);
     append_varint(out_, raw_.size() << kMethodBits);
     for (size_t stream = 0; stream < streams.of.size(); ++stream) {
       std::string packed;

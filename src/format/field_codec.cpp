@@ -16,7 +16,6 @@
 #include "base/error.h"
 #include "base/padded.h"
 #include "text/bits.h"
-#include "text/room.h"
 #include "text/window.h"
 
 namespace prefixsort {
@@ -238,9 +237,8 @@ class Splitter {
 
 }  // namespace
 
-FieldStreams split_fields(std::string_view text) {
+FieldStreams split_fields(std::string_view text, FieldRoom& room) {
   invariant(text.size() <= kMostFieldTextBytes, "a text fits the room for its fields");
-  thread_local text::Room<char> room;
   // A step and its distance take no more than the least copy.
   const size_t stream_bytes = text.size() + kPaddingBytes;
   const Splitter start(text.data(), room.make(FieldStreams::kCount * stream_bytes), stream_bytes);

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "text/room.h"
+
 namespace prefixsort {
 
 constexpr size_t kMostFieldTextBytes = 320 << 10;  // a recovery file's block, with its last key
@@ -17,8 +19,10 @@ struct FieldStreams {
   std::array<std::string_view, kCount> of;
 };
 
-// The result is valid until the thread's next call.
-FieldStreams split_fields(std::string_view text);
+struct FieldRoom : text::Room<char> {};
+
+// The result lies in `room`.
+FieldStreams split_fields(std::string_view text, FieldRoom& room);
 
 // Fills `text`, and returns whether the streams gave just that many bytes. Safe on any input. After the start
 // of each stream, the longest text and its padding must be readable.

@@ -17,6 +17,7 @@
 
 #include <utility>
 
+#include "base/borrowed.h"
 #include "base/byte_buffer.h"
 #include "base/checksum.h"
 #include "base/cpu.h"
@@ -42,13 +43,6 @@ struct Streams {
   bool is_folded = false;
   uint64_t body_checksum = 0;
 };
-
-// Kept by each thread, so that a block costs no allocation.
-template <typename Buffer>
-Streams<Buffer>& thread_streams() {
-  thread_local Streams<Buffer> streams;
-  return streams;
-}
 
 // Returns false if it had to stop early.
 [[gnu::always_inline]] inline bool take_apart(std::string_view stored_block, Streams<ByteBuffer>& streams) {
@@ -127,7 +121,8 @@ std::string packed_first_key(std::string_view key, const TextModel& model) {
 
 void append_tightened(std::string_view stored_block, const TextModel& model, std::string& out) {
   const BlockParts parts = parts_of(stored_block);
-  auto& streams = thread_streams<ByteBuffer>();
+  Borrowed<Streams<ByteBuffer>> borrowed;
+  auto& streams = *borrowed;
   const size_t start = out.size();
   if (parts.packed_body.size() <= kMostStreamBytes && run_fastest<take_apart>(stored_block, streams)) {
     append_block(parts.first_ordinal, packed_first_key(parts.first_key, model), out, [&] {
@@ -161,7 +156,8 @@ std::string loosened_first_key(std::string_view stored_key, const TextModel& mod
 
 void append_loosened(std::string_view tight_block, const TextModel& model, Codec codec, std::string& out) {
   const BlockParts parts = parts_of(tight_block);
-  auto& streams = thread_streams<std::string>();
+  Borrowed<Streams<std::string>> borrowed;
+  auto& streams = *borrowed;
   ByteReader fields(parts.packed_body.substr(1));
   streams.body_checksum = take_record<uint64_t>(fields);
   streams.is_folded = fields.varint() != 0;
@@ -177,7 +173,8 @@ void append_loosened(std::string_view tight_block, const TextModel& model, Codec
 }
 
 void append_model_sample(std::string_view stored_block, size_t most_bytes, std::string& sample) {
-  auto& streams = thread_streams<ByteBuffer>();
+  Borrowed<Streams<ByteBuffer>> borrowed;
+  auto& streams = *borrowed;
   run_fastest<take_apart>(stored_block, streams);
   const std::string_view text = streams.text.view();
   sample += text.substr(0, text.rfind('\n', most_bytes) + 1);

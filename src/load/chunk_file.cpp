@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/borrowed.h"
 #include "base/error.h"
 #include "format/fixed_record.h"
 #include "input/line_reader.h"
@@ -62,10 +63,13 @@ Totals totals_of(std::string_view lines) {
   return totals;
 }
 
-std::string_view pack_frame(std::string_view lines) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  thread_local std::string frame;
+std::string pack_frame(std::string_view lines) {
+  struct FramePacker {
+    std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
+    std::string frame;
+  };
+  Borrowed<FramePacker> packer;
+  auto& [context, frame] = *packer;
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   frame.resize(std::max(frame.size(), ZSTD_compressBound(lines.size())));
@@ -108,7 +112,7 @@ uint64_t digest_chunk(File chunk) {
 bool starts_as_chunk(const File& file) { return file.read_at(0, kFrameStart.size()) == kFrameStart; }
 
 void ChunkFile::add(std::string_view lines) {
-  const std::string_view frame = pack_frame(lines);
+  const std::string frame = pack_frame(lines);
   const Totals totals = totals_of(lines);
   const std::lock_guard lock(*mutex_);
   file_.write_at(size_, frame);

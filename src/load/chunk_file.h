@@ -12,8 +12,7 @@ namespace prefixsort {
 constexpr size_t kMostFrameBytes = size_t{4} << 20;  // of lines
 
 Totals totals_of(std::string_view lines);  // each ends with LF
-// The result is valid until this thread's next call.
-std::string_view pack_frame(std::string_view lines);
+std::string pack_frame(std::string_view lines);
 // These throw kCorrupt.
 std::string read_frame(const File& chunk, uint64_t offset);
 std::string unpack_frame(std::string_view frame);

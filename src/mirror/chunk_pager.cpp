@@ -51,9 +51,9 @@ std::string restore_frame(std::string_view page, const TextModel* model) {
   Unfolder unfolder;
   lines = change_lines(
       lines, [&](std::string_view line, std::string& out) { out = unfolder.next(0, {}, {}, line); });
-  const std::string_view frame = pack_frame(lines);
+  std::string frame = pack_frame(lines);
   if (checksum(frame) != sum) fail(Fault::kCorrupt, "a repacked page does not give its frame back");
-  return std::string(frame);
+  return frame;
 }
 
 void sample_chunk(const File& chunk, uint64_t bytes, std::string& sample) {

@@ -14,6 +14,7 @@
 
 #include <algorithm>
 
+#include "base/borrowed.h"
 #include "base/cpu.h"
 #include "base/varint.h"
 #include "text/bits.h"
@@ -251,9 +252,10 @@ void ChainCode::pair_up_steps() {
 }
 
 size_t ChainCode::pack(std::string_view raw, std::span<char> room) const {
-  thread_local Room<char> space;
+  struct LaneRoom : Room<char> {};
+  Borrowed<LaneRoom> space;
   const size_t lane_room = 2 * (raw.size() / kLanes + kLanes) + 64;
-  char* const starts = space.make(kLanes * lane_room);
+  char* const starts = space->make(kLanes * lane_room);
   std::array writers = {BitWriter(starts), BitWriter(starts + lane_room), BitWriter(starts + 2 * lane_room),
                         BitWriter(starts + 3 * lane_room)};
   prefetch_table(codes_, raw.size() / 4);
