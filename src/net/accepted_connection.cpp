@@ -12,7 +12,7 @@ class ServedRequest final : public Incoming {
 
   void answer(std::string text) override {
     if (text.size() > kMaxMessageBytes) return refuse(oversized(text.size()));
-    if (!answered_.exchange(true)) respond_({.body = std::move(text)});
+    if (!answered_.exchange(true)) respond_({.body = std::move(text), .kept_until_sent = std::move(kept_until_sent)});
   }
   void refuse(const Error& error) override {
     if (!answered_.exchange(true)) respond_({.error = error});
@@ -68,7 +68,7 @@ void serve_request(NetworkContext& context, Peer from, Frame request, std::funct
                   charge = request.charge](Reply reply) {
     Frame frame = reply.error
                       ? Frame{call, charge, static_cast<uint8_t>(reply.error->fault()), reply.error->what()}
-                      : Frame{call, charge, 0, std::move(reply.body)};
+                      : Frame{call, charge, 0, std::move(reply.body), std::move(reply.kept_until_sent)};
     // Once the Network is gone nothing runs this, and it is freed with `io`.
     io->submit([deliver, frame = std::move(frame)]() mutable { deliver(std::move(frame)); });
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,6 +19,7 @@ struct Frame {
   Charge charge;      // on the wire in requests only
   uint8_t fault = 0;  // replies only: 0, or the Fault whose message is the body
   std::string body;
+  std::shared_ptr<const void> kept_until_sent;
 };
 
 // What goes before the body.

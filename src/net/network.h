@@ -51,6 +51,7 @@ struct Reply {
   bool refused = false;   // the peer runs, but has other secrets, settings or another release
   bool rerouted = false;  // it failed, but the next call takes another way
   bool relayed = false;   // so it cost as much again on a second hop
+  std::shared_ptr<const void> kept_until_sent;  // see Incoming
 };
 
 // A request being served. Answer once, from any thread and at any later time; dropping the last
@@ -66,6 +67,7 @@ class Incoming {
   Charge charge;
   std::string body;
   std::weak_ptr<const void> connection;  // expires when it closes; none in a call to the node itself
+  std::shared_ptr<const void> kept_until_sent;  // set it before `answer`
 };
 
 // A request whose one answer goes to `respond`, on the thread that gives it.

@@ -32,7 +32,7 @@ void Outbox::stage_first(std::list<Frame>& frames) {
   const std::string header = header_of(frame, writer_);
   staged_.reserve(staged_.size() + sealed_bytes(header.size() + frame.body.size()));
   records_->seal(header, frame.body, staged_);
-  shares_.push_back({staged_.size(), frame.call, frame.charge});
+  shares_.push_back({staged_.size(), frame.call, frame.charge, frame.kept_until_sent});
   frames.pop_front();
 }
 

@@ -31,6 +31,7 @@ class Outbox {
     size_t end;  // in `staged_`
     uint64_t call;
     Charge charge;
+    std::shared_ptr<const void> kept_until_sent;
   };
 
   void stage_first(std::list<Frame>& frames);
