@@ -1,6 +1,6 @@
-# `recover` does not say that a keeper was restored
+# `recover` lost a commit beside a restored keeper
 
-Found by a later tester, a model, on 0.6.0. **The message is fixed. The loss is not.**
+Found by a later tester, a model, on 0.6.0. **It is fixed if the keeper knows that it was restored. For a snapshot no fix exists.**
 
 ## How it showed
 
@@ -8,10 +8,20 @@ Of three machines one missed a commit, one was restored from a backup, and the t
 
 ## The fix
 
-`recover` first asks the keepers, and names each one that is restored, damaged or empty. It says that confirmed writes may be on the lost machines alone, and to keep their disks.
+At first the command only named that keeper, on the argument that the write is on no disk that is left. But it is still on the disk that is about to be given up, and the operator learnt of that too late.
 
-The write is on no disk that is left, so [no rule could find it](bug-snapshot-with-memory-undoes-a-write.md#the-other-limits-checked).
+Now `recover` refuses, and changes nothing, if a keeper is restored, damaged or empty and the sound ones do not meet every write quorum. `--accept-loss` goes on, since the machine may really be gone.
+A new leader makes the same check, because the restored keeper may start after the command.
+
+## What cannot be had
+
+Take a run in which the power fails and B is destroyed, at a moment t. Take another in which C stops at t, A and B confirm a write, A returns to a snapshot of t, and B is destroyed. A and C have the same bytes in both, and the operator types the same command.
+It must restore service in the first, so it does in the second, without the write. To confirm no write while C is down would prevent that, but three machines promise to serve with one down.
 
 ## Tests
 
-The case `recover-after-restore` requires the message, and is expected to fail on the loss. The fix costs the command one more round of calls.
+The case `recover-after-restore`, and `tests/test_cluster_consent.py`. The check in the leader has a test only of its rule, in `quorum_test.cpp`. `recover-after-snapshot` is expected to fail.
+
+## Cost
+
+A script that runs `recover` after a restore needs `--accept-loss`. The command makes one more round of calls.

@@ -1,36 +1,41 @@
-# A snapshot with its memory undoes a write, on three machines
+# A snapshot with its memory undid a write, on three machines
 
-Admitted in [going-back-in-time.md](going-back-in-time.md). A model checked that argument, and showed the bug on real processes. **It is narrowed, and not fixed.**
+Admitted in [going-back-in-time.md](going-back-in-time.md). A model checked that argument, and showed the bug on real processes. **It is fixed.**
 
-## How it shows
+## How it showed
 
-C is cut off. A and B confirm a takedown. B dies, A returns to a snapshot that has its memory, and the cut heals. A and C have never restarted, so both are believed, and `cat` gives the key that was taken down.
-The case `snapshot-with-memory` stops A's processes as the snapshot, and lets a twin on a copy of its disk live its future. On 0.6.0 it showed with a cut of seconds and of 95 s, and held without the restore.
+C is cut off. A and B confirm a takedown. B dies, A returns to a snapshot that has its memory, and the cut heals. A and C had never restarted, so both were believed, and `cat` gave the key that was taken down.
+The case `snapshot-with-memory` stops A's processes as the snapshot, and lets a twin on a copy of its disk live its future.
 
-## What changed
+## The fix
 
-A's clock went back with it, but C's did not. So a keeper is now believed only while some leader has called it in the last 90 s. The cut, the write, the restore and B's failure must all fit in that time.
-That is time on C's own clock, which may stand still while its machine is suspended. And any call counts, so a link that passes probes but no writes keeps C believed.
-`--variant long_cut` of the case and a test in `src/catalog/keeper_test.cpp` cover that.
+A's clock may have gone back with it, but C's did not. So belief is now a lease (`src/catalog/keeper_watch.h`).
 
-The cost: if one of three machines dies, and the other two cannot elect a leader within 90 s, they wait as after a blackout.
+- Keepers of an odd number poll one another every 0.4 s, from memory, so a slow disk does not matter. One is believed only while it has heard from a majority in every span of 3.9 s since a leader verified it.
+- It reports the latest write that it has heard of. If neither etcd nor an answering keeper has that, it is not believed.
+- A write that only a bare majority knows of is confirmed once another keeper hears of it, or once that majority has told the other of no earlier write for 4 s.
 
-## What cannot be had
+So C either knows of the write or knows that it was out of touch, and A and C wait for B. Once the record of who is out has passed that wait, later writes need none. The record itself is written at once, since it lets the rest restart.
 
-A and C see exactly the same if B dies while C is cut off and A is paused, with no write and no snapshot. So a cluster that serves once that heals must be wrong in the case above. It can only choose to wait in both.
+This assumes that C's clock runs, since a machine whose clock was stopped has gone back in time too. It also assumes that A is not restored twice within 4 s.
 
-| Way to wait in both | Why it was not built |
-|---|---|
-| A write without C is confirmed only once C's belief has run out | Every failure of one machine stalls writes for that long, and an election that takes longer needs an operator. No span suits both |
-| Keepers call one another each second, and one that hears nobody for a few seconds is not believed; a write without it waits that long | It closes the gap, if clocks run. But a pause of seconds beside a leader's death then needs an operator, and it is a new protocol. Not tried |
-| A notices its own restore, by a jump of the wall clock | Only if the clock is set before the election |
+## Earlier attempt
+
+A keeper was believed for 90 s after any leader's call. That only narrowed the gap, and made two machines wait if their election took longer. It is gone, also for four and six keepers, whose quorums share two.
+
+## Tests
+
+The case `snapshot-with-memory`, and `src/catalog/keeper_watch_test.cpp`, which tries 2,000 seeds of cut links.
+
+## Cost
+
+With three keepers, or five of which two are down, writes wait until 4 s after a keeper's last poll. The leader's thread waits with them; opening a table does not. Three keepers make 15 small calls a second, and five make 50. Keepers' messages have new fields. Nothing was timed.
+
+**Two of three that lose touch for 4 s while the third dies now wait** (the case `leader-lost-during-pause`, which is expected to fail). Some such wait is forced. Take a run in which B dies, A is paused and nothing is written. Take another in which C is cut off, A and B
+confirm a write, B dies, and A returns to the moment of that pause. A and C see the same messages in both, so to serve in the first is to be wrong in the second. The only choice is the span, which is also how long a write must wait. It equals the silence after which a node is given up.
+
+**Left.** A cut between A and C, with neither paused, could be told from a restore by comparing how long each has run. A keeper that stops on SIGTERM could give its lease back, which would spare the wait. Neither is built.
 
 ## The other limits, checked
 
-| Limit | Verdict |
-|---|---|
-| Three machines that lose one in a blackout wait | Holds. The two disks that are left are those of "C lagged and A was restored", byte for byte, and with one machine down a write can have only two witnesses |
-| Four that lose two do not write | Holds. Say A and B confirm a write. A is then restored and B is down, while C and D return. Those three are a quorum after a blackout, and none has the write |
-| Four that lose two do not read | Not forced. Two that have not restarted include one of every three, so they have the last write, unless that one was restored with its memory. But a reader needs a leader, and every leader writes. Not built |
-| Four that lose two, one after the other | Could serve by becoming three keepers in between, but would then have both limits of three machines, and would wait after a blackout that four survive |
-| One lags, one is restored, and the third is given up | The write is on no disk that is left. Only refusing all writes while one of three is down would prevent it. If the third disk returns, its records are kept |
+A second model checked these: [blackouts and two of four](bug-blackout-waits-for-operator.md), [giving up the last copy](bug-recover-hides-a-restored-keeper.md), and [disks that were given up](bug-given-up-disks-outvote-a-commit.md#what-cannot-be-had).

@@ -46,7 +46,7 @@ def lose_a_commit(hosts):
     restore()
     hosts.start(0, 2)
     await_waiting(hosts, absent=1)
-    said = hosts.run("cluster", "recover", "--without", "n1").stderr.decode()
+    said = hosts.run("cluster", "recover", "--without", "n1", "--accept-loss").stderr.decode()
     assert f"t: version 1, by job {first}" in said and "Any later commit" in said
     assert len(call_etcd(hosts, 0, "cluster/member/list", {})[1]["members"]) == 2
     return lost

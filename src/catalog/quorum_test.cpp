@@ -16,7 +16,7 @@ std::vector<NodeId> first_nodes(size_t count) {
 }
 
 // One letter a keeper: Verified, Sound but restarted, Doubtful, Empty, - for no answer, x for given up.
-bool suffice(std::string_view letters, const std::vector<NodeId>& required = {}) {
+KeeperAnswers answers_of(std::string_view letters) {
   KeeperAnswers answers;
   for (NodeId node = 0; node < letters.size(); ++node) {
     const size_t kind = std::string_view("EDSV").find(letters[node]);
@@ -27,6 +27,11 @@ bool suffice(std::string_view letters, const std::vector<NodeId>& required = {})
     for (NodeId other = 0; other < letters.size(); ++other)
       if (letters[other] == 'x') answers[node].add_lost(other);
   }
+  return answers;
+}
+
+bool suffice(std::string_view letters, const std::vector<NodeId>& required = {}) {
+  const KeeperAnswers answers = answers_of(letters);
   keeper::Config config = majority_config(first_nodes(letters.size()));
   config.mutable_rules(0)->mutable_required()->Assign(required.begin(), required.end());
   return is_read_quorum(config, answers);
@@ -62,6 +67,15 @@ TEST(Quorum, FewerThanMostKeepersGoOnOnlyIfAllTheRestAreGivenUp) {
   EXPECT_TRUE(suffice("SS--", {0, 1}));
   EXPECT_FALSE(suffice("V-VV", {0, 1}));
   EXPECT_TRUE(suffice("Sxxx", {0, 1}));
+}
+
+TEST(Quorum, GivingUpIsInDoubtOnlyIfAForgetfulKeeperMakesTheDifference) {
+  const auto is_in_doubt = [](std::string_view letters) {
+    return !find_doubt(majority_config(first_nodes(letters.size())), answers_of(letters)).forgetful.empty();
+  };
+  for (const char* some : {"DxS", "ExS", "Dxx", "SDxx", "DDDx", "SSDxx"})
+    EXPECT_TRUE(is_in_doubt(some)) << some;
+  for (const char* some : {"SxS", "Sxx", "SDE", "SSDx", "SSSDx"}) EXPECT_FALSE(is_in_doubt(some)) << some;
 }
 
 TEST(Quorum, KeepersThatWereGivenUpAreReplacedOneAtATime) {

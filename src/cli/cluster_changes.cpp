@@ -89,22 +89,16 @@ void refound_etcd_without(const Path& path, const NodeSet& lost) {
   start_moved_members(before, cluster);
 }
 
-void recover(const Path& path, const std::vector<std::string>& names) {
+void recover(const Path& path, const std::vector<std::string>& names, bool accepts_loss) {
   const ClusterFile cluster = pull_config(path);
   NodeSet lost;
   for (const std::string& name : names) lost.insert(cluster.find_node(name));
   require_absent(cluster, lost);
-  // Asked first, since a leader makes them sound again.
-  if (const std::vector<std::string> forgetful = find_forgetful_keepers(cluster); !forgetful.empty())
-    fmt::print(
-        stderr,
-        "The records of {0} are restored, damaged or empty, so confirmed writes may be on {1} alone. Keep "
-        "the disks of {1} if you can: a node that returns saves its later records.\n",
-        fmt::join(forgetful, ", "), fmt::join(names, ", "));
+  if (!accepts_loss) require_no_doubt(cluster, lost);
   refound_etcd_without(path, lost);
   const ClusterFile now = ClusterFile::load(path);
   ClusterClient client(now);
-  recover_without(client, lost);
+  recover_without(client, lost, accepts_loss);
   // A member that came back with later entries could win etcd's election, and the others could not follow it.
   for (const NodeId node : lost)
     if (const std::optional<size_t> member = now.find_member(now.nodes[node].machine))
@@ -225,8 +219,11 @@ void define_recover(CLI::App& parent) {
       ->delimiter(',')
       ->transform([](std::string name) { return std::string(trimmed(name)); })
       ->type_name("NODES");
-  command->callback(
-      [names, load_cluster = add_cluster_option(*command)] { recover(load_cluster().path, *names); });
+  const CLI::Option* accept = command->add_flag("--accept-loss")
+                                  ->description("Go on even if the rest are known to be restored or empty");
+  command->callback([names, accept, load_cluster = add_cluster_option(*command)] {
+    recover(load_cluster().path, *names, accept->as<bool>());
+  });
 }
 
 void define_rotate(CLI::App& parent) {

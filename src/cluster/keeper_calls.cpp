@@ -1,5 +1,7 @@
 #include "cluster/keeper_calls.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -27,15 +29,24 @@ bool has_caught_up(NodeId keeper, const keeper::Answer& answer) {
          std::ranges::all_of(config.rules(), counts);
 }
 
-bool keepers_hold_catalog(const ClusterFile& cluster) {
+namespace {
+
+// After a restore, the records may name other keepers than the file.
+KeeperAnswers ask_every_keeper(const ClusterFile& cluster) {
   ClusterClient client(cluster);
-  // After a restore, the records may name other keepers than the file.
-  NodeSet asked(cluster.keepers.begin(), cluster.keepers.end());
+  const NodeSet asked(cluster.keepers.begin(), cluster.keepers.end());
   KeeperAnswers answers = ask_keepers(client, asked);
   NodeSet others;
   for (const auto& [node, answer] : answers) others.merge(members_of(parse_config(answer.config())));
   std::erase_if(others, [&](NodeId node) { return asked.contains(node); });
   answers.merge(ask_keepers(client, others));
+  return answers;
+}
+
+}  // namespace
+
+bool keepers_hold_catalog(const ClusterFile& cluster) {
+  const KeeperAnswers answers = ask_every_keeper(cluster);
   return std::ranges::any_of(answers, [&](const auto& entry) {
     return entry.second.stamp().epoch() > 0 && is_read_quorum(parse_config(entry.second.config()), answers);
   });
@@ -44,7 +55,7 @@ bool keepers_hold_catalog(const ClusterFile& cluster) {
 namespace {
 
 // Tells the keepers. Returns whether those that answer are enough to confirm a write.
-bool give_up(ClusterClient& client, const NodeSet& lost) {
+bool give_up(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
   const ClusterFile cluster = client.cluster();
   NodeSet left(cluster.keepers.begin(), cluster.keepers.end());
   std::erase_if(left, [&](NodeId node) { return lost.contains(node); });
@@ -52,7 +63,7 @@ bool give_up(ClusterClient& client, const NodeSet& lost) {
   for (const NodeId node : lost) {
     keeper::Request request;
     request.set_give_up(node);
-    request.set_accepts_loss(true);
+    request.set_accepts_loss(accepts_loss);
     answers = ask_keepers(client, left, request);
     if (answers.empty())
       fail(Fault::kUnreachable, "no keeper answers: start the nodes that are left, and run this again");
@@ -73,24 +84,31 @@ void require_absent(const ClusterFile& cluster, const NodeSet& lost) {
          client.node_name(alive.begin()->first));
 }
 
-std::vector<std::string> find_forgetful_keepers(const ClusterFile& cluster) {
-  ClusterClient client(cluster);
-  const KeeperAnswers answers = ask_keepers(client, {cluster.keepers.begin(), cluster.keepers.end()});
-  // One that was only just added has had nothing to forget.
-  NodeSet on_record;
-  for (const auto& [node, answer] : answers) on_record.merge(members_of(parse_config(answer.config())));
-  std::vector<std::string> names;
-  for (const auto& [node, answer] : answers)
-    if (answer.standing() != keeper::SOUND && (on_record.empty() || on_record.contains(node)))
-      names.push_back(client.node_name(node));
-  return names;
+void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost) {
+  KeeperAnswers answers = ask_every_keeper(cluster);
+  keeper::Config config = majority_config(cluster.keepers);
+  Stamp newest;
+  for (auto& [node, answer] : answers) {
+    answer.mutable_lost()->Add(lost.begin(), lost.end());
+    if (answer.config().empty() || to_stamp(answer.stamp()) <= newest) continue;
+    newest = to_stamp(answer.stamp());
+    config = parse_config(answer.config());
+  }
+  const auto names_of = [&](const NodeSet& nodes) {
+    std::vector<std::string> names;
+    for (const NodeId node : nodes) names.push_back(cluster.nodes.at(node).name);
+    return fmt::format("{}", fmt::join(names, ","));
+  };
+  if (const Doubt doubt = find_doubt(config, answers); !doubt.forgetful.empty())
+    fail(Fault::kFailed, "nothing was changed. {}",
+         describe_refusal(names_of(doubt.forgetful), names_of(lost)));
 }
 
-void recover_without(ClusterClient& client, const NodeSet& lost) {
+void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss) {
   // A leader that can no longer confirm writes lasts some seconds, and its writes make the keepers forget
   // this.
   const int64_t deadline_ms = steady_ms() + kClientPatienceMs;
-  while (!give_up(client, lost) && steady_ms() < deadline_ms)
+  while (!give_up(client, lost, accepts_loss) && steady_ms() < deadline_ms)
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   fetch_status(client, {});
 }

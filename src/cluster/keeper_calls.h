@@ -16,9 +16,9 @@ bool keepers_hold_catalog(const ClusterFile& cluster);
 
 // Throws if one of the nodes answers.
 void require_absent(const ClusterFile& cluster, const NodeSet& lost);
-// The names of the keepers that say that their disks are empty, copies or damaged.
-std::vector<std::string> find_forgetful_keepers(const ClusterFile& cluster);
+// Throws if keepers say that their disks are empty, copies or damaged, so that only `lost` may have a write.
+void require_no_doubt(const ClusterFile& cluster, const NodeSet& lost);
 // Tells the keepers that those on `lost` are gone for good, and waits for a leader.
-void recover_without(ClusterClient& client, const NodeSet& lost);
+void recover_without(ClusterClient& client, const NodeSet& lost, bool accepts_loss);
 
 }  // namespace prefixsort

@@ -1,0 +1,30 @@
+"""As `recover-after-restore`, but n0 returns to a snapshot of its disk, which leaves no trace."""
+
+from cases.rig.disks import Disk
+from cases.rig.hosts import HostCluster
+
+
+def show(control):
+    c = HostCluster(3, start=False)
+    disk = Disk(c, 0, 400)
+    c.start(*range(3))
+    c.ready()
+    c.must("submit", "t", "-", "--mirror", "before-commit", stdin=b"old\n")
+    c.stop(0)
+    disk.snapshot()
+    c.start(0)
+    c.ready()
+    c.stop(2, kill=True)
+    c.must("takedown", "add", "t", "--prefix", "old")
+    c.stop(0, 1, kill=True)
+    if not control:
+        disk.restore()
+    c.start(0, 2)
+    c.must("cluster", "add", c.host(3))  # if etcd has no quorum, recover needs a free machine
+    c.install(3)
+    c.start(3)
+    for _ in range(3):
+        if c.attempt("cluster", "recover", "--without", "n1", show=True)[0] == 0:
+            break
+    status, out, said = c.attempt("cat", "t")
+    return out != b"", f"after a takedown of its only key, cat exits {status} with {out!r}: {said}"
