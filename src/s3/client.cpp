@@ -110,9 +110,6 @@ void explain_head(const S3Url& url) {
        url.text());
 }
 
-// TCP's own checksum is too weak to be trusted with terabytes.
-bool may_damage(const S3Url& url) { return !current_settings(url.bucket).endpoint_of(url.bucket).tls; }
-
 struct Response {
   unsigned status = 0;
   bool succeeded = false;
@@ -216,7 +213,7 @@ void list_objects(const S3Url& prefix, const S3ListOptions& options,
     // A listing has no checksum, so it counts once it has come twice. One that keeps changing is taken as it
     // is. So is the token of a server that makes a new one each time.
     std::set<std::string> tokens = {text_of(listing, "NextContinuationToken")};
-    for (int tries = may_damage(prefix) ? kMostListings : 1; tries > 1; --tries) {
+    for (int tries = kMostListings; tries > 1; --tries) {
       listing = ask(request, "ListBucketResult");
       const S3Page earlier = std::exchange(page, to_page(prefix.bucket, listing));
       const bool is_repeated = !tokens.insert(text_of(listing, "NextContinuationToken")).second;
@@ -273,7 +270,6 @@ void ObjectReader::verify() {
   constexpr uint64_t kStepBytes = 256 << 10;
   std::vector<Stretch> stretches = std::exchange(unverified_, {});
   std::optional<StreamHash> md5 = std::exchange(md5_, std::nullopt);
-  bool is_in_doubt = !stretches.empty() && may_damage(object_.url);
   if (md5 && stretches.back().end == object_.bytes) {
     // The ETag of an encrypted object may only look like an MD5, so there a second read decides.
     if (object_.etag == '"' + to_hex(md5->finish()) + '"')
@@ -283,10 +279,7 @@ void ObjectReader::verify() {
            "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
            "and any cache, or upload it again",
            object_.url.text());
-    else
-      is_in_doubt = is_in_doubt || etag_is_md5_;
   }
-  if (!is_in_doubt) return;
   std::string bytes;
   for (const Stretch& stretch : stretches) {
     uint32_t crc = 0;
@@ -296,7 +289,7 @@ void ObjectReader::verify() {
       crc = libdeflate_crc32(crc, bytes.data(), bytes.size());
     }
     if (crc != stretch.crc)
-      fail(Fault::kFailed, "{} was damaged on its way from the server; check the network, or use https",
+      fail(Fault::kFailed, "{} was damaged on its way from the server; check the network and any proxy",
            object_.url.text());
   }
 }
@@ -351,7 +344,6 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   if (status == 200 ? offset != 0
                     : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
-  etag_is_md5_ = !call->header("x-amz-server-side-encryption").starts_with("aws:kms");
   is_plain_ = std::ranges::all_of(
       std::array{"x-amz-server-side-encryption", "x-goog-encryption-kms-key-name", "x-goog-component-count"},
       [&](const char* name) { return call->header(name).empty(); });

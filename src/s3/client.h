@@ -54,7 +54,8 @@ class ObjectReader {
   // Reads exactly `size` bytes. Reads that follow on, up to `end`, share one request.
   void read(uint64_t offset, char* out, size_t size, uint64_t end);
   // Throws kFailed if what was read since the last call was damaged on its way. A whole object is compared
-  // with its ETag, if that is an MD5. S3 has no checksum of a range, so without TLS the rest is read again.
+  // with its ETag, if that is an MD5. S3 has no checksum of a range, and TLS may end at a proxy, so the rest
+  // is read again.
   void verify();
 
  private:
@@ -70,7 +71,6 @@ class ObjectReader {
   S3Object object_;
   std::vector<Stretch> unverified_;
   std::optional<StreamHash> md5_;  // of the last of those, if it starts the object
-  bool etag_is_md5_ = true;        // unless the server says otherwise
   bool is_plain_ = false;          // the server tells of no encryption or composition
   bool accepts_gzip_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
