@@ -41,11 +41,15 @@ SourceRuns sort_keys(const ChunkFile& keys, const RemovalLists::Options& options
   return opened;
 }
 
-// Binary keys have CRs by chance.
-bool is_text_with_inner_cr(std::string_view key) {
+bool has_inner_cr(std::string_view key) {
   const size_t cr = key.find('\r');
-  return cr != std::string_view::npos && key.find_first_not_of('\r', cr) != std::string_view::npos &&
-         is_text(key);
+  return cr != std::string_view::npos && key.find_first_not_of('\r', cr) != std::string_view::npos;
+}
+
+// Binary keys have CRs by chance, and a control byte in nine. Text has a stray one at most.
+bool is_mostly_text(std::string_view key) {
+  const auto controls = std::ranges::count_if(key, [](char byte) { return !is_text({&byte, 1}); });
+  return 16 * controls <= std::ssize(key);
 }
 
 // Cuts sorted keys into chunks, each key once. Thread-safe.
@@ -74,16 +78,18 @@ class ListCutter {
         if (bytes >= kLeastBytes) break;
         end = Bounds::of_range(splitters_, range = range_of(key)).to;
       }
-      if (is_text_with_inner_cr(key)) {
-        with_cr = key.substr(0, kShownBytes);
-        if (std::ranges::count(key, '\r') > 1) chunk.description.set_inner_cr(with_cr);
+      if (has_inner_cr(key)) {
+        const bool has_several = std::ranges::count(key, '\r') > 1;
+        const bool is_words = is_mostly_text(key);
+        if (has_several || is_words) with_cr = key.substr(0, kShownBytes);
+        if (has_several && is_words) chunk.description.set_inner_cr(with_cr);
       }
       ++keys_taken_;
       lines.append(key).push_back('\n');
       bytes += key.size() + 1;
       if (lines.size() > kMaxKeyBytes) chunk.file.add(std::exchange(lines, {}));
     }
-    // A single CR is taken to be part of a key, unless no other line shows that the list has LF line ends.
+    // One of the two signs is enough if no other line shows that the list has LF line ends.
     if (!has_key_ && keys_taken_ == 1 && !with_cr.empty()) chunk.description.set_inner_cr(with_cr);
     if (!lines.empty()) chunk.file.add(lines);
     chunk.file.finish();
