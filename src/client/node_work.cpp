@@ -9,6 +9,7 @@ constexpr int64_t kLookEveryMs = 1'000;
 constexpr int64_t kRestMs = 3'000;  // for a node that did not answer, so that others get its tasks
 constexpr int64_t kPatienceMs = 60'000;
 constexpr unsigned kLeastTries = 4;
+constexpr size_t kMostFaultyMachines = 8;
 constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
 
 }  // namespace
@@ -32,7 +33,7 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
       --left;
       take(body);
     });
-    if (left > 0 && its_error_ && !has_workers()) throw Error(*its_error_);
+    if (left > 0 && their_error_ && !has_workers()) throw Error(*their_error_);
   }
   for (Worker& worker : workers_) worker.running.clear();
 }
@@ -70,7 +71,7 @@ bool NodeWork::admit_by(const pb::Request& test) {
 }
 
 bool NodeWork::may_work(const Worker& worker) const {
-  return worker.up && worker.admission != Admission::kFailed && worker.machine != faulty_machine_ &&
+  return worker.up && worker.admission != Admission::kFailed && !faulty_machines_.contains(worker.machine) &&
          !lone_machines_.contains(worker.machine);
 }
 
@@ -160,11 +161,12 @@ void NodeWork::note_error(Worker& worker, const Error& error) {
     worker.rest_until_ms = steady_ms() + kRestMs;
     return;
   }
-  if (!faulty_machine_) {
-    faulty_machine_ = worker.machine;
-    its_error_ = error;
-  }
-  if (worker.machine != faulty_machine_) throw Error(error);
+  if (!faulty_machines_.insert(worker.machine).second) return;
+  if (!their_error_ || their_error_->fault() == Fault::kDisk)
+    their_error_ = error;
+  else if (error.fault() != Fault::kDisk)
+    throw Error(error);
+  if (faulty_machines_.size() == kMostFaultyMachines) throw Error(*their_error_);
 }
 
 void NodeWork::take_back(uint64_t task, const std::string& reason) {

@@ -11,6 +11,7 @@ namespace prefixsort {
 // Shares out requests that any node can carry out, and that do no harm if two nodes do. Those of a node that
 // dies or falls silent go to another. The first machine to report another error may itself be at fault, as
 // with a full disk or a stale key, so the others do the rest. An error on a second machine is thrown.
+// Several may lack a mount, so errors of a disk are thrown only once eight machines, or all, have failed.
 class NodeWork {
  public:
   using MakeRequest = std::function<pb::Request(uint64_t task)>;
@@ -52,8 +53,8 @@ class NodeWork {
   ClusterClient& client_;
   unsigned slots_;
   std::vector<Worker> workers_;  // by node
-  std::optional<std::string> faulty_machine_;
-  std::optional<Error> its_error_;
+  std::set<std::string> faulty_machines_;
+  std::optional<Error> their_error_;
   std::optional<pb::Request> test_;
   std::set<std::string> lone_machines_;  // passed a test that no other did
   std::set<uint64_t> waiting_;
