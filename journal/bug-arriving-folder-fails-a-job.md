@@ -8,7 +8,7 @@ Found by independent testing of 0.6.0, by a model.
 
 **Fix.** A node whose listing differs tries once more, without what lies behind a link or a folder that has changed since. As before, only the fingerprint decides.
 
-**Left.** A folder that gets further entries after its rename looks like one of the job's own, and the job fails as before.
+**Left.** A folder that gets further entries after its rename looks like one of the job's own, which [a later fix](bug-arriving-folder-with-marker-fails-job.md) deals with.
 
 **Tests.** The case `arriving-folder-fails-job`; `src/input/awkward_input_test.cpp`.
 

@@ -16,7 +16,7 @@ Found by independent testing of 0.6.0, by a model.
 
 Damage fails the sort, which is tried again. Compressed data that does not unpack is read again before the object is blamed.
 
-**What is not caught.** Damage to a range behind the point where TLS ends, and damage that is the same in both reads where no MD5 decides.
+**What is not caught.** Damage that is the same in both reads where no MD5 decides. Since [a later fix](bug-s3-damage-behind-tls-commits.md), TLS no longer spares the second read.
 
 **Tests.** The case `s3-damaged-download-commits` and its variants; `tests/test_s3_faults.py`.
 

@@ -8,7 +8,7 @@ Found by independent testing of 0.6.0, by a model.
 
 **Fix.** The job knows how many they are, and the fingerprint of the others. A node without the cache takes that many oldest files, by ctime and then by mtime, and the fingerprint proves the guess.
 
-**Left.** If neither time parts old files from new, the job still fails, and the next one compares keys. A running job cannot go back to reading all files, since its finished sources hold only the new ones.
+**Left.** The job still failed if neither time parted old files from new. [A later fix](bug-lost-cache-and-late-folder-fails-job.md) replaced the guess.
 
 **Tests.** The case `lost-cache-fails-job`.
 

@@ -11,6 +11,7 @@ A node may neither lease nor inspect another user's file, so on tmpfs it reads i
 
 **What is not caught.** The kernel tells nobody of a store to a mapped page, so without the owner's rights only the bytes show it. Another user's writer goes unseen if it rests during both reads of each piece,
 and so does a mapping on NFS that this node cannot see, or one that comes and goes within a read. Refusing every file that is open for writing was rejected: `write` sets the times, and crawlers keep files open.
+Later fixes catch [brief](bug-short-mapping-commits-blend.md) and [resting](bug-resting-mapped-write-commits-blend.md) writers on tmpfs.
 
 **Tests.** The case `mapped-write-commits-blend`; `src/input/one_state_test.cpp`. NFS was not tried.
 

@@ -14,8 +14,7 @@ If two nodes have the same listing and hashes, the later one reads nothing. If t
 
 Equal listings alone would not do: two hosts may hold different files with the same names, sizes and times, and one's keys would be dropped.
 
-**Not caught.** A few shared files among many that one pattern matches, such as one stray link between two nodes' folders, and a FUSE mount that two hosts share.
-A hash of every file would find the first, but does not fit the byte bound.
+**Later fixes** find [one shared file among many](bug-local-doubles-one-shared-file.md), and [a FUSE mount that two hosts share](bug-local-doubles-on-fuse-mount.md).
 
 **Tests.** The cases `file-named-twice-is-doubled` and `local-doubles-on-shared-host`; `tests/test_read_once.py`; `src/input/one_state_test.cpp`.
 

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import random
 import shutil
 import time
@@ -130,6 +131,16 @@ def test_a_history_that_is_lost_or_damaged_costs_only_time(three_nodes):
         path.write_bytes(archive.dice.randbytes(path.stat().st_size))
     assert "nodes find" in archive.night()[1]
     assert archive.night() == (FILES, "")
+
+
+def test_files_that_only_a_history_could_tell_apart_are_read_again(three_nodes):
+    archive = Archive(three_nodes, "shuffled")
+    archive.add(3 * FILES)
+    archive.night()
+    archive.add(FILES // 2)
+    for path in sorted(archive.files):
+        os.utime(path)
+    assert "byte bound" in archive.night()[1]
 
 
 def test_the_summary_says_why_less_was_reused(three_nodes):

@@ -1,7 +1,9 @@
 """Files that several nodes can see are read once, or the job says why it cannot tell."""
 
 import gzip
+from pathlib import Path
 
+import pytest
 from sorted_keys import read, submit
 
 
@@ -21,6 +23,21 @@ def test_local_files_that_all_nodes_see_are_read_once(make_cluster):
         words = ["--local", cluster.inputs / "{node}-*", "--local", cluster.inputs / "day-0"]
         done = cluster.run(command, "t", *words, check=False)
         assert done.returncode == 1 and b"would both read" in done.stderr
+
+
+@pytest.mark.parametrize("link", [Path.symlink_to, Path.hardlink_to])
+def test_one_common_file_among_thousands_is_named(make_cluster, link):
+    cluster = make_cluster(nodes=3)
+    for node in range(3):
+        for number in range(4000):
+            (cluster.inputs / f"{number}-n{node}").write_bytes(b"k\n")
+    pattern = cluster.inputs / "*-{node}"
+    submit(cluster, "t", "--local", pattern)
+    link(cluster.inputs / "stray-n2", cluster.inputs / "2000-n1")
+    for command in ["submit", "load"]:
+        done = cluster.run(command, "t", "--local", pattern, check=False)
+        assert done.returncode == 1 and b"nodes n1 and n2 would both read" in done.stderr
+    assert read(cluster, "t") == [b"k"] * 12_000
 
 
 def test_a_retry_may_send_the_same_lines_another_way(make_cluster, tmp_path):

@@ -344,12 +344,12 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
     if (!listed.unmatched().empty())
       throw Error(Fault::kBadInput, describe_unmatched(listed.unmatched(), {cluster.nodes[node].name}));
   });
-  FileOwners owners;
+  std::map<NodeId, pb::Request> comparisons;
+  for (const auto& [node, compare] : give_files_owners(listings))
+    *(comparisons[node] = requests[node]).mutable_list_input()->mutable_compare() = compare;
+  if (!comparisons.empty()) call_nodes(comparisons, [](NodeId, const std::string&) {});
   uint64_t count = 0;
-  for (auto& [node, listed] : listings) {
-    owners.claim(cluster.nodes[node].name, listed);
-    count += listed.listing().files();
-  }
+  for (const auto& [node, listed] : listings) count += listed.listing().files();
 
   pb::SortSplits files;
   files.mutable_patterns()->Assign(patterns.begin(), patterns.end());

@@ -216,14 +216,6 @@ void FileHistory::watch(InputPieces& pieces, LineReaderOptions& options) {
   };
 }
 
-void FileHistory::sync() {
-  guarded([&] {
-    if (pages_ == 0) return;
-    file_.sync();
-    sync_folder(path_.parent_path());
-  });
-}
-
 std::shared_ptr<FileHistory> FileHistories::open(const std::string& secret) {
   const std::lock_guard lock(mutex_);
   std::erase_if(open_, [](const auto& one) { return one.second.expired(); });

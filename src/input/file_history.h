@@ -44,7 +44,6 @@ class FileHistory {
   Hash128 read_digest(const InputPiece& piece, const std::function<void()>& check);
   // Has the digests that a reader of these pieces takes with these options remembered. It must outlive both.
   void watch(InputPieces& pieces, LineReaderOptions& options);
-  void sync();
 
  private:
   struct Entry {

@@ -131,7 +131,8 @@ bool FileList::Reader::next() {
 FileSorter::FileSorter(const Path& scratch)
     : by_inode_(scratch, precedes_by_inode), by_path_(scratch, precedes_by_path) {}
 
-void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
+void FileSorter::sift(const std::function<void(const ListedFile&)>& take_first,
+                      const TakeRepeat& take_repeat) {
   ListedFile last;
   std::optional<SeenFiles> alike;
   by_inode_.finish([&](const ListedFile& file) {
@@ -140,9 +141,20 @@ void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
       alike.reset();
     else if (!alike)
       alike.emplace().add(last);
-    if (!alike || alike->add(file)) by_path_.add(file);
+    if (!alike || alike->add(file))
+      take_first(file);
+    else
+      take_repeat(last, file);
     last = file;
   });
+}
+
+void FileSorter::for_each_repeat(const TakeRepeat& take) {
+  sift([](const ListedFile&) {}, take);
+}
+
+void FileSorter::finish(const std::function<void(const ListedFile&)>& take) {
+  sift([&](const ListedFile& file) { by_path_.add(file); }, [](const ListedFile&, const ListedFile&) {});
   std::string last_path;
   by_path_.finish([&](const ListedFile& file) {
     if (file.path != last_path) take(file);

@@ -65,8 +65,13 @@ class FileSorter {
 
   void add(ListedFile file) { by_inode_.add(std::move(file)); }
   void finish(const std::function<void(const ListedFile&)>& take);
+  // In place of `finish`: gives each further name of a file, with the one before it.
+  using TakeRepeat = std::function<void(const ListedFile& earlier, const ListedFile& again)>;
+  void for_each_repeat(const TakeRepeat& take);
 
  private:
+  void sift(const std::function<void(const ListedFile&)>& take_first, const TakeRepeat& take_repeat);
+
   class Pass {
    public:
     using Order = bool (*)(const ListedFile&, const ListedFile&);

@@ -13,40 +13,89 @@
 namespace prefixsort {
 namespace {
 
-constexpr size_t kSamples = 16;
+// They count as sorting bytes.
+constexpr size_t kSamples = 256;
 
-// Each host gives a network file system a device number of its own.
-uint64_t place_of(const ListedFile& file) {
+enum class Reach : uint8_t {
+  kHost,
+  kNetwork,  // each host gives it a device number of its own
+  kUnknown,  // as through FUSE: it may be either, and each mount may make up the numbers of its inodes
+};
+
+Reach reach_of(const ListedFile& file) {
   constexpr uint32_t kLustre = 0x0bd00bd0;
   constexpr uint32_t kGpfs = 0x47504653;
+  constexpr uint32_t kZfs = 0x2fc12fc1;
   constexpr std::array<uint32_t, 6> kNetworked = {NFS_SUPER_MAGIC,  CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC,
                                                   SMB2_SUPER_MAGIC, kLustre,          kGpfs};
+  constexpr std::array<uint32_t, 8> kLocal = {
+      EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+      OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     SQUASHFS_MAGIC,    kZfs};
   struct statfs system{};
-  if (::statfs(file.path.c_str(), &system) == 0 &&
-      std::ranges::count(kNetworked, static_cast<uint32_t>(system.f_type)) > 0)
-    return 0;
-  return checksum(boot_id(), file.device);
+  if (::statfs(file.path.c_str(), &system) != 0) return Reach::kUnknown;
+  const auto type = static_cast<uint32_t>(system.f_type);
+  if (std::ranges::count(kNetworked, type) > 0) return Reach::kNetwork;
+  return std::ranges::count(kLocal, type) > 0 ? Reach::kHost : Reach::kUnknown;
+}
+
+uint64_t hash_with_state(uint64_t name, const ListedFile& file) {
+  return checksum(bytes_of(std::array{name, file.bytes, file.modified_ns, file.changed_ns}));
+}
+
+uint64_t hash_by_path(const ListedFile& file) {
+  std::error_code gone;  // whoever reads it will name the cause
+  return hash_with_state(checksum(std::filesystem::canonical(file.path, gone).native()), file);
+}
+
+// Hosts may each have a store of their own at one path, with files of equal sizes and times.
+uint64_t with_first_bytes(uint64_t hash, const Listing& files, const ListedFile& file) {
+  constexpr uint64_t kFirstBytes = 4096;
+  return checksum(files.open({file}).file.read_at(0, std::min(kFirstBytes, file.bytes)), hash);
+}
+
+template <typename Sorted>
+void keep_least(size_t count, Sorted& sorted, bool& has_all) {
+  for (; sorted.size() > count; has_all = false) sorted.erase(std::prev(sorted.end()));
 }
 
 }  // namespace
 
-void FileSamples::add(size_t pattern, const ListedFile& file) {
-  if (file.bytes == 0) return;
-  const auto [place, is_new] = places_.try_emplace(file.device);
-  if (is_new) place->second = place_of(file);
-  const uint64_t hash = checksum(
-      bytes_of(std::array{place->second, file.inode, file.bytes, file.modified_ns, file.changed_ns}));
-  uint64_t& least = least_by_pattern_.try_emplace(pattern, hash).first->second;
-  least = std::min(least, hash);
-  if (least_.size() == kSamples && hash >= *least_.rbegin()) return;
-  least_.insert(hash);
-  if (least_.size() > kSamples) least_.erase(*least_.rbegin());
-}
+FileSamples take_samples(const Listing& files) {
+  struct Device {
+    Reach reach;
+    uint64_t id;
 
-std::set<uint64_t> FileSamples::hashes() const {
-  std::set<uint64_t> all = least_;
-  for (const auto& [pattern, hash] : least_by_pattern_) all.insert(hash);
-  return all;
+    uint64_t place() const { return reach == Reach::kHost ? id : kAnyPlace; }
+  };
+  std::map<uint64_t, Device> devices;
+  const auto device_of = [&](const ListedFile& file) -> const Device& {
+    const auto [entry, is_new] = devices.try_emplace(file.device);
+    if (is_new) entry->second = {reach_of(file), checksum(boot_id(), file.device)};
+    return entry->second;
+  };
+  FileSamples samples;
+  std::map<uint64_t, ListedFile> by_path;
+  files.for_each([&](const ListedFile& file) {
+    if (file.bytes == 0) return;
+    const Device& device = device_of(file);
+    const uint64_t hash = hash_with_state(file.inode, file);
+    samples.inodes += checksum(bytes_of(hash), device.reach == Reach::kNetwork ? kAnyPlace : device.id);
+    samples.hashes[device.place()].insert(hash);
+    keep_least(kSamples, samples.hashes[device.place()], samples.has_all);
+    if (device.reach != Reach::kUnknown) return;
+    by_path.emplace(hash_by_path(file), file);
+    keep_least(kSamples / 8, by_path, samples.has_all);
+  });
+  keep_least(kSamples / 2, samples.hashes, samples.has_all);
+  for (auto& [place, hashes] : samples.hashes)
+    keep_least(kSamples / samples.hashes.size(), hashes, samples.has_all);
+  for (const ListedFile& file : files.oldest_by_pattern()) {
+    samples.hashes[device_of(file).place()].insert(hash_with_state(file.inode, file));
+    if (device_of(file).reach == Reach::kUnknown) by_path.emplace(hash_by_path(file), file);
+  }
+  for (const auto& [hash, file] : by_path)
+    samples.hashes[kAnyPlace].insert(with_first_bytes(hash, files, file));
+  return samples;
 }
 
 }  // namespace prefixsort

@@ -3,22 +3,23 @@
 #include <map>
 #include <set>
 
-#include "input/file_list.h"
+#include "input/listing.h"
 
 namespace prefixsort {
 
-// A few hashes that tell whether two nodes see the same files, under any names. Each stands for one inode of
-// one host, or of a network file system. They are the least of all, and the least of each pattern, so nodes
-// that share many of their files, or all that one pattern matches, have one in common.
-class FileSamples {
- public:
-  void add(size_t pattern, const ListedFile& file);
-  std::set<uint64_t> hashes() const;
+// The place of files that other hosts may see too, under any device number.
+constexpr uint64_t kAnyPlace = 0;
 
- private:
-  std::map<uint64_t, uint64_t> places_;  // by device
-  std::set<uint64_t> least_;
-  std::map<size_t, uint64_t> least_by_pattern_;
+// Hashes that tell whether two nodes see the same files, under any names. Two that are equal stand for one
+// file if their places are equal, or either is kAnyPlace.
+struct FileSamples {
+  // By place, which is one device of one host: the least hashes, and one of each pattern. Nodes that share
+  // many of their files, or all that a pattern matches, have one in common.
+  std::map<uint64_t, std::set<uint64_t>> hashes;
+  bool has_all = true;
+  uint64_t inodes = 0;  // equal only for the very same files
 };
+
+FileSamples take_samples(const Listing& files);
 
 }  // namespace prefixsort

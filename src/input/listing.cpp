@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "format/fixed_record.h"
 #include "input/file_status.h"
 #include "input/path_list.h"
 #include "input/roots.h"
@@ -61,7 +62,19 @@ bool was_moved_after(const Path& path, uint64_t time_ns) {
   return false;
 }
 
+bool lies_under(const std::set<Path>& paths, std::string_view path) {
+  if (paths.empty()) return false;
+  for (Path step = path; step.has_relative_path(); step = step.parent_path()) {
+    if (paths.contains(step)) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+uint64_t member_hash(const ListedFile& file) {
+  return checksum(file.etag, checksum(file.path, checksum(bytes_of(file.bytes), file.modified_ns)));
+}
 
 struct Listing::State {
   Roots roots;
@@ -70,11 +83,12 @@ struct Listing::State {
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
+  uint64_t members = 0;
   uint64_t changes = 0;
   uint64_t newest_change_ns = 0;
   uint64_t newest_object_ns = 0;
   NameSketch sketch;
-  FileSamples samples;
+  std::vector<ListedFile> oldest_by_pattern;
   std::string unmatched;
   Path scratch;
 
@@ -144,20 +158,24 @@ class Listing::Cursor {
 };
 
 Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots,
-                 const Path& scratch, ListingCutoff cutoff) {
+                 const Path& scratch, const ListingCutoff& cutoff) {
   auto state = std::make_shared<State>(State{Roots(roots), FileList(scratch)});
   state->scratch = scratch;
   FileSorter sorter(scratch);
   for (const std::string& pattern : patterns) {
     bool matched = false;
+    std::optional<ListedFile> oldest;
     const auto add_file = [&](const std::string& path, const struct stat& status) {
       matched = true;
       ListedFile file = listed_file(path, status);
-      if (file.changed_ns > cutoff.files_ns || (cutoff.skips_moved && was_moved_after(path, cutoff.files_ns)))
+      if (file.changed_ns > cutoff.files_ns ||
+          (cutoff.skips_moved && was_moved_after(path, cutoff.files_ns)) || lies_under(cutoff.late, path))
         return;
       state->changes += checksum(path, file.changed_ns);
       state->newest_change_ns = std::max(state->newest_change_ns, file.changed_ns);
-      state->samples.add(&pattern - patterns.data(), file);
+      if (file.bytes > 0 &&
+          (!oldest || std::tie(file.changed_ns, file.path) < std::tie(oldest->changed_ns, oldest->path)))
+        oldest = file;
       sorter.add(std::move(file));
     };
     const auto add_object = [&](const S3Object& object) {
@@ -173,6 +191,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     else
       for_each_match(pattern, state->roots, add_file);
     if (!matched) state->unmatched = pattern;
+    if (oldest) state->oldest_by_pattern.push_back(*oldest);
   }
   ListedFile numbered;
   sorter.finish([&](const ListedFile& file) {
@@ -180,6 +199,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     numbered.position = state->files;
     state->append(numbered);
     state->sketch.add(file);
+    state->members ^= member_hash(file);
   });
   state_ = std::move(state);
 }
@@ -187,11 +207,12 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
 uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
+uint64_t Listing::members() const { return state_->members; }
 uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }
 const NameSketch& Listing::sketch() const { return state_->sketch; }
-const FileSamples& Listing::samples() const { return state_->samples; }
+const std::vector<ListedFile>& Listing::oldest_by_pattern() const { return state_->oldest_by_pattern; }
 const std::string& Listing::unmatched() const { return state_->unmatched; }
 
 std::string Listing::describe() const {

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/file.h"
 #include "input/file_list.h"
-#include "input/file_samples.h"
 #include "input/line_reader.h"
 #include "input/name_sketch.h"
 
@@ -19,7 +19,11 @@ struct ListingCutoff {
   uint64_t objects_ns = UINT64_MAX;  // by their server's
   // So is what lies behind a link that was made, or in a folder that was renamed, after `files_ns`.
   bool skips_moved = false;
+  std::set<Path> late;  // and what lies at or under these
 };
+
+// Of its name, size, and modification time or ETag.
+uint64_t member_hash(const ListedFile& file);
 
 // As InputPiece.
 struct ListedPiece {
@@ -39,18 +43,19 @@ class Listing {
   // outside the roots throws kBadInput; no match at all does not. A million files take a few megabytes of
   // memory at most: the rest goes to a nameless file in `scratch`.
   Listing(const std::vector<std::string>& patterns, const std::vector<Path>& roots, const Path& scratch,
-          ListingCutoff cutoff = {});
+          const ListingCutoff& cutoff = {});
 
   uint64_t files() const;
   uint64_t bytes() const;        // on disk
   uint64_t fingerprint() const;  // of every name, size, and modification time or ETag
+  uint64_t members() const;      // the XOR of every `member_hash`
   uint64_t changes() const;      // of every inode's time of change
   uint64_t newest_change_ns() const;
   uint64_t newest_object_ns() const;
   const NameSketch& sketch() const;
-  const FileSamples& samples() const;
-  std::string describe() const;          // the first few names, and how many more
-  const std::string& unmatched() const;  // a pattern that matches no file, or nothing
+  const std::vector<ListedFile>& oldest_by_pattern() const;  // of the files that have any bytes
+  std::string describe() const;                              // the first few names, and how many more
+  const std::string& unmatched() const;                      // a pattern that matches no file, or nothing
 
   FileList::Reader reader() const;  // valid while the listing lives
   void for_each(const std::function<void(const ListedFile&)>& take) const;

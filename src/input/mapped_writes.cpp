@@ -62,13 +62,14 @@ MappedWrites find_mapped_writes(int descriptor) {
   if (::fstatfs(descriptor, &system) != 0 ||
       (system.f_type != TMPFS_MAGIC && system.f_type != NFS_SUPER_MAGIC))
     return MappedWrites::kShowInTimes;
-  if (has_no_writer(descriptor)) return MappedWrites::kNone;
+  const bool is_tmpfs = system.f_type == TMPFS_MAGIC;
+  const MappedWrites none_seen = is_tmpfs ? MappedWrites::kUnknown : MappedWrites::kNone;
+  if (has_no_writer(descriptor)) return none_seen;
   // Whoever may not lease a file may not look into its owner's processes either.
-  if (errno != EAGAIN)
-    return system.f_type == TMPFS_MAGIC ? MappedWrites::kUnknown : MappedWrites::kShowInTimes;
+  if (errno != EAGAIN) return is_tmpfs ? MappedWrites::kUnknown : MappedWrites::kShowInTimes;
   struct stat status{};
   return ::fstat(descriptor, &status) == 0 && is_mapped_for_writing(status) ? MappedWrites::kFound
-                                                                            : MappedWrites::kNone;
+                                                                            : none_seen;
 }
 
 }  // namespace prefixsort

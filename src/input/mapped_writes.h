@@ -7,9 +7,9 @@ namespace prefixsort {
 
 enum class MappedWrites : uint8_t {
   kShowInTimes,  // or else cannot be looked for
-  kNone,         // for now
+  kNone,         // for now; on NFS, one that is let go is flushed
   kFound,
-  kUnknown,  // on tmpfs, for a file of another user
+  kUnknown,  // on tmpfs, one may come and go unseen, or be another user's
 };
 
 MappedWrites find_mapped_writes(int descriptor);

@@ -1,45 +1,88 @@
 #include "job/file_owners.h"
 
-#include <algorithm>
+#include <set>
 
-#include "base/error.h"
+#include "input/file_samples.h"
 
 namespace prefixsort {
 namespace {
 
-[[noreturn]] void refuse_overlap(const std::string& first, const std::string& second,
-                                 const pb::FileListing& listing) {
-  fail(Fault::kBadInput,
-       "nodes {} and {} would both read some of {}; give each its own files with {{node}}, name one of them "
-       "with --nodes, or use --shared",
-       first, second, listing.names());
+using Comparisons = std::map<NodeId, pb::CompareListings>;
+
+class SampleOwners {
+ public:
+  std::set<NodeId> find(const pb::ListedInput& listed) const {
+    std::set<NodeId> nodes;
+    for (const auto& [place, samples] : listed.places()) {
+      for (const uint64_t hash : samples.hashes()) {
+        for (auto [one, end] = by_hash_.equal_range(hash); one != end; ++one) {
+          const auto [its_place, node] = one->second;
+          if (its_place == place || its_place == kAnyPlace || place == kAnyPlace) nodes.insert(node);
+        }
+      }
+    }
+    return nodes;
+  }
+
+  void add(NodeId node, const pb::ListedInput& listed) {
+    for (const auto& [place, samples] : listed.places()) {
+      for (const uint64_t hash : samples.hashes()) by_hash_.emplace(hash, std::pair(place, node));
+    }
+  }
+
+ private:
+  std::multimap<uint64_t, std::pair<uint64_t, NodeId>> by_hash_;
+};
+
+// What it takes to list the same files again.
+pb::FileListing bare(pb::FileListing listing) {
+  listing.clear_names();
+  listing.clear_sketch();
+  return listing;
+}
+
+// A hash of every file would not fit the byte bound. But nodes that share a place can list each other's.
+void compare_neighbours(const Listings& listings, Comparisons& comparisons) {
+  std::map<uint64_t, std::set<NodeId>> by_place;
+  for (const auto& [node, listed] : listings) {
+    for (const auto& [place, samples] : listed.places()) by_place[place].insert(node);
+  }
+  std::map<NodeId, std::set<NodeId>> by_first;
+  for (const auto& [place, nodes] : by_place) {
+    const auto lacks_samples = [&](NodeId node) { return listings.at(node).lacks_samples(); };
+    if (nodes.size() > 1 && std::ranges::any_of(nodes, lacks_samples))
+      by_first[*nodes.begin()].insert(nodes.begin(), nodes.end());
+  }
+  for (const auto& [first, nodes] : by_first) {
+    for (const NodeId node : nodes) *comparisons[first].add_apart() = bare(listings.at(node).listing());
+  }
 }
 
 }  // namespace
 
-void FileOwners::claim(const std::string& node, pb::ListedInput& listed) {
-  const pb::FileListing& listing = listed.listing();
-  if (listed.samples().empty()) return;
-  if (const auto found = inherited_.find(listing.changes()); found != inherited_.end())
-    refuse_overlap(found->second, node, listing);
-  for (const uint64_t sample : listed.samples()) {
-    const Owner& owner = by_sample_.try_emplace(sample, node, listing.fingerprint()).first->second;
-    if (owner.node == node) continue;
-    const auto has_that_owner = [&](uint64_t one) {
-      return by_sample_.contains(one) && by_sample_.at(one).node == owner.node;
-    };
-    if (owner.fingerprint != listing.fingerprint() || !std::ranges::all_of(listed.samples(), has_that_owner))
-      refuse_overlap(owner.node, node, listing);
+Comparisons give_files_owners(Listings& listings, const Listings& fixed) {
+  Comparisons comparisons;
+  SampleOwners owners;
+  Listings read = fixed;
+  for (const auto& [node, listed] : fixed) owners.add(node, listed);
+  for (auto& [node, listed] : listings) {
+    const std::set<NodeId> earlier = owners.find(listed);
+    if (earlier.empty()) {
+      owners.add(node, read[node] = listed);
+      continue;
+    }
+    // Two nodes list one folder at different times, and a file may arrive in between.
+    for (const NodeId owner : earlier) {
+      if (read.at(owner).listing().inodes() != listed.listing().inodes())
+        *comparisons[owner].add_alike() = bare(listed.listing());
+    }
     pb::ListedInput none;
-    none.mutable_listing()->set_node(listing.node());
-    none.mutable_listing()->set_kept_keys(listing.kept_keys());
+    none.mutable_listing()->set_node(node);
+    none.mutable_listing()->set_kept_keys(listed.listing().kept_keys());
     listed = std::move(none);
-    return;
   }
-}
-
-void FileOwners::inherit(const std::string& node, const pb::FileListing& listing) {
-  inherited_.emplace(listing.changes(), node);
+  compare_neighbours(read, comparisons);
+  return comparisons;
 }
 
 }  // namespace prefixsort

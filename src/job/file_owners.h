@@ -1,29 +1,12 @@
 #pragma once
 
-#include <map>
-#include <string>
-
-#include "protocol/messages.pb.h"
+#include "job/known_files.h"
 
 namespace prefixsort {
 
 // Gives each `--local` file to one node, though several may see it: those of one host, or all that mount it.
-class FileOwners {
- public:
-  // Empties the listing if an earlier node has listed the very same files. Throws kBadInput if that node has
-  // only some of them. A node may claim again.
-  void claim(const std::string& node, pb::ListedInput& listed);
-  // For a listing whose samples went to an earlier leader.
-  void inherit(const std::string& node, const pb::FileListing& listing);
-
- private:
-  struct Owner {
-    std::string node;
-    uint64_t fingerprint = 0;
-  };
-
-  std::map<uint64_t, Owner> by_sample_;
-  std::map<uint64_t, std::string> inherited_;  // by the fingerprint of their times of change
-};
+// Empties each of `listings` that has a sample in common with an earlier one, or with one that is `fixed`.
+// Returns what some nodes must yet confirm, by a ListInput that fails if a file would be read twice or never.
+std::map<NodeId, pb::CompareListings> give_files_owners(Listings& listings, const Listings& fixed = {});
 
 }  // namespace prefixsort

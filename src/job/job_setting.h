@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "job/base.h"
+#include "job/failed_readers.h"
 #include "job/job_budget.h"
 #include "job/job_files.h"
 #include "job/known_files.h"
@@ -46,6 +47,7 @@ struct JobSetting {
   std::optional<Base> base;
   std::optional<pb::Plan> plan;  // once it is stored
   NodePicker picker{world};
+  FailedReaders failed_readers{world};
   uint64_t plan_epoch = 0;            // of the plan that the nodes can fetch; 0 until there is one
   std::vector<NodeCommand> commands;  // to be sent
   std::map<NodeId, int64_t> sort_ms;  // of each node's first sort

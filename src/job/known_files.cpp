@@ -67,20 +67,24 @@ std::vector<pb::FileListing> FileMatcher::guess(const Listings& listings) {
   uint64_t files = 0;
   uint64_t bytes = 0;
   bool has_digests = true;
+  bool has_marks = true;
   bool has_sizes = !has_sum(base_) && count_files(base_) <= most_files_;
   std::string resized;
   for (const auto& [node, listed] : listings) {
     files += listed.recalled().sum().count();
     bytes += listed.recalled().sum().stored_bytes();
     has_digests = has_digests && !listed.recalled().lacks_digests();
+    has_marks = has_marks && (listed.recalled().sum().count() == 0 || listed.recalled().marks().has_known());
     has_sizes = has_sizes && static_cast<uint64_t>(listed.sizes_size()) == listed.listing().files();
     if (resized.empty()) resized = listed.recalled().resized();
   }
   const bool recalls_all = files == sum_.count() && bytes == sum_.stored_bytes();
   why_not_ = resized.empty() ? "one of its files is gone or has changed" : resized + " has changed";
-  if (files > 0 && recalls_all && (has_digests || !has_sizes)) return guess_by_name(listings);
+  if (files > 0 && recalls_all && has_marks && (has_digests || !has_sizes)) return guess_by_name(listings);
   if (has_sizes) return guess_by_content(listings);
-  if (resized.empty()) {
+  if (recalls_all && !has_marks) {
+    why_not_ = kTooScattered;
+  } else if (resized.empty()) {
     why_not_ = fmt::format(
         "nodes find {} of its {} files by name; among so many, files must keep their names and nodes", files,
         sum_.count());

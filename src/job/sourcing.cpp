@@ -138,7 +138,7 @@ void Sourcing::assign(std::vector<bool> covered) {
   for (NodeId node = 0; node < job_.nodes() && splits_.shared(); ++node) {
     if (hangs(node)) {
       hung.insert(node);
-    } else if (job_.picker.usable(node) && !overdue[node]) {
+    } else if (job_.picker.usable(node) && !overdue[node] && !job_.failed_readers.contains(node)) {
       anyone.push_back(node);
     }
   }
@@ -195,6 +195,11 @@ void Sourcing::settle_sort(uint64_t source, const Outcome& outcome) {
   const auto entry = sorts_.extract(source);
   if (!entry) return;  // it was called off
   const Sort& sort = entry.mapped();
+  if (splits_.shared() && outcome.error && outcome.error->fault() == Fault::kBadInput &&
+      !job_.failed_readers.note_sort(origin_of(source), sort.splits)) {
+    job_.disturbed = true;
+    return look_again();
+  }
   job_.note_failure(outcome, origin_of(source), failures_[sort.splits.front()]);
   if (outcome.error) return;
   job_.sort_ms.try_emplace(origin_of(source), job_.now_ms() - sort.started_ms);

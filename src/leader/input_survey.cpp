@@ -26,9 +26,12 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
     if (kind == pb::INPUT_DATASET) fix_datasets();
   }
   for (const uint64_t node : to_ids(record_.local_nodes())) unlisted_.insert(static_cast<NodeId>(node));
+  for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
+  // Samples are not stored, so the nodes that an earlier leader heard are asked for theirs again.
   for (const pb::FileListing& listing : input_.listings()) {
-    unlisted_.erase(listing.node());
-    owners_.inherit(job_.world.nodes.at(listing.node()).name, listing);
+    if (unlisted_.empty() || listing.files() == 0) continue;
+    *fixed_[listing.node()].mutable_listing() = listing;
+    unlisted_.insert(listing.node());
   }
   if (kind != pb::INPUT_SHARED || !input_.listings().empty()) return;
   for (NodeId node = 0; node < record_.nodes(); ++node) unlisted_.insert(node);
@@ -70,11 +73,12 @@ void InputSurvey::advance() {
   leave_hung_digests();
   if (awaits_listings() || !digesting_.empty()) return;
   check_matches();
-  if (job_.failure.empty()) give_files_owners();
   if (!job_.failure.empty()) return;
   if (!local() && !listed_.empty()) unlisted_.clear();
+  const auto is_fixed = [&](NodeId node) { return fixed_.contains(node); };
   // A file may have moved to any node, so none is known until all have listed theirs.
-  if (!listed_.empty() && (unlisted_.empty() || !matcher_)) {
+  if (!listed_.empty() && (unlisted_.empty() || (!matcher_ && std::ranges::none_of(unlisted_, is_fixed)))) {
+    if (!has_owners()) return;
     if (matcher_ && !std::exchange(guessed_, true) && start_digests()) return;
     if (matcher_) input_.set_reuses_files(matcher_->mark_known(listed_));
     if (matcher_ && !input_.reuses_files()) input_.set_files_unused(matcher_->why_not());
@@ -130,20 +134,30 @@ void InputSurvey::ask(NodeId node) {
 
 void InputSurvey::take(NodeId node, const Reply& reply) {
   listing_.erase(node);
-  if (matcher_) job_.budget.charge(reply.body.size());
+  if (matcher_ || local()) job_.budget.charge(reply.body.size());
   if (!local() && (!listed_.empty() || unlisted_.empty())) return;  // another node was quicker
-  if (!reply.error) {
-    listed_[node] = parse<pb::ListedInput>(reply.body);
-    unlisted_.erase(node);
-  } else if (reply.error->fault() == Fault::kUnreachable) {
-    job_.picker.note_failure(node);
-  } else if (!local() && reply.error->fault() != Fault::kBadInput && !machine_failed_) {
-    // It may be the only machine that cannot reach the files, so another one tries.
-    machine_failed_ = true;
-    std::erase_if(unlisted_, [&](NodeId one) { return job_.world.machine(one) == job_.world.machine(node); });
-  } else {
-    job_.failure = reply.error->what();
+  if (reply.error && reply.error->fault() == Fault::kUnreachable) return job_.picker.note_failure(node);
+  if (reply.error) return note_error(node, *reply.error);
+  auto listed = parse<pb::ListedInput>(reply.body);
+  if (!local() && !listed.unmatched().empty()) {
+    return note_error(node, {Fault::kBadInput,
+                             fmt::format("no file matches {}; check the pattern and the nodes' input roots",
+                                         listed.unmatched())});
   }
+  if (fixed_.contains(node)) {
+    *listed.mutable_listing() = fixed_[node].listing();
+    fixed_[node] = std::move(listed);
+  } else {
+    listed_[node] = std::move(listed);
+  }
+  unlisted_.erase(node);
+}
+
+// It may be the only machine that cannot reach shared files, so another one tries.
+void InputSurvey::note_error(NodeId node, const Error& error) {
+  const bool is_final = local() || job_.failed_readers.note_listing(node, error.fault());
+  std::erase_if(unlisted_, [&](NodeId one) { return job_.failed_readers.contains(one); });
+  if (is_final || unlisted_.empty()) job_.failure = error.what();
 }
 
 void InputSurvey::check_matches() {
@@ -154,18 +168,38 @@ void InputSurvey::check_matches() {
     if (pattern.empty()) pattern = listed.unmatched();
     nodes.push_back(job_.world.nodes.at(node).name);
   }
-  if (nodes.empty()) return;
-  job_.failure =
-      local() ? describe_unmatched(pattern, nodes)
-              : fmt::format("no file matches {}; check the pattern and the nodes' input roots", pattern);
+  if (!nodes.empty()) job_.failure = describe_unmatched(pattern, nodes);
 }
 
-void InputSurvey::give_files_owners() {
-  try {
-    for (auto& [node, listed] : listed_) owners_.claim(job_.world.nodes.at(node).name, listed);
-  } catch (const Error& error) {
-    job_.failure = error.what();
+// False while nodes have yet to confirm them.
+bool InputSurvey::has_owners() {
+  if (!unconfirmed_) unconfirmed_ = give_files_owners(listed_, fixed_);
+  for (const auto& [node, listings] : *unconfirmed_) {
+    if (job_.world.up(node) && job_.picker.rested(node)) compare(node, listings);
   }
+  return unconfirmed_->empty();
+}
+
+void InputSurvey::compare(NodeId node, const pb::CompareListings& listings) {
+  pb::Request request;
+  for (const std::string& pattern : inputs_of(record_.spec()))
+    request.mutable_list_input()->add_patterns(pattern);
+  *request.mutable_list_input()->mutable_compare() = listings;
+  const uint64_t price_bytes = request.ByteSizeLong() + PlanBudget::kTaskBytes;
+  if (compared_.insert(node).second)
+    job_.budget.charge(price_bytes);
+  else if (!job_.budget.pay(price_bytes))
+    return;
+  listing_.insert(node);
+  job_.call(node, request, 0, [=, this](const Reply& reply) {
+    listing_.erase(node);
+    if (!reply.error)
+      unconfirmed_->erase(node);
+    else if (reply.error->fault() == Fault::kUnreachable)
+      job_.picker.note_failure(node);
+    else
+      job_.failure = reply.error->what();
+  });
 }
 
 // Returns false if no digests are needed.
@@ -205,12 +239,11 @@ void InputSurvey::digest(NodeId node, const pb::SortSplits& command) {
 }
 
 // Shared files that a node fails to read are read by the one that listed them. After that they stay unknown,
-// and the job compares keys. So it does if that node could not sort either, for not recalling which files are
-// known.
+// and the job compares keys.
 void InputSurvey::digest_elsewhere(NodeId failed, const pb::SortSplits& command) {
   const NodeId lister = command.listing().node();
-  if (!local() && command.listing().has_known() && failed != lister &&
-      job_.world.nodes.at(lister).can_sort() && job_.budget.pay(command.ByteSizeLong()))
+  if (!local() && failed != lister && job_.world.nodes.at(lister).can_sort() &&
+      job_.budget.pay(command.ByteSizeLong()))
     digest(lister, command);
 }
 
@@ -228,6 +261,10 @@ void InputSurvey::leave_hung_digests() {
 void InputSurvey::store() {
   if (matcher_ && !input_.reuses_files()) start_lineage();
   matcher_.reset();
+  unconfirmed_.reset();
+  compared_.clear();
+  fixed_.insert(listed_.begin(), listed_.end());
+  if (unlisted_.empty()) fixed_.clear();
   uint64_t files = 0;
   for (const auto& [node, listed] : std::exchange(listed_, {})) {
     *input_.add_listings() = listed.listing();

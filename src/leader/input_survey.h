@@ -23,8 +23,10 @@ class InputSurvey {
   void fix_datasets();
   void ask(NodeId node);
   void take(NodeId node, const Reply& reply);
+  void note_error(NodeId node, const Error& error);
   void check_matches();
-  void give_files_owners();
+  bool has_owners();
+  void compare(NodeId node, const pb::CompareListings& listings);
   bool start_digests();
   void digest(NodeId node, const pb::SortSplits& command);
   void digest_elsewhere(NodeId failed, const pb::SortSplits& command);
@@ -40,13 +42,14 @@ class InputSurvey {
   uint64_t generation_ = 1;
   std::set<NodeId> unlisted_;  // for shared files, any one of these will do
   std::set<NodeId> asked_;
+  std::set<NodeId> compared_;
   Listings listed_;  // and not yet stored
-  FileOwners owners_;
+  Listings fixed_;   // stored, and kept for their samples while other nodes have yet to list
+  std::optional<std::map<NodeId, pb::CompareListings>> unconfirmed_;  // of `listed_`
   bool guessed_ = false;
   std::set<NodeId> listing_;                                         // whose calls are open
   std::map<uint64_t, std::pair<NodeId, pb::SortSplits>> digesting_;  // the calls that are waited for
   uint64_t last_digest_ = 0;
-  bool machine_failed_ = false;  // to list shared files
 };
 
 }  // namespace prefixsort

@@ -11,6 +11,8 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
 // The files that a job fixed as its input, but for the known ones. Throws kBadInput, naming them, if they are
 // no longer as they were.
 Listing list_new_files(NodeContext& node, uint64_t job, const pb::SortSplits& command);
+// For a node that has read its share. Throws kBadInput if a shared file on tmpfs has other bytes than it had.
+void check_tmpfs_contents(NodeContext& node, const pb::SortSplits& command, const Task& task);
 
 // Those of a listing that a command names. A node's own files are a single split.
 struct Shares {

@@ -170,10 +170,13 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
   const ListedPieces pieces = files.pieces(shares, count);
   while (const std::optional<ListedPiece> piece = pieces())
     metadata.set_files(metadata.files() + (piece->begin == 0 ? 1 : 0));
+  const auto vouch = [&](const Totals&) {
+    files.check_unchanged(shares, count);
+    check_tmpfs_contents(node, command, task);
+  };
   const auto sort = [&](const KeptHashes* kept) {
-    sort_pieces(
-        node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
-        metadata, [&](const Totals&) { files.check_unchanged(shares, count); }, kept);
+    sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
+                metadata, vouch, kept);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });

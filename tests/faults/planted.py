@@ -31,7 +31,7 @@ BUGS = {
     "commit-without-asking": ("leader/job_run.cpp", {"    confirm();": "commit(*scheduler);"}),
     "prefix-sum-ignores-boundaries": ("job/tally.cpp", {"lengthen(first, lcp);": ""}),
     "removal-is-forgotten": ("leader/table_changes.cpp", {".put_table(name, {})": ""}),
-    "input-is-not-fixed": ("node/input_files.cpp", {"(is_as_fixed(now))": "(true)"}),
+    "input-is-not-fixed": ("node/fixed_listing.cpp", {"is_as_fixed(now, fixed))": "true)"}),
     "jobs-overtake": ("leader/job_queue.cpp", {"table_of(other) == table_of(record)": "false"}),
     "rollback-acts-twice": ("leader/table_changes.cpp", {"  seen.add_requests(request);": ""}),
     "mirrored-version-goes": ("job/versions.cpp", {"wants_mirrored = true": "wants_mirrored = false"}),

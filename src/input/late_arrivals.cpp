@@ -1,0 +1,89 @@
+// A listing's members are the XOR of its files' hashes. So the suspects that make up the difference between
+// two listings are the solution of 64 linear equations over single bits.
+#include "input/late_arrivals.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "s3/url.h"
+
+namespace prefixsort {
+namespace {
+
+constexpr size_t kMostSuspects = 56;  // with fewer unknowns than equations, a solution is seldom chance
+constexpr size_t kMostNoted = 8192;
+constexpr uint64_t kLongestTickNs = 10'000'000;
+
+struct Suspect {
+  Path path;
+  bool is_file = false;
+  uint64_t changed_ns = 0;
+  uint64_t members = 0;
+};
+
+ListedFile status_of(const Path& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 ? listed_file({}, status) : ListedFile();
+}
+
+// Whatever arrives gets a new time of change, and its folder a new time of modification.
+std::optional<Suspect> nearest_suspect(const Path& file, uint64_t since_ns) {
+  ListedFile own = status_of(file);
+  for (Path step = file; step.has_relative_path(); step = step.parent_path()) {
+    ListedFile folder = status_of(step.parent_path());
+    if (own.changed_ns > since_ns && folder.modified_ns > since_ns)
+      return Suspect{step, step == file, own.changed_ns};
+    own = std::move(folder);
+  }
+  return std::nullopt;
+}
+
+// Folders come first, and then the newest.
+std::vector<Suspect> list_suspects(const Listing& files, uint64_t since_ns) {
+  std::map<Path, Suspect> by_path;
+  files.for_each([&](const ListedFile& file) {
+    const auto suspect = is_s3_url(file.path) ? std::nullopt : nearest_suspect(file.path, since_ns);
+    if (suspect && (by_path.size() < kMostNoted || by_path.contains(suspect->path)))
+      by_path.try_emplace(suspect->path, *suspect).first->second.members ^= member_hash(file);
+  });
+  std::vector<Suspect> suspects;
+  suspects.reserve(by_path.size());
+  for (auto& [path, suspect] : by_path) suspects.push_back(std::move(suspect));
+  std::ranges::sort(suspects, {}, [](const Suspect& one) { return std::pair(one.is_file, ~one.changed_ns); });
+  suspects.resize(std::min(suspects.size(), kMostSuspects));
+  return suspects;
+}
+
+struct Combination {
+  uint64_t members = 0;
+  uint64_t suspects = 0;  // a bit each
+};
+
+// Clears the highest bit of each row of the basis.
+Combination reduce(Combination one, const std::vector<Combination>& basis) {
+  for (const Combination& row : basis) {
+    if ((one.members ^ row.members) < one.members)
+      one = {one.members ^ row.members, one.suspects ^ row.suspects};
+  }
+  return one;
+}
+
+}  // namespace
+
+std::set<Path> find_late_arrivals(const Listing& files, uint64_t members, uint64_t began_ns) {
+  const std::vector<Suspect> suspects = list_suspects(files, began_ns - kLongestTickNs);
+  std::vector<Combination> basis;
+  basis.reserve(suspects.size());
+  for (size_t at = 0; at < suspects.size(); ++at)
+    basis.push_back(reduce({suspects[at].members, uint64_t{1} << at}, basis));
+  const Combination solution = reduce({files.members() ^ members}, basis);
+  std::set<Path> late;
+  for (size_t at = 0; at < suspects.size() && solution.members == 0; ++at) {
+    if (((solution.suspects >> at) & 1U) != 0) late.insert(suspects[at].path);
+  }
+  return late;
+}
+
+}  // namespace prefixsort

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "node/fixed_listing.h"
+
+namespace prefixsort {
+
+// Confirms that each `--local` file of these listings is read once, as job/file_owners.h asks. Throws
+// kBadInput, naming the nodes, if not.
+void compare_listings(NodeContext& node, const FileLister::Patterns& patterns,
+                      const pb::CompareListings& listings);
+
+}  // namespace prefixsort
