@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/block_cache.h"
+#include "base/disk_call.h"
 #include "base/log.h"
 #include "exchange/training.h"
 #include "load/load_local.h"
@@ -270,7 +271,13 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
       answer_inventory(call, request->get_inventory());
       return true;
     case pb::Request::kListInput:
-      answer_on(sampling_, call, [=, this] { return list_input(context_, job, request->list_input()); });
+      answer_on(listing_, call, [=, this] {
+        // Listings of a mount that hangs must not use up the threads.
+        std::optional<Workers::Waiting> waiting;
+        if (hang_watch().hangs(Storage::kListing)) waiting.emplace();
+        DiskCall::only_list_on_this_thread();
+        return list_input(context_, job, request->list_input());
+      });
       return true;
     case pb::Request::kSortSplits:
       answer_on(sorting_, call, [=, this, task = context_.tasks.add(job, request->sort_splits().source())] {
@@ -404,6 +411,7 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
           hint.set_obstacle(obstacle->what());
           hint.set_disk_obstacle(obstacle->fault() == Fault::kDisk);
         }
+        if (const auto hangs = own_hangs()) *hint.mutable_hangs() = *hangs;
         return hint;
       });
       return true;

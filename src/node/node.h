@@ -67,6 +67,7 @@ class Node {
   Workers ranges_{context_.limits.ranges_at_once, kJobNiceness + 10};
   Workers copies_{context_.limits.ranges_at_once, kJobNiceness};
   Workers sampling_{kJobsAtOnce + 1, kJobNiceness};  // waits for its children's samples
+  Workers listing_{kJobsAtOnce + 1, kJobNiceness};
   Workers training_{1, kJobNiceness};
   Workers serving_{context_.limits.serving_threads, kJobNiceness, Rank::kServing};
   Workers syncing_{3, 0, Rank::kSyncing};  // needs the plan to unpack a recovery file
