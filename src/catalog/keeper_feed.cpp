@@ -20,6 +20,8 @@ constexpr milliseconds kWatchersGap{100};
 constexpr milliseconds kLeaseCheckGap{25};
 // After a quorum, the others get a moment: each further copy is one more that may be lost.
 constexpr milliseconds kGrace{50};
+// An answer that came after a report's last write would be in no record. See leader/closing.h.
+constexpr milliseconds kBookkeepingGrace{250};
 constexpr int64_t kOutOfReachMs = 10000;
 constexpr size_t kRecentBytes = size_t{1} << 20;
 constexpr size_t kRecentWrites = 256;
@@ -105,7 +107,8 @@ void KeeperFeed::await_quorum() {
     changed_.wait_for(lock, kLeaseCheckGap);
   }
   const auto is_awaited = [&](const Follower& follower) { return follower.answers && !is_level(follower); };
-  changed_.wait_for(lock, kGrace, [&] { return followers_where(is_awaited).empty(); });
+  changed_.wait_for(lock, charge_.bookkeeping ? kBookkeepingGrace : kGrace,
+                    [&] { return followers_where(is_awaited).empty(); });
   for (auto& [keeper, follower] : followers_) follower.answers = is_level(follower);
   charge_ = {};
 }
