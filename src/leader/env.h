@@ -31,6 +31,10 @@ class LeaderEnv {
   // The leader holds so much now, which its node must do without.
   virtual void take_memory(uint64_t bytes) = 0;
 
+  // The answer to a heartbeat names the nodes that have long been away, so that a successor need not wait for
+  // them. It is read on any thread.
+  virtual void set_heartbeat_answer(std::string /*id_set*/) {}
+  virtual std::string heartbeat_answer() const { return {}; }
   virtual void write_log(std::string_view event, std::string_view message) = 0;
   template <typename... Args>
   void log(std::string_view event, fmt::format_string<Args...> format, Args&&... args) {
@@ -39,6 +43,7 @@ class LeaderEnv {
 
   NodeId self = kNoNode;
   NodeId silent_leader = kNoNode;              // the last one, if it has not been heard from for seconds
+  std::vector<uint64_t> long_absent;           // as the last leader said, ascending
   std::shared_ptr<const ClusterFile> cluster;  // replaced only between two steps of the leader
   std::string catalog_lineage;                 // see Catalog::Term::lineage
   // Tests also cut ranges that the planner never would.

@@ -8,6 +8,7 @@ namespace prefixsort {
 NodeEnv::NodeEnv(LeaderHost host, std::string lineage) : host_(std::move(host)) {
   self = host_.self;
   silent_leader = host_.silent_leader;
+  long_absent = host_.long_absent;
   catalog_lineage = std::move(lineage);
   follow_cluster();
 }
@@ -19,6 +20,16 @@ int64_t NodeEnv::unix_ms() const { return prefixsort::unix_ms(); }
 void NodeEnv::take_memory(uint64_t bytes) {
   const auto held_bytes = static_cast<int64_t>(bytes);
   host_.buffers.free_bytes -= held_bytes - std::exchange(taken_bytes_, held_bytes);
+}
+
+void NodeEnv::set_heartbeat_answer(std::string id_set) {
+  const std::scoped_lock lock(answer_mutex_);
+  heartbeat_answer_ = std::move(id_set);
+}
+
+std::string NodeEnv::heartbeat_answer() const {
+  const std::scoped_lock lock(answer_mutex_);
+  return heartbeat_answer_;
 }
 
 void NodeEnv::write_log(std::string_view event, std::string_view message) {

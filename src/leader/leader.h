@@ -19,6 +19,7 @@ struct LeaderHost {
   std::function<void(uint64_t job, uint64_t epoch, const std::string& plan)> share_plan;
   std::function<uint64_t(uint64_t job)> held_plan_epoch;
   NodeId silent_leader = kNoNode;
+  Ids long_absent{};
   SpillBudget& buffers;  // that give up what the leader holds
 };
 
@@ -43,10 +44,14 @@ class NodeEnv : public LeaderEnv {
   }
   uint64_t held_plan_epoch(uint64_t job) override { return host_.held_plan_epoch(job); }
   void take_memory(uint64_t bytes) override;
+  void set_heartbeat_answer(std::string id_set) override;
+  std::string heartbeat_answer() const override;
   void write_log(std::string_view event, std::string_view message) override;
 
  private:
   LeaderHost host_;
+  mutable std::mutex answer_mutex_;
+  std::string heartbeat_answer_;
   int64_t taken_bytes_ = 0;
 };
 

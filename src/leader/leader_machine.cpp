@@ -14,7 +14,7 @@ LeaderMachine::LeaderMachine(LeaderEnv& env, std::unique_ptr<Catalog::Term> term
 
 void LeaderMachine::deliver(pb::Request request, const std::shared_ptr<Incoming>& call) {
   if (request.has_heartbeat()) {
-    call->answer({});
+    call->answer(context_.host.heartbeat_answer());
     mailbox_->post_quietly(
         [this, from = call->from, beat = request.heartbeat(), at_ms = context_.host.steady_ms()] {
           context_.registry.hear(from, beat, at_ms);

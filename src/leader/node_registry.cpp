@@ -126,10 +126,29 @@ void NodeRegistry::call_roll() {
   }
 }
 
+void NodeRegistry::name_long_absent() {
+  // A leader whose own link fails is out of office sooner.
+  constexpr int64_t kLongMs = 5000;
+  const int64_t listened_ms = liveness_.listened_ms();
+  Ids nodes;
+  for (NodeId node = 0; node < members_.size(); ++node) {
+    std::optional<int64_t>& up_ms = members_[node].up_ms;
+    if (world_.up(node)) up_ms = listened_ms;
+    const bool was_before = !up_ms && std::ranges::binary_search(env_.long_absent, node);
+    if (!world_.nodes[node].drained && (was_before || listened_ms - up_ms.value_or(0) >= kLongMs))
+      nodes.push_back(node);
+  }
+  env_.set_heartbeat_answer(nodes.empty() ? "" : to_id_set(nodes).SerializeAsString());
+}
+
 void NodeRegistry::tick(int64_t now_ms) {
   liveness_.judge(now_ms, [this](NodeId node) { return world_.up(node) || inventories_.asking(node); });
   call_roll();
+  const int64_t listened_ms = liveness_.listened_ms();
+  // Those that the last leader had given up get only the time of one roll call.
+  const bool is_roll_called = listened_ms > heartbeat_ms(members_.size());
   std::set<uint32_t> absent_machines;
+  complete_ = true;
   size_t unanswered = 0;
   for (NodeId node = 0; node < members_.size(); ++node) {
     NodeView& view = world_.nodes[node];
@@ -142,18 +161,22 @@ void NodeRegistry::tick(int64_t now_ms) {
     if (view.up && env_.unreached_ms(node) > liveness_.limit_ms(node)) lose(node, "calls do not reach it");
     view.overdue = liveness_.overdue(node);
     view.erratic = liveness_.erratic(node);
-    if (!view.up && !view.drained) absent_machines.insert(view.machine);
+    if (!view.up && !view.drained) {
+      complete_ = false;
+      if (!is_roll_called || !std::ranges::binary_search(env_.long_absent, node))
+        absent_machines.insert(view.machine);
+    }
     unanswered += !view.up && inventories_.asking(node) ? 1 : 0;
   }
-  complete_ = absent_machines.empty();
-  const int64_t listened_ms = liveness_.listened_ms();
+  name_long_absent();
   // One absent machine is to be expected: it is why there is a new leader.
-  const bool as_expected = absent_machines == std::set{world_.machine(env_.silent_leader)} ||
+  const bool as_expected = absent_machines.empty() ||
+                           absent_machines == std::set{world_.machine(env_.silent_leader)} ||
                            (absent_machines.size() == 1 && listened_ms > 3 * heartbeat_ms(members_.size()));
   // If many have yet to answer, this node is probably behind with their connections.
   const bool gathered = listened_ms - gathering_ms_ > kGatheringMs && 8 * unanswered <= members_.size();
-  assembled_ = assembled_ || complete_ || as_expected || gathered ||
-               listened_ms > silence_limit_ms(members_.size()) * 3 / 2;
+  assembled_ =
+      assembled_ || as_expected || gathered || listened_ms > silence_limit_ms(members_.size()) * 3 / 2;
 }
 
 void NodeRegistry::lose(NodeId node, std::string_view why) {

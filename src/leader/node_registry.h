@@ -60,7 +60,8 @@ class NodeRegistry {
  private:
   struct Member {
     pb::Heartbeat heartbeat;
-    int64_t disk_sound_ms = 0;  // when it last said so
+    std::optional<int64_t> up_ms;  // how long the leader had listened when it was last up
+    int64_t disk_sound_ms = 0;     // when it last said so
   };
   // A task that would wait for ever for another node that is paused.
   struct Dependent {
@@ -75,6 +76,7 @@ class NodeRegistry {
   void take_outcome(NodeId owner, const pb::RangeOutcome& range, Outcome& outcome, std::set<NodeId>& changed);
   void admit(NodeId node, const pb::Inventory& inventory, int64_t asked_ms);
   void call_roll();
+  void name_long_absent();
   void tell_dependents(NodeId lost);
 
   LeaderEnv& env_;

@@ -131,6 +131,18 @@ TEST_F(NodeRegistryTest, ANewLeaderWaitsForAllButTheSilentOldOne) {
   EXPECT_TRUE(registry_->assembled());
 }
 
+TEST_F(NodeRegistryTest, ANewLeaderHardlyWaitsForANodeThatHasLongBeenAway) {
+  env_->long_absent = {refusing_ = 2};
+  pass(200, {0, 1});
+  EXPECT_FALSE(registry_->assembled());
+  pass(500, {0, 1});
+  EXPECT_TRUE(registry_->assembled());
+  EXPECT_FALSE(registry_->complete());
+  EXPECT_EQ(to_ids(parse<pb::IdSet>(env_->heartbeat_answer())), Ids{2});
+  pass(5000, {0, 1});
+  EXPECT_EQ(to_ids(parse<pb::IdSet>(env_->heartbeat_answer())), (Ids{2, 3}));
+}
+
 TEST_F(NodeRegistryTest, OneLateNodeIsNoSignOfTheLeadersOwnLink) {
   pass(100, {0, 1, 2, 3});
   pass(1500, {0, 1, 2});

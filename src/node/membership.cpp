@@ -125,6 +125,8 @@ void Membership::send_heartbeat() {
                        if (leader != leader_) return;
                        answered_ms_ = reply.error ? 0 : sent_ms;
                        if (!reply.error || reply.error->fault() != Fault::kUnreachable) heard_ms_ = sent_ms;
+                       const std::lock_guard lock(answer_mutex_);
+                       if (!reply.error) heartbeat_answer_ = reply.body;
                      });
 }
 
@@ -204,12 +206,16 @@ bool Membership::campaign(int64_t silence_ms) {
     return false;
   }
   const bool silent = last_leader_ != node_.self.node && steady_ms() - heard_ms_ > silence_ms;
+  std::unique_lock lock(answer_mutex_);
+  const Ids long_absent = to_ids(parse<pb::IdSet>(heartbeat_answer_));
+  lock.unlock();
   LeaderHost host{.self = node_.self.node,
                   .network = node_.network,
                   .cluster = node_.cluster,
                   .share_plan = std::bind_front(&Plans::put, &node_.plans),
                   .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
                   .silent_leader = silent ? last_leader_ : departed_.load(),
+                  .long_absent = long_absent,
                   .buffers = node_.buffers};
   replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
   return true;

@@ -69,6 +69,8 @@ class Membership {
   int64_t next_campaign_ms_ = 0;
   int64_t next_secrets_check_ms_ = 0;
   bool reads_secrets_ = true;
+  std::mutex answer_mutex_;
+  std::string heartbeat_answer_;  // the last; see LeaderEnv
   std::mutex mutex_;
   std::unique_ptr<Leader> own_leader_;
 };
