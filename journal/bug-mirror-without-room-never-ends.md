@@ -9,8 +9,10 @@ Found by a later tester, a model.
 **The fix.** The repairer keeps the last refusal by a disk until some copy succeeds, and shows it unless a copy is running that has been refused fewer than three times. `job status` gives it as what the mirror waits for.
 `job wait --mirrored` and `cluster drain` fail with it once they have seen it for 45 s, which outlasts the freeing of a table that was just removed. The leader keeps trying, so the mirror ends once there is room.
 
+A merge or later night on such a table waited for its mirror for ever too, at "exchanging". It now fails with that error after 30 s.
+
 **Not done.** Making room. Every run has keys of every range, so none can go until the last range is mirrored.
 
-**Tests.** The cases `mirror-without-room-never-ends` and `drain-without-room-never-ends`.
+**Tests.** The cases `mirror-without-room-never-ends`, `night-on-unmirrored-base` and `drain-without-room-never-ends`.
 
 **Cost.** `TableSummary` has a new field. The retries still use the links, with a rest of 6.4 s for each disk that refuses.

@@ -87,6 +87,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.nodes());
   received_.resize(job_.nodes());
   health_.update();
+  if (!job_.base || job_.base->disk_error().empty()) base_had_room_ms_ = job_.now_ms();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   // If the commit waits long for a few disks, recovery files take the place of their runs.
@@ -210,6 +211,7 @@ bool Scheduler::secure(uint32_t number, uint64_t attempt, const Assessment& stat
     const bool is_delta = job_.files.attempts.at(attempt).metadata.has_parent();
     const NodeId target = is_delta && ranges_[number].failures < 10 ? base_partner(number, state.node)
                                                                     : job_.picker.mirror_target(state.node);
+    if (target == kNoNode && is_delta) fail_if_base_has_no_room();
     if (target == kNoNode) return false;
     start(copy_command(file_name(job_.record.id(), pb::KIND_SEGMENT, attempt), state.node, target,
                        is_delta ? Counter::kReplication : Counter::kMirror),

@@ -101,6 +101,7 @@ class Scheduler {
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   void check_base(uint32_t number);
   void fail_if_base_is_lost(uint32_t base_range);
+  void fail_if_base_has_no_room();
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
   void add_base(uint32_t number, NodeId owner, pb::RunRange& run) const;
@@ -127,8 +128,9 @@ class Scheduler {
   std::vector<Held> held_;  // by node
   int64_t next_listing_ms_ = 0;
   uint64_t base_keys_ = 0;
-  unsigned stalls_ = 0;        // of updates, for want of bytes
-  bool base_is_away_ = false;  // a pending range has had to wait for a holder in this turn
+  unsigned stalls_ = 0;                       // of updates, for want of bytes
+  bool base_is_away_ = false;                 // a pending range has had to wait for a holder in this turn
+  int64_t base_had_room_ms_ = job_.now_ms();  // when its mirror last was not held up by disks
   CopyChecks checks_{job_.world};
   std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
   std::set<uint32_t> to_review_;

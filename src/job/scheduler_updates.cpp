@@ -74,6 +74,13 @@ void Scheduler::fail_if_base_is_lost(uint32_t base_range) {
       describe(name));
 }
 
+// It waits as long as a table that was just removed may take to free its space.
+void Scheduler::fail_if_base_has_no_room() {
+  if (!job_.base || job_.now_ms() - base_had_room_ms_ <= kPinMs) return;
+  job_.failure = fmt::format("it builds on the table's current version, which cannot be mirrored: {}",
+                             job_.base->disk_error());
+}
+
 std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {
   std::map<uint32_t, pb::FileName> segments;
   for (uint32_t number = 0; number < ranges_.size(); ++number) {
