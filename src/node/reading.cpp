@@ -71,6 +71,7 @@ std::string read_blocks(NodeContext& node, const pb::ReadBlocks& request) {
   if (request.name().kind() != pb::KIND_SEGMENT) fail(Fault::kUsage, "only segments can be read");
   if (request.has_digest()) node.store.expect(request.name(), request.digest());
   return node.store.check_on_failure(request.name(), [&] {
+    node.store.prove(request.name());
     const Segment segment = node.store.open_segment(request.name());
     const size_t max_bytes = std::clamp<size_t>(request.max_bytes(), 1, node.limits.page_bytes);
     // A look-up's few keys are a hundredth of their block, and may have to cross a full link.
@@ -103,10 +104,10 @@ pb::KeyPage read_keys(NodeContext& node, const pb::ReadKeys& request) {
   if (name.kind() != pb::KIND_SOURCE && name.kind() != pb::KIND_RECOVERY && name.kind() != pb::KIND_SEGMENT)
     fail(Fault::kUsage, "that kind of file is not read by key");
   if (request.has_digest()) node.store.expect(name, request.digest());
-  node.store.prove_runs(name);
   const Bounds bounds = Bounds::of_message(request.bounds());
   const size_t max_bytes = std::min<size_t>(request.max_bytes(), node.limits.page_bytes);
   return node.store.check_on_failure(name, [&] {
+    node.store.prove(name);
     if (name.kind() == pb::KIND_SOURCE)
       return fill_page(SliceCursor(node.store.open_runs(name), bounds), request, max_bytes);
     return fill_page(SegmentCursor(node.store.open_segment(name), bounds), request, max_bytes);

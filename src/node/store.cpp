@@ -243,7 +243,7 @@ Segment Store::open_segment(const pb::FileName& name) const {
     if (std::ranges::count(opened, stored) > 0) fail_on_other_keys(path_of(*stored));
     return File::open(path_of(*opened.emplace_back(stored)));
   };
-  return {name, open_layer, [&](const pb::FileInfo& found) {
+  return {published_name(name), open_layer, [&](const pb::FileInfo& found) {
             if (!have_same_keys(found, opened.back()->info)) fail_on_other_keys(path_of(*opened.back()));
           }};
 }

@@ -98,8 +98,9 @@ class Store {
   void restore_name(const pb::FileName& found_as, const pb::FileName& name, uint64_t digest);
   // Throws kCorrupt if the file is listed with another digest.
   void expect(const pb::FileName& name, uint64_t digest) const;
-  // Checks a source of release 0.6.0 or before, unless it has passed since the start.
-  void prove_runs(const pb::FileName& source);
+  // Up to release 0.6.0, a source had no digest of its runs, nor a delta of its layer. This adds up their
+  // keys instead, once after each start. Throws kCorrupt.
+  void prove(const pb::FileName& name);
   // Lists the folders. It checks the files that have gone or changed size, and takes those that someone has
   // put back.
   void rescan();
@@ -169,6 +170,8 @@ class Store {
   Content examine(const Stored& stored, std::vector<File> files) const;  // throws kCorrupt
   Finding find_damage(const FileKey& key) const;
   std::optional<Error> scrub(const FileKey& key);  // returns its damage
+  std::optional<Stored> lowest_unproven(const pb::FileName& name) const;
+  void prove_layer(const Stored& delta);
   void give_up(const pb::FileName& source, std::string_view event, const Error& error);
 
   // These need any one of the three mutexes.

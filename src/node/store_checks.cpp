@@ -117,16 +117,59 @@ void Store::check(const pb::FileName& name) {
   }
   if (const Stored* top = find(key); top != nullptr && !top->is_readable)
     fail(Fault::kCorrupt, "{} has been set aside", path_of(*top).string());
+  lock.unlock();
+  prove(name);
 }
 
-void Store::prove_runs(const pb::FileName& source) {
-  const auto is_due = [&] {
-    const std::lock_guard lock(mutex_);
-    return listed(source).has_unproven_runs();
-  };
-  if (!is_due()) return;
-  const std::lock_guard turn(proving_);
-  if (is_due()) check(source);
+// A parent that some version names is held to the catalogue's digest.
+std::optional<Store::Stored> Store::lowest_unproven(const pb::FileName& name) const {
+  const std::lock_guard lock(mutex_);
+  const Stored* lowest = nullptr;
+  for (const Stored* file = find_listed(name); file != nullptr; file = find(file->parent())) {
+    const Stored* parent = find(file->parent());
+    const bool has_unproven_layer =
+        parent != nullptr && parent->is_removed && !file->info.segment().has_parent_digest();
+    if (file->is_readable && (has_unproven_layer || file->has_unproven_runs())) lowest = file;
+  }
+  return lowest != nullptr ? std::optional(*lowest) : std::nullopt;
+}
+
+void Store::prove(const pb::FileName& name) {
+  while (lowest_unproven(name)) {
+    const std::lock_guard turn(proving_);
+    const std::optional<Stored> file = lowest_unproven(name);
+    if (!file) return;
+    if (file->parent()) {
+      prove_layer(*file);
+    } else if (const std::optional<Error> damage = scrub(file->key())) {
+      throw Error(*damage);
+    }
+  }
+}
+
+void Store::prove_layer(const Stored& delta) {
+  const Segment segment = open_segment(to_name(delta.listed_as));
+  if (segment.parent() == nullptr) {  // it has just been replaced
+    scrub(delta.key());
+    return;
+  }
+  Totals totals;
+  for (SegmentCursor keys(segment); keys.next();) totals.add(keys.entry().key, keys.entry().count);
+  const uint64_t parent_digest = segment.parent()->metadata().kept().digest();
+
+  const std::lock_guard lock(changing_);
+  const Stored* now = find(delta.key());
+  if (now == nullptr || now->version != delta.version) return;
+  Stored judged = *now;
+  if (totals == to_totals(segment.metadata().kept())) {
+    judged.info.mutable_segment()->set_parent_digest(parent_digest);
+    return put(std::move(judged));
+  }
+  judged.wrong_parent = parent_digest;
+  put_unasked(std::move(judged));
+  const std::string what = fmt::format("{} was not made from the layer below it", path_of(delta).string());
+  log("file_damaged", "{}", what);
+  throw Error(Fault::kCorrupt, what);
 }
 
 void Store::set_aside(const FileKey& key) {

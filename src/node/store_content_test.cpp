@@ -100,6 +100,28 @@ TEST_F(StoreContentTest, ADeltaDoesNotRestOnAnotherLayerOrOnItself) {
   EXPECT_THROW(store_.reads_right(2), Error);
 }
 
+TEST_F(StoreContentTest, ADeltaWithoutItsParentsDigestDoesNotRestOnAsManyOtherKeys) {
+  store_.add_stranger(1);
+  copy_file(path_of(1), backup());
+  store_.remove(name_of(1));
+  store_.add_whole(1);
+  store_.add_delta(2);
+  store_.add_delta(3);
+  store_.remove(name_of(1));
+  store_.remove(name_of(2));
+  const Path layer = path_of(1, "layer-51-0");
+  const std::string right = read_file(layer);
+  copy_file(backup(), layer, fs::copy_options::overwrite_existing);
+  store_.restart();
+  EXPECT_THROW(store_->prove(name_of(3)), Error);
+  ASSERT_EQ(set_aside(), 1U);
+
+  write_file(layer, right);
+  store_->scrub(as_kind(name_of(1), pb::KIND_LAYER));
+  store_->check(name_of(3));
+  EXPECT_TRUE(store_.reads_right(3));
+}
+
 TEST_F(StoreContentTest, ASourceHasOnlyItsOwnNameAndRuns) {
   add_source(1, "key");
   add_source(2, "another key");
@@ -125,9 +147,9 @@ TEST_F(StoreContentTest, RunsWithoutDigestsAreHeldToTheTotalsOfTheirSource) {
   for (const uint64_t id : {1, 2, 3}) add_source(id, fmt::format("day {}", id));
   exchange(path_of(9, "run-1-0"), path_of(9, "run-2-0"));
   store_.restart();
-  EXPECT_THROW(store_->prove_runs(file_name(9, pb::KIND_SOURCE, 1)), Error);
+  EXPECT_THROW(store_->prove(file_name(9, pb::KIND_SOURCE, 1)), Error);
   EXPECT_THROW(store_->check(file_name(9, pb::KIND_SOURCE, 2)), Error);
-  store_->prove_runs(file_name(9, pb::KIND_SOURCE, 3));
+  store_->prove(file_name(9, pb::KIND_SOURCE, 3));
   EXPECT_EQ(set_aside(), 2U);
 }
 

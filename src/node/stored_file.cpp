@@ -106,8 +106,8 @@ void RunsMark::add(const KeyFile& run) {
 
 // A sifted source's runs have only some of its keys, and are never a copy.
 bool Content::has_unproven_runs() const {
-  return info.source().input().has_totals() && !info.source().has_sifted() && runs.digest == 0 &&
-         !are_runs_read;
+  return info.source().durable() && info.source().input().has_totals() && !info.source().has_sifted() &&
+         runs.digest == 0 && !are_runs_read;
 }
 
 bool Content::has_form_of(const Content& other) const {
@@ -117,7 +117,7 @@ bool Content::has_form_of(const Content& other) const {
 
 bool Content::fits(const pb::FileInfo& parent) const {
   const pb::Totals& kept = parent.segment().kept();
-  return kept.keys() == parent_keys &&
+  return kept.keys() == parent_keys && wrong_parent != kept.digest() &&
          (!info.segment().has_parent_digest() || info.segment().parent_digest() == kept.digest());
 }
 

@@ -34,9 +34,10 @@ struct RunsMark {
 
 struct Content {
   pb::FileInfo info;
-  RunsMark runs;               // of a source
-  bool are_runs_read = false;  // their keys have added up to the source's totals
-  uint64_t parent_keys = 0;    // of a delta
+  RunsMark runs;                         // of a source
+  bool are_runs_read = false;            // their keys have added up to the source's totals
+  uint64_t parent_keys = 0;              // of a delta
+  std::optional<uint64_t> wrong_parent;  // the digest of one with which its keys did not add up
 
   // Whether only reading them can show that the runs are this source's.
   bool has_unproven_runs() const;

@@ -21,6 +21,8 @@ class VersionedStore {
   }
 
   void add_whole(uint64_t version) const { add(version, 1); }
+  // As many keys, but others.
+  void add_stranger(uint64_t version) const { add(version, 1, "x"); }
   void add_delta(uint64_t version) const { add(version, version); }
 
   void flatten(uint64_t version) const {
@@ -69,12 +71,12 @@ class VersionedStore {
  private:
   static std::string key_of(uint64_t number) { return fmt::format("{:08}", number); }
 
-  void add(uint64_t version, uint64_t first_key) const {
+  void add(uint64_t version, uint64_t first_key, const std::string& suffix = "") const {
     const Draft draft(store_->draft_path());
     KeyFileWriter file(File::create(draft.path()), {});
     Totals totals;
     for (uint64_t number = 1; number <= version; ++number) {
-      const std::string key = key_of(number);
+      const std::string key = key_of(number) + suffix;
       totals.add(key, 1);
       const size_t lcp = number > first_key ? common_prefix(key, key_of(number - 1)) : 0;
       if (number >= first_key) file.add({key, static_cast<uint32_t>(lcp)});
