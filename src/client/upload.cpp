@@ -263,6 +263,10 @@ void Upload::store_local(const std::vector<std::string>& patterns, std::string_v
 void Upload::call_nodes(std::map<NodeId, pb::Request> requests, const TakeReply& take) {
   const auto nodes = std::views::keys(requests);
   StallWatch stalls(client_.network(), {nodes.begin(), nodes.end()});
+  const bool lists = !requests.empty() && requests.begin()->second.has_list_input();
+  stalls.needs.set_disk(true);
+  stalls.needs.set_listing(lists);
+  stalls.needs.set_input(!lists);
   std::map<NodeId, int64_t> told_ms;
   stalls.on_silence = [&](NodeId node, const Error& error) {
     const int64_t heard_ms = stalls.heard_ms(node);
