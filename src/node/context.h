@@ -20,6 +20,7 @@
 #include "node/limits.h"
 #include "node/per_job.h"
 #include "node/plans.h"
+#include "node/reply_room.h"
 #include "node/restorer.h"
 #include "node/store.h"
 #include "node/tasks.h"
@@ -53,6 +54,9 @@ struct NodeContext {
     return File::create(path).bypassing_cache(limits.may_bypass_cache && store.is_cache_crowded());
   }
 
+  // The leader has taken more than the spill buffers had, so the sort's memory should lie idle when it can.
+  bool is_overdrawn() const { return buffers.free_bytes < -(1 << 20); }
+
   pb::Receipt receipt(const pb::FileName& file) const;
 
   ClusterWatch cluster;
@@ -69,6 +73,7 @@ struct NodeContext {
   CompressionEffort effort{heartbeat_ms(cluster.get()->nodes.size()) / 4,
                            [this] { return puller.links_are_busy(); }};
   LongKeyTurns long_key_turns{limits.long_key_bytes};
+  ReplyRoom reply_room{limits.replies_bytes};
   Network network;
   Puller puller{network, self.node, limits.open_calls, limits.packet_bytes / 2, limits.threads};
   // More ranges than that would only push each other out of the cache.

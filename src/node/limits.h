@@ -40,6 +40,7 @@ struct Limits {
     fast_packet_bytes = std::clamp<uint64_t>(per_peer_bytes / 64, packet_bytes, 256 << 10);
     open_calls = std::clamp<uint64_t>(cluster.memory_bytes / 32 / packet_bytes, 20, 256);
     page_bytes = std::clamp<uint64_t>(per_peer_bytes / 8, 32 << 10, 1 << 20);
+    replies_bytes = cluster.memory_bytes / 16;
     copy_models = std::clamp<uint64_t>(cluster.memory_bytes >> 24, 4, 32);
     lets_ranges_wait = most_open_ranges(cluster.memory_bytes) > ranges_at_once;
     may_bypass_cache = sort_bytes / threads >= 64 << 20;
@@ -71,6 +72,7 @@ struct Limits {
   size_t fast_packet_bytes;  // the same where no link's queue is in the way
   size_t open_calls;         // for packets
   size_t page_bytes;         // of a reply to a reader
+  uint64_t replies_bytes;    // that wait for clients' links
 };
 
 // How many heaps the allocator may keep. Memory that is freed in one is of no use in another, so each costs

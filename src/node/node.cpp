@@ -33,6 +33,19 @@ void try_upkeep(const std::function<void()>& step) {
   for (;; std::this_thread::sleep_for(pause)) try_upkeep(step);
 }
 
+// These may have long answers, and can be answered twice.
+bool is_read(const pb::Request& request) {
+  return request.has_read_blocks() || request.has_read_parts() || request.has_read_keys() ||
+         request.has_open_table() || request.has_read_hidden() || request.has_locate_spread() ||
+         request.has_list_jobs() || request.has_list_tables() || request.has_get_status();
+}
+
+template <typename Read>
+Read within_room(Read read, const ReplyRoom& room, const Incoming& call) {
+  if (call.from.node == kNoNode) read.set_max_bytes(std::min(read.max_bytes(), room.page_bytes()));
+  return read;
+}
+
 }  // namespace
 
 Node::Node(const ClusterFile& cluster, NodeId id)
@@ -180,11 +193,14 @@ void Node::receive(Call call) {
     call = orders_.admit(*request, call);
     if (!call) return;
     if (!call->charge.bookkeeping) context_.accounts.open(call->charge.job);
-    if (!route_peer_request(call, request) && !route_command(call, request) &&
-        !route_file_command(call, request) && !route_attempt_command(call, request) &&
-        !route_client_request(call, request)) {
-      membership_.deliver(std::move(*request), call);
-    }
+    const auto route = [this, request](const Call& asking) {
+      if (!route_peer_request(asking, request) && !route_command(asking, request) &&
+          !route_file_command(asking, request) && !route_attempt_command(asking, request) &&
+          !route_client_request(asking, request)) {
+        membership_.deliver(is_read(*request) ? *request : std::move(*request), asking);
+      }
+    };
+    call->from.node == kNoNode&& is_read(*request) ? context_.reply_room.serve(call, route) : route(call);
   } catch (const Error& error) {
     call->refuse(error);
   }
@@ -330,8 +346,9 @@ bool Node::route_command(const Call& call, const std::shared_ptr<const pb::Reque
         const pb::FileName source = file_name(job, pb::KIND_SOURCE, request->train_models().source());
         const SortMemory::Room room = context_.sort_memory.take_any([&] { task->check(); });
         const Limits& limits = context_.limits;
+        const bool has_room = room.is_whole && !context_.is_overdrawn();
         return train_models(context_.store.open_runs(source), request->train_models(),
-                            room.is_whole ? limits.training_bytes : limits.training_beside_sort_bytes);
+                            has_room ? limits.training_bytes : limits.training_beside_sort_bytes);
       });
       return true;
     default:
@@ -416,13 +433,17 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
       });
       return true;
     case pb::Request::kReadBlocks:
-      answer_on(reads_, call, [=, this] { return read_blocks(context_, request->read_blocks()); });
+      answer_on(reads_, call, [=, this] {
+        return read_blocks(context_, within_room(request->read_blocks(), context_.reply_room, *call));
+      });
       return true;
     case pb::Request::kReadParts:
       answer_on(files_, call, [=, this] { return read_parts(context_, request->read_parts()); });
       return true;
     case pb::Request::kReadKeys:
-      answer_on(files_, call, [=, this] { return read_keys(context_, request->read_keys()); });
+      answer_on(files_, call, [=, this] {
+        return read_keys(context_, within_room(request->read_keys(), context_.reply_room, *call));
+      });
       return true;
     case pb::Request::kCheckFile:
       answer_on(copies_, call, [=, this] { context_.store.check(request->check_file()); });

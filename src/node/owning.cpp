@@ -29,6 +29,7 @@ Codec recovery_codec(const Packing& packing) {
 }
 
 MemoryLoan borrow_from_sort(NodeContext& node) {
+  if (node.is_overdrawn()) return {};
   MemoryLoan loan{node.sort_memory.borrow()};
   if (loan.token) loan.bytes = node.limits.sort_bytes / node.sort_memory.shares();
   return loan;
