@@ -20,7 +20,8 @@ class JobMachine {
 
   // What the machine wants of its driver, as of the last `advance`.
   bool wants_plan() const {
-    return job_.plan_epoch == 0 && job_.budget.audited() && (!scheduler_ || scheduler_->needs_source_set());
+    return job_.has_place && job_.plan_epoch == 0 && job_.budget.audited() &&
+           (!scheduler_ || scheduler_->needs_source_set());
   }
   // Every range survives the loss of any one machine, and all that this rests on is synced.
   bool can_commit() const;

@@ -40,6 +40,7 @@ struct JobSetting {
   uint64_t memory_bytes = 0;  // a node's
   NodeId leader = kNoNode;
   uint64_t keepers = 0;
+  bool has_place = true;     // among the few jobs that run at once; it keeps that once it has a plan
   bool inherited = false;    // an earlier leader may have started it
   std::set<NodeId> crashed;  // restarted, or silent for all of its patience; any one lifts the bound
 

@@ -163,7 +163,8 @@ void Sourcing::assign(std::vector<bool> covered) {
   if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
   if (!hung.empty()) job_.blocked = job_.describe_hangs(hung);
 
-  if (!shares.empty()) start_sorts(std::move(shares));
+  // Sorts take turns on each node, so a job that waits may do what it can. The last ones need a place.
+  if (!shares.empty() && (job_.has_place || !job_.blocked.empty())) start_sorts(std::move(shares));
 }
 
 void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {

@@ -22,6 +22,10 @@ class JobRun {
   // The verdict is durable and the report complete.
   bool over() const { return phase_ == Phase::kOver; }
   bool waiting() const { return machine_.waiting(); }
+  // Its nodes then hold memory for it, whether it waits or not.
+  bool has_plan() const { return static_cast<bool>(job_.plan); }
+  bool has_place() const { return job_.has_place; }
+  void set_place(bool has_place) { job_.has_place = has_place; }
   bool uses_base() const { return job_.plan && job_.plan->uses_base(); }
   void describe_progress(pb::JobView& view) const;
   const JobMachine& machine() const { return machine_; }
