@@ -157,3 +157,20 @@ def test_a_node_whose_inventory_takes_several_pages_comes_up_with_all_of_it(five
     five.up()
     assert five.status()["nodes"][4]["files"] == len(list(five.dir("n4").glob("data/*/*")))
     assert five.run("cat", "t").stdout == keys
+
+
+@pytest.mark.parametrize("damaged", [1, 2])
+def test_a_second_load_replaces_the_damaged_copies_that_it_keeps(five, damaged):
+    first, second = five.inputs / "first", five.inputs / "second"
+    first.write_bytes(lines(2000))
+    second.write_bytes(b"zzz\n")
+    five.run("load", "d", first)
+    paths = next(iter(copies(five, "chunk-*").values()))
+    for path in paths[:damaged]:
+        flip(path)
+    if damaged == 2:
+        assert b"damaged" in five.run("load", "d", first, second, check=False).stderr
+    five.run("load", "d", first, second)
+    five.destroy(node_of(paths[1]))
+    five.run("submit", "t", "--dataset", "d")
+    assert five.run("cat", "t").stdout == lines(2000) + b"zzz\n"

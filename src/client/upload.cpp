@@ -79,11 +79,20 @@ uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec
   return client.ask<pb::Accepted>(request).job();
 }
 
+// Offers again while the leader has chunks checked, which takes as long as the dataset is large.
+pb::Shortfall await_checks(const std::function<pb::Shortfall()>& offer) {
+  using namespace std::chrono_literals;
+  for (auto pause = 20ms;; pause = std::min(2 * pause, 2000ms)) {
+    if (pb::Shortfall shortfall = offer(); !shortfall.is_checking()) return shortfall;
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 // Offers again while some chunk has no holder that is up.
 pb::Shortfall await_holders(const std::function<pb::Shortfall()>& offer, int64_t patience_ms) {
   for (const int64_t end_ms = steady_ms() + patience_ms;;
        std::this_thread::sleep_for(std::chrono::seconds(1))) {
-    pb::Shortfall shortfall = offer();
+    pb::Shortfall shortfall = await_checks(offer);
     if (std::ranges::count(shortfall.singles(), kNoNode, &pb::Shortfall::Single::holder) == 0)
       return shortfall;
     if (steady_ms() >= end_ms) {

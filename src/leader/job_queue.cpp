@@ -46,7 +46,8 @@ void add_shortfall(NodeRegistry& registry, uint64_t load, const pb::Dataset& dat
     const auto found = chunks.find(chunk.id());
     if (found == chunks.end() || std::ranges::none_of(found->second, is_up)) {
       if (std::ranges::all_of(world.nodes, &NodeView::up))
-        fail(Fault::kFailed, "two nodes were lost during the load, so nothing was stored; load again");
+        fail(Fault::kFailed,
+             "both copies of some input are lost or damaged, so nothing was stored; send it again");
       shortfall.add_singles()->set_holder(kNoNode);  // the client may wait for one to return
       continue;
     }
@@ -215,6 +216,8 @@ void JobQueue::advance(int64_t now_ms) {
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
   std::erase_if(loaders_, [&](const auto& loader) { return !loading_.contains(loader.first); });
+  std::erase_if(load_checks_, [&](const auto& checks) { return !loading_.contains(checks.first); });
+  for (auto& [job, checks] : load_checks_) checks.advance();
   history_.advance([&] {
     TableManager::Jobs jobs = jobs_in_use();
     jobs.read.merge(jobs.open);
@@ -303,9 +306,12 @@ void JobQueue::commit_load(const pb::CommitLoad& request, const Call& call) {
            request.base_job() == 0 ? Ids() : context_.records.loads_in(request.base_job())) {
         const pb::Dataset& earlier = tables_.repairer(load).subject().dataset;  // throws if it is gone
         add_shortfall(context_.registry, load, earlier, shortfall);
+        LoadChecks& checks =
+            load_checks_.try_emplace(record.id(), context_.registry, record.id()).first->second;
+        if (!checks.require(load, earlier)) shortfall.set_is_checking(true);
         if (!earlier.chunks().empty()) record.add_earlier_loads(load);
       }
-      if (!shortfall.singles().empty()) return shortfall;
+      if (shortfall.is_checking() || !shortfall.singles().empty()) return shortfall;
       record.set_state(pb::JOB_COMMITTED);
       record.clear_lives();
       record.set_ended_unix_ms(context_.host.unix_ms());

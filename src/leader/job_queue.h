@@ -6,6 +6,7 @@
 #include "leader/job_history.h"
 #include "leader/job_run.h"
 #include "leader/last_counts.h"
+#include "leader/load_checks.h"
 #include "leader/table_manager.h"
 
 namespace prefixsort {
@@ -81,6 +82,7 @@ class JobQueue {
   std::list<Open> open_;
   std::set<uint64_t> loading_;
   std::map<uint64_t, Loader> loaders_;  // their clients
+  std::map<uint64_t, LoadChecks> load_checks_;
   std::list<Watcher> watchers_;
   uint64_t last_sequence_ = 0;
 };
