@@ -9,8 +9,9 @@ Found by a later tester, a model, as what [this fix](bug-arriving-folder-fails-a
 **Fix.** No time can tell such a folder from an old one with a new entry, so the node solves for it. A listing carries the XOR of its files' hashes. The suspects are the folders, links and files that
 have changed since the listing began, in a folder that has too. Gaussian elimination finds those that make up the difference, and the fingerprint proves the answer. That also finds a file which came while its folder was being listed.
 
-**Left.** At most 56 suspects are tried, folders first. With more, the job may fail as before.
+**Left.** 54 suspects are tried one by one, folders first, and the rest only together. If those mix late and old ones, the job fails as before:
+the case `arrivals-among-busy-folders-fail-job` is expected to fail.
 
-**Tests.** The case `arriving-folder-with-marker-fails-job`; `src/input/awkward_input_test.cpp`.
+**Tests.** The cases `arriving-folder-with-marker-fails-job` and `many-arriving-folders-fail-job`; `src/input/awkward_input_test.cpp`.
 
 **Cost.** 20 bytes a listing, and a look at each file's folders before a job would fail.

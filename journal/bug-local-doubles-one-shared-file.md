@@ -11,8 +11,9 @@ one's patterns itself, checks that it finds what they did, and looks for a file 
 
 **Rejected.** A hash of every file, or of every folder. To tell whether two sets meet takes bytes in proportion to their size, and nothing pays for those before the sort.
 
-**Left.** If a node with over 256 files has mounts that the first cannot see, as in a container of its own, only the samples are compared. They find all that one pattern matches, but can miss a stray link.
+**Left.** If a node with over 256 files has mounts that the first cannot see, as in a container of its own, only the samples are compared. They find all that one pattern matches. Up to 64 hard and symbolic links are sampled too, which finds a file that is a link on both nodes.
+A symbolic link to what the other node has as a plain file can be missed: the case `containers-double-one-sided-link` is expected to fail.
 
-**Tests.** The case `local-doubles-one-shared-file`; `tests/test_read_once.py`.
+**Tests.** The cases `local-doubles-one-shared-file` and `containers-double-one-linked-file`; `tests/test_read_once.py`.
 
-**Cost.** Up to 2.5 KB a node. Where nodes share a disk or use a network file system, and one has over 256 files, one node lists all their files again before the sort. Neither was timed.
+**Cost.** Up to 3 KB a node. A node with over 256 files looks at each one's status once more. Where nodes share a disk or use a network file system, and one has over 256 files, one node lists all their files again before the sort. None of that was timed.

@@ -53,6 +53,11 @@ uint64_t with_first_bytes(uint64_t hash, const Listing& files, const ListedFile&
   return checksum(files.open({file}).file.read_at(0, std::min(kFirstBytes, file.bytes)), hash);
 }
 
+bool is_link(const ListedFile& file) {
+  struct stat status{};
+  return ::lstat(file.path.c_str(), &status) == 0 && (S_ISLNK(status.st_mode) || status.st_nlink > 1);
+}
+
 template <typename Sorted>
 void keep_least(size_t count, Sorted& sorted, bool& has_all) {
   for (; sorted.size() > count; has_all = false) sorted.erase(std::prev(sorted.end()));
@@ -89,6 +94,15 @@ FileSamples take_samples(const Listing& files) {
   keep_least(kSamples / 2, samples.hashes, samples.has_all);
   for (auto& [place, hashes] : samples.hashes)
     keep_least(kSamples / samples.hashes.size(), hashes, samples.has_all);
+  // Links are the likeliest to be another node's too.
+  std::map<uint64_t, uint64_t> links;  // their places
+  if (!samples.has_all) {
+    files.for_each([&](const ListedFile& file) {
+      if (file.bytes > 0 && is_link(file)) links[hash_with_state(file.inode, file)] = device_of(file).place();
+      keep_least(kSamples / 4, links, samples.has_all);
+    });
+  }
+  for (const auto& [hash, place] : links) samples.hashes[place].insert(hash);
   for (const ListedFile& file : files.oldest_by_pattern()) {
     samples.hashes[device_of(file).place()].insert(hash_with_state(file.inode, file));
     if (device_of(file).reach == Reach::kUnknown) by_path.emplace(hash_by_path(file), file);

@@ -3,9 +3,9 @@
 #include "input/late_arrivals.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <optional>
-#include <tuple>
 
 #include "s3/url.h"
 
@@ -17,7 +17,7 @@ constexpr size_t kMostNoted = 8192;
 constexpr uint64_t kLongestTickNs = 10'000'000;
 
 struct Suspect {
-  Path path;
+  std::set<Path> paths;
   bool is_file = false;
   uint64_t changed_ns = 0;
   uint64_t members = 0;
@@ -34,25 +34,31 @@ std::optional<Suspect> nearest_suspect(const Path& file, uint64_t since_ns) {
   for (Path step = file; step.has_relative_path(); step = step.parent_path()) {
     ListedFile folder = status_of(step.parent_path());
     if (own.changed_ns > since_ns && folder.modified_ns > since_ns)
-      return Suspect{step, step == file, own.changed_ns};
+      return Suspect{{step}, step == file, own.changed_ns};
     own = std::move(folder);
   }
   return std::nullopt;
 }
 
-// Folders come first, and then the newest.
+// Folders come first, and then the newest. Those beyond the limit have all arrived late, or none has.
 std::vector<Suspect> list_suspects(const Listing& files, uint64_t since_ns) {
   std::map<Path, Suspect> by_path;
   files.for_each([&](const ListedFile& file) {
     const auto suspect = is_s3_url(file.path) ? std::nullopt : nearest_suspect(file.path, since_ns);
-    if (suspect && (by_path.size() < kMostNoted || by_path.contains(suspect->path)))
-      by_path.try_emplace(suspect->path, *suspect).first->second.members ^= member_hash(file);
+    if (suspect && (by_path.size() < kMostNoted || by_path.contains(*suspect->paths.begin())))
+      by_path.try_emplace(*suspect->paths.begin(), *suspect).first->second.members ^= member_hash(file);
   });
   std::vector<Suspect> suspects;
   suspects.reserve(by_path.size());
   for (auto& [path, suspect] : by_path) suspects.push_back(std::move(suspect));
   std::ranges::sort(suspects, {}, [](const Suspect& one) { return std::pair(one.is_file, ~one.changed_ns); });
-  suspects.resize(std::min(suspects.size(), kMostSuspects));
+  std::array<Suspect, 2> others;  // folders, and files
+  for (; suspects.size() > kMostSuspects - others.size(); suspects.pop_back()) {
+    Suspect& lump = others.at(suspects.back().is_file ? 1 : 0);
+    lump.members ^= suspects.back().members;
+    lump.paths.merge(suspects.back().paths);
+  }
+  suspects.insert(suspects.end(), others.begin(), others.end());
   return suspects;
 }
 
@@ -81,7 +87,8 @@ std::set<Path> find_late_arrivals(const Listing& files, uint64_t members, uint64
   const Combination solution = reduce({files.members() ^ members}, basis);
   std::set<Path> late;
   for (size_t at = 0; at < suspects.size() && solution.members == 0; ++at) {
-    if (((solution.suspects >> at) & 1U) != 0) late.insert(suspects[at].path);
+    if (((solution.suspects >> at) & 1U) != 0)
+      late.insert(suspects[at].paths.begin(), suspects[at].paths.end());
   }
   return late;
 }

@@ -1,0 +1,31 @@
+"""A cache in front of the server holds a copy of a large object with one wrong byte, and serves its ranges.
+In the control, its copy is sound."""
+
+from s3_fixture import Proxy, node_environment
+
+from cases.rig.basics import AT_END
+from cases.rig.inputs import sorted_text, url_text
+from cases.rig.local import LocalCluster
+from cases.rig.s3 import start_s3
+
+
+def show(control):
+    minio, _ = start_s3()
+    minio.put("in/keys", text := url_text("a", 200_000))
+    line = b"\n" + text.splitlines()[130_000] + b"\n"
+    proxy = Proxy(minio)
+
+    def meddle(request):
+        status, fields, data = request.forward()
+        return status, fields, data if control else data.replace(line, line.replace(b"example", b"dxample"))
+
+    proxy.meddle = meddle
+    AT_END.enter_context(proxy)
+    env = node_environment(f"http://127.0.0.1:{proxy.server_port}")
+    c = LocalCluster(4, memory="256M", inputs=["s3://crawl/in"], env=env)
+    status, _, said = c.attempt("submit", "t", "--shared", "s3://crawl/in/*")
+    if status != 0:
+        assert not control, said[-200:]
+        return False, f"refused: {said[-200:]}"
+    got = c.must("cat", "t")
+    return got != sorted_text(text), f"exit 0, with {got.count(b'dxample')} keys that are not in the input"
