@@ -27,9 +27,9 @@ Each hang that ends doubles the limit. If half of the nodes say that their disks
 - Giving up a node for a hung mount. If the files' server is down, each node that is asked hangs in turn, and half of the cluster would be lost.
 - One flag for all input. A listing that hung on a dead mount would bar its node from jobs on other folders.
 
-**A failed attempt.** At first, two frozen partners made their ranges unreadable, which they had not been before. Readers are now sent to such nodes if no other has the range.
+**Failed attempts.** An export whose other nodes had all failed still waited for one that hung while it looked for the draft. It now ends with their error. And at first, two frozen partners made their ranges unreadable, which they had not been before. Readers are now sent to such nodes if no other has the range.
 
-**Test.** The cases named `hung-*` and `*-hung-mount`, `disk-hangs-in-mid-exchange`, `frozen-disks-cost-only-time`, and `disk_call_test.cpp`.
+**Test.** The cases named `hung-*` and `*-hung-mount`, `hung-mounts-end-at-patience`, `disk-hangs-in-mid-exchange`, `frozen-disks-cost-only-time`, and `disk_call_test.cpp`.
 
 **Cost.** One thread, one `rmdir` a second, and two stores for each call to a file system; not timed. A disk that is frozen for over 20 s has its copies made elsewhere, as a paused node does. Heartbeats have a new field.
 

@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kLookEveryMs = 1'000;
 constexpr int64_t kRestMs = 3'000;  // for a node that did not answer, so that others get its tasks
 constexpr int64_t kPatienceMs = 60'000;
+constexpr int64_t kHangPatienceMs = 600'000;
 constexpr unsigned kLeastTries = 4;
 constexpr size_t kMostFaultyMachines = 8;
 constexpr uint64_t kTest = UINT64_MAX;  // in place of a task
@@ -23,17 +24,17 @@ void NodeWork::run(const std::map<uint64_t, NodeId>& tasks, const MakeRequest& m
   failures_.clear();
   for (Worker& worker : workers_) worker.own.clear();
   for (const auto& [task, node] : tasks) {
+    unfinished_.insert(task);
     waiting_.insert(task);
     if (node < workers_.size()) workers_[node].own.push_back(task);
   }
   last_busy_ms_ = steady_ms();
   Calls calls(client_.network(), [] {});
-  for (size_t left = tasks.size(); left > 0;) {
-    turn(calls, make, [&](const std::string& body) {
-      --left;
-      take(body);
-    });
-    if (left > 0 && their_error_ && !has_workers()) throw Error(*their_error_);
+  const auto gets_on = [&](const Worker& worker) { return may_work(worker) && !worker.hangs; };
+  while (!unfinished_.empty()) {
+    turn(calls, make, take);
+    if (!unfinished_.empty() && their_error_ && std::ranges::none_of(workers_, gets_on))
+      throw Error(*their_error_);
   }
   for (Worker& worker : workers_) worker.running.clear();
 }
@@ -88,6 +89,7 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
   Worker& worker = workers_[node];
   // A call that was given up may yet end, in any way.
   if (worker.running.erase(finished->tag) == 0) return;
+  if (task != kTest && !unfinished_.contains(task)) return;
   const std::optional<Error>& error = finished->reply.error;
   if (task == kTest && (!error || error->fault() != Fault::kUnreachable)) {
     worker.admission = error ? Admission::kFailed : Admission::kPassed;
@@ -95,6 +97,9 @@ void NodeWork::turn(Calls& calls, const MakeRequest& make, const TakeReply& take
     note_error(worker, *error);
     take_back(task, error->what());
   } else {
+    unfinished_.erase(task);
+    waiting_.erase(task);
+    last_progress_ms_ = steady_ms();
     take(finished->reply.body);
   }
 }
@@ -113,7 +118,11 @@ void NodeWork::look_at_nodes() {
       Worker& worker = workers_[node];
       worker.up =
           node < static_cast<NodeId>(status.nodes_size()) && status.nodes(static_cast<int>(node)).up();
-      if (worker.up) continue;
+      if (worker.up) {
+        const pb::Hangs& hangs = status.nodes(static_cast<int>(node)).last().hangs();
+        worker.hangs = hangs.output() || hangs.disk();
+        continue;
+      }
       if (test_) worker.admission = Admission::kUntested;  // it may come back with other mounts
       for (const uint64_t tag : std::exchange(worker.running, {}))
         take_back(calls_made_[tag].second, fmt::format("node {} is down", client_.node_name(node)));
@@ -122,15 +131,45 @@ void NodeWork::look_at_nodes() {
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreachable || steady_ms() - last_status_ms_ > kPatienceMs) throw;
   }
+  race_hung_workers();
   next_look_ms_ = steady_ms() + kLookEveryMs;
+}
+
+void NodeWork::race_hung_workers() {
+  std::map<uint64_t, NodeId> stuck;
+  std::set<uint64_t> moving;
+  for (NodeId node = 0; node < workers_.size(); ++node) {
+    for (const uint64_t tag : workers_[node].running) {
+      const uint64_t task = calls_made_[tag].second;
+      if (task != kTest && !unfinished_.contains(task)) continue;
+      if (workers_[node].hangs) {
+        stuck[task] = node;
+      } else {
+        moving.insert(task);
+      }
+    }
+  }
+  if (stuck.empty() || !moving.empty()) last_progress_ms_ = steady_ms();
+  if (steady_ms() - last_progress_ms_ > kHangPatienceMs)
+    fail(Fault::kUnreachable, "the target hangs on {}, and no other node gets on with it; check the mount",
+         client_.node_name(stuck.begin()->second));
+  for (const auto& [task, node] : stuck) {
+    if (task != kTest && !moving.contains(task)) waiting_.insert(task);
+  }
 }
 
 // Nodes take their own tasks first. Then the least busy take the others.
 void NodeWork::hand_out(Calls& calls, const MakeRequest& make) {
   const int64_t now_ms = steady_ms();
+  const auto is_admitted = [&](const Worker& worker) {
+    return may_work(worker) && worker.admission == Admission::kPassed;
+  };
+  // What hangs may be another export's target, so such nodes are the last resort, for one task each.
+  const bool all_hang = std::ranges::none_of(
+      workers_, [&](const Worker& worker) { return is_admitted(worker) && !worker.hangs; });
   const auto has_room = [&](const Worker& worker, unsigned slots) {
-    return may_work(worker) && worker.admission == Admission::kPassed && worker.rest_until_ms <= now_ms &&
-           worker.running.size() < slots;
+    if (worker.hangs) slots = all_hang ? 1 : 0;
+    return is_admitted(worker) && worker.rest_until_ms <= now_ms && worker.running.size() < slots;
   };
   const auto start = [&](NodeId node, uint64_t task) {
     if (task != kTest && waiting_.erase(task) == 0) return;
@@ -170,7 +209,7 @@ void NodeWork::note_error(Worker& worker, const Error& error) {
 }
 
 void NodeWork::take_back(uint64_t task, const std::string& reason) {
-  if (task == kTest) return;
+  if (!unfinished_.contains(task)) return;
   Failures& failures = failures_.try_emplace(task, Failures{0, steady_ms()}).first->second;
   if (++failures.count >= kLeastTries && steady_ms() - failures.first_ms > kPatienceMs)
     throw Error(Fault::kUnreachable, reason);

@@ -12,6 +12,7 @@ namespace prefixsort {
 // dies or falls silent go to another. The first machine to report another error may itself be at fault, as
 // with a full disk or a stale key, so the others do the rest. An error on a second machine is thrown.
 // Several may lack a mount, so errors of a disk are thrown only once eight machines, or all, have failed.
+// The tasks of a node whose target hangs go to others too, and the first reply counts.
 class NodeWork {
  public:
   using MakeRequest = std::function<pb::Request(uint64_t task)>;
@@ -33,6 +34,7 @@ class NodeWork {
   struct Worker {
     std::string machine;
     bool up = false;
+    bool hangs = false;
     Admission admission = Admission::kPassed;
     int64_t rest_until_ms = 0;
     std::set<uint64_t> running;  // tags of calls
@@ -47,6 +49,7 @@ class NodeWork {
   bool may_work(const Worker& worker) const;
   void look_at_nodes();
   void hand_out(Calls& calls, const MakeRequest& make);
+  void race_hung_workers();
   void note_error(Worker& worker, const Error& error);
   void take_back(uint64_t task, const std::string& reason);
 
@@ -57,12 +60,14 @@ class NodeWork {
   std::optional<Error> their_error_;
   std::optional<pb::Request> test_;
   std::set<std::string> lone_machines_;  // passed a test that no other did
+  std::set<uint64_t> unfinished_;
   std::set<uint64_t> waiting_;
   std::map<uint64_t, Failures> failures_;
   std::vector<std::pair<NodeId, uint64_t>> calls_made_;  // node and task, by tag
   int64_t next_look_ms_ = 0;
   int64_t last_status_ms_ = steady_ms();
   int64_t last_busy_ms_ = 0;
+  int64_t last_progress_ms_ = steady_ms();
 };
 
 }  // namespace prefixsort
