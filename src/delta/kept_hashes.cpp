@@ -193,7 +193,9 @@ void write_kept_hashes(const KeptHashes* earlier, const SourceRuns& runs, pb::Ke
   const KeyList splitters(header.splitters());
   KeyHasher hasher(header.secret());
   KeptWriter kept(std::move(out), std::move(header));
-  Survivors survivors(earlier, runs.empty() ? nullptr : runs.back().get());
+  // A sifted source ends with its dropped hashes. A run has its digest where that file has those.
+  const bool has_dropped = !runs.empty() && runs.back()->run_digest() == 0;
+  Survivors survivors(earlier, has_dropped ? runs.back().get() : nullptr);
   std::vector<RunHasher> cursors;
   for (const auto& run : runs) cursors.emplace_back(*run);
   for (size_t bucket = 0; bucket <= splitters.size(); ++bucket, kept.end_bucket()) {
