@@ -13,6 +13,8 @@
 namespace prefixsort {
 namespace {
 
+constexpr const char* kNoPlace = "waiting: a place among the jobs that run at once";
+
 // Jobs of release 0.3.0 have no sequence number.
 auto place_of(const pb::JobRecord* record) {
   return std::tuple(record->sequence(), record->submitted_unix_ms(), record->id());
@@ -165,10 +167,20 @@ void JobQueue::start(Open& open) {
 void JobQueue::start_jobs() {
   std::vector<std::pair<const pb::JobRecord*, Open*>> queued;
   size_t working = 0;
+  size_t waiting_with_plans = 0;
   for (Open& open : open_) {
-    // A job that waits for an absent node holds up only its own table.
-    working += open.run && !open.run->waiting() ? 1 : 0;
-    if (!open.run) queued.emplace_back(&context_.records.job(open.job), &open);
+    // A job that waits for an absent node holds up only its own table, and must then queue again. One that
+    // has a plan cannot, so only a few of those are left uncounted.
+    if (open.run && open.run->has_plan()) {
+      open.run->set_place(true);
+      working += open.run->waiting() && ++waiting_with_plans <= kJobsAtOnce + 1 ? 0 : 1;
+    } else if (open.run && open.run->waiting()) {
+      open.run->set_place(false);
+    } else if (open.run && open.run->has_place()) {
+      ++working;
+    } else {
+      queued.emplace_back(&context_.records.job(open.job), &open);
+    }
   }
   std::ranges::sort(queued, {}, [](const auto& entry) {
     return std::pair(-entry.first->spec().priority(), place_of(entry.first));
@@ -176,8 +188,8 @@ void JobQueue::start_jobs() {
   for (const auto& [record, open] : queued) {
     // One place is kept for an urgent job.
     if (working >= kJobsAtOnce + (record->spec().priority() > 0 ? 1 : 0)) return;
-    if (job_ahead_of(*record) != 0) continue;
-    start(*open);
+    if (!open->run && job_ahead_of(*record) != 0) continue;
+    open->run ? open->run->set_place(true) : start(*open);
     ++working;
   }
 }
@@ -445,6 +457,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   view.mutable_record()->clear_lives();
   if (const JobRun* run = find_run(job)) {
     run->describe_progress(view);
+    if (!run->has_place() && !run->waiting()) view.set_phase(kNoPlace);
     if (with_report) *view.mutable_report() = run->report();
     return view;
   }
@@ -453,6 +466,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
     if (const std::string error = tables_.repairer(job).disk_error(); !error.empty())
       view.set_waiting_for(fmt::format("a disk that takes its copies ({})", error));
   }
+  if (view.record().state() == pb::JOB_QUEUED) view.set_phase(kNoPlace);
   if (const uint64_t ahead = view.record().state() == pb::JOB_QUEUED ? job_ahead_of(view.record()) : 0)
     view.set_phase(fmt::format("waiting: job {} was submitted to this table first", job_name(ahead)));
   if (with_report)

@@ -12,7 +12,8 @@ class ServedRequest final : public Incoming {
 
   void answer(std::string text) override {
     if (text.size() > kMaxMessageBytes) return refuse(oversized(text.size()));
-    if (!answered_.exchange(true)) respond_({.body = std::move(text), .kept_until_sent = std::move(kept_until_sent)});
+    if (!answered_.exchange(true))
+      respond_({.body = std::move(text), .kept_until_sent = std::move(kept_until_sent)});
   }
   void refuse(const Error& error) override {
     if (!answered_.exchange(true)) respond_({.error = error});

@@ -66,7 +66,7 @@ class Incoming {
   Peer from;
   Charge charge;
   std::string body;
-  std::weak_ptr<const void> connection;  // expires when it closes; none in a call to the node itself
+  std::weak_ptr<const void> connection;         // expires when it closes; none in a call to the node itself
   std::shared_ptr<const void> kept_until_sent;  // set it before `answer`
 };
 
