@@ -8,7 +8,8 @@ Found by independent testing of 0.6.0, by a model.
 
 **Fix.** A small record, the *closing*, follows each storing of a report (`src/leader/closing.h`). Its size is fixed, so one write shows what the next will cost, and the second holds its own bytes.
 The leader checks that against its meter, and writes again, six times at most, if a keeper was late or a call's number grew longer. With three at most, a report once lost 2 bytes. A later leader adds the closing to the report.
-The report is also stored again after the job's files are deleted, and after older versions are dropped on its account.
+The report is also stored again after any of the job's files or records are deleted, and after older versions are dropped on its account.
+The first fix missed the chunks of an upload that is never mirrored, which no count follows.
 
 **Not chosen.** Storing the rest as the leader hands over does not survive a kill. Counting a last write as `upkeep` would hide bytes that the job caused.
 Working out the price from the message would repeat what the framing, TLS and etcd's client know.

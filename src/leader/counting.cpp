@@ -208,13 +208,20 @@ void store_report(LeaderContext& context, pb::Report report, Charge charge) {
   store_closing(context, charge);
 }
 
-void store_bookkeeping(LeaderContext& context, uint64_t job) {
-  std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
+void store_bookkeeping(LeaderContext& context, Charge charge) {
+  std::optional<pb::Report> report = context.records.get<pb::Report>("report", charge.job);
   if (!report) {
-    context.host.meter().take_bookkeeping(job);
+    context.host.meter().take_bookkeeping(charge.job);
   } else if (!report->provisional()) {
-    store_report(context, std::move(*report), clearing_charge(context.records.job(job)));
+    store_report(context, std::move(*report), charge);
   }
+}
+
+void store_deletions(LeaderContext& context, uint64_t job, const std::vector<PlacedFile>& files) {
+  Charge charge = clearing_charge(context.records.job(job));
+  if (std::ranges::all_of(files, [](const PlacedFile& file) { return file.name.kind() == pb::KIND_CHUNK; }))
+    charge.counter = Counter::kLoad;
+  context.inventories.after_deletions(job, [&context, charge] { store_bookkeeping(context, charge); });
 }
 
 pb::Report read_report(LeaderContext& context, uint64_t job) {

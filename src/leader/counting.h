@@ -46,7 +46,9 @@ Charge clearing_charge(const pb::JobRecord& job);
 // what has come since. A later leader has that from the closing (closing.h).
 void store_report(LeaderContext& context, pb::Report report, Charge charge);
 // For bookkeeping that no count follows, such as orders to delete files.
-void store_bookkeeping(LeaderContext& context, uint64_t job);
+void store_bookkeeping(LeaderContext& context, Charge charge);
+// Does that once the orders to delete these files have ended.
+void store_deletions(LeaderContext& context, uint64_t job, const std::vector<PlacedFile>& files);
 pb::Report read_report(LeaderContext& context, uint64_t job);
 
 }  // namespace prefixsort

@@ -231,10 +231,9 @@ void TableManager::drop_old_versions() {
   const auto state_of = [&](uint64_t job) { return mirror_state(context_.records.job(job)); };
   for (auto [name, table] : std::map(context_.records.tables())) {
     if (!prefixsort::drop_old_versions(table, state_of)) continue;
-    const uint64_t job = current_version(table).job();
-    context_.records.write(Records::Change().put_table(name, table),
-                           clearing_charge(context_.records.job(job)));
-    store_bookkeeping(context_, job);
+    const Charge charge = clearing_charge(context_.records.job(current_version(table).job()));
+    context_.records.write(Records::Change().put_table(name, table), charge);
+    store_bookkeeping(context_, charge);
   }
 }
 
@@ -307,11 +306,15 @@ void TableManager::tend(Kept& entry, RepairLevel effort, int64_t now_ms) {
   has_work_ |= !entry.repairer.at_rest();
   is_repairing_ |= !entry.repairer.idle();
   if (!entry.repairer.idle()) return;
-  remove(job, entry.repairer.take_garbage(rebalancer_.in_transit()));
+  const std::vector<PlacedFile> garbage = entry.repairer.take_garbage(rebalancer_.in_transit());
+  remove(job, garbage);
   name_lost_files(entry);
   if (entry.repairer.subject().is_upload) return;  // its job counts the bytes
   const bool newly_mirrored = !entry.mirror_recorded && entry.repairer.mirrored();
-  if (!newly_mirrored && !entry.recount_due) return;
+  if (!newly_mirrored && !entry.recount_due) {
+    if (!garbage.empty()) store_deletions(context_, job, garbage);
+    return;
+  }
   has_work_ = true;
   // A count could miss the bytes of any call that is still open.
   const bool is_quiet = rebalancer_.at_rest() && !entry.repairer.is_checking();
@@ -402,7 +405,9 @@ void TableManager::clear_away(const std::set<uint64_t>& needed) {
   }
   if (!change.empty()) context_.records.write(change, charge);
 
+  const uint64_t files_version = context_.files.version();
   delete_dead_files(dead);
+  if (charge.job != 0 && context_.files.version() == files_version) store_bookkeeping(context_, charge);
 }
 
 bool TableManager::is_shared_at_risk(uint64_t job) {
@@ -445,8 +450,7 @@ void TableManager::delete_dead_files(const std::function<bool(uint64_t)>& is_dea
       return file.name.kind() == pb::KIND_SEGMENT ? shared_segments_.contains(to_key(file.name)) : at_risk;
     });
     remove(job, garbage);
-    if (!garbage.empty())
-      context_.inventories.after_deletions(job, [this, job] { store_bookkeeping(context_, job); });
+    if (!garbage.empty()) store_deletions(context_, job, garbage);
     const auto shared = shared_segments_.lower_bound({job, pb::KIND_UNKNOWN, 0, 0});
     if (shared == shared_segments_.end() || std::get<0>(*shared) != job) context_.files.forget_if_empty(job);
     // Files that arrive late start a new count, which could match the old one.
