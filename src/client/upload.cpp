@@ -132,6 +132,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       job_(begin_load(client, new_job_, spec_)),
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
+  patience_ms_ = static_cast<int64_t>(spec_.patience_ms());
   if (!spec_.removals_digest().empty() && !is_repeat()) store_removals(*removals, options);
 }
 
@@ -176,8 +177,9 @@ void Upload::store(InputPieces pieces, const UploadOptions& options) {
   ChunkCutter cutter(std::move(pieces), {options.scratch, options.expected_bytes,
                                          kChunksPerNode * targets_.size(), options.reading, options.readers});
   run_or_fail([&] {
-    const pb::Dataset stored = store_chunks(client_.network(), cutter, placement_,
-                                            {job_, options.threads, [this] { check(); }, options.stored});
+    const pb::Dataset stored =
+        store_chunks(client_.network(), cutter, placement_,
+                     {job_, options.threads, [this] { check(); }, options.stored, patience_ms_});
     for (const pb::Chunk& chunk : stored.chunks()) streamed_ += to_totals(chunk.totals());
     submit_.mutable_upload()->MergeFrom(stored);
   });
@@ -247,7 +249,10 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
     if (!lists.goes_by_range(table.summary())) table.Clear();
     submit_.mutable_upload()->MergeFrom(store_chunks(client_.network(), lists.chunks(std::move(table)),
                                                      placement_,
-                                                     {job_, options.threads, [this] { check(); }}));
+                                                     {.job = job_,
+                                                      .threads = options.threads,
+                                                      .check = [this] { check(); },
+                                                      .patience_ms = patience_ms_}));
   });
 }
 
@@ -373,6 +378,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
   for (const NodeId node : nodes) {
     pb::LoadLocal& load = *requests[node].mutable_load_local();
     load.set_job(job_);
+    load.set_patience_ms(patience_ms_);
     *load.mutable_files() = files;
     pb::FileListing& listing = *load.mutable_files()->mutable_listing() = listings[node].listing();
     listing.set_generation(submit_.files().generation());
@@ -393,7 +399,9 @@ void Upload::hand_over(const std::function<pb::Shortfall()>& offer) {
       const pb::Shortfall shortfall = await_holders(offer, static_cast<int64_t>(spec_.patience_ms()));
       if (shortfall.singles().empty()) return;
       Placement placement = place_on(client_, find_targets(client_.cluster(), fetch_status(client_)));
-      copy_again(client_.network(), shortfall, placement, {job_, kCopyThreads, [this] { check(); }});
+      copy_again(
+          client_.network(), shortfall, placement,
+          {.job = job_, .threads = kCopyThreads, .check = [this] { check(); }, .patience_ms = patience_ms_});
     }
     fail(Fault::kFailed,
          "the input is not on two machines: nodes keep failing, or {} does not say that they are drained; "
