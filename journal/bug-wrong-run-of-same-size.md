@@ -9,6 +9,8 @@ Found by a later tester, a model, as what [this fix](bug-file-is-trusted-by-its-
 **The fix.** A run ends with a digest of its blocks' checksums, and its source's file has those of all its runs. They are compared at the start, at each opening and in each check.
 Runs of 0.6.0 and before have none. A check unpacks those and compares their keys with the source's totals, and a reader's first request after a start waits for such a check.
 
+**A bug of the fix.** Kept hashes took a source's last run for its dropped hashes, which lie in the same section as the digest. `test_sifted_nights.py` showed it, and they now tell the two apart.
+
 **Rejected.** The footer's checksum covers only offsets and counts, which were equal here. Sampling blocks misses two nights that differ in one key.
 
 **Tests.** The case `wrong-run-of-same-size`; `ARunOfTheSameSizeIsNotTakenForAnother` and `RunsWithoutDigestsAreHeldToTheTotalsOfTheirSource` in `store_content_test.cpp`.
