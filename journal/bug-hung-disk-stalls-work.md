@@ -29,7 +29,7 @@ Each hang that ends doubles the limit. If half of the nodes say that their disks
 
 **Failed attempts.** An export whose other nodes had all failed still waited for one that hung while it looked for the draft. It now ends with their error. And at first, two frozen partners made their ranges unreadable, which they had not been before. Readers are now sent to such nodes if no other has the range.
 
-**Test.** The cases named `hung-*` and `*-hung-mount`, `hung-mounts-end-at-patience`, `disk-hangs-in-mid-exchange`, `frozen-disks-cost-only-time`, and `disk_call_test.cpp`.
+**Test.** The cases named `hung-*` and `*-hung-mount`, `hung-mounts-end-at-patience`, `*-in-mid-exchange`, `frozen-disks-cost-only-time`, and `disk_call_test.cpp`.
 
 **Cost.** One thread, one `rmdir` a second, and two stores for each call to a file system; not timed. A disk that is frozen for over 20 s has its copies made elsewhere, as a paused node does. Heartbeats have a new field.
 

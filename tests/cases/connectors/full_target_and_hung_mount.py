@@ -1,5 +1,5 @@
-"""An export's target is too small, and one node's mount of it hangs. The export must end with the error of the
-other nodes. In the control the mount works."""
+"""An export's target is too small, and one node's mount of it hangs. The export must end with the error of
+the other nodes. In the control the mount works."""
 
 from pathlib import Path
 

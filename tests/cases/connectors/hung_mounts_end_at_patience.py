@@ -24,4 +24,4 @@ def show(control):
     other, _, trouble = cluster.attempt("submit", "u", "--shared", f"{inputs}/sound/*", timeout=30)
     mount.resume()
     is_right = status == 0 if control else status == 1 and "hangs on n" in said
-    return not is_right or other != 0, f"exit {status}: {said[-200:]}; the other job: {other} {trouble[-100:]}"
+    return not is_right or other != 0, f"exit {status}: {said[-200:]}; the other: {other} {trouble[-100:]}"

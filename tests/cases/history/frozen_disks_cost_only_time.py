@@ -1,5 +1,5 @@
-"""Disks are frozen for longer than it takes to call them hung, as for a snapshot: two partners of five, through
-which reads must go on, and then all. A job must commit afterwards, and no node may be called crashed."""
+"""Disks are frozen for longer than it takes to call them hung, as for a snapshot: two partners of five,
+through which reads must go on, and then all. A job must then commit, and call no node crashed."""
 
 import time
 
