@@ -53,7 +53,8 @@ void JobMachine::watch_nodes() {
     const auto [entry, fresh] = absences_.try_emplace(node, job_.now_ms(), !scheduler_);
     if (fresh && scheduler_) job_.awaited.insert(node);
     job_.lost_a_node |= fresh && had_looked;
-    if (view.disk_hangs) entry->second.since_ms = job_.now_ms();  // it is not silent
+    if (fresh && view.disk_hangs) waiting_since_ms_ = job_.now_ms();  // only now can its work be done again
+    if (view.disk_hangs) entry->second.since_ms = job_.now_ms();      // it is not silent
     // Closed and refused connections prove no crash: a proxy that restarts gives both.
     if (!view.drained && job_.out_of_patience(entry->second.since_ms)) job_.crashed.insert(node);
   }
