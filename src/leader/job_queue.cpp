@@ -185,9 +185,10 @@ void JobQueue::start_jobs() {
   std::ranges::sort(queued, {}, [](const auto& entry) {
     return std::pair(-entry.first->spec().priority(), place_of(entry.first));
   });
+  const unsigned places = queued.empty() ? 0 : context_.memory.jobs_at_once();
   for (const auto& [record, open] : queued) {
     // One place is kept for an urgent job.
-    if (working >= kJobsAtOnce + (record->spec().priority() > 0 ? 1 : 0)) return;
+    if (working >= places + (record->spec().priority() > 0 ? 1 : 0)) return;
     if (!open->run && job_ahead_of(*record) != 0) continue;
     open->run ? open->run->set_place(true) : start(*open);
     ++working;

@@ -1,6 +1,7 @@
 #include "leader/memory_budget.h"
 
 #include "base/size.h"
+#include "protocol/timing.h"
 
 namespace prefixsort {
 namespace {
@@ -54,6 +55,13 @@ uint64_t MemoryBudget::most_ranges() const {
   const uint64_t taken_bytes = stored_bytes() + job_bytes(0) + reports_bytes();
   const uint64_t range_bytes = kJobRangeBytes + (2 * (kStoredRangeBytes + (8 * kFileBytes)));
   return (limit_bytes() - std::min(limit_bytes(), taken_bytes)) / range_bytes;
+}
+
+unsigned MemoryBudget::jobs_at_once() const {
+  // A node's peak while several jobs sort, sample and exchange the longest keys.
+  constexpr uint64_t kWorkBytes = 58 << 20;
+  if (limit_bytes() + kWorkBytes <= env_.cluster->memory_bytes) return kJobsAtOnce;
+  return stored_bytes() + kWorkBytes <= env_.cluster->memory_bytes ? kJobsAtOnce : 1;
 }
 
 std::string MemoryBudget::describe_lack(uint64_t bytes) const {

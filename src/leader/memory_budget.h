@@ -33,6 +33,9 @@ class MemoryBudget {
   // How finely a new table may be cut, so that there is room for its later nights too.
   uint64_t most_ranges() const;
 
+  // Fewer than kJobsAtOnce on a small node, if what is stored leaves no room for their work.
+  unsigned jobs_at_once() const;
+
   bool fits_now(uint64_t bytes) const { return held_bytes() + bytes <= limit_bytes(); }
   std::string describe_lack(uint64_t bytes) const;
   void check(uint64_t bytes) const;  // throws unless they fit once the running jobs have ended
