@@ -6,7 +6,7 @@
 
 **Fix.** A keeper says when its host has served the founding but never stored the last gap of its records. If neither etcd nor another keeper has that gap, and it passes over a sound keeper's writes, a new leader counts the folder as an emptied disk. Its records and files go to `later-records/`. A new founding for the copy was considered, but a restore cannot tell a copy from a move.
 
-**Left.** The copy still wins if most keepers have its folders, if the original has written nothing since the backup, or if the host has lost `cluster.json.served`.
+**Since then.** This check missed clones made from snapshots, and gave way to [one for all forks](bug-abandoned-history-undoes-restored-cluster.md).
 
 **Tests.** `tests/cases/operator/clone_folder_overwrites_catalogue.py`.
 

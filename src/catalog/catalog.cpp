@@ -282,7 +282,6 @@ std::string Catalog::serve_peer(std::string_view request) {
   if (message.has_poll()) return state_->keeper->watch().serve(message, boot_ms()).SerializeAsString();
   keeper::Answer answer = state_->keeper->serve(message);
   if (answer.standing() != keeper::SOUND) answer.set_served(state_->served());
-  if (answer.has_foreign_gap() && state_->served() != answer.founding()) answer.clear_has_foreign_gap();
   return answer.SerializeAsString();
 }
 

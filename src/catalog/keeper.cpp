@@ -44,8 +44,9 @@ keeper::Answer Keeper::serve(const keeper::Request& request) {
   set_stamp(answer.mutable_stamp(), stamp());
   if (log_) answer.set_config(log_->config());
   answer.set_founding(founding_);
-  answer.set_has_foreign_gap(!gap_file_.empty() && last_gap_epoch() > noted_gap_);
+  answer.set_has_foreign_gap(!gap_file_.empty() && last_gap_epoch() != noted_gap_);
   watch_.follow(founding_, stamp(), parse_config(answer.config()), boot_ms());
+  if (answer.accepted() && request.has_append()) answer.clear_config();  // the leader has it
   const KeeperWatch::State watch = watch_.state(boot_ms());
   answer.set_incarnation(first_incarnation_ + watch.spell);
   if (standing_ != keeper::SOUND) verified_.reset();

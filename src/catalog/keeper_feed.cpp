@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/descent.h"
 #include "catalog/keeper_watch.h"
 
 namespace prefixsort {
@@ -255,14 +256,17 @@ keeper::Answer KeeperFeed::ask(NodeId keeper, const keeper::Request& request, Ch
   keeper::Answer answer = group_.ask(keeper, request, charge);
   if (!may_join(answer.founding(), founding_))
     fail(Fault::kFailed, "the data folder of keeper {} belongs to another catalogue", group_.name(keeper));
-  if (answer.promised_epoch() > epoch_) {
+  lock.lock();
+  // Another history may have used this leader's stamps too.
+  const bool is_ours = has_last_term_of(config_, parse_config(answer.config()));
+  if (answer.promised_epoch() > epoch_ || (!is_ours && to_stamp(answer.stamp()) > head_)) {
+    lock.unlock();
     lease_.end(fmt::format("keeper {} knows a later leader", group_.name(keeper)));
     fail(Fault::kStale, "this node no longer leads");
   }
-  lock.lock();
   Follower& follower = followers_.at(keeper);
   follower.stamp =
-      answer.standing() == keeper::SOUND ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
+      answer.standing() == keeper::SOUND && is_ours ? std::optional(to_stamp(answer.stamp())) : std::nullopt;
   follower.answers = true;
   follower.incarnation = answer.incarnation();
   follower.verified = answer.verified();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "catalog/descent.h"
 #include "catalog/keeper_watch.h"
 #include "catalog/record_log.h"
 #include "protocol/ids.h"
@@ -17,18 +18,6 @@ namespace {
 constexpr uint64_t kEpochsInGap = 1000;
 // Half of the epochs that fit in an id, so that elections which keep failing cannot use them up.
 constexpr uint64_t kLastEpochOfGap = epoch_of(UINT64_MAX) / 2;
-
-// Orders the states of one founding. It begins after all that was written before it had a name.
-struct Age {
-  Age() = default;
-  Age(Stamp last, const std::string& config)
-      : is_named(parse_config(config).founding() != kNoFounding), stamp(last) {}
-  explicit Age(const keeper::Answer& answer) : Age(to_stamp(answer.stamp()), answer.config()) {}
-  auto operator<=>(const Age&) const = default;
-
-  bool is_named = false;
-  Stamp stamp;
-};
 
 // The config of the newest state that has been seen so far. It says who must be asked for a newer one.
 struct KnownConfig {
@@ -48,6 +37,7 @@ struct KnownConfig {
 
   keeper::Config config;
   Age age;
+  bool has_other_history = false;  // on a keeper, which must keep it before it is overwritten
 };
 
 std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
@@ -84,34 +74,13 @@ std::string names_of(const KeeperGroup& keepers, const NodeSet& nodes) {
            : "");
 }
 
-// A cluster that was made from a backup of this one has its founding, and later epochs. Its folders show by a
-// gap that no host here has stored, and that passes over writes which sound keepers have. They count as
-// emptied disks, unless most keepers have one: then that cluster has been moved here.
-void discount_clones(KeeperAnswers& answers, size_t keepers, const keeper::Config& in_etcd) {
-  const auto is_clone = [&](const keeper::Answer& suspect) {
-    const keeper::Config config = parse_config(suspect.config());
-    if (!suspect.has_foreign_gap() || config.gaps().empty()) return false;
-    const auto has_gap = [&](const keeper::Config& other) {
-      return std::ranges::count(other.gaps(), config.gaps().rbegin()->epoch(), &keeper::Gap::epoch) > 0;
-    };
-    bool is_contradicted = false;
-    for (const auto& [node, other] : answers) {
-      if (other.has_foreign_gap()) continue;
-      if (has_gap(parse_config(other.config()))) return false;
-      is_contradicted |=
-          other.standing() == keeper::SOUND && is_given_up(config, to_stamp(other.stamp()), other.config());
-    }
-    return is_contradicted && !has_gap(in_etcd);
-  };
-  NodeSet clones;
-  for (const auto& [node, answer] : answers)
-    if (is_clone(answer)) clones.insert(node);
-  if (2 * clones.size() > keepers) return;
-  for (const NodeId node : clones) {
-    answers[node].set_standing(keeper::EMPTY);
-    answers[node].clear_stamp();
-    answers[node].clear_config();
-  }
+[[noreturn]] void fail_for_fork(const KeeperGroup& keepers, const Fork& fork) {
+  fail(Fault::kUnreachable,
+       "{} and {} have two histories of this catalogue, as after a restore, and nothing shows which is in "
+       "use: "
+       "start any keepers that are down. Or else stop the nodes whose history was abandoned, move their data "
+       "and etcd folders away, and start them again",
+       names_of(keepers, fork.higher), names_of(keepers, fork.lower));
 }
 
 // Copies cannot know who became a keeper after the backup, so the cluster file's keepers need a quorum too.
@@ -135,18 +104,19 @@ void require_consent(const KeeperGroup& keepers, const keeper::Config& config, c
 
 // A keeper of another founding counts as absent.
 KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request& request,
-                              const keeper::Config& in_etcd, Stamp etcd_head, const keeper::Config& in_file,
+                              const CatalogState& in_etcd, const keeper::Config& in_file,
                               KnownConfig& known) {
+  Sifted sifted;
   const auto without_strangers = [&](KeeperAnswers answers) {
     std::erase_if(answers,
                   [&](const auto& entry) { return !may_join(entry.second.founding(), request.founding()); });
-    discount_clones(answers, members_of(known.config).size(), in_etcd);
-    doubt_watchers(answers, known.config, etcd_head);
+    sifted = discount_other_histories(answers, in_etcd);
+    doubt_watchers(answers, known.config, in_etcd.stamp);
     return answers;
   };
   const auto is_enough = [&](const KeeperAnswers& all) {
     const KeeperAnswers answers = without_strangers(all);
-    return is_read_quorum(config_to_hear(known.config, in_file, answers), answers);
+    return !sifted.undecided && is_read_quorum(config_to_hear(known.config, in_file, answers), answers);
   };
   KeeperAnswers all;
   KeeperAnswers answers;
@@ -155,6 +125,8 @@ KeeperAnswers ask_read_quorum(const KeeperGroup& keepers, const keeper::Request&
     members.merge(members_of(in_file));
     all = keepers.ask_all(members, request, is_enough);
     answers = without_strangers(all);
+    if (sifted.undecided) fail_for_fork(keepers, *sifted.undecided);
+    known.has_other_history |= sifted.has_discounted;
   } while (known.learn(answers));
   if (is_enough(answers)) {
     require_consent(keepers, known.config, answers);
@@ -234,8 +206,8 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
 
   keeper::Request request;
   request.set_founding(founding);
-  const keeper::Config of_etcd = parse_config(etcd_config);
-  const auto ask = [&] { return ask_read_quorum(keepers, request, of_etcd, etcd_age.stamp, in_file, known); };
+  const CatalogState of_etcd{etcd_age.stamp, parse_config(is_own_etcd ? etcd_config : "")};
+  const auto ask = [&] { return ask_read_quorum(keepers, request, of_etcd, in_file, known); };
   const KeeperAnswers asked = ask();
   const bool is_new = known.age.stamp.epoch == 0;
   if (is_new) {
@@ -244,7 +216,10 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
     require_new_cluster(keepers, cluster, first_answers);
     require_new_cluster(keepers, cluster, asked);
   }
-  bool has_gap = !known.age.is_named || !is_sure_of_last_write(known.config, asked);
+  // Disks that were restored, cloned or moved block by block look sound. Only the new etcd shows it.
+  const bool is_new_etcd = !in_etcd.is_damaged && etcd_epoch == 0;
+  bool has_gap = !known.age.is_named || is_new_etcd || known.has_other_history ||
+                 !is_sure_of_last_write(known.config, asked);
   for (const auto& [node, answer] : asked) {
     has_gap |= std::ranges::any_of(answer.lost(), [&](NodeId lost) { return !asked.contains(lost); });
     epoch = std::max(epoch, answer.promised_epoch() + 1);
@@ -257,24 +232,20 @@ Recovered recover(const KeeperGroup& keepers, EtcdStore& store, const ClusterFil
   request.set_epoch(epoch);
   request.set_fence(true);
   const KeeperAnswers fenced = ask();
-  // A keeper that has found rot still names its last write, but could not hand it over.
-  const auto& [source, newest] = *std::ranges::max_element(fenced, {}, [](const auto& entry) {
-    return std::pair(Age(entry.second), entry.second.standing() == keeper::SOUND);
-  });
+  const auto& [source, newest] = newest_of(fenced);
+  // The config names the history, so it must not be of other records than those that are taken.
+  if (known.age != std::max(Age(newest), etcd_age))
+    fail(Fault::kUnreachable, "the keepers' answers changed during the election");
 
   Recovered result{.previous = std::max(Age(newest), etcd_age).stamp,
                    .config = without_lost_keepers(known.config, fenced)};
   result.config.set_founding(founding);
   // A cluster that was moved may have a new cluster file, whose revisions begin again.
-  if (std::ranges::none_of(fenced,
-                           [](const auto& entry) { return entry.second.standing() == keeper::SOUND; }))
-    result.config.clear_file_revision();
+  if (is_new_etcd || !has_sound_keeper(fenced)) result.config.clear_file_revision();
   result.head = {epoch, result.previous.sequence + 1};
-  if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2) {
-    keeper::Gap& gap = *result.config.add_gaps();
-    set_stamp(gap.mutable_after(), result.previous);
-    gap.set_epoch(epoch);
-  }
+  add_term(result.config, result.head);
+  if (has_gap && !is_new && epoch > result.previous.epoch + kEpochsInGap / 2)
+    add_gap(result.config, result.previous, epoch);
   const auto add_config = [&] {
     const std::string config = result.config.SerializeAsString();
     if (std::exchange(result.records[kConfigKey], config) != config) result.changes[kConfigKey] = config;
