@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "catalog/absent_members.h"
 #include "catalog/boot_clock.h"
 #include "catalog/keeper.h"
 #include "catalog/keeper_feed.h"
@@ -188,6 +189,7 @@ struct Catalog::State {
   std::shared_ptr<Shared> shared;
   std::atomic<Founding> joined = kNoFounding;  // both the folder and the host are on record for it
   std::atomic<Founding> refused = kNoFounding;
+  AbsentMembers absent_members;
   std::mutex campaign_mutex;
   int64_t rest_until_ms = 0;
   std::mutex obstacle_mutex;
@@ -205,11 +207,13 @@ std::optional<Catalog::Leader> Catalog::leader() {
   try {
     key = read_leader_key(etcd);
   } catch (const Error&) {
-    const std::optional<std::string> cause = explain_moved_members(*state_->shared->options.cluster());
+    std::optional<std::string> cause = explain_moved_members(*state_->shared->options.cluster());
+    if (!cause) cause = state_->absent_members.explain(state_->shared->options);
     if (!cause) throw;
     state_->note_obstacle(Error(Fault::kUnreachable, *cause));
     throw Error(Fault::kUnreachable, *cause);
   }
+  state_->absent_members.forget();
   if (!key || key->epoch == 0 || state_->is_left_over(*key)) return std::nullopt;
   state_->note_obstacle({});
   return Leader{key->node, key->epoch};

@@ -370,6 +370,9 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   check_name("table", spec.table());
   if (spec.layout().part_bytes() == 0 && !spec.merge()) fail(Fault::kUsage, "--part-size must be above 0");
   const bool upload = context_.records.jobs().contains(job);  // of input, or of removals
+  if (!upload && (request.has_upload() || !spec.removals_digest().empty()))
+    fail(Fault::kFailed,
+         "the cluster no longer has what was uploaded for this job, as after a restore: run it again");
 
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
