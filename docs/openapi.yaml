@@ -363,12 +363,12 @@ components:
     Optimize: {enum: [bytes, cpu], default: bytes}
     Patience: {type: string, default: 10m}
     Priority: {enum: [high, normal, low], default: normal}
-    RequestId: {type: string, maxLength: 200, description: One that was seen before gives that job again}
+    RequestId: {type: string, maxLength: 200, description: "A repeat of the request gives the first job; any other use gets 409. See commands.md"}
     AllowEmpty: {type: boolean, default: false, description: No keys may replace a table that has some}
     MaxShrink: {type: [number, string], description: Fail if the table would lose over this percentage of keys}
     IfVersion: {type: [integer, string], description: Fail unless the table is at this version; 0 for no table}
     Keep: {type: [integer, string], description: How many versions the table keeps from now on; 2 at first}
-    Timestamp: {type: string, pattern: "^[0-9]{0,14}$"}
+    Timestamp: {type: string, pattern: "^[0-9]{0,17}$"}
     Takedown:
       type: object
       required: [id, state, added_unix_ms, lifted_unix_ms, prefixes, keys, reason]
@@ -411,7 +411,7 @@ components:
         patience: {$ref: "#/components/schemas/Patience"}
         unique: {type: boolean, default: false}
         skip_cdx_header: {type: boolean, default: false}
-        nodes: {type: string, description: "Who holds `local` input, as in n0,n1 or ^n3; all by default"}
+        nodes: {type: string, description: "Who holds `local` input, as in n0,n1 or ^n3; by default all but retired nodes"}
         allow_empty: {$ref: "#/components/schemas/AllowEmpty"}
         max_shrink: {$ref: "#/components/schemas/MaxShrink"}
         if_version: {$ref: "#/components/schemas/IfVersion"}
@@ -464,8 +464,8 @@ components:
         dropped: {type: object, required: [duplicates, headers, removed], additionalProperties: {type: integer}}
         parts: {type: integer}
         nodes: {type: integer}
-        distinguishing_prefix_sum: {type: integer}
-        sort_bound: {type: integer}
+        distinguishing_prefix_sum: {type: [integer, "null"], description: Null until all keys have been merged}
+        sort_bound: {type: [integer, "null"], description: Null until all keys have been merged}
         crash_free: {type: boolean}
         crashed: {type: array, items: {type: string}}
         repeated_bytes: {type: integer}
