@@ -146,7 +146,8 @@ def test_output(api, kind):
     ],
 )
 def test_no_parameter_is_ignored(api, query, named):
-    assert named in api.get(f"/v1/tables/cdx/cdx?url=example.org&{query}", status=400)["error"]
+    status = 422 if query.startswith("page=0") else 400
+    assert named in api.get(f"/v1/tables/cdx/cdx?url=example.org&{query}", status=status)["error"]
 
 
 def test_a_url_is_needed(api):
@@ -252,4 +253,4 @@ def test_pages_cover_the_captures_once(make_cluster):
     png = f"{path}&output=json&filter=mime:png"
     assert "page 0" in api.get(f"{png}&page=0&pageSize=1", status=404)["error"]
     assert api.get(f"{png}&page=11&pageSize=1") == b""
-    api.get("/v1/tables/absent/cdx?url=example.org&page=1", status=400)
+    api.get("/v1/tables/absent/cdx?url=example.org&page=1", status=410)

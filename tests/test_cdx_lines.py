@@ -126,3 +126,30 @@ def test_javas_classes_and_repeated_groups_match(ask):
 def test_a_resume_key_that_counted_other_lines_is_refused(ask):
     old = "1-" + b"org,example)/ 2020".hex()
     assert "resumeKey" in ask(f"url=example.org&resumeKey={old}", b"org,example)/ 2020 {}", status=400)
+
+
+def test_a_colon_names_a_field_only_after_a_name(ask):
+    lines = [b'org,example)/ 2020 {"url": "%s://example.org:81/"}' % kind for kind in (b"http", b"https")]
+    for text in "https://example.org", '"url": "https', "(?i:.*HTTPS.*)", "url:s://", ":s://example.org:81":
+        assert ask(urlencode({"url": "example.org", "filter": text}), *lines) == lines[1:], text
+
+
+def test_only_a_page_past_the_last_looks_like_the_end(ask):
+    ask("url=example.org&page=1", b"org,example)/ 2020 u 200", status=400)
+    for mistake in "filter=status:200", "filter=~url:(", "pageSize=0", "showResumeKey=true":
+        ask(f"url=example.org&page=0&{mistake}", status=422)
+
+
+def test_an_original_is_as_near_as_the_last_line_with_its_digest(ask):
+    lines = [b"org,example)/%05d 2020 u text/html 200 %s 5" % (n, b"E%0150d" % n) for n in range(12_000)]
+    for n in 0, 4000, 8000:
+        lines[n] = b"org,example)/%05d 2020 u text/html 404 D 5" % n
+    query = "url=example.org/*&resolveRevisits=true&filter==timestamp:2021&fl=status"
+    assert ask(query, *lines, b"org,example)/z 2021 u warc/revisit - D 5") == [b"404"]
+
+
+def test_pywbs_url_loses_no_second_star_and_its_form_any_trailing_white_space(ask):
+    lines = [b"org,example)/%s 2020 {}" % path for path in (b"?q=a", b"a*", b"ab")]
+    query = "url=example.org&alt_url=http://example.org/%s&closest=2020&matchType=%s"
+    assert ask(query % ("a*", "prefix"), *lines) == lines[1:2]
+    assert ask(query % ("?q=a%0B%0C", "exact")) == lines[:1]

@@ -4,6 +4,15 @@
 #include "http/ascii.h"
 
 namespace prefixsort {
+namespace {
+
+// What comes before a colon may also be the start of an expression, of a URL or of some JSON.
+bool is_field_name(std::string_view text) {
+  return text.find_first_of(R"(\^$|?*+()[]{}"/,= )") == std::string_view::npos && !text.starts_with('.') &&
+         text != "http" && text != "https";
+}
+
+}  // namespace
 
 // The two servers disagree. With a tilde, pywb matches a regular expression and wayback looks for the text.
 // With no sign it is the other way round, and here either will do unless the filter is known to be wayback's.
@@ -15,9 +24,12 @@ CdxFilter::CdxFilter(std::string text, bool is_from_wayback) : text_(std::move(t
   equals_ = take_prefix(rest, "=");
   const bool has_tilde = !equals_ && take_prefix(rest, "~");
   if (has_tilde && !negated_ && take_prefix(rest, "!")) negated_ = is_from_wayback = true;
-  const size_t colon = rest.find(':');
-  field_ = colon == std::string_view::npos ? "" : rest.substr(0, colon);
-  wanted_ = rest.substr(colon + 1);
+  if (const size_t colon = rest.find(':');
+      colon != std::string_view::npos && is_field_name(rest.substr(0, colon))) {
+    field_ = rest.substr(0, colon);
+    rest.remove_prefix(colon + 1);
+  }
+  wanted_ = rest;
   if (is_digits(field_)) fail(Fault::kUsage, "the filter '{}' must name its field, not number it", text_);
   is_from_wayback |= pywb_name(field_) != field_;
   contains_ = !equals_ && has_tilde == is_from_wayback;

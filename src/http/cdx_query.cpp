@@ -57,7 +57,8 @@ int64_t unix_ms_of(std::string_view timestamp) {
 std::string without_white_space(const std::string& url) {
   static const boost::regex breaks("%0[9AD]", boost::regex::icase);
   std::string rest = boost::regex_replace(url, breaks, "");
-  while (rest.ends_with("%20")) rest.resize(rest.size() - 3);
+  while (rest.ends_with("%20") || rest.ends_with("%0B") || rest.ends_with("%0C"))
+    rest.resize(rest.size() - 3);
   return rest;
 }
 
@@ -105,9 +106,11 @@ void CdxQuery::take_scope(const Target& target, bool takes_other_key) {
   const std::string text = option(target, has_body ? "alt_url" : "url");
   std::string_view url = text;
   std::string type = option(target, "matchType");
-  if ((type.empty() || type == "domain") && take_prefix(url, "*.")) {
+  // pywb has taken the wildcard off what it sends with a matchType.
+  const auto may_be = [&](std::string_view wanted) { return type.empty() || (type == wanted && !has_body); };
+  if (may_be("domain") && take_prefix(url, "*.")) {
     type = "domain";
-  } else if ((type.empty() || type == "prefix") && url.ends_with('*')) {
+  } else if (may_be("prefix") && url.ends_with('*')) {
     type = "prefix";
     url.remove_suffix(1);
   }

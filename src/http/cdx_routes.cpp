@@ -4,6 +4,7 @@
 #include "http/cdx_pages.h"
 #include "http/cdx_query.h"
 #include "http/gzip_writer.h"
+#include "http/http_error.h"
 #include "http/read_response.h"
 
 namespace prefixsort {
@@ -78,13 +79,15 @@ class CdxSearch {
           {{"pages", pages.count()}, {"pageSize", window_.page_blocks}, {"blocks", pages.blocks()}}, -1));
     const uint64_t page = window_.page.value_or(0);
     if (page >= std::max<uint64_t>(pages.count(), 1))
-      fail(Fault::kUsage, "there is no page {}: they count from 0, and there are {}", page, pages.count());
+      throw HttpError(
+          400, fmt::format("there is no page {}: they count from 0, and there are {}", page, pages.count()));
     if (pages.count() == 0) return;
     read_ = {.slices = pages.page(query_.is_reversed() ? pages.count() - 1 - page : page), .bounds = {}};
     write_lines();
     // cdx_toolkit takes an empty answer for the end, and goes on after this one.
     if (query_.wants_json() && lines_left_ == window_.limit && lines_left_ > 0 && page + 1 < pages.count())
-      fail(Fault::kMissing, "no captures on page {} match; there are {} pages", page, pages.count());
+      throw HttpError(404,
+                      fmt::format("no captures on page {} match; there are {} pages", page, pages.count()));
   }
 
   void write_lines() {
@@ -146,8 +149,8 @@ class CdxSearch {
       const uint64_t count = cursor.entry().count - resumed_copies_;
       // First, as in pywb, so that filters see what the answer shows.
       if (query_.resolves_revisits()) resolver.resolve(line);
-      if (count == 0 || !query_.matches(line) || !collapser.keeps(line)) continue;
-      if (!take(line, collapser.is_active() ? 1 : count)) return;
+      if (count == 0 || !query_.matches(line)) continue;
+      if (const uint64_t kept = collapser.kept(line, count); kept > 0 && !take(line, kept)) return;
     }
     start.check_passed();
   }
@@ -179,23 +182,26 @@ bool has_lines(const ApiCall& call, const std::string& prefix, ReadResponse& res
   return found;
 }
 
+// A query's keys and compiled filters take megabytes, so it exists only within a turn.
+void read_captures(const ApiCall& call, ReadResponse& response) {
+  std::optional<CdxQuery> query(call.target);
+  if (const auto& prefix = query->usual_prefix(); prefix && !has_lines(call, *prefix, response))
+    query.emplace(call.target, true);
+  CdxSearch(call, *query, response).run();
+}
+
 void search(const ApiCall& call) {
-  const CdxQuery query(call.target);
-  serve_read(call, ReadKind::kLookup, [&](ReadResponse& response) {
-    std::optional<CdxQuery> other;
-    std::optional<CdxSearch> search;
-    try {
-      if (const auto& prefix = query.usual_prefix(); prefix && !has_lines(call, *prefix, response))
-        other.emplace(call.target, true);
-      search.emplace(call, other ? *other : query, response);
-    } catch (const Error& error) {
-      // After each 404, cdx_toolkit would ask for the next page.
-      if (error.fault() == Fault::kMissing && query.window().page > 0)
-        fail(Fault::kUsage, "{}", error.what());
-      throw;
-    }
-    search->run();
-  });
+  try {
+    serve_read(call, ReadKind::kLookup, std::bind_front(read_captures, std::cref(call)));
+  } catch (const HttpError&) {
+    throw;
+  } catch (const Error& error) {
+    // Clients that page take any 400 for the end, and any 404 for a page without captures.
+    if (!call.target.text("page")) throw;
+    if (status_of(error) == 400) throw HttpError(422, error.what());
+    if (status_of(error) == 404) throw HttpError(410, error.what());
+    throw;
+  }
 }
 
 }  // namespace

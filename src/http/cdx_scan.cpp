@@ -23,6 +23,11 @@ Hash128 hash_of(std::string_view value) {
 
 }  // namespace
 
+uint64_t CdxCollapser::kept(const CdxLine& line, uint64_t copies) {
+  if (!keeps(line)) return 0;
+  return copies > 1 && keeps(line) ? copies : 1;
+}
+
 bool CdxCollapser::keeps(const CdxLine& line) {
   for (Field& field : fields_) {
     if (line.is_understood()) line.check_can_have(field.name);
@@ -45,17 +50,24 @@ void RevisitResolver::resolve(CdxLine& line) {
   constexpr size_t kMostBytes = 1 << 20;
   const std::string digest = line.field("digest").value_or("-");
   const bool is_revisit = line.field("mime") == "warc/revisit";
-  const auto found = originals_.find(digest);
-  const CdxLine original(is_revisit && found != originals_.end() ? std::string_view(found->second) : "");
+  const Hash128 hash = hash_of(digest);
+  const auto found = by_digest_.find(hash);
+  const CdxLine original(is_revisit && found != by_digest_.end() ? std::string_view(found->second->line)
+                                                                 : "");
   for (const std::string name : {"mime", "status"})
     if (const auto value = original.field(name)) line.set_field(name, *value);
   for (const std::string name : {"length", "offset", "filename"})
     line.set_field("orig." + name, original.field(name).value_or(line.field("orig." + name).value_or("-")));
 
-  if (is_revisit || digest == "-" || found != originals_.end()) return;
-  if (bytes_ > kMostBytes) *this = {};
-  originals_.emplace(digest, line.text());
-  bytes_ += digest.size() + line.text().size() + 128;
+  if (found != by_digest_.end()) return originals_.splice(originals_.end(), originals_, found->second);
+  if (is_revisit || digest == "-") return;
+  // Real lines are longer than this, and shorter ones would take many times their size.
+  const auto bytes_of = [](std::string_view text) { return std::max<size_t>(text.size(), 64); };
+  by_digest_.emplace(hash, originals_.insert(originals_.end(), {hash, std::string(line.text())}));
+  for (bytes_ += bytes_of(line.text()); bytes_ > kMostBytes; originals_.pop_front()) {
+    bytes_ -= bytes_of(originals_.front().line);
+    by_digest_.erase(originals_.front().digest);
+  }
 }
 
 ResumeKey ResumeKey::parse(std::string_view text) {

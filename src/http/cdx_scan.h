@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -20,10 +21,12 @@ class CdxCollapser {
   // Of a URL's captures that agree in so many digits, the first and each with a lower status than all before.
   void set_time_digits(size_t digits) { time_digits_ = digits; }
 
-  bool is_active() const { return !fields_.empty() || time_digits_ > 0; }
-  bool keeps(const CdxLine& line);
+  // How many of the line's copies stay.
+  uint64_t kept(const CdxLine& line, uint64_t copies);
 
  private:
+  bool keeps(const CdxLine& line);
+
   struct Field {
     std::string name;
     size_t bytes;
@@ -42,7 +45,12 @@ class RevisitResolver {
   void resolve(CdxLine& line);
 
  private:
-  std::map<std::string, std::string> originals_;  // by digest
+  struct Original {
+    Hash128 digest;
+    std::string line;
+  };
+  std::list<Original> originals_;  // the one whose digest was seen longest ago comes first
+  std::map<Hash128, std::list<Original>::iterator> by_digest_;
   size_t bytes_ = 0;
 };
 

@@ -50,7 +50,12 @@ std::vector<std::string_view> split_keeping_empty(std::string_view text, char se
 
 std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_www = false) {
   std::string host = normalize_host(unescape_fully(escaped), folds_all);
-  // An address may be written as one number, or in octal.
+  // An address may be written as one number, of which the low 32 bits count, or in octal.
+  if (is_digits(host)) {
+    uint32_t number = 0;
+    for (const char digit : host) number = (10 * number) + static_cast<uint32_t>(digit - '0');
+    host = std::to_string(number);
+  }
   if (in_addr address{}; host.find_first_not_of("0123456789.") == std::string::npos &&
                          ::inet_aton(host.c_str(), &address) != 0) {
     const auto bytes = std::bit_cast<std::array<uint8_t, 4>>(address);
@@ -62,6 +67,14 @@ std::string reverse_host(std::string_view escaped, bool folds_all, bool keeps_ww
   static const boost::regex www("www\\d*");
   if (!keeps_www && labels.size() > 1 && boost::regex_match(labels[0], www)) labels.erase(labels.begin());
   return fmt::to_string(fmt::join(labels.rbegin(), labels.rend(), ","));
+}
+
+// pywb's HTTP library escapes those around an IPv6 address.
+std::string with_plain_brackets(std::string_view host) {
+  static const boost::regex escaped("%5B(.*)%5D(.*)", boost::regex::icase);
+  boost::cmatch match;
+  if (!boost::regex_match(host.begin(), host.end(), match, escaped)) return std::string(host);
+  return fmt::format("[{}]{}", match.str(1), match.str(2));
 }
 
 std::string without_session(const std::string& text, const boost::regex& session) {
@@ -146,8 +159,9 @@ std::string to_surt(std::string_view url, bool folds_all) {
   std::string key;
   if (rest.starts_with("//") || scheme.starts_with("http")) {
     rest.remove_prefix(scheme.starts_with("http") ? std::min(rest.find_first_not_of('/'), rest.size()) : 2);
-    std::string_view host = take_until(rest, "/?");
-    host.remove_prefix(host.rfind('@') + 1);
+    const std::string_view authority = take_until(rest, "/?");
+    const std::string bracketed = with_plain_brackets(authority.substr(authority.rfind('@') + 1));
+    const std::string_view host = bracketed;
     const size_t colon = std::min(host.find(':', host.starts_with('[') ? host.find(']') : 0), host.size());
     std::string_view port = host.substr(colon);
     port.remove_prefix(std::min(port.find_first_not_of(":0"), port.size()));

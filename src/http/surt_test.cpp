@@ -32,6 +32,8 @@ TEST(Surt, Canonicalises) {
       {"http://192.0.2.7/", "7,2,0,192)/"},
       {"http://3221225991/", "7,2,0,192)/"},
       {"http://[2001:db8::1]:8080/", "2001:db8::1:8080)/"},
+      {"http://%5B2001:db8::1%5d:8080/", "2001:db8::1:8080)/"},
+      {"http://7516193287/", "7,2,0,192)/"},
       {"http://Bu\u0308cher\u3002example/", "example,xn--bcher-kva)/"},
       {"http://\uff57ww.Stra\u00dfe.o\u00adrg/", "org,xn--strae-oqa)/"},
       {"http://BÜcher.example/", "example,xn--bcher-kva)/"},
