@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
-from cluster_fixture import Cluster
+from cluster_fixture import Cluster, wait_until
 from http_client import Api
 
 LINES = [
@@ -115,3 +115,25 @@ def test_an_answer_that_the_disk_changes_breaks_off(small):
     with pytest.raises(http.client.IncompleteRead) as broken:
         answer.read()
     assert keys.startswith(broken.value.partial)
+
+
+def test_waits_for_a_job_leave_room_for_reads(small):
+    api = Api(small)
+    keys = b"".join(b"key%07d\n" % number for number in range(500_000))
+    small.run("submit", "polled", stdin=keys)
+    upload = api.connect()
+    upload.putrequest("PUT", "/v1/tables/open")
+    upload.putheader("Authorization", f"Bearer {api.token}")
+    upload.putheader("Content-Length", len(keys))
+    upload.endheaders(keys[:2_000_000])
+    wait_until(lambda: api.get("/v1/jobs")["jobs"][-1]["state"] == "loading", "the upload to show")
+    job = api.get("/v1/jobs")["jobs"][-1]["job"]
+    polls = [api.connect() for _ in range(58)]
+    for poll in polls:
+        poll.request("GET", f"/v1/jobs/{job}?wait=60s", None, {"Authorization": f"Bearer {api.token}"})
+    time.sleep(1)
+    assert api.get("/v1/tables/polled/keys?limit=20000") == keys[:220_000]
+    assert api.get("/v1/tables/polled/keys") == keys
+    upload.send(keys[2_000_000:])
+    answers = [json.load(poll.getresponse()) for poll in polls]
+    assert {answer.get("state", "refused") for answer in answers} == {"committed", "refused"}

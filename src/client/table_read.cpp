@@ -1,7 +1,5 @@
 #include "client/table_read.h"
 
-#include "client/tables.h"
-
 namespace prefixsort {
 namespace {
 
@@ -11,18 +9,15 @@ KeyBounds bounds_of(const Selection& selection) {
   return bounds;
 }
 
-std::vector<OrdinalSpan> slices_of(OpenTable& table, const Selection& selection) {
-  if (!selection.part) return table.everything();
-  return {find_part(table, *selection.part).slice};
-}
-
 }  // namespace
 
 TableRead::TableRead(ClusterClient& client, const std::string& name, const Selection& selection,
                      ReadWatcher watcher)
     : table_(client, name, selection.part ? KeyBounds{} : bounds_of(selection), selection.part,
              std::move(watcher)),
-      cursor_(table_, {.slices = slices_of(table_, selection), .bounds = bounds_of(selection)}),
+      part_(selection.part ? std::optional(find_part(table_, *selection.part)) : std::nullopt),
+      cursor_(table_, {.slices = part_ ? std::vector{part_->slice} : table_.everything(),
+                       .bounds = bounds_of(selection)}),
       lines_left_(selection.limit) {}
 
 void TableRead::write_lines(const std::function<void(std::string_view)>& write) {

@@ -88,6 +88,11 @@ Gateway::Slot Gateway::take_waiting_place() {
       std::array{waiting_places_.take({}, "look-ups of ranges that cannot be read"), take_long_stay()});
 }
 
+Gateway::Slot Gateway::take_polling_place() {
+  return std::make_shared<std::array<Slot, 3>>(std::array{
+      polling_places_.take({}, "waits for jobs"), transfers_.take({}, "transfers"), take_long_stay()});
+}
+
 // While some threads pack, others wait for the chunks that they send.
 Gateway::Threads Gateway::take_upload_threads() {
   if (hang_watch().hangs(Storage::kOwn))

@@ -27,6 +27,8 @@ class Gateway {
   // True once there is no client left.
   bool drop_idle_client();
 
+  // A request that has no turn holds only a few copies of its text, for every connection may have one. What
+  // it makes of that text, such as lists, keys and compiled filters, waits for the turn and ends with it.
   // Each of these throws HttpError if it cannot be had.
   using Slot = std::shared_ptr<void>;
   // The memory to move any amount of keys, at the client's pace. Waits a while for it.
@@ -39,6 +41,8 @@ class Gateway {
   Slot take_long_stay();
   // The same, to wait for a lost range. These never crowd out transfers.
   Slot take_waiting_place();
+  // The same, to wait for a job. These leave places for transfers and for look-ups.
+  Slot take_polling_place();
 
   // For an upload that has a turn. One at a time gets more than a turn's memory pays for.
   struct Threads {
@@ -71,7 +75,8 @@ class Gateway {
   Quota listing_turns_{2};
   Quota long_stays_;
   Quota waiting_places_{max_connections_ / 8};
-  Quota transfers_;  // that have a turn or wait for one
+  Quota polling_places_{max_connections_ / 2};
+  Quota transfers_;  // that have a turn or wait for one, and waits for jobs
   size_t most_upload_threads_;
   std::mutex large_upload_;
   LookupStatistics lookups_;

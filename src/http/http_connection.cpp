@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -28,7 +30,8 @@ constexpr uint32_t kMaxHeadBytes = 64 << 10;
 constexpr size_t kMaxFieldsBytes = kMaxHeadBytes + (32 << 10);
 constexpr size_t kBodyPieceBytes = 64 << 10;
 constexpr int64_t kHeadLimitMs = 10'000;
-constexpr int64_t kPieceLimitMs = 60'000;
+constexpr int64_t kStallLimitMs = 60'000;
+constexpr int64_t kLookEveryMs = 1'000;
 constexpr int64_t kLingerMs = 2'000;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -68,14 +71,23 @@ TlsContext load_tls_context(const ClusterFile& cluster) {
 }
 
 struct HttpConnection::State {
-  // Runs one operation, which `start` begins with the handler that it is given.
+  // A number that changes whenever bytes move.
+  using Progress = std::function<size_t()>;
+
+  // Runs one operation, which `start` begins with the handler that it is given. Any progress renews the
+  // limit.
   template <typename Start>
-  Code wait(int64_t limit_ms, Start start) {
+  Code wait(int64_t limit_ms, Start start, const Progress& progress = nullptr) {
     Code result;
     start([&result](Code code, auto... /*bytes*/) { result = code; });
     io.restart();
-    io.run_for(std::chrono::milliseconds(limit_ms));
-    if (io.stopped()) return result;
+    std::optional<size_t> seen;
+    for (int64_t end_ms = steady_ms() + limit_ms; steady_ms() < end_ms;) {
+      io.run_for(std::chrono::milliseconds(kLookEveryMs));
+      if (io.stopped()) return result;
+      if (!progress || (is_allowed && !is_allowed())) continue;
+      if (const size_t now = progress(); std::exchange(seen, now) != now) end_ms = steady_ms() + limit_ms;
+    }
     // An operation of several steps may have begun the next one by the time that it is cancelled.
     for (Code ignored; !io.stopped(); io.poll()) socket.cancel(ignored);
     throw ClientGone("timed out");
@@ -83,15 +95,23 @@ struct HttpConnection::State {
 
   // As `wait`, and `start` also gets the stream, plain or TLS.
   template <typename Start>
-  Code wait_on_stream(int64_t limit_ms, Start start) {
-    return wait(limit_ms, [&](auto done) { tls ? start(*tls, done) : start(socket, done); });
+  Code wait_on_stream(int64_t limit_ms, Start start, const Progress& progress = nullptr) {
+    return wait(limit_ms, [&](auto done) { tls ? start(*tls, done) : start(socket, done); }, progress);
+  }
+
+  // The kernel takes more only when a third of its buffer is free, which may be over a megabyte.
+  size_t unsent_bytes() {
+    int bytes = 0;
+    ::ioctl(socket.native_handle(), SIOCOUTQ, &bytes);
+    return static_cast<size_t>(bytes);
   }
 
   template <typename Buffers>
   void write(const Buffers& buffers) {
     writing = true;
     const Code code = wait_on_stream(
-        kPieceLimitMs, [&](auto& stream, auto done) { asio::async_write(stream, buffers, done); });
+        kStallLimitMs, [&](auto& stream, auto done) { asio::async_write(stream, buffers, done); },
+        [this] { return unsent_bytes(); });
     if (code) throw ClientGone(code.message());
     writing = false;
   }
@@ -200,7 +220,8 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
     parser.get().body().data = piece.data();
     parser.get().body().size = piece.size();
     const Code code = state.wait_on_stream(
-        kPieceLimitMs, [&](auto& stream, auto done) { http::async_read(stream, state.input, parser, done); });
+        kStallLimitMs, [&](auto& stream, auto done) { http::async_read(stream, state.input, parser, done); },
+        [&] { return parser.get().body().size; });
     if (code != http::error::need_buffer) check_parsed(code);
     state.check_allowed();
     const size_t size = piece.size() - parser.get().body().size;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "base/clock.h"
 #include "base/duration.h"
 #include "client/job_json.h"
 #include "client/job_spec.h"
@@ -20,6 +21,7 @@ constexpr uint64_t kMaxUploadBytes = uint64_t{1} << 30;
 constexpr uint64_t kMaxWindowBytes = 8 << 20;
 constexpr uint64_t kLeastRunMemoryBytes = 16 << 20;  // of which a request's few keys touch little
 constexpr uint64_t kMaxWaitMs = 60'000;
+constexpr int64_t kWaitStepMs = 1'000;
 
 // A job's options, by their names in a JSON body or a query.
 std::map<std::string_view, std::string*> text_options(JobRequest& request) {
@@ -142,9 +144,7 @@ void submit(const ApiCall& call) {
 }
 
 void submit_body(const ApiCall& call, bool merge) {
-  HttpJob job{{.table = call.names[0], .merge = merge},
-              call.target.texts("remove"),
-              call.target.texts("remove_prefix")};
+  HttpJob job{{.table = call.names[0], .merge = merge}};
   JobRequest& request = job.request;
   for (const auto& [name, value] : text_options(request)) {
     if (const auto text = call.target.text(std::string(name))) set_option(name, *text, *value);
@@ -158,6 +158,8 @@ void submit_body(const ApiCall& call, bool merge) {
   }
 
   const Gateway::Slot turn = call.gateway.take_turn();
+  job.removed_keys = call.target.texts("remove");
+  job.removed_prefixes = call.target.texts("remove_prefix");
   uint64_t started = 0;
   stream_body(call.connection, kMaxUploadBytes, [&](InputPieces body, uint64_t bytes) {
     started = start_job(call, job, spec, std::move(body), bytes);
@@ -174,9 +176,15 @@ void list(const ApiCall& call) {
 
 void status(const ApiCall& call) {
   const uint64_t wait_ms = std::min(parse_duration_ms(call.target.text("wait").value_or("0")), kMaxWaitMs);
-  const Gateway::Slot stay = wait_ms > 0 ? call.gateway.take_long_stay() : nullptr;
-  call.answer(job_json(call.client,
-                       fetch_job(call.client, parse_job_id(call.names[0]), static_cast<uint32_t>(wait_ms))));
+  const uint64_t id = parse_job_id(call.names[0]);
+  const Gateway::Slot place = wait_ms > 0 ? call.gateway.take_polling_place() : nullptr;
+  // In steps, so that a client that has hung up keeps no place, here or at the leader.
+  for (const int64_t end_ms = steady_ms() + static_cast<int64_t>(wait_ms);;) {
+    const int64_t step_ms = std::clamp<int64_t>(end_ms - steady_ms(), 0, kWaitStepMs);
+    const pb::JobView job = fetch_job(call.client, id, static_cast<uint32_t>(step_ms));
+    if (has_ended(job) || steady_ms() >= end_ms || call.connection.has_client_left())
+      return call.answer(job_json(call.client, job));
+  }
 }
 
 void report(const ApiCall& call) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/disk_call.h"
 #include "base/usage.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
@@ -164,7 +165,8 @@ class LookupResponse final : public PieceWriter {
   }
 
   void take(std::string_view piece) override {
-    if (spool_.bytes() + piece.size() > kMostLookupBytes) throw TooLarge();
+    if (spool_.bytes() + piece.size() > kMostLookupBytes || hang_watch().hangs(Storage::kOwn))
+      throw TooLarge();
     try {
       spool_.append(piece);
     } catch (const Error&) {
@@ -179,12 +181,13 @@ class LookupResponse final : public PieceWriter {
 };
 
 // False if it must be a bulk read. It holds no turn while it waits for a range, but tries again and again.
-bool serve_lookup(const ApiCall& call, const std::function<void(ReadResponse&)>& read) {
+bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
   Gateway::Slot stay;
   for (const int64_t end_ms = steady_ms() + kMostWaitMs;;) {
     try {
       return LookupResponse(call).run(read);
     } catch (const MustWait& wait) {
+      if (kind == ReadKind::kDownload) return false;
       if (steady_ms() > end_ms && wait.step == ReadStep::kAwaitRebuild) return false;
       if (steady_ms() > end_ms) {
         ++call.gateway.lookups().errors;
@@ -203,9 +206,7 @@ bool serve_lookup(const ApiCall& call, const std::function<void(ReadResponse&)>&
 }  // namespace
 
 void serve_read(const ApiCall& call, ReadKind kind, const std::function<void(ReadResponse&)>& read) {
-  // A HEAD ends at the first piece, so it is seldom more work than a look-up.
-  const bool may_be_small = kind == ReadKind::kLookup || call.connection.request().method == "HEAD";
-  if (!may_be_small || !serve_lookup(call, read)) BulkResponse(call).run(read);
+  if (!serve_lookup(call, kind, read)) BulkResponse(call).run(read);
 }
 
 void serve_listing(const ApiCall& call, const ResponseHead& head, const std::function<std::string()>& make) {

@@ -22,7 +22,8 @@ class ReadResponse {
   virtual void watch(ReadStep step) = 0;
 };
 
-enum class ReadKind : uint8_t { kLookup, kBulk };
+// A download is a look-up only if it is small and can start at once.
+enum class ReadKind : uint8_t { kLookup, kDownload };
 
 // Answers with what `read` writes. A look-up is finished before any of it is sent, so it never waits for a
 // slow client, neither its own nor another's. One that turns out large or costly is begun again as a bulk

@@ -60,7 +60,10 @@ void ApiCall::refuse_fields() const {
 
 namespace {
 
-void refuse(HttpConnection& connection, ResponseHead head, const std::string& message) {
+void refuse(HttpConnection& connection, ResponseHead head, std::string_view message) {
+  // It may quote the request, and JSON takes up to six bytes for each.
+  constexpr size_t kMostMessageBytes = 8 << 10;
+  message = message.substr(0, kMostMessageBytes);
   if (head.status == 401) head.fields["WWW-Authenticate"] = "Bearer";
   if (head.status == 415) head.fields["Accept-Encoding"] = "gzip, zstd";
   connection.respond(head, to_text({{"error", message}}, -1));

@@ -28,9 +28,12 @@ void remove(const ApiCall& call) {
 void stream(const ApiCall& call, const Selection& selection) {
   const bool is_narrow = !selection.prefix.empty() || !selection.bounds.from.empty() || selection.bounds.to ||
                          selection.limit != UINT64_MAX;
-  serve_read(call, is_narrow ? ReadKind::kLookup : ReadKind::kBulk, [&](ReadResponse& response) {
+  // A HEAD ends at the first piece, so it is seldom more work than a look-up.
+  const bool is_download = !is_narrow && call.connection.request().method != "HEAD";
+  serve_read(call, is_download ? ReadKind::kDownload : ReadKind::kLookup, [&](ReadResponse& response) {
     TableRead read(call.client, call.names[0], selection, response.watcher());
     response.start(read.summary(), {.content_type = "text/plain"});
+    if (is_download) response.count_read(read.most_bytes());
     read.write_lines([&](std::string_view lines) { response.write(lines); });
   });
 }

@@ -9,7 +9,6 @@
 namespace prefixsort {
 namespace {
 
-// Each takes a hundred bytes or so, before the token is checked.
 constexpr int kMostSteps = 64;
 constexpr int kMostParameters = 4096;
 
@@ -32,15 +31,12 @@ std::string unescape(std::string_view text) {
 
 // pywb puts this URL into its template without escapes, so it runs up to the `closest` that docs/cdx.md has
 // after it. A # in it ends the request there.
-std::optional<std::string> take_alt_url(std::string& query) {
-  constexpr std::string_view kStart = "&alt_url=";
-  const size_t begin = query.find(kStart);
-  if (begin == std::string::npos) return std::nullopt;
+std::string_view find_alt_url(std::string_view query) {
+  const size_t begin = query.find("&alt_url=");
+  if (begin == std::string_view::npos) return {};
   const size_t end = std::min(query.rfind("&closest="), query.size());
   if (end < begin) fail(Fault::kUsage, "closest must come after alt_url; see docs/cdx.md");
-  std::string url = query.substr(begin + kStart.size(), end - begin - kStart.size());
-  query.erase(begin, end - begin);
-  return url;
+  return query.substr(begin + 1, end - begin - 1);
 }
 
 }  // namespace
@@ -61,15 +57,25 @@ Target::Target(std::string_view text) {
   if (std::ranges::count(text.substr(0, mark), '/') > kMostSteps)
     fail(Fault::kMissing, "there is no such path; see docs/http.md");
   for (const std::string_view step : split(text.substr(0, mark), '/')) steps_.push_back(unescape(step));
-  std::string query(text.substr(std::min(mark + 1, text.size())));
-  if (auto url = take_alt_url(query)) parameters_.emplace("alt_url", *std::move(url));
-  if (std::ranges::count(query, '&') >= kMostParameters)
+  query_ = text.substr(std::min(mark + 1, text.size()));
+  alt_url_ = find_alt_url(query_);
+  if (std::ranges::count(query_, '&') - std::ranges::count(alt_url_, '&') >= kMostParameters)
     fail(Fault::kUsage, "a request may have {} parameters", kMostParameters);
-  for (const std::string_view pair : split(query, '&')) {
+  visit([this](const std::string& /*name*/, std::string_view value) { value_of(value); });
+}
+
+void Target::visit(const std::function<void(const std::string&, std::string_view)>& take) const {
+  for (std::string_view rest = query_; !rest.empty();) {
+    const std::string_view pair =
+        rest.begin() == alt_url_.begin() ? alt_url_ : rest.substr(0, rest.find('&'));
+    rest.remove_prefix(std::min(pair.size() + 1, rest.size()));
     const size_t equals = std::min(pair.find('='), pair.size());
-    const std::string name = unescape(pair.substr(0, equals));
-    parameters_.emplace(name, unescape(pair.substr(std::min(equals + 1, pair.size()))));
+    if (!pair.empty()) take(unescape(pair.substr(0, equals)), pair.substr(std::min(equals + 1, pair.size())));
   }
+}
+
+std::string Target::value_of(std::string_view escaped) const {
+  return escaped.end() == alt_url_.end() ? std::string(escaped) : unescape(escaped);
 }
 
 std::optional<std::vector<std::string>> Target::match(std::string_view pattern) const {
@@ -87,22 +93,28 @@ std::optional<std::vector<std::string>> Target::match(std::string_view pattern) 
 }
 
 void Target::allow_only(const std::vector<std::string_view>& names) const {
-  for (const auto& [name, value] : parameters_) {
-    if (std::ranges::find(names, name) != names.end()) continue;
+  visit([&](const std::string& name, std::string_view /*value*/) {
+    if (std::ranges::find(names, name) != names.end()) return;
     fail(Fault::kUsage, "'{}' is not a parameter here; this request takes {}", name,
          names.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
-  }
+  });
 }
 
 std::optional<std::string> Target::text(const std::string& name) const {
-  const std::vector<std::string> values = texts(name);
-  if (values.size() > 1) fail(Fault::kUsage, "the parameter '{}' is given twice", name);
-  return values.empty() ? std::nullopt : std::optional(values[0]);
+  std::optional<std::string> found;
+  visit([&](const std::string& given, std::string_view value) {
+    if (given != name) return;
+    if (found) fail(Fault::kUsage, "the parameter '{}' is given twice", name);
+    found = value_of(value);
+  });
+  return found;
 }
 
 std::vector<std::string> Target::texts(const std::string& name) const {
   std::vector<std::string> values;
-  for (auto [at, end] = parameters_.equal_range(name); at != end; ++at) values.push_back(at->second);
+  visit([&](const std::string& given, std::string_view value) {
+    if (given == name) values.push_back(value_of(value));
+  });
   return values;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +12,7 @@ namespace prefixsort {
 uint64_t parse_number(std::string_view what, std::string_view text);
 
 // A request's path and query, with percent escapes undone. Mistakes throw kUsage.
+// Every connection may have one, token or not, so it keeps no list of parameters. The text must outlive it.
 class Target {
  public:
   explicit Target(std::string_view text);
@@ -28,8 +29,13 @@ class Target {
   bool flag(const std::string& name) const;
 
  private:
+  // Gives `take` each name, and its value with its escapes.
+  void visit(const std::function<void(const std::string&, std::string_view)>& take) const;
+  std::string value_of(std::string_view escaped) const;
+
   std::vector<std::string> steps_;
-  std::multimap<std::string, std::string> parameters_;
+  std::string_view query_;
+  std::string_view alt_url_;  // the part of the query that is this parameter, if any
 };
 
 }  // namespace prefixsort
