@@ -21,6 +21,7 @@ CASES_BY_SUBJECT = {
     "nights": "night_chain_local night_options_cdx night_merges_queue night_holder_back_rolled_back",
     "nights_that_reuse": "night_chain_dataset night_holder_down_rewritten night_dataset night_by_heads_calm",
     "nights_under_faults": "night_one_copy_rewritten night_blackout_merge night_base_removed",
+    "restarts": "unsynced_",
     "jobs_at_once": "unlike_jobs_calm",
     "tight_nights": "night_lopsided_merge_of_7_mb",
     "lateness": "late_clog_link_follower_small late_starve_leader_small",

@@ -67,7 +67,10 @@ class FolderDraft final : public SharedDraft {
 
   bool is_published() const override {
     const DiskCall call(Storage::kOutput);
-    return !fs::exists(files()) && fs::exists(target_ / kIdFile) && read_file(target_ / kIdFile) == id_;
+    if (fs::exists(files()) || !fs::exists(target_ / kIdFile) || read_file(target_ / kIdFile) != id_)
+      return false;
+    sync_folder(target_.parent_path());  // the node that renamed it may have been killed before it could
+    return true;
   }
 
   void clear() const override {

@@ -6,6 +6,7 @@
 #include "catalog/founding.h"
 #include "catalog/keeper.h"
 #include "catalog/number_file.h"
+#include "node/stored_file.h"
 
 namespace prefixsort {
 namespace {
@@ -21,6 +22,18 @@ bool has_served(const Path& folder) {
   return exists(folder / "catalog" / "records") || (exists(folder / "data") && !is_empty(folder / "data"));
 }
 
+// The last process may have been killed between a rename and its folder's sync. What this one finds, it
+// counts as durable, and appends to.
+void sync_names(const Path& folder) {
+  if (is_directory(folder / "catalog")) sync_folder(folder / "catalog");
+  if (is_directory(folder / "data")) {
+    for (const auto& entry : std::filesystem::directory_iterator(folder / "data"))
+      if (parse_job(entry.path().filename().string()) && entry.is_directory()) sync_folder(entry);
+    sync_folder(folder / "data");
+  }
+  sync_folder(folder);
+}
+
 }  // namespace
 
 File claim_folder(const Path& folder, const std::string& node_name) {
@@ -29,6 +42,7 @@ File claim_folder(const Path& folder, const std::string& node_name) {
   if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0) {
     fail(Fault::kFailed, "another node is running in {}; stop it first", folder.string());
   }
+  sync_names(folder);
   const Path path = folder / "identity";
   const std::string found = exists(path) ? read_file(path) : "";
   if (found == identity_text(kFolderVersion, node_name)) return lock;

@@ -21,6 +21,7 @@ from . import (
     takedowns,
     tended,
     unlike,
+    unsynced,
     waiting,
 )
 
@@ -36,6 +37,6 @@ CLUSTERS |= {name: (6, 6) for name in SCENARIOS if name.startswith(TWO_LOST)}
 SCENARIOS |= {f"{name}_on_four": play for name, play in SCENARIOS.items() if name.startswith(TWO_LOST)}
 CLUSTERS |= retried.CLUSTERS | audited.CLUSTERS | replacing.CLUSTERS | {"drained_keeper_hands_over": (7, 7)}
 CLUSTERS |= crowded.CLUSTERS | racks.CLUSTERS
-SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES
+SCENARIOS |= cuts.CASES | tended.CASES | stalls.CASES | sifted.CASES | unlike.CASES | unsynced.CASES
 CLUSTERS |= cuts.CLUSTERS | tended.CLUSTERS | stalls.CLUSTERS | sifted.CLUSTERS
 RACKS = dict.fromkeys(racks.CASES, racks.RACKS)
