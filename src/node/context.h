@@ -45,7 +45,7 @@ struct NodeContext {
   NodeContext(const ClusterFile& file, NodeId id);
 
   std::shared_ptr<const Plans::Loaded> plan(uint64_t job, uint64_t plan_epoch) {
-    return plans.get(job, plan_epoch, {self.node, commander, cluster.get()->nodes.size()});
+    return plans.get(job, plan_epoch, cluster.get()->nodes.size());
   }
 
   // For a key file that will be synced, and not read soon.
@@ -80,7 +80,8 @@ struct NodeContext {
   Slots merge_turns{std::min(limits.threads + 1, limits.ranges_at_once), Rank::kMergeTurn};
   Tasks tasks;
   WriteBack write_back;
-  Plans plans{network};
+  Commander commander = kNoNode;
+  Plans plans{network, self.node, commander};
   Accounts accounts{network, self, cluster.get()->nodes[self.node].dir / "counts"};
   FileHistories file_histories{cluster.get()->nodes[self.node].dir / "digests"};
   HashKeeper kept_hashes{{cluster.get()->nodes[self.node].dir / "hashes", limits.sieve_bytes, buffers,
@@ -89,8 +90,7 @@ struct NodeContext {
   PerJob<std::multimap<NodeId, uint64_t>> unclosed_sessions;  // by origin: see RemoteSlices::close
   PerJob<HeldInput> input_files;
 
-  std::atomic<NodeId> commander = kNoNode;  // the sender of the highest epoch seen
-  std::atomic<uint64_t> sessions = 0;       // that this node has opened, as an owner
+  std::atomic<uint64_t> sessions = 0;  // that this node has opened, as an owner
   // For heartbeats.
   std::atomic<uint64_t> input_bytes = 0;
   std::atomic<NodeId> waiting_on = kNoNode;

@@ -13,52 +13,63 @@ bool is_ready(const auto& slot) {
   return slot.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
 
+[[noreturn]] void fail_as_gone() { fail(Fault::kStale, "the job's plan is gone"); }
+
 }  // namespace
 
 void Plans::put(uint64_t job, uint64_t epoch, const std::string& stored) {
-  std::promise<std::shared_ptr<const Loaded>> promise;
-  promise.set_value(load(stored));
+  std::promise<Fetched> promise;
+  promise.set_value({load(stored)});
   const auto held = slots_.of(job);
   const std::lock_guard lock(held->mutex);
   held->value[epoch] = promise.get_future();
 }
 
-std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, Tree tree) {
+std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, size_t nodes) {
   const auto held = slots_.of(job);
   std::unique_lock lock(held->mutex);
-  for (Slot slot; slot = held->value[epoch], slot.valid() && (!is_ready(slot) || slot.get()); lock.lock()) {
+  for (Slot slot; slot = held->value[epoch], slot.valid() && (!is_ready(slot) || slot.get().loaded);
+       lock.lock()) {
     lock.unlock();
-    if (slot.get()) return slot.get();
+    if (slot.get().loaded) return slot.get().loaded;
+    if (slot.get().is_gone) fail_as_gone();
   }
-  std::promise<std::shared_ptr<const Loaded>> promise;
+  std::promise<Fetched> promise;
   const Slot slot = held->value[epoch] = promise.get_future();
   lock.unlock();
   try {
-    promise.set_value(load(fetch(job, epoch, tree)));
+    std::optional<std::string> stored;
+    while (!stored) stored = fetch(job, epoch, nodes);
+    promise.set_value({load(*stored)});
+  } catch (const Error& error) {
+    promise.set_value({.is_gone = error.fault() == Fault::kStale});
+    throw;
   } catch (...) {
-    promise.set_value(nullptr);
+    promise.set_value({});
     throw;
   }
-  return slot.get();
+  return slot.get().loaded;
 }
 
-std::string Plans::fetch(uint64_t job, uint64_t epoch, Tree tree) {
-  if (tree.leader == tree.self || tree.leader >= tree.nodes) fail(Fault::kStale, "the job's plan is gone");
+std::optional<std::string> Plans::fetch(uint64_t job, uint64_t epoch, size_t nodes) {
+  const NodeId leader = commander_;
+  if (leader == self_ || leader >= nodes) fail_as_gone();
   constexpr size_t kChildren = 4;
   constexpr int64_t kLeaderTimeoutMs = 20'000;
-  const size_t place = (tree.self + tree.nodes - tree.leader) % tree.nodes;
-  const auto parent = static_cast<NodeId>((((place - 1) / kChildren) + tree.leader) % tree.nodes);
+  const size_t place = (self_ + nodes - leader) % nodes;
+  const auto parent = static_cast<NodeId>((((place - 1) / kChildren) + leader) % nodes);
   pb::Request request;
   request.mutable_get_plan()->set_epoch(epoch);
   const auto ask = [&](NodeId node, int64_t timeout_ms) {
-    return network_.call(node, request.SerializeAsString(), {{job, Counter::kSort}, timeout_ms}).body;
+    return ask_while_leading(network_, commander_, leader, node, request,
+                             {{job, Counter::kSort}, timeout_ms});
   };
   try {
     // A deeper node waits longer, so that only the children of a stuck node go to the leader.
-    if (parent != tree.leader) return ask(parent, 1000 + (700 * static_cast<int64_t>(std::bit_width(place))));
+    if (parent != leader) return ask(parent, 1000 + (700 * static_cast<int64_t>(std::bit_width(place))));
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the leader has it too
   }
-  return ask(tree.leader, kLeaderTimeoutMs);
+  return ask(leader, kLeaderTimeoutMs);
 }
 
 uint64_t Plans::latest_epoch(uint64_t job) {
@@ -66,7 +77,7 @@ uint64_t Plans::latest_epoch(uint64_t job) {
   const std::lock_guard lock(held->mutex);
   uint64_t latest = 0;
   // One that is not ready is being fetched, perhaps from a leader that is gone.
-  for (const auto& [epoch, slot] : held->value) latest = is_ready(slot) && slot.get() ? epoch : latest;
+  for (const auto& [epoch, slot] : held->value) latest = is_ready(slot) && slot.get().loaded ? epoch : latest;
   return latest;
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "exchange/plan.h"
+#include "node/commander.h"
 #include "node/per_job.h"
 #include "protocol/rpc.h"
 
@@ -18,17 +19,13 @@ class Plans {
     std::string stored;
     Plan plan;
   };
-  struct Tree {
-    NodeId self = 0;
-    NodeId leader = 0;
-    size_t nodes = 0;
-  };
 
-  explicit Plans(Network& network) : network_(network) {}
+  Plans(Network& network, NodeId self, const Commander& commander)
+      : network_(network), self_(self), commander_(commander) {}
 
   void put(uint64_t job, uint64_t epoch, const std::string& stored);
   // Waits for the network if need be.
-  std::shared_ptr<const Loaded> get(uint64_t job, uint64_t epoch, Tree tree);
+  std::shared_ptr<const Loaded> get(uint64_t job, uint64_t epoch, size_t nodes);
   void forget(uint64_t job) { slots_.forget(job); }
   void forget_all_but(std::span<const uint64_t> jobs) { slots_.forget_all_but(jobs); }
   // The epoch of the latest plan that is here for the job, or 0.
@@ -36,11 +33,17 @@ class Plans {
 
  private:
   // All who wait for a plan wake at once. Behind a lock, threads of low priority would hold up the rest.
-  // It is null if the fetch failed.
-  using Slot = std::shared_future<std::shared_ptr<const Loaded>>;
-  std::string fetch(uint64_t job, uint64_t epoch, Tree tree);
+  struct Fetched {
+    std::shared_ptr<const Loaded> loaded;  // null if the fetch failed
+    bool is_gone = false;                  // so those who waited need not try in turn
+  };
+  using Slot = std::shared_future<Fetched>;
+  // Nothing if the leader has changed meanwhile.
+  std::optional<std::string> fetch(uint64_t job, uint64_t epoch, size_t nodes);
 
   Network& network_;
+  NodeId self_;
+  const Commander& commander_;
   PerJob<std::map<uint64_t, Slot>> slots_;  // by epoch
 };
 

@@ -263,7 +263,8 @@ void RemoteSlices::begin_merging() {
 // Giving up would cost the job all that the other origins have sent, so only an attempt that the job can do
 // without gives up by itself.
 void RemoteSlices::find_funds(int64_t now_ms) {
-  if (const std::optional<Calls::Finished> asked = asked_bytes_ > 0 ? funds_.next_within(0) : std::nullopt) {
+  if (funder_ != node_.commander) funds_.reset();  // the old leader may never answer
+  if (const std::optional<Calls::Finished> asked = funds_ ? funds_->next_within(0) : std::nullopt) {
     const uint64_t call_bytes = asked->reply.request_wire_bytes + asked->reply.reply_wire_bytes;
     budget_.count(call_bytes);
     if (asked->reply.error) {
@@ -272,7 +273,7 @@ void RemoteSlices::find_funds(int64_t now_ms) {
       budget_.add(asked_bytes_ - call_bytes);
       unpaid_ = false;
     }
-    asked_bytes_ = 0;
+    funds_.reset();
   }
   // A call that is under way gives back what it does not need.
   const auto is_moving = [](const auto& turn) { return turn.second.moving; };
@@ -286,12 +287,14 @@ void RemoteSlices::find_funds(int64_t now_ms) {
   if (const uint64_t breaks = node_.network.statistics().breaks;
       std::exchange(seen_breaks_, breaks) != breaks)
     sound_ms_ = now_ms + silence_limit_ms(node_.cluster.get()->nodes.size());
-  if (asked_bytes_ > 0 || now_ms < std::min(next_ask_ms_, sound_ms_)) return;
+  if (funds_ || now_ms < std::min(next_ask_ms_, sound_ms_)) return;
   if (now_ms >= sound_ms_) sound_ms_ = INT64_MAX;
   pb::Request request;
   request.mutable_ask_funds()->set_attempt(task_.id());
   request.mutable_ask_funds()->set_bytes(asked_bytes_ = budget_.wanted_bytes());
-  funds_.start(0, node_.commander, request, {{job_, Counter::kSort}, 0, Lane::kControl});
+  funder_ = node_.commander;
+  funds_.emplace(node_.network, [] {})
+      .start(0, funder_, request, {{job_, Counter::kSort}, 0, Lane::kControl});
 }
 
 // Ends the attempt if the leader wants that, and tells the leader what it waits for.

@@ -114,8 +114,9 @@ class RemoteSlices : public SliceChannel, private Puller::Pull {
   std::condition_variable changed_;
 
   // These are the attempt's own thread's.
-  Calls funds_{node_.network, [] {}};
-  uint64_t asked_bytes_ = 0;  // while the leader has yet to answer
+  std::optional<Calls> funds_;  // while the leader has yet to answer
+  NodeId funder_ = kNoNode;     // the leader that was asked
+  uint64_t asked_bytes_ = 0;
   int64_t starved_since_ms_ = 0;
   int64_t next_ask_ms_ = 0;
   unsigned failed_asks_ = 0;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "protocol/calls.h"
 #include "sorter/runs.h"
@@ -11,41 +12,58 @@ namespace {
 
 using Check = std::function<void()>;
 
-std::string ask(NodeContext& node, uint64_t job, NodeId peer, const pb::Request& request,
-                const Check& check) {
-  constexpr int64_t kReplyTimeoutMs = 30'000;
+constexpr int64_t kReplyTimeoutMs = 30'000;
+
+std::string ask_leader(NodeContext& node, uint64_t job, const pb::Request& request, const Check& check) {
   Holding::before_wait(Rank::kFiles);
-  Calls calls(node.network, check);
-  calls.start(0, peer, request, {{job, Counter::kLoad}, kReplyTimeoutMs});
-  return calls.next_success().reply.body;
+  for (;;) {
+    const NodeId leader = node.commander;
+    if (auto body = ask_while_leading(node.network, node.commander, leader, leader, request,
+                                      {{job, Counter::kLoad}, kReplyTimeoutMs}, check))
+      return *std::move(body);
+  }
 }
 
 pb::RemovalChunks locate(NodeContext& node, uint64_t job, bool with_chunks, const Check& check) {
   pb::Request request;
   request.set_locate_removals(with_chunks);
-  return parse<pb::RemovalChunks>(ask(node, job, node.commander, request, check));
+  return parse<pb::RemovalChunks>(ask_leader(node, job, request, check));
 }
 
-// From this node if it can, and else from any holder that answers.
+// From this node if it can. If a holder fails or is late with a page, the next is asked too, and the first
+// whole copy counts. Those that it beat join the `outrun`, which are asked last.
 File fetch_chunk(NodeContext& node, uint64_t job, const pb::RemovalChunks::Placed& placed,
-                 const Check& check) {
+                 std::set<NodeId>& outrun, const Check& check) {
+  constexpr int64_t kLateMs = 2'000;
   std::vector<NodeId> holders(placed.holders().begin(), placed.holders().end());
-  std::ranges::sort(holders, {}, [&](NodeId holder) { return holder ^ node.self.node; });
+  std::ranges::sort(holders, {}, [&](NodeId holder) {
+    return std::pair(outrun.contains(holder), holder ^ node.self.node);
+  });
+  Holding::before_wait(Rank::kFiles);
+  Calls calls(node.network, check);
+  std::vector<File> copies;  // of the holders that have been asked
+  const auto ask = [&](size_t at) {
+    pb::Request request;
+    *request.mutable_read_file()->mutable_name() = file_name(job, pb::KIND_CHUNK, placed.chunk().id());
+    request.mutable_read_file()->set_offset(copies[at].size());
+    calls.start(at, holders[at], request, {{job, Counter::kLoad, false, at > 0}, kReplyTimeoutMs});
+  };
   std::string trouble = "no node that has them is up";
-  for (const NodeId holder : holders) {
-    try {
-      File copy = File::temporary(node.store.scratch());
-      pb::Request request;
-      pb::ReadFile& read = *request.mutable_read_file();
-      *read.mutable_name() = file_name(job, pb::KIND_CHUNK, placed.chunk().id());
-      for (std::string page; !(page = ask(node, job, holder, request, check)).empty();) {
-        copy.write_at(read.offset(), page);
-        read.set_offset(read.offset() + page.size());
-      }
-      return copy;
-    } catch (const Error& error) {
-      if (error.fault() == Fault::kCancelled) throw;
-      trouble = error.what();
+  while (calls.in_flight() > 0 || copies.size() < holders.size()) {
+    const auto page = calls.in_flight() > 0 ? calls.next_within(kLateMs) : std::nullopt;
+    if (!page) {
+      if (copies.size() == holders.size()) continue;
+      copies.push_back(File::temporary(node.store.scratch()));
+      ask(copies.size() - 1);
+    } else if (page->reply.error) {
+      trouble = page->reply.error->what();
+    } else if (File& copy = copies[page->tag]; page->reply.body.empty()) {
+      outrun.insert(holders.begin(), holders.begin() + static_cast<ptrdiff_t>(page->tag));
+      outrun.erase(holders[page->tag]);
+      return std::move(copy);
+    } else {
+      copy.write_at(copy.size(), page->reply.body);
+      ask(page->tag);
     }
   }
   fail(Fault::kUnreachable, "cannot fetch the keys to remove: {}", trouble);
@@ -63,9 +81,10 @@ SourceRuns sort_chunks(NodeContext& node, uint64_t job, const pb::RemovalChunks&
   if (left.empty()) return {};
   // Or all nodes would ask the same holder at once.
   std::shuffle(left.begin(), left.end(), std::mt19937_64(node.self.node));
+  std::set<NodeId> outrun;
   LineReader lines([&]() -> std::optional<InputPiece> {
     if (left.empty()) return std::nullopt;
-    InputPiece piece{.file = fetch_chunk(node, job, *left.back(), check), .is_chunk = true};
+    InputPiece piece{.file = fetch_chunk(node, job, *left.back(), outrun, check), .is_chunk = true};
     left.pop_back();
     return piece;
   });
@@ -86,7 +105,7 @@ std::shared_ptr<const Removals> sort_removals(NodeContext& node, uint64_t job,
                                               const pb::RemovalChunks& chunks, bool hashes_matches,
                                               const Check& check) {
   HiddenKeys taken_down(fetch_hidden(chunks.taken_down(), [&](const pb::Request& request) {
-    return parse<pb::HiddenPage>(ask(node, job, node.commander, request, check));
+    return parse<pb::HiddenPage>(ask_leader(node, job, request, check));
   }));
   // Slices may be waiting for these lists, and loans for those slices.
   const auto room = chunks.chunks().empty() ? SortMemory::Room() : node.sort_memory.take_any(check);
