@@ -34,6 +34,10 @@ bool Liveness::overdue(NodeId node) const {
                              overdue_limit_ms(nodes_.size()) + (doubt_ms_ / kDoubtPerLateness);
 }
 
+bool Liveness::only_answers(NodeId node) const {
+  return judged_ms_ - nodes_[node].reported_ms.value_or(began_ms_) > limit_ms(node);
+}
+
 bool Liveness::erratic(NodeId node) const {
   const int64_t excused_ms = doubt_ms_ + (kDoubtPerLateness * 2 * heartbeat_ms(nodes_.size()));
   return nodes_[node].lateness.doubt_ms(judged_ms_) > excused_ms;

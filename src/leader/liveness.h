@@ -43,6 +43,8 @@ class Liveness {
   // For how long the node may be silent, as things stand.
   int64_t limit_ms(NodeId node) const;
   bool overdue(NodeId node) const;
+  // It has sent no heartbeat for that long, though it may have answered calls.
+  bool only_answers(NodeId node) const;
   // Whether its own heartbeats have lately been overdue, so that it is given longer.
   bool erratic(NodeId node) const;
   bool silent(NodeId node) const { return nodes_[node].silent; }

@@ -265,6 +265,12 @@ void NodeRegistry::run(uint64_t job, NodeCommand command, const Scope& scope,
     }
     if (outcome.error && outcome.error->fault() != Fault::kCancelled)
       env_.log(failure_event, "{}", outcome.error->what());
+    // Its replies would keep it up, and the work that needs its calls would fail again and again.
+    if (is_range && outcome.error && outcome.error->fault() == Fault::kUnreachable) {
+      for (const NodeId one : {node, outcome.culprit})
+        if (one != kNoNode && one != env_.self && liveness_.only_answers(one))
+          lose(one, "its own calls do not get through");
+    }
     changed.erase(kNoNode);
     if (changed.empty()) return settled(outcome);
     inventories_.refresh({changed.begin(), changed.end()}, {job, charge.counter},

@@ -50,7 +50,8 @@ struct Network::State {
   bool silent_since(NodeId peer, int64_t since_ms);
   void release_calls(NodeId peer);
   bool works_again(NodeId peer, int64_t since_ms);
-  void note_unreached(int64_t now_ms);
+  void note_unreached();
+  void note_reached(NodeId peer);
   void accept();
   void tick();
   void stop();
@@ -67,7 +68,7 @@ struct Network::State {
                  std::bind_front(&State::silent_since, this), std::bind_front(&State::release_calls, this),
                  std::bind_front(&State::works_again, this)}};
   std::mutex unreached_mutex;
-  std::map<NodeId, int64_t> unreached_since_ms;
+  std::map<NodeId, int64_t> unreached_ms;
   std::atomic<uint16_t> port = 0;
   bool accept_paused = false;
   std::thread thread;
@@ -132,6 +133,7 @@ void Network::State::send(Call call) {
   std::string request = repeats ? call.request : std::move(call.request);
   connection->call(std::move(request), options, [this, repeats, call = std::move(call)](Reply reply) mutable {
     if (!waiting[call.options.lane].empty()) post([this, lane = call.options.lane] { send_waiting(lane); });
+    if (call.options.lane == Lane::kControl && reply.from.node != kNoNode) note_reached(call.peer);
     if (!repeats || reply.outage != Outage::kForgotten) return call.done(std::move(reply));
     call.options.charge.repeated = true;
     this->call(call.peer, std::move(call.request), call.options, std::move(call.done));
@@ -164,20 +166,27 @@ bool Network::State::works_again(NodeId peer, int64_t since_ms) {
   return is_connected(peer, Lane::kMain);
 }
 
-void Network::State::note_unreached(int64_t now_ms) {
+// It adds up over connections, until one gets through. Packets from the peer prove nothing: it may only be
+// resending what it never saw acknowledged.
+void Network::State::note_unreached() {
   // As long as an open connection takes to be found silent.
   constexpr int64_t kDialMs = 3000;
-  std::map<NodeId, int64_t> since_ms;
+  const int64_t now_ms = steady_ms();
   for (const auto& [peer, connection] : dialed[Lane::kControl]) {
-    if (connection->closed() || connection->idle_since_ms()) continue;
-    if (connection->connected() && !connection->is_silent(now_ms)) continue;
-    if (relays.relay_for(peer) != kNoNode) continue;
-    const auto known = unreached_since_ms.find(peer);
-    const bool goes_on = known != unreached_since_ms.end() && !connection->heard_since(known->second);
-    since_ms[peer] = goes_on ? known->second : now_ms + (connection->connected() ? 0 : kDialMs);
+    const bool is_trying = !connection->closed() && !connection->idle_since_ms();
+    if (relays.relay_for(peer) != kNoNode ||
+        (is_trying && connection->connected() && !connection->is_silent(now_ms))) {
+      note_reached(peer);
+    } else if (is_trying) {
+      const std::lock_guard lock(unreached_mutex);
+      unreached_ms.try_emplace(peer, connection->connected() ? 0 : -kDialMs).first->second += kTick.count();
+    }
   }
+}
+
+void Network::State::note_reached(NodeId peer) {
   const std::lock_guard lock(unreached_mutex);
-  unreached_since_ms = std::move(since_ms);
+  unreached_ms.erase(peer);
 }
 
 // One at a time, so that a flood of connections gives way to those that are open.
@@ -203,7 +212,7 @@ void Network::State::tick() {
     if (listens) connection->require_secret(secrets);
   }
   relays.tick(now_ms);
-  note_unreached(now_ms);
+  note_unreached();
   context.connect_ms *= 0.87;  // so it halves each second without a new connection
   if (std::exchange(accept_paused, false)) accept();
   ticker.expires_after(kTick);
@@ -280,9 +289,10 @@ void Network::disconnect(NodeId peer) {
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
 
 int64_t Network::unreached_ms(NodeId peer) const {
+  if (relay_for(peer) != kNoNode) return 0;
   const std::lock_guard lock(state_->unreached_mutex);
-  const auto found = state_->unreached_since_ms.find(peer);
-  return found == state_->unreached_since_ms.end() ? 0 : std::max<int64_t>(0, steady_ms() - found->second);
+  const auto found = state_->unreached_ms.find(peer);
+  return found == state_->unreached_ms.end() ? 0 : std::max<int64_t>(0, found->second);
 }
 
 uint16_t Network::port() const { return state_->port; }
