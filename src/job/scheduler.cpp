@@ -118,6 +118,7 @@ void Scheduler::advance(const SourceSet* source_set) {
   checks_.start(job_.commands, Counter::kReplication);
   recover(source_set != nullptr);
   unpaid_ = base_is_away_ = false;
+  unable_holder_ = kNoNode;
   if (source_set == nullptr) return;
   hand_out(*source_set);
   hand_out_updates(*source_set);
@@ -260,6 +261,7 @@ bool Scheduler::start_attempt(uint32_t number, NodeId owner, const SourceSet& so
     for (const uint32_t range : base->all) fail_if_base_is_lost(range);
     return false;
   }
+  if (!update && awaits_base_copy(ranges_[number])) return false;
   const bool whole_keys = update && !ranges_[number].by_heads;
   // Where the base has no keys, sifted sources have all.
   if (source_set.is_sifted() && !whole_keys && (base || !plan_.uses_base())) {
@@ -418,6 +420,12 @@ bool Scheduler::extend(uint64_t attempt, uint64_t bytes) {
 std::string Scheduler::obstacle() const {
   std::string reason(unpaid_ ? kUnpaid : "");
   if (base_is_away_) reason = "some keys of the table's current version are only on nodes that are down";
+  if (unable_holder_ != kNoNode) {
+    reason = fmt::format(
+        "the disk of {} is full or failing, and its keys of the table's current version have no second copy "
+        "yet",
+        job_.world.nodes[unable_holder_].name);
+  }
   // An owner that cannot pay to call again has not heard whether its link has healed.
   const bool starved = std::ranges::any_of(work_, &Work::starved);
   for (const Work& work : work_) {
@@ -454,6 +462,7 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
       range.recovery_due_ms = job_.now_ms() + (int64_t{500} << std::min(++range.failed_recoveries, 5U));
     if (work.is_attempt) {
       range.failed_on = outcome.culprit == kNoNode ? work.node : outcome.culprit;
+      range.failed_on_disk = outcome.error->fault() == Fault::kDisk;
       next_listing_ms_ = 0;
     }
     job_.note_failure(outcome, work.node, range.failures);

@@ -66,6 +66,7 @@ class Scheduler {
     std::vector<Work*> work;  // the oldest first
     unsigned failures = 0;
     NodeId failed_on = kNoNode;  // of its base's holders, the other then goes first
+    bool failed_on_disk = false;
     unsigned races = 0;
     bool updates = false;   // a holder of its base makes a delta; otherwise any owner sorts it anew
     bool by_heads = false;  // see scheduler_updates.cpp
@@ -101,6 +102,7 @@ class Scheduler {
   bool is_unchanged(uint32_t number, uint64_t attempt) const;
   void check_base(uint32_t number);
   void fail_if_base_is_lost(uint32_t base_range);
+  bool awaits_base_copy(const Range& range);
   void fail_if_base_has_no_room();
   bool may_spend_on_update(uint64_t bytes) const;
   std::optional<pb::Funds> reserve_update(uint64_t attempt, uint32_t number, const SourceSet& source_set);
@@ -130,6 +132,7 @@ class Scheduler {
   uint64_t base_keys_ = 0;
   unsigned stalls_ = 0;                       // of updates, for want of bytes
   bool base_is_away_ = false;                 // a pending range has had to wait for a holder in this turn
+  NodeId unable_holder_ = kNoNode;            // or for a copy, since this one's disk has failed it
   int64_t base_had_room_ms_ = job_.now_ms();  // when its mirror last was not held up by disks
   CopyChecks checks_{job_.world};
   std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read

@@ -74,6 +74,18 @@ void Scheduler::fail_if_base_is_lost(uint32_t base_range) {
       describe(name));
 }
 
+// A holder needs room to serve a slice of the base. If it has none, the base's mirror brings another holder.
+bool Scheduler::awaits_base_copy(const Range& range) {
+  if (!range.failed_on_disk || !range.base || !job_.base || !job_.extends_base()) return false;
+  const auto has_no_other = [&](uint32_t at) {
+    return job_.base->first_holder(at, job_.world, range.failed_on) == range.failed_on;
+  };
+  if (std::ranges::none_of(range.base->all, has_no_other)) return false;
+  unable_holder_ = range.failed_on;
+  fail_if_base_has_no_room();
+  return true;
+}
+
 // It waits as long as a table that was just removed may take to free its space.
 void Scheduler::fail_if_base_has_no_room() {
   if (!job_.base || job_.now_ms() - base_had_room_ms_ <= kPinMs) return;
