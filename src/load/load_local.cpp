@@ -14,7 +14,8 @@ constexpr size_t kThreads = 2;
 }  // namespace
 
 pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const pb::LoadLocal& request,
-                      const Path& scratch, const std::function<void()>& check, uint64_t max_window_bytes) {
+                      const Path& scratch, const std::function<void()>& check, uint64_t max_window_bytes,
+                      std::span<const NodeId> spares) {
   if (request.partners().empty()) fail(Fault::kFailed, "no node on another machine can hold a second copy");
   pb::Loaded loaded;
   LineReaderOptions reading{.max_window_bytes = max_window_bytes, .secret = request.files().secret()};
@@ -23,6 +24,7 @@ pb::Loaded load_local(Network& network, NodeId self, const Listing& files, const
   ChunkCutter cutter(files.shares({0}, 1), {scratch, files.bytes(), kChunksPerNode, reading});
   Placement placement(
       {self}, {request.partners().begin(), request.partners().end()}, [](NodeId, NodeId) { return true; }, 0);
+  placement.add_spares(spares);
   placement.follow(static_cast<uint8_t>(request.earlier_tries()));
   pb::Dataset dataset = store_chunks(
       network, cutter, placement,

@@ -18,6 +18,15 @@ Placement::Placement(std::vector<NodeId> holders, std::vector<NodeId> partners, 
     partner_turns_[holders_[at]] = at + ((holders_.size() + 1) / 2);
 }
 
+void Placement::add_spares(std::span<const NodeId> nodes) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeId node : nodes) {
+    if (std::ranges::count(partners_, node) > 0) continue;
+    partners_.push_back(node);
+    spares_.insert(node);
+  }
+}
+
 Placement::Slot Placement::next_slot(int64_t now_ms, std::span<const NodeId> wanted) {
   const std::lock_guard lock(mutex_);
   const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms, wanted);
@@ -33,9 +42,9 @@ NodeId Placement::next_partner(NodeId holder, int64_t now_ms, std::span<const No
     if (until_ms > now_ms) failed.push_back(node);
   }
   const auto is_best = [&](NodeId node) {
-    return is_apart(node) && are_far_apart_(holder, node) && std::ranges::all_of(failed, [&](NodeId other) {
-             return other != node && are_apart_(other, node);
-           });
+    return is_apart(node) && !spares_.contains(node) && are_far_apart_(holder, node) &&
+           std::ranges::all_of(failed,
+                               [&](NodeId other) { return other != node && are_apart_(other, node); });
   };
   if (std::ranges::any_of(partners_, is_best))
     return choose(partners_, partner_turns_[holder], is_best, now_ms, wanted);
@@ -67,6 +76,7 @@ bool Placement::is_cut_off_since(NodeId node, int64_t since_ms, int64_t now_ms) 
 
 void Placement::report_copy(NodeId holder, NodeId partner) {
   const std::lock_guard lock(mutex_);
+  spares_.erase(partner);
   if (blamed_for_sending_.erase(holder) > 0) avoid_until_ms_.erase(holder);
   if (!blamed_for_sending_.contains(partner)) avoid_until_ms_.erase(partner);
 }
@@ -74,14 +84,17 @@ void Placement::report_copy(NodeId holder, NodeId partner) {
 NodeId Placement::choose(const std::vector<NodeId>& nodes, uint64_t& turn,
                          const std::function<bool(NodeId)>& allowed, int64_t now_ms,
                          std::span<const NodeId> wanted) {
+  const auto is_sound = [&](NodeId node) {
+    return avoid_until_ms_[node] <= now_ms && !spares_.contains(node);
+  };
   for (const NodeId node : wanted) {
-    if (std::ranges::count(nodes, node) > 0 && allowed(node) && avoid_until_ms_[node] <= now_ms) return node;
+    if (std::ranges::count(nodes, node) > 0 && allowed(node) && is_sound(node)) return node;
   }
   NodeId fallback = kNoNode;
   for (size_t tried = 0; tried < nodes.size(); ++tried) {
     const NodeId node = nodes[turn++ % nodes.size()];
     if (!allowed(node)) continue;
-    if (avoid_until_ms_[node] <= now_ms) return node;
+    if (is_sound(node)) return node;
     if (fallback == kNoNode || avoid_until_ms_[node] < avoid_until_ms_[fallback]) fallback = node;
   }
   invariant(fallback != kNoNode, "every holder has a partner");

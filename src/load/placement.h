@@ -22,6 +22,10 @@ class Placement {
       std::vector<NodeId> holders, std::vector<NodeId> partners, AreApart are_apart, uint64_t seed,
       AreApart are_far_apart = [](NodeId, NodeId) { return true; });
 
+  // Nodes that were down when the others were chosen. One is tried as a partner once all others have failed,
+  // and is like any other partner once it has taken a copy.
+  void add_spares(std::span<const NodeId> nodes);
+
   struct Slot {
     NodeId holder = kNoNode;
     uint64_t chunk_id = 0;  // never repeated, and consecutive on one holder
@@ -55,6 +59,7 @@ class Placement {
   uint32_t first_chunk_ = 0;
   std::map<NodeId, uint32_t> chunk_counts_;
   std::map<NodeId, int64_t> avoid_until_ms_;
+  std::set<NodeId> spares_;
   std::set<NodeId> blamed_for_sending_;
   std::map<NodeId, int64_t> cut_off_ms_;
 };

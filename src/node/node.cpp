@@ -40,6 +40,16 @@ bool is_read(const pb::Request& request) {
          request.has_list_jobs() || request.has_list_tables() || request.has_get_status();
 }
 
+// Those on other machines that may be given copies.
+std::vector<NodeId> nodes_elsewhere(const ClusterFile& cluster, NodeId self) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    if (!cluster.nodes[node].drained && cluster.nodes[node].machine != cluster.nodes[self].machine)
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
 template <typename Read>
 Read within_room(Read read, const ReplyRoom& room, const Incoming& call) {
   if (call.from.node == kNoNode) read.set_max_bytes(std::min(read.max_bytes(), room.page_bytes()));
@@ -468,7 +478,8 @@ bool Node::route_client_request(const Call& call, const std::shared_ptr<const pb
         };
         return load_local(context_.network, context_.self.node,
                           list_new_files(context_, load.job(), load.files()), load, context_.store.scratch(),
-                          check, context_.limits.window_bytes);
+                          check, context_.limits.window_bytes,
+                          nodes_elsewhere(*context_.cluster.get(), context_.self.node));
       });
       return true;
     default:
