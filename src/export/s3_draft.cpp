@@ -21,27 +21,6 @@ constexpr std::string_view kUploadSuffix = ".upload";
 constexpr const char* kSuccessFile = "_SUCCESS";  // as Hadoop and Spark write it
 constexpr size_t kRequestsAtOnce = 16;
 
-// Bytes on their way to S3. A file holds them, since a request may have to be sent again.
-class Spool {
- public:
-  explicit Spool(Path folder) : folder_(std::move(folder)), file_(File::temporary(folder_)) {}
-
-  void append(std::string_view bytes) {
-    file_.write_at(bytes_, bytes);
-    bytes_ += bytes.size();
-  }
-  uint64_t bytes() const { return bytes_; }
-  File take() {
-    bytes_ = 0;
-    return std::exchange(file_, File::temporary(folder_));
-  }
-
- private:
-  Path folder_;
-  File file_;
-  uint64_t bytes_ = 0;
-};
-
 void abandon(const S3Upload& upload) {
   try {
     upload.abort();
@@ -54,7 +33,7 @@ class NoteOutput final : public Output {
  public:
   NoteOutput(S3Url url, const Path& scratch) : url_(std::move(url)), spool_(scratch) {}
   void write(std::string_view bytes) override { spool_.append(bytes); }
-  void finish() override { put_object(url_, spool_.take()); }
+  void finish() override { put_object(url_, spool_); }
 
  private:
   S3Url url_;
@@ -64,7 +43,7 @@ class NoteOutput final : public Output {
 class UploadOutput final : public Output {
  public:
   UploadOutput(const S3Url& url, S3Url note, const SharedDraft::Uploads& uploads)
-      : spool_(uploads.scratch),
+      : scratch_(uploads.scratch),
         part_bytes_(S3Upload::part_bytes(2 * uploads.text_bytes)),
         upload_(S3Upload::start(url)),
         note_(std::move(note)) {}
@@ -78,19 +57,22 @@ class UploadOutput final : public Output {
       const std::string_view some = bytes.substr(0, part_bytes_ - spool_.bytes());
       spool_.append(some);
       bytes.remove_prefix(some.size());
-      if (spool_.bytes() == part_bytes_) upload_.add_part(spool_.take());
+      if (spool_.bytes() == part_bytes_) add_part();
     }
   }
 
   void finish() override {
-    if (spool_.bytes() > 0 || upload_.etags.empty()) upload_.add_part(spool_.take());
+    if (spool_.bytes() > 0 || upload_.etags.empty()) add_part();
     noted_ = true;
     put_object(note_, fmt::format("{}\n{}\n", upload_.id, fmt::join(upload_.etags, "\n")));
   }
 
  private:
-  Spool spool_;
-  uint64_t part_bytes_;  // with room for keys that packing makes longer
+  void add_part() { upload_.add_part(std::exchange(spool_, Spool(scratch_))); }
+
+  Path scratch_;
+  Spool spool_{scratch_};  // since a request may have to be sent again
+  uint64_t part_bytes_;    // with room for keys that packing makes longer
   S3Upload upload_;
   S3Url note_;
   bool noted_ = false;
@@ -157,7 +139,7 @@ class S3Draft final : public SharedDraft {
     }
     S3Upload marker = S3Upload::start(target_ + kSuccessFile);
     try {
-      marker.add_part(File::temporary(uploads_.scratch));
+      marker.add_part(Spool(uploads_.scratch));
       if (!is_ours()) refuse_occupied(target_.text());
       // The last name may be an index of the others.
       Crew().share(names.size() - 1, kRequestsAtOnce, [&](size_t at) { complete(noted_upload(names[at])); });

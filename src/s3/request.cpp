@@ -89,10 +89,8 @@ std::string to_hex(std::string_view bytes) {
 }
 
 void S3Request::for_each_body_piece(const std::function<void(std::string_view)>& take) const {
-  constexpr uint64_t kPieceBytes = 256 << 10;
   if (body_file == nullptr) return take(body);
-  for (uint64_t at = 0, size = body_bytes(); at < size; at += kPieceBytes)
-    take(body_file->read_at(at, std::min(kPieceBytes, size - at)));
+  body_file->read(take);
 }
 
 std::string S3Request::target(const S3Endpoint& endpoint) const {

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "base/file.h"
+#include "base/spool.h"
 #include "s3/settings.h"
 #include "s3/url.h"
 
@@ -33,10 +33,10 @@ struct S3Request {
   HttpFields query;
   HttpFields headers;  // names in lower case
   std::string body;
-  const File* body_file = nullptr;  // all of it, in place of `body`
-  bool accepts_gzip = false;        // not signed, since proxies rewrite that header
+  const Spool* body_file = nullptr;  // in place of `body`
+  bool accepts_gzip = false;         // not signed, since proxies rewrite that header
 
-  uint64_t body_bytes() const { return body_file != nullptr ? body_file->size() : body.size(); }
+  uint64_t body_bytes() const { return body_file != nullptr ? body_file->bytes() : body.size(); }
   void for_each_body_piece(const std::function<void(std::string_view)>& take) const;
   std::string target(const S3Endpoint& endpoint) const;
   // With those of AWS Signature Version 4, which covers the body too. Without keys, its MD5 does.
