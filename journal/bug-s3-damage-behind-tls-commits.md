@@ -8,8 +8,7 @@ Left by the fix in [bug-damaged-s3-bytes-become-keys.md](bug-damaged-s3-bytes-be
 
 **Fix.** What no MD5 vouches for is read twice, and each page of a listing asked for twice, over HTTPS as over plain HTTP. A client cannot tell where TLS ends.
 
-**Left.** Damage to a range that is the same in both reads, as from a cache that holds a bad copy. The case `s3-lasting-damage-commits` is expected to fail, and no fix has been tried.
-One node could read all of an object whose ETag is an MD5. For one that was uploaded in parts, it would need their sizes.
+**Left.** [Damage that is the same in both reads](bug-s3-lasting-damage-commits.md).
 
 **Test.** The case `s3-damage-behind-tls-commits`.
 

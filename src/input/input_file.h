@@ -29,6 +29,10 @@ class InputFile {
   // For whoever has read what it needs. Throws kBadInput if the file has left that state, and
   // kFailed if an object was damaged on its way.
   void check_unchanged() const;
+  // For the reader of the first of several pieces: see ObjectReader::verify_whole.
+  void verify_whole() const {
+    if (object_) object_->reader.verify_whole();
+  }
   // Then only a second read shows a change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
 

@@ -25,6 +25,9 @@ constexpr unsigned kPreconditionFailed = 412;
 constexpr unsigned kRangeNotSatisfiable = 416;
 constexpr unsigned kNotImplemented = 501;
 
+constexpr size_t kQuotedMd5Bytes = 34;
+constexpr uint64_t kStepBytes = 256 << 10;
+
 // A server that has never answered is more likely a wrong address than an outage.
 constexpr int64_t kPatienceMs = 30'000;
 constexpr int64_t kFirstPatienceMs = 3'000;
@@ -242,7 +245,7 @@ std::optional<std::string> get_object(const S3Url& url) {
 
 void put_object(const S3Url& url, const std::string& bytes) { send({"PUT", url, {}, {}, bytes}); }
 
-void put_object(const S3Url& url, const File& bytes) {
+void put_object(const S3Url& url, const Spool& bytes) {
   send({.method = "PUT", .url = url, .body_file = &bytes});
 }
 
@@ -254,7 +257,6 @@ bool put_object_if_absent(const S3Url& url, const std::string& bytes) {
 void delete_object(const S3Url& url) { send({"DELETE", url}, {kNotFound}); }
 
 void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
-  constexpr size_t kQuotedMd5Bytes = 34;
   fetch(offset, out, size, end);
   if (unverified_.empty() || unverified_.back().end != offset) {
     unverified_.push_back({offset, offset});
@@ -267,14 +269,13 @@ void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
 }
 
 void ObjectReader::verify() {
-  constexpr uint64_t kStepBytes = 256 << 10;
   std::vector<Stretch> stretches = std::exchange(unverified_, {});
   std::optional<StreamHash> md5 = std::exchange(md5_, std::nullopt);
   if (md5 && stretches.back().end == object_.bytes) {
     // The ETag of an encrypted object may only look like an MD5, so there a second read decides.
     if (object_.etag == '"' + to_hex(md5->finish()) + '"')
       stretches.pop_back();
-    else if (is_plain_ && object_.etag.find_first_not_of("\"0123456789abcdef") == std::string::npos)
+    else if (must_match_md5())
       fail(Fault::kFailed,
            "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
            "and any cache, or upload it again",
@@ -292,6 +293,21 @@ void ObjectReader::verify() {
       fail(Fault::kFailed, "{} was damaged on its way from the server; check the network and any proxy",
            object_.url.text());
   }
+}
+
+void ObjectReader::verify_whole() {
+  if (!must_match_md5()) return;
+  std::string bytes;
+  for (uint64_t at = 0; at < object_.bytes; at += bytes.size()) {
+    bytes.resize(std::min(kStepBytes, object_.bytes - at));
+    read(at, bytes.data(), bytes.size(), object_.bytes);
+  }
+  verify();
+}
+
+bool ObjectReader::must_match_md5() const {
+  return is_plain_ && object_.etag.size() == kQuotedMd5Bytes &&
+         object_.etag.find_first_not_of("\"0123456789abcdef") == std::string::npos;
 }
 
 void ObjectReader::fetch(uint64_t offset, char* out, size_t size, uint64_t end) {
@@ -372,7 +388,7 @@ std::vector<S3Upload> S3Upload::list(const S3Url& prefix) {
   return uploads;
 }
 
-void S3Upload::add_part(const File& bytes) {
+void S3Upload::add_part(const Spool& bytes) {
   const HttpFields query = {{"partNumber", std::to_string(etags.size() + 1)}, {"uploadId", id}};
   etags.push_back(send({.method = "PUT", .url = url, .query = query, .body_file = &bytes}).etag);
 }

@@ -39,7 +39,7 @@ std::optional<S3Object> find_object(const S3Url& url);
 // Of a small object.
 std::optional<std::string> get_object(const S3Url& url);
 void put_object(const S3Url& url, const std::string& bytes);
-void put_object(const S3Url& url, const File& bytes);
+void put_object(const S3Url& url, const Spool& bytes);
 // Leaves an object that exists as it is, if the server can: Backblaze B2 refuses to, and some others ignore
 // the condition. True if the server has said that the object exists.
 bool put_object_if_absent(const S3Url& url, const std::string& bytes);
@@ -57,6 +57,9 @@ class ObjectReader {
   // with its ETag, if that is an MD5. S3 has no checksum of a range, and TLS may end at a proxy, so the rest
   // is read again.
   void verify();
+  // For one of those who share the object out. A cache may give each read of a range the same damage, so this
+  // reads all of the object, if its ETag is an MD5 that it must match.
+  void verify_whole();
 
  private:
   struct Stretch {
@@ -65,6 +68,7 @@ class ObjectReader {
     uint32_t crc = 0;
   };
 
+  bool must_match_md5() const;
   void fetch(uint64_t offset, char* out, size_t size, uint64_t end);
   void open(uint64_t offset, uint64_t end);
 
@@ -89,7 +93,7 @@ struct S3Upload {
   static uint64_t part_bytes(uint64_t most_bytes);
   static S3Upload start(const S3Url& url);
   static std::vector<S3Upload> list(const S3Url& prefix);  // the first thousand that are open
-  void add_part(const File& bytes);
+  void add_part(const Spool& bytes);
   // These are false if the server has no such upload: it has been completed already, or has expired.
   bool is_open() const;
   bool complete() const;  // also false if it has lost a part

@@ -1,7 +1,9 @@
 """A cache in front of the server holds a copy of a large object with one wrong byte, and serves its ranges.
 In the control, its copy is sound."""
 
-from s3_fixture import Proxy, node_environment
+import io
+
+from s3_fixture import BUCKET, Proxy, node_environment
 
 from cases.rig.basics import AT_END
 from cases.rig.inputs import sorted_text, url_text
@@ -9,9 +11,11 @@ from cases.rig.local import LocalCluster
 from cases.rig.s3 import start_s3
 
 
-def show(control):
+def show(control, in_parts=False):
     minio, _ = start_s3()
     minio.put("in/keys", text := url_text("a", 200_000))
+    if in_parts:
+        minio.client.upload_fileobj(io.BytesIO(text), BUCKET, "in/keys")
     line = b"\n" + text.splitlines()[130_000] + b"\n"
     proxy = Proxy(minio)
 
