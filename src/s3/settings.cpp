@@ -74,13 +74,13 @@ void S3Settings::take_credentials(const std::string& text) {
          credentials_file, profile);
 }
 
-// A file that is caught half written is a refusal, and so is read again.
+// A file that is caught half written may stay so until whatever renews it has its answer.
 S3Settings current_settings(const std::string& bucket) {
   S3Settings settings = S3Settings::from_environment();
   try {
     if (!settings.credentials_file.empty()) settings.take_credentials(read_file(settings.credentials_file));
   } catch (const Error& error) {
-    fail(Fault::kBadInput, "the node's AWS_SHARED_CREDENTIALS_FILE is of no use: {}", error.what());
+    fail(Fault::kUnreachable, "the node's AWS_SHARED_CREDENTIALS_FILE is of no use: {}", error.what());
   }
   const std::lock_guard lock(regions().mutex);
   if (const auto found = regions().by_bucket.find(bucket); found != regions().by_bucket.end())
