@@ -72,6 +72,7 @@ REFUSED = {
     "HTML": (PAGE, "HTML"),
     "HTML 5": (MARK + b"\n <!DOCTYPE html>\n<p>Sign in\n", "HTML"),
     "HTML in gzip": (gzip.compress(PAGE), "HTML"),
+    "HTML with a long script": (b"<html lang=en><script>\n" + b"go();\n" * 900 + b"</script><body>", "HTML"),
     "S3 error": (b'<?xml version="1.0"?>\n<Error><Code>SlowDown</Code></Error>', "XML"),
     "curl -i": (b"HTTP/1.1 200 OK\r\nServer: x\r\n\r\n" + gzip.compress(TEXT), "HTTP reply"),
     "cut BGZF": (BGZF_CUT, "end marker"),

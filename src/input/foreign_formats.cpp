@@ -169,8 +169,22 @@ bool is_page(std::string_view head) {
   for (char& byte : text) byte = byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
   constexpr std::array kTags = {"<html", "</html>", "<head>",  "<title>",
                                 "<body", "<?xml ",  "<error>", "<code>"};
-  return text.starts_with("<!doctype html") ||
-         std::ranges::count_if(kTags, [&](const char* tag) { return contains(text, tag); }) >= 2;
+  // Scripts and styles may fill the head before a second of those comes.
+  constexpr std::array kHeadTags = {"<head ", "<meta ", "<link ", "<script", "<style"};
+  const auto has = [&](const char* tag) { return contains(text, tag); };
+  return text.starts_with("<!doctype html") || (has("<html") && std::ranges::any_of(kHeadTags, has)) ||
+         std::ranges::count_if(kTags, has) >= 2;
+}
+
+// The blank line after the fields may lie beyond the head.
+bool is_http_reply(std::string_view head) {
+  if (!head.starts_with("HTTP/")) return false;
+  if (contains(head, "\r\n\r\n")) return true;
+  const size_t status_end = head.find("\r\n");
+  if (head.size() < kHeadBytes || status_end == std::string_view::npos) return false;
+  const std::string_view fields = head.substr(status_end + 2);
+  const size_t name_end = fields.find_first_of(":/ \r\n");
+  return name_end > 0 && name_end != std::string_view::npos && fields[name_end] == ':';
 }
 
 }  // namespace
@@ -193,7 +207,7 @@ void refuse_web_page(std::string_view head, std::string_view name) {
   if (is_page(head))
     fail(Fault::kBadInput, "{} is an HTML or XML page, not lines of keys; if a download failed, repeat it",
          name);
-  if (head.starts_with("HTTP/") && contains(head, "\r\n\r\n"))
+  if (is_http_reply(head))
     fail(Fault::kBadInput, "{} starts with the headers of an HTTP reply; download it again without them",
          name);
 }
