@@ -12,6 +12,7 @@
 #include "client/job_json.h"
 #include "client/job_spec.h"
 #include "client/jobs.h"
+#include "client/status.h"
 #include "input/path_list.h"
 #include "protocol/ids.h"
 
@@ -27,13 +28,15 @@ struct SubmitOptions {
   bool detach = false;
 };
 
-void check_writable(const Path& report) {
+// An earlier job's report must not pass for this one's, even if this client is killed.
+void clear_report(const Path& report) {
   const Path path =
       std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
   if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
   if (::access(path.c_str(), W_OK) != 0) {
     fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
   }
+  if (std::filesystem::is_regular_file(report)) std::filesystem::resize_file(report, 0);
 }
 
 void write_report(const ClusterClient& client, const pb::JobView& job, const std::string& path) {
@@ -46,8 +49,8 @@ void write_report(const ClusterClient& client, const pb::JobView& job, const std
        describe_errno(errno), job_name(job.record().id()), job_state_name(job.record().state()));
 }
 
-// Hands the job over, and fills in its id as soon as it has one. Returns whether it is an earlier job,
-// with the same request id.
+// Hands the job over, and fills in its id as soon as it has one. It is queued from when the leader may have
+// it whole. Returns whether it is an earlier job, with the same request id.
 bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecord& record) {
   uint64_t announced = 0;
   const auto announce = [&](uint64_t job) {
@@ -64,6 +67,9 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
     pb::Submit submit;
     submit.set_job(new_job_id());
     *submit.mutable_spec() = record.spec();
+    // So that a cluster which is down leaves no doubt.
+    if (!options.report.empty()) fetch_status(client, {.patience_ms = kHandOverPatienceMs});
+    record.set_state(pb::JOB_QUEUED);
     announce(submit_job(client, submit));
     return announced != submit.job();
   }
@@ -84,26 +90,29 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
   Upload upload(client, record.spec(), removals ? &*removals : nullptr, upload_options());
   if (!upload.is_repeat()) announce(upload.job());
   if (files) files->store(upload);
+  record.set_state(pb::JOB_QUEUED);
   announce(upload.submit());
   return upload.is_repeat() || announced != upload.job();
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
+  if (!options.report.empty()) clear_report(options.report);
   pb::JobView view;
   pb::JobRecord& record = *view.mutable_record();
   *record.mutable_spec() = options.request.to_spec();
   record.set_submitted_unix_ms(unix_ms());
-  if (!options.report.empty()) check_writable(options.report);
   ClusterClient client(load_cluster());
   bool is_repeat = false;
   try {
     is_repeat = start_job(client, options, record);
   } catch (const Error& error) {
-    // The cluster has no report on a job that it never accepted. Without an answer, the verdict is open.
+    // The cluster has no report on a job that it never accepted. An offer with no answer leaves the verdict
+    // open.
+    const bool is_open = error.fault() == Fault::kUnreachable && record.state() == pb::JOB_QUEUED;
     record.set_state(error.fault() == Fault::kCancelled ? pb::JOB_CANCELLED : pb::JOB_FAILED);
     record.set_error(error.what());
     record.set_ended_unix_ms(unix_ms());
-    if (error.fault() != Fault::kUnreachable) write_report(client, view, options.report);
+    if (!is_open) write_report(client, view, options.report);
     throw;
   }
   if (options.detach) return write_to_output(job_name(record.id()) + "\n");
