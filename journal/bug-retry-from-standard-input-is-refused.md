@@ -6,10 +6,9 @@ Found by later testing, by a model.
 
 **Cause.** Files were known by their stored bytes, and streams by their lines.
 
-**Fix.** Files are known by their lines too, unless the job reuses some and so never unpacks them. A retry from files tries their stored bytes, and then their lines.
+**Fix.** Files are known by their lines too. At first a job that reused files was left out, and a later tester (a model) showed its retry refused. The totals of the base now stand for those files,
+or if it dropped lines, they are unpacked and added up. A retry from files tries their stored bytes first, which is what 0.6.0 recorded.
 
-**Left.** A `submit` that reused files must be retried from files. A new id does no harm there, since `submit` replaces the table.
+**Tests.** `tests/test_read_once.py`, and the case `retry-of-appended-night-refused`.
 
-**Tests.** `tests/test_read_once.py`.
-
-**Cost.** A retry may read its files twice. A first try that reuses none reads them once less.
+**Cost.** A retry may read its files twice. A first try with a request id unpacks the files that it reuses, if headers, removals or takedowns dropped lines of them. Otherwise it reads them once less.

@@ -1,6 +1,7 @@
 """Files that several nodes can see are read once, or the job says why it cannot tell."""
 
 import gzip
+import json
 from pathlib import Path
 
 import pytest
@@ -52,3 +53,17 @@ def test_a_retry_may_send_the_same_lines_another_way(make_cluster, tmp_path):
     (tmp_path / "plain").write_bytes(b"c\n")
     assert b"other input" in cluster.run(*merge, tmp_path / "plain", check=False).stderr
     assert read(cluster, "t") == [b"a", b"b"]
+
+
+def test_so_may_that_of_a_night_whose_reused_files_had_lines_dropped(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3)
+    old, new = b" CDX N b a m s k r M S V g\na\nb\n", b"c\n"
+    (tmp_path / "old").write_bytes(gzip.compress(old))
+    (tmp_path / "new").write_bytes(new)
+    words = ["submit", "t", "--skip-cdx-header", "--remove-prefix", "b"]
+    cluster.run(*words, tmp_path / "old")
+    words += ["--request-id", "night", "--report", tmp_path / "report"]
+    cluster.run(*words, tmp_path / "old", tmp_path / "new")
+    assert json.loads((tmp_path / "report").read_text())["files_reused"] == 1
+    cluster.run(*words, stdin=old + new)
+    assert b"other input" in cluster.run(*words, stdin=b"a\nc\n", check=False).stderr

@@ -60,7 +60,10 @@ NewFiles find_new_files(const pb::BaseFiles& base, const std::vector<FixedFile>&
   const std::set<uint64_t> known = find_base_files(base.files(), files, sizes, threads);
   if (!known.empty()) added.base_job = base.job();
   for (uint64_t position = 0; position < files.size(); ++position) {
-    if (known.contains(position)) continue;
+    if (known.contains(position)) {
+      added.known.push_back(files[position]);
+      continue;
+    }
     added.files.push_back(files[position]);
     added.bytes += sizes[position];
   }

@@ -8,6 +8,7 @@ namespace prefixsort {
 struct NewFiles {
   std::vector<FixedFile> files;
   uint64_t bytes = 0;
+  std::vector<FixedFile> known;
   uint64_t base_job = 0;  // holds all the other files; 0 if there are none
 };
 

@@ -230,9 +230,9 @@ void Upload::store_files(const std::vector<FixedFile>& inputs, UploadOptions opt
   run_or_fail([&] {
     fetch_base();
     files = find_new_files(base_, inputs, options.threads);
-    // Input is known by its lines, however it comes, unless some of them are never unpacked.
+    // Input is known by its lines, however it comes.
     if (!spec_.request_id().empty() && files.base_job != 0)
-      spec_.set_upload_digest(digest_files(inputs, options.threads));
+      streamed_ += total_known_lines(base_.files().input(), files.known, options.threads);
   });
   submit_.set_base_job(files.base_job);
   options.reading.secret = choose_lineage();

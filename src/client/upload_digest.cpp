@@ -1,9 +1,11 @@
 #include "client/upload_digest.h"
 
+#include <mutex>
 #include <numeric>
 
 #include "input/file_digest.h"
 #include "load/chunk_file.h"
+#include "protocol/ids.h"
 #include "sorter/crew.h"
 
 namespace prefixsort {
@@ -25,6 +27,19 @@ Totals total_lines(InputPieces pieces, const LineReaderOptions& reading) {
   Totals totals;
   while (const size_t size = lines.read(buffer.data(), buffer.size()))
     totals += totals_of({buffer.data(), size});
+  return totals;
+}
+
+Totals total_known_lines(const pb::InputSummary& version, const std::vector<FixedFile>& files,
+                         size_t threads) {
+  if (version.header_lines() + version.removed_lines() == 0) return to_totals(version.totals());
+  std::mutex mutex;
+  Totals totals;
+  Crew().share(files.size(), threads, [&](size_t at) {
+    const Totals of_file = total_lines(open_fixed({files[at]}), {});
+    const std::lock_guard lock(mutex);
+    totals += of_file;
+  });
   return totals;
 }
 
