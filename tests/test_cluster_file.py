@@ -160,6 +160,19 @@ def test_a_node_that_was_retired_while_down_and_returns_is_left_out_only_if_some
     assert cluster.run("cat", "t").stdout.count(b"\n") == 4
 
 
+def test_so_is_one_that_an_earlier_release_retired_without_saying_why(make_cluster):
+    cluster = make_cluster(nodes=4)
+    pattern = place(cluster, "keys", [[b"key %d" % node] for node in range(4)])
+    cluster.down()
+    settings = json.loads(cluster.file.read_text())
+    settings["nodes"][3] |= {"drained": True, "retired": True}
+    cluster.file.write_text(json.dumps(settings))
+    cluster.up()
+    assert b"drain n3 --undo" in cluster.run("submit", "t", "--local", pattern, check=False).stderr
+    cluster.run("cluster", "drain", "n3", "--retire")
+    cluster.run("submit", "t", "--local", pattern)
+
+
 @pytest.mark.parametrize("options", [[], ["--retire"]])
 def test_a_drain_that_fails_does_not_retire_its_node(make_cluster, options):
     cluster = make_cluster(nodes=6)

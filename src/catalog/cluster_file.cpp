@@ -161,6 +161,11 @@ bool leaves_loopback(const ClusterFile& cluster) {
   return std::ranges::any_of(addresses_of(cluster), is_remote);
 }
 
+// Releases up to 0.6.0 did not say why a node was retired.
+bool may_be_retired_while_down(const Field& node) {
+  return node.flag(node.has("retired_while_down") ? "retired_while_down" : "retired");
+}
+
 void read_fields(const Field& file, ClusterFile& cluster) {
   if (const uint64_t version = file["version"].whole_number(); version != kVersion)
     fail(Fault::kUsage, "it has version {}, and this program reads version {}: use the program that wrote it",
@@ -171,7 +176,7 @@ void read_fields(const Field& file, ClusterFile& cluster) {
     cluster.nodes.push_back({node["name"].text(), node["machine"].text(), node["address"].text(),
                              node.text_or_empty("http_address"), node["dir"].path_from(folder),
                              node.flag("drained"), node.text_or_empty("rack"), node.flag("retired"),
-                             node["dir"].is_relative_path(), node.flag("retired_while_down")});
+                             node["dir"].is_relative_path(), may_be_retired_while_down(node)});
   for (const Field& member : file["etcd"].items())
     cluster.etcd.push_back({member["machine"].text(), member["address"].text(), member["peer_address"].text(),
                             member["dir"].path_from(folder), member["beacon_address"].text(),
@@ -283,7 +288,7 @@ std::string ClusterFile::text() const {
                              {"dir", spell(node.dir, node.dir_is_relative)},
                              {"drained", node.drained},
                              {"retired", node.retired}});
-    if (node.retired_while_down) json["nodes"].back()["retired_while_down"] = true;
+    if (node.retired) json["nodes"].back()["retired_while_down"] = node.retired_while_down;
   }
   return json.dump(2) + "\n";
 }
@@ -303,7 +308,8 @@ void ClusterFile::refuse_returned(const std::string& list, const std::function<b
     if (!nodes[node].retired || !nodes[node].retired_while_down || !is_up(node)) continue;
     if (fmt::format(",{},", list).find(fmt::format(",^{},", name)) != std::string::npos) continue;
     fail(Fault::kFailed,
-         "{0} was retired because it was down, and is back: to read its files again, run `prefixsort cluster "
+         "{0} is up, but may have been retired only because it was down: to read its files again, run "
+         "`prefixsort cluster "
          "drain {0} --undo`; to leave them out, `prefixsort cluster drain {0} --retire`",
          name);
   }
