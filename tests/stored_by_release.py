@@ -6,6 +6,7 @@ PREFIXSORT_BINARY=prefixsort-0.2.0 /usr/bin/python3 tests/stored_by_release.py
 import json
 import random
 import signal
+import subprocess
 import tarfile
 import tempfile
 import time
@@ -172,6 +173,26 @@ def fill_fields(cluster):
     assert tight_with_fields(cluster)
 
 
+def fill_open_nights(cluster):
+    """Two appended nights are queued, behind uploads that never end. One table has a lifted takedown."""
+    for name, keys in SHORTENED.items():
+        (cluster.inputs / name).write_bytes(as_lines(keys))
+    (cluster.inputs / "list").write_bytes(b"org,old)/\n")
+    uploads = []
+    for table in ["open", "open-lifted"]:
+        words = ["submit", table, "--remove", cluster.inputs / "list", cluster.inputs / "a"]
+        cluster.run(*words, "--mirror", "before-commit")
+        uploads.append(cluster.start("submit", table, stdin=subprocess.PIPE))
+        wait_until(lambda: cluster.run("job", "list").stdout.count(b"loading") == len(uploads), "the upload")
+        cluster.run(*words, cluster.inputs / "b", "--detach")
+    cluster.run("takedown", "add", "open-lifted", "--prefix", "org,disputed)")
+    cluster.run("takedown", "lift", "open-lifted", 1)
+    cluster.down()
+    for upload in uploads:
+        upload.kill()
+        upload.communicate()
+
+
 def write_archive(name, *fillers):
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(folder) as cluster:
@@ -188,6 +209,7 @@ def main():
     version = run("--version").stdout.decode().strip()
     write_archive(version, fill_nights, fill_takedowns, fill_shortened, fill)
     write_archive(f"{version}-fields", fill_fields)
+    write_archive(f"{version}-open", fill_open_nights)
 
 
 if __name__ == "__main__":

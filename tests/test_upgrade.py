@@ -142,3 +142,21 @@ def test_a_table_that_lacks_the_keys_of_a_lifted_takedown_heals(cluster):
     assert read(cluster, "shortened") != keys_of(SHORTENED)
     cluster.run("submit", "shortened", "--shared", write_shortened(cluster) / "*")
     assert read(cluster, "shortened") == keys_of(SHORTENED)
+
+
+def test_appended_nights_that_were_open_are_counted_right_and_not_built_upon(cluster):
+    restore(cluster, ARCHIVES / "0.6.0-open.tar.xz", None)
+    jobs = cluster.json("job", "list", "--json")["jobs"]
+    queued = {job["table"]: job["job"] for job in jobs if job["state"] == "queued"}
+    for job in jobs:
+        if job["state"] == "loading":
+            cluster.run("job", "cancel", job["job"])
+    assert b"lifted takedown" in cluster.run("job", "wait", queued["open-lifted"], check=False).stderr
+    cluster.run("job", "wait", queued["open"])
+    report = cluster.json("job", "report", queued["open"])
+    assert (report["files_reused"], report["input_keys"], report["dropped"]["removed"]) == (1, 3, 1)
+    assert report["listed"]["unmatched"] == 0
+    folder = write_shortened(cluster)
+    cluster.run("submit", "open", "--remove", "-", folder / "a", folder / "b", stdin=b"org,old)/\n")
+    report = cluster.json("job", "report", cluster.json("ls", "open", "--json")["job"])
+    assert report["files_reused"] == 0

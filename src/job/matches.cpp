@@ -23,7 +23,7 @@ MatchCount::MatchCount(const pb::Dataset& chunks, const JobFiles& files, const I
       continue;
     }
     add(found->second.matches());
-    least_ = std::max(least_, found->second.matches().keys());
+    if (!found->second.matches().repeats()) least_ = std::max(least_, found->second.matches().keys());
   }
 }
 

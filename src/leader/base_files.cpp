@@ -10,8 +10,7 @@ namespace prefixsort {
 std::optional<pb::InputFiles> files_read_alike(const Records& records, uint64_t job,
                                                const pb::JobSpec& spec) {
   std::optional<pb::InputFiles> files = records.get<pb::InputFiles>("files", job);
-  if (!files || files->rules() != kReadingRules || files->skip_cdx_header() != spec.skip_cdx_header())
-    return std::nullopt;
+  if (!files || files->skip_cdx_header() != spec.skip_cdx_header()) return std::nullopt;
   if (!files->removals_digest().empty() && files->removals_digest() != spec.removals_digest())
     return std::nullopt;
   return files;
@@ -19,7 +18,8 @@ std::optional<pb::InputFiles> files_read_alike(const Records& records, uint64_t 
 
 std::optional<pb::InputFiles> reusable_files(const Records& records, uint64_t job, const pb::JobSpec& spec) {
   std::optional<pb::InputFiles> files = files_read_alike(records, job, spec);
-  if (!files || spec.merge()) return files;
+  if (!files || files->rules() != kReadingRules) return std::nullopt;
+  if (spec.merge()) return files;
   return has_lifted_takedown(records, spec.table(), *files) || hides_matches(*files, spec) ? std::nullopt
                                                                                            : files;
 }

@@ -55,6 +55,9 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
   if (job_.extends_base()) {
     std::optional<pb::InputFiles> base = job_.base_files();
     if (!base || base->secret() != input_.secret()) return std::nullopt;
+    // A merge could not tell which of its listed keys those files have, and later nights would take its
+    // count.
+    if (hides_matches(*base, record_.spec())) return std::nullopt;
     list = std::move(*base);
   }
   Ids takedowns;
@@ -65,7 +68,7 @@ std::optional<pb::InputFiles> FileListBuilder::finish(const pb::InputSummary& re
   *list.mutable_input() =
       record_.spec().merge() ? with_dropped_lines(report.input(), list.input()) : report.input();
   list.set_secret(input_.secret());
-  list.set_rules(kReadingRules);
+  list.set_rules(input_.own_files().rules());  // an earlier release may have begun the job
   list.set_skip_cdx_header(record_.spec().skip_cdx_header());
   list.set_removals_digest(record_.spec().removals_digest());
   list.set_generation(list.generation() + 1);

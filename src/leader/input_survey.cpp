@@ -2,17 +2,34 @@
 
 #include "base/keyed_hash.h"
 #include "job/sifting.h"
+#include "leader/takedowns.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
+namespace {
+
+// Release 0.6.0 did not always note which takedowns had dropped keys of a version's files.
+bool may_lack_lifted_keys(const RunningJob& job, const pb::JobInput& input) {
+  const Records& records = job.context.records;
+  const std::string& table = job.record.spec().table();
+  return input.reuses_files() && input.own_files().rules() != kReadingRules &&
+         takedowns_in_force(records, table).size() < records.takedowns(table).size();
+}
+
+}  // namespace
 
 InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
   const pb::InputKind kind = record_.spec().input_kind();
   if (auto stored = job.context.records.get<pb::JobInput>("input", record_.id())) {
     input_ = std::move(*stored);
     if (!input_.listings().empty()) generation_ = input_.listings(0).generation();
+    if (may_lack_lifted_keys(job, input_))
+      job.failure =
+          "an earlier release began it on a version that may lack the keys of a lifted takedown; submit "
+          "again";
   } else if (kind != pb::INPUT_UPLOAD) {
     start_lineage();
+    input_.mutable_own_files()->set_rules(kReadingRules);
     if (auto base = reusable_files(job.context.records, record_.base_job(), record_.spec())) {
       // An earlier leader may have spent the allowance for digests.
       if (job.inherited && kind != pb::INPUT_DATASET && !record_.spec().merge()) {

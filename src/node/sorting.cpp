@@ -144,6 +144,11 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
                          run_file_options(node.limits.sort_bytes, 1), metadata);
     }
     if (!applies_lists) runs.prefix_credit = 0;
+    if (const uint64_t dropped = metadata.input().removed_lines(); !applies_lists && dropped > 0) {
+      // No range will see what the takedowns have dropped, and any of it may be listed too.
+      metadata.mutable_matches()->set_keys(dropped);
+      metadata.mutable_matches()->set_repeats(true);
+    }
   }
   if (kept != nullptr) runs.paths.push_back(dropped.path());
   runs.totals += known;
