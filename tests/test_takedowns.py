@@ -102,6 +102,17 @@ def test_it_waits_for_no_job_and_outlasts_its_table(nodes, name):
     assert submit(nodes, name, keys=KEYS)["keys"] == len(LEFT)
 
 
+def test_a_lifted_one_keeps_only_its_first_prefixes(nodes, name):
+    api, path = Api(nodes), f"/v1/tables/{name}/takedowns"
+    submit(nodes, name, keys=[b"a"])
+    prefixes = [f"{number:032}" for number in range(1000)]
+    added = api.call("POST", path, {"prefixes": prefixes}, status=201)
+    assert (added["prefixes"], added["forgotten_prefixes"]) == (prefixes, 0)
+    lifted = api.call("POST", f"{path}/1/lift")
+    assert (lifted["prefixes"], lifted["forgotten_prefixes"]) == (prefixes[:32], 968)
+    assert b"(968 forgotten)" in nodes.run("takedown", "list", name).stdout
+
+
 def test_the_list_keeps_lifted_ones_with_times_and_reasons(nodes, name):
     api, path = Api(nodes), f"/v1/tables/{name}/takedowns"
     submit(nodes, name, keys=[b"a", b"b", b"c"])

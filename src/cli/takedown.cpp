@@ -41,7 +41,9 @@ void list(ClusterClient& client, const TakedownOptions& options) {
   std::vector<std::vector<std::string>> rows = {
       {"ID", "STATE", "ADDED", "LIFTED", "KEYS", "PREFIXES", "REASON"}};
   for (const Json& one : json["takedowns"]) {
-    const std::vector<std::string> prefixes = one["prefixes"];
+    std::vector<std::string> prefixes = one["prefixes"];
+    if (const uint64_t forgotten = one["forgotten_prefixes"]; forgotten > 0)
+      prefixes.push_back(fmt::format("({} forgotten)", format_count(forgotten)));
     rows.push_back({one["id"], one["state"], format_time(one["added_unix_ms"]),
                     one["lifted_unix_ms"].is_null() ? "-" : format_time(one["lifted_unix_ms"]),
                     format_count(one["keys"]),

@@ -122,6 +122,7 @@ Json takedown_json(const pb::Takedown& takedown) {
           {"added_unix_ms", takedown.added_unix_ms()},
           {"lifted_unix_ms", lifted ? Json(takedown.lifted_unix_ms()) : Json()},
           {"prefixes", std::move(prefixes)},
+          {"forgotten_prefixes", takedown.forgotten_prefixes()},
           {"keys", takedown.key_count()},
           {"reason", takedown.reason()}};
 }

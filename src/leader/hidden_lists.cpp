@@ -84,8 +84,9 @@ bool HiddenLists::make_room(int64_t now_ms) {
 
 void HiddenLists::check_keys_are_kept(const pb::HiddenList& list) const {
   for (const uint64_t id : to_ids(list.takedowns())) {
-    if (hidden_by(list.table(), id).keys.size() == 0 &&
-        records_.takedowns(list.table()).at(id).record.key_count() > 0)
+    const bool has_keys = hidden_by(list.table(), id).keys.size() > 0;
+    const pb::Takedown& record = records_.takedowns(list.table()).at(id).record;
+    if ((record.key_count() > 0 && !has_keys) || record.forgotten_prefixes() > 0)
       fail(Fault::kConflict, "takedown {} of table {} has been lifted", id, list.table());
   }
 }

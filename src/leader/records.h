@@ -77,6 +77,7 @@ class Records {
   };
   using Takedowns = std::map<uint64_t, Takedown>;  // by id
   const Takedowns& takedowns(const std::string& table) const;
+  const std::map<std::string, Takedowns>& takedowns_by_table() const { return takedowns_; }
   // The loads whose chunks make up the dataset that this load stored. It is the last.
   Ids loads_in(uint64_t load) const;
   // Those whose chunks are a job's input.

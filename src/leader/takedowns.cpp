@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/log.h"
 
 namespace prefixsort {
 namespace {
+
+// What a lifted takedown keeps of its prefixes, to be listed with.
+constexpr uint64_t kMostKeptBytes = 2 << 10;
 
 void write(Records& records, const pb::Takedown& takedown) {
   records.write(Records::Change().put("takedown", takedown.request(), takedown), {});
@@ -29,6 +33,28 @@ void add(LeaderContext& context, const std::string& table, pb::Takedown takedown
 }
 
 // A job must leave out the same keys on all nodes, so its takedowns keep theirs.
+bool is_applied(const Records& records, const pb::Takedown& takedown) {
+  return std::ranges::any_of(records.jobs(), [&](const auto& entry) {
+    const pb::JobRecord& job = entry.second;
+    return job.state() <= pb::JOB_RUNNING && job.spec().table() == takedown.table() &&
+           std::ranges::binary_search(to_ids(job.takedowns()), takedown.id());
+  });
+}
+
+pb::Takedown without_lists(const Records::Takedown& held) {
+  std::set<std::string> kept;
+  uint64_t bytes = 0;
+  for (KeyList::Cursor cursor(held.hidden.prefixes); cursor.next();) {
+    bytes += cursor.entry().key.size() + HiddenKeys::kBytesPerKey;
+    if (bytes > kMostKeptBytes) break;
+    kept.emplace(cursor.entry().key);
+  }
+  pb::Takedown takedown = held.record;
+  takedown.set_forgotten_prefixes(held.hidden.prefixes.size() - kept.size());
+  *takedown.mutable_hidden() = HiddenKeys::to_message({}, kept);
+  return takedown;
+}
+
 void lift(LeaderContext& context, const std::string& table, uint64_t id) {
   Records& records = context.records;
   const auto found = records.takedowns(table).find(id);
@@ -36,15 +62,12 @@ void lift(LeaderContext& context, const std::string& table, uint64_t id) {
     fail(Fault::kMissing, "table {0} has no takedown {1}; `prefixsort takedown list {0}` shows them", table,
          id);
   if (found->second.record.lifted_unix_ms() != 0) return;
-  const auto applies_it = [&](const auto& entry) {
-    const pb::JobRecord& job = entry.second;
-    return job.state() <= pb::JOB_RUNNING && job.spec().table() == table &&
-           std::ranges::binary_search(to_ids(job.takedowns()), id);
-  };
+  const Records::Takedown& held = found->second;
   pb::Takedown takedown =
-      records.get<pb::Takedown>("takedown", found->second.record.request()).value_or(pb::Takedown());
+      is_applied(records, held.record)
+          ? records.get<pb::Takedown>("takedown", held.record.request()).value_or(pb::Takedown())
+          : without_lists(held);
   takedown.set_lifted_unix_ms(context.host.unix_ms());
-  if (std::ranges::none_of(records.jobs(), applies_it)) takedown.mutable_hidden()->clear_keys();
   write(records, takedown);
 }
 
@@ -63,6 +86,22 @@ pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownReques
   return list;
 }
 
+void forget_lifted_lists(Records& records) {
+  for (const auto& [table, takedowns] : records.takedowns_by_table()) {
+    for (const auto& [id, held] : takedowns) {
+      if (held.record.lifted_unix_ms() == 0) continue;
+      const bool has_lists = held.hidden.keys.size() > 0 || held.hidden.listed_bytes() > kMostKeptBytes;
+      if (!has_lists || is_applied(records, held.record)) continue;
+      try {
+        write(records, without_lists(held));
+      } catch (const Error& error) {
+        if (!records.sound()) throw;
+        log("lifted_takedown_kept", "{}", error.what());
+      }
+    }
+  }
+}
+
 Ids takedowns_in_force(const Records& records, const std::string& table) {
   Ids ids;
   for (const auto& [id, takedown] : records.takedowns(table)) {
@@ -79,8 +118,11 @@ Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
 }
 
 uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job) {
-  const Ids hiding = takedowns_since(records, job);
-  return hiding.empty() ? 0 : checksum(to_id_set(hiding).SerializeAsString());
+  // Not of their ids, which a catalogue that is restored gives out again.
+  uint64_t hash = 0;
+  for (const uint64_t id : takedowns_since(records, job))
+    hash = checksum(std::to_string(records.takedowns(job.spec().table()).at(id).record.request()), hash);
+  return hash;
 }
 
 }  // namespace prefixsort

@@ -10,6 +10,8 @@ namespace prefixsort {
 
 // Adds or lifts one, durably, and lists them all.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
+// Frees the keys and most prefixes of those that were lifted under a job which has ended since.
+void forget_lifted_lists(Records& records);
 
 Ids takedowns_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.
