@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import threading
+import zlib
 from pathlib import Path
 
 import pytest
@@ -179,9 +180,31 @@ def test_long_lines_keep_a_small_node_within_its_memory(make_cluster, tmp_path):
     cluster.run("submit", "long", stdin=keys)
     cluster.run("export", "long", tmp_path / "out/x", "--shared", "--format", "zipnum", "--parts", 1)
     assert gzip.decompress((tmp_path / "out/x/cdx-00000.gz").read_bytes()) == keys
+    rows = [row.split(b"\t") for row in (tmp_path / "out/x/cluster.idx").read_bytes().splitlines()]
+    assert [row[0] for row in rows] == [b"0000 2027", b"0839 2027", b"1678 2027"]
+    with open(tmp_path / "out/x/cdx-00000.gz", "rb") as shard:
+        assert b"".join(zlib.decompress(shard.read(int(row[3])), wbits=31) for row in rows) == keys
     for name in ["n0", "n1", "n2"]:
         peak_kib = Path(f"/proc/{cluster.pid(name)}/status").read_text().split("VmHWM:")[1].split()[0]
         assert int(peak_kib) < 64 << 10
+
+
+def test_a_long_takedown_may_be_lifted_during_an_export(site):
+    keys = [b"%06d" % number for number in range(4000)]
+    site.cluster.run("submit", "lifted", stdin=b"\n".join(keys))
+    site.cluster.run("takedown", "add", "lifted", "--keys", "-", stdin=b"\n".join(keys[::2]))
+
+    def lift(request):
+        if "lifted" in request.path:
+            site.proxy.reset()
+            site.cluster.run("takedown", "lift", "lifted", 1)
+
+    site.proxy.meddle = lift
+    site.cluster.run("takedown", "add", "lifted", "--prefix", "0039")
+    site.cluster.run("export", "lifted", f"{ROOT}/lifted", "--parts", 8)
+    assert b"lifted" in site.cluster.run("takedown", "list", "lifted").stdout
+    parts = map(site.minio.get, site.minio.keys("out/lifted/part-"))
+    assert b"".join(parts).split() == keys[1:3900:2]
 
 
 def test_busy_servers_and_lost_answers_are_outlasted(site):

@@ -51,7 +51,7 @@ OpenTable::OpenTable(ClusterClient& client, pb::TableView view, ReadWatcher watc
 void OpenTable::take_view(pb::TableView view) {
   view_ = std::move(view);
   pin_.emplace(client_, view_.summary().job(), Pin::Use::kRead);
-  taken_down_ = share_taken_down(client_, std::move(*view_.mutable_taken_down()));
+  taken_down_ = share_taken_down(client_, view_.taken_down());
 }
 
 pb::RangeView OpenTable::range(size_t range) const {

@@ -41,6 +41,7 @@ class OpenTable {
   // As of its opening.
   const HiddenKeys& taken_down() const { return taken_down_->keys; }
   const pb::Hiding& taken_down_message() const { return taken_down_->message; }
+  const pb::Hiding& taken_down_offer() const { return view_.taken_down(); }  // only names a long list
   size_t ranges() const { return static_cast<size_t>(view_.ranges_size()); }
   pb::RangeView range(size_t range) const;
   OrdinalSpan whole(size_t range) const;

@@ -8,7 +8,7 @@
 namespace prefixsort {
 namespace {
 
-// It is the same exactly if the files would be. The size of ZipNum's blocks is kept in the draft.
+// It is the same exactly if the files would be.
 uint64_t id_of(const OpenTable& table, const pb::ExportStep& step, const std::vector<Slices>& parts) {
   uint64_t id = checksum(fmt::format("{} {}", table.summary().totals().digest(), step.format()),
                          table.summary().job() ^ table.summary().takedowns());
@@ -20,12 +20,13 @@ uint64_t id_of(const OpenTable& table, const pb::ExportStep& step, const std::ve
   return id;
 }
 
-pb::ExportStep::Part describe_part(const OpenTable& table, uint64_t number, const Slices& slices) {
+pb::ExportStep::Part describe_part(const OpenTable& table, const pb::Hiding& taken_down, uint64_t number,
+                                   const Slices& slices) {
   pb::ExportStep::Part part;
   part.set_number(number);
   *part.mutable_table()->mutable_summary() = table.summary();
   *part.mutable_table()->mutable_layout() = table.layout();
-  *part.mutable_table()->mutable_taken_down() = table.taken_down_message();
+  *part.mutable_table()->mutable_taken_down() = taken_down;
   for (const OrdinalSpan& slice : slices) {
     *part.mutable_table()->add_ranges() = table.range(slice.range);
     pb::ExportStep::Span& span = *part.add_spans();
@@ -61,20 +62,14 @@ std::string begin_draft(NodeWork& work, pb::Request request) {
   }
 }
 
-}  // namespace
-
-Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
-  const std::vector<Slices> parts = plan_parts(table, options.parts);
+Exported write_and_publish(OpenTable& table, const ExportOptions& options, const std::vector<Slices>& parts,
+                           const pb::Hiding& taken_down, unsigned slots_per_node) {
   pb::Request common;
   common.mutable_export_step()->set_target(options.dir);
   common.mutable_export_step()->set_format(static_cast<uint32_t>(options.format));
   common.mutable_export_step()->set_parts(parts.size());
-  ClusterFile cluster = table.client().cluster();
-  cluster.threads = fetch_status(table.client()).threads();
-  common.mutable_export_step()->set_zipnum_block_bytes(
-      std::min(kMaxZipNumBlockBytes, cluster.memory_bytes / 32 / export_slots(cluster)));
   common.mutable_export_step()->set_id(id_of(table, common.export_step(), parts));
-  NodeWork work(table.client(), export_slots(cluster));
+  NodeWork work(table.client(), slots_per_node);
 
   const Ids kept = to_ids(parse<pb::IdSet>(begin_draft(work, common)));
   std::map<uint64_t, NodeId> left;
@@ -83,7 +78,7 @@ Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
   }
   const auto write_request = [&](uint64_t number) {
     pb::Request request = common;
-    *request.mutable_export_step()->mutable_part() = describe_part(table, number, parts[number]);
+    *request.mutable_export_step()->mutable_part() = describe_part(table, taken_down, number, parts[number]);
     return request;
   };
   uint64_t done = kept.size();
@@ -99,6 +94,22 @@ Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
     fail(error.fault(), "{}. The same command resumes the export", error.what());
   }
   return {parts.size(), kept.size()};
+}
+
+}  // namespace
+
+// A long takedown is only named, so that a node fetches it once for all of its parts. Once that is lifted,
+// the leader forgets it. Each part must then bring its own copy, so a node takes one at a time.
+Exported export_on_nodes(OpenTable& table, const ExportOptions& options) {
+  const std::vector<Slices> parts = plan_parts(table, options.parts);
+  ClusterFile cluster = table.client().cluster();
+  cluster.threads = fetch_status(table.client()).threads();
+  try {
+    return write_and_publish(table, options, parts, table.taken_down_offer(), export_slots(cluster));
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kConflict) throw;
+  }
+  return write_and_publish(table, options, parts, table.taken_down_message(), 1);
 }
 
 }  // namespace prefixsort

@@ -3,6 +3,7 @@
 namespace prefixsort {
 namespace {
 
+// The most that is held in memory. Only ZipNum has larger blocks.
 constexpr size_t kBlockBytes = size_t{2} << 20;
 
 }  // namespace
@@ -15,28 +16,33 @@ PartWriter::PartWriter(const ExportDraft& draft, ExportFormat format, const std:
 
 void PartWriter::add(std::string_view key, uint64_t count) {
   if (summary_) check_zipnum_line(key);
-  const size_t max_bytes = summary_ ? zipnum_block_bytes_ : kBlockBytes;
+  const size_t max_bytes = summary_ ? kMaxZipNumBlockBytes : kBlockBytes;
   const uint64_t max_lines = summary_ ? kZipNumBlockLines : UINT64_MAX;
   for (; count > 0; --count) {
-    block_.append(key).push_back('\n');
-    if (++block_lines_ == max_lines || block_.size() >= max_bytes) write_block();
+    if (summary_ && block_lines_ == 0) summary_->begin_block(key);
+    lines_.append(key).push_back('\n');
+    block_bytes_ += key.size() + 1;
+    const bool ends_block = ++block_lines_ == max_lines || block_bytes_ >= max_bytes;
+    if (ends_block || lines_.size() >= kBlockBytes) write_lines(ends_block);
   }
 }
 
 void PartWriter::finish() {
   // gunzip and unzstd refuse a file of no bytes, so it gets an empty block. ZipNum has no such blocks.
-  if (!block_.empty() || (file_bytes_ == 0 && !summary_)) write_block();
+  if (block_lines_ > 0 || (file_bytes_ == 0 && !summary_)) write_lines(true);
   file_->finish();
   if (summary_) summary_->finish();
   on_finish_();
 }
 
-void PartWriter::write_block() {
-  const std::string_view packed = pack_(block_);
+void PartWriter::write_lines(bool ends_block) {
+  const std::string_view packed = pack_(lines_, ends_block);
   file_->write(packed);
-  if (summary_) summary_->add_block(block_, file_bytes_, packed.size());
   file_bytes_ += packed.size();
-  block_.clear();
+  lines_.clear();
+  if (!ends_block) return;
+  if (summary_) summary_->end_block(file_bytes_);
+  block_bytes_ = 0;
   block_lines_ = 0;
 }
 

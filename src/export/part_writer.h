@@ -19,22 +19,20 @@ class PartWriter {
       const ExportDraft& draft, ExportFormat format, const std::string& name,
       std::function<void()> on_finish = [] {});
 
-  // For a writer that has less memory.
-  void limit_zipnum_blocks(uint64_t bytes) { zipnum_block_bytes_ = bytes; }
   // Appends the key `count` times. A key that the format cannot hold throws kBadInput.
   void add(std::string_view key, uint64_t count);
   // Writes what is left and finishes the file.
   void finish();
 
  private:
-  void write_block();
+  void write_lines(bool ends_block);
 
   std::unique_ptr<Output> file_;
   uint64_t file_bytes_ = 0;
   BlockPacker pack_;
   std::optional<ShardSummary> summary_;  // for ZipNum only
-  uint64_t zipnum_block_bytes_ = kMaxZipNumBlockBytes;
-  std::string block_;
+  std::string lines_;                    // of the open block, and not yet written
+  uint64_t block_bytes_ = 0;
   uint64_t block_lines_ = 0;
   std::function<void()> on_finish_;
 };

@@ -43,9 +43,11 @@ void check_zipnum_line(std::string_view line) {
 ShardSummary::ShardSummary(const ExportDraft& draft, const std::string& shard)
     : shard_name_(shard), note_(draft.create_note(rows_name(shard))) {}
 
-void ShardSummary::add_block(std::string_view lines, uint64_t offset, uint64_t packed_bytes) {
-  rows_ += fmt::format("{}\t{}\t{}\t{}\n", first_column(lines.substr(0, lines.find('\n'))), shard_name_,
-                       offset, packed_bytes);
+void ShardSummary::begin_block(std::string_view first_line) { rows_ += first_column(first_line); }
+
+void ShardSummary::end_block(uint64_t end_offset) {
+  rows_ += fmt::format("\t{}\t{}\t{}\n", shard_name_, offset_, end_offset - offset_);
+  offset_ = end_offset;
   if (rows_.size() >= kCopyBytes) note_->write(std::exchange(rows_, {}));
 }
 

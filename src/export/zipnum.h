@@ -9,7 +9,7 @@
 namespace prefixsort {
 
 constexpr uint64_t kZipNumBlockLines = 3000;
-// A block ends early only if its lines are so long that it would crowd memory, ours and a reader's.
+// A block ends early only if its lines are so long that it would crowd a reader's memory.
 constexpr uint64_t kMaxZipNumBlockBytes = 32 << 20;
 constexpr const char* kZipNumIndex = "cluster.idx";
 constexpr const char* kZipNumLocations = "cluster.loc";
@@ -25,13 +25,15 @@ void check_zipnum_line(std::string_view line);
 class ShardSummary {
  public:
   ShardSummary(const ExportDraft& draft, const std::string& shard);
-  void add_block(std::string_view lines, uint64_t offset, uint64_t packed_bytes);
+  void begin_block(std::string_view first_line);
+  void end_block(uint64_t end_offset);
   void finish();
 
  private:
   std::string shard_name_;
   std::unique_ptr<Output> note_;
-  std::string rows_;  // not yet written
+  uint64_t offset_ = 0;  // where the last block ended
+  std::string rows_;     // not yet written
 };
 
 // Writes the index and the locations, from the shards' notes.

@@ -10,9 +10,6 @@
 namespace prefixsort {
 namespace {
 
-// The size of ZipNum's blocks depends on the leader's cores, so a try that resumes takes that of the first.
-constexpr const char* kBlockBytesNote = "block-bytes";
-
 std::string read_note(const SharedDraft& draft, const std::string& name) {
   const InputFile note = draft.open_note(name);
   const DiskCall call(Storage::kOutput);
@@ -35,8 +32,6 @@ std::string mark_name(const pb::ExportStep& step) { return fmt::format("mark-{:0
 Ids begin(const SharedDraft& draft, const pb::ExportStep& step) {
   const std::set<std::string> names = draft.begin();
   if (step.mark() != 0) write_whole(draft.create_note(mark_name(step)), "");
-  if (format_of(step) == ExportFormat::kZipNum && !names.contains(kBlockBytesNote))
-    write_whole(draft.create_note(kBlockBytesNote), std::to_string(step.zipnum_block_bytes()));
   Ids finished;
   for (uint64_t number = 0; number < step.parts(); ++number) {
     const std::string name = part_name(step, number);
@@ -55,8 +50,6 @@ void write(ClusterClient& client, const SharedDraft& draft, const pb::ExportStep
   for (const pb::ExportStep::Span& span : part.spans())
     slices.push_back({slices.size(), span.begin(), span.end()});
   PartWriter writer(draft, format_of(step), part_name(step, part.number()));
-  if (format_of(step) == ExportFormat::kZipNum)
-    writer.limit_zipnum_blocks(std::stoull(read_note(draft, kBlockBytesNote)));
   const Totals totals = write_part(table, slices, writer, [&](uint64_t) { check(); });
   write_whole(draft.create_note(receipt_name(step, part.number())), to_message(totals).SerializeAsString());
   log("exported", "part {} of {}", part.number(), step.target());
