@@ -14,9 +14,12 @@ CatalogState state_of(const keeper::Answer& answer) {
   return {to_stamp(answer.stamp()), parse_config(answer.config())};
 }
 
+bool has_forgotten(const keeper::Config& config, uint64_t epoch) {
+  return config.terms_size() == kTermsKept && epoch < config.terms(0).first().epoch();
+}
+
 bool has_term(const keeper::Config& config, const keeper::Term& term) {
-  if (config.terms_size() == kTermsKept && term.first().epoch() < config.terms(0).first().epoch())
-    return true;
+  if (has_forgotten(config, term.first().epoch())) return true;
   return std::ranges::any_of(config.terms(), [&](const keeper::Term& own) {
     return own.id() == term.id() && own.first().epoch() == term.first().epoch();
   });
@@ -78,6 +81,23 @@ Verdict judge(const Branch& higher, const Branch& lower, const KeeperAnswers& an
   return higher.outnumbers(lower) ? Verdict::kHigher : Verdict::kUnclear;
 }
 
+// Terms that reach back too little cannot show a fork. But keepers that have not restarted since they were
+// level would have seen some of those terms, had they been of this history.
+bool is_unseen(const keeper::Config& config, const KeeperAnswers& answers, const CatalogState& in_etcd) {
+  NodeSet unaware;
+  for (const auto& [node, answer] : answers)
+    if (answer.verified() && has_forgotten(config, answer.stamp().epoch())) unaware.insert(node);
+  return !in_etcd.config.rules().empty() && has_forgotten(config, in_etcd.stamp.epoch) &&
+         is_write_quorum(in_etcd.config, unaware);
+}
+
+void count_as_emptied(keeper::Answer& answer) {
+  answer.set_standing(keeper::EMPTY);
+  answer.clear_stamp();
+  answer.clear_config();
+  answer.clear_verified();
+}
+
 }  // namespace
 
 const KeeperAnswers::value_type& newest_of(const KeeperAnswers& answers) {
@@ -114,6 +134,11 @@ Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_e
   while (!answers.empty()) {
     Branch higher{state_of(newest_of(answers).second)};
     if (higher.tip.config.founding() == 0 || in_etcd.stamp > higher.tip.stamp) break;
+    if (is_unseen(higher.tip.config, answers, in_etcd)) {
+      sifted.has_discounted = true;
+      count_as_emptied(answers.at(newest_of(answers).first));
+      continue;
+    }
     Branch lower{};
     for (const auto& [node, answer] : answers) {
       const CatalogState state = state_of(answer);
@@ -141,13 +166,7 @@ Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_e
     if (verdict == Verdict::kUnclear) sifted.undecided = Fork{higher.keepers, lower.keepers};
     if (verdict != Verdict::kLower) break;
     sifted.has_discounted = true;
-    for (const NodeId node : higher.keepers) {
-      keeper::Answer& answer = answers.at(node);
-      answer.set_standing(keeper::EMPTY);
-      answer.clear_stamp();
-      answer.clear_config();
-      answer.clear_verified();
-    }
+    for (const NodeId node : higher.keepers) count_as_emptied(answers.at(node));
   }
   return sifted;
 }

@@ -44,6 +44,18 @@ TEST(Descent, TheNewestOfOneHistoryWinsAloneHoweverFarAhead) {
   }
 }
 
+TEST(Descent, KeepersThatNeverStoppedOutweighAHistoryThatIsTooFarAheadToCompare) {
+  const CatalogState start = founded();
+  const CatalogState live = elect(start, 2);
+  CatalogState other = start;
+  for (uint64_t epoch = 2; epoch < 100; ++epoch) other = elect(other, epoch);
+  KeeperAnswers answers = sound_keepers({other, live, live, live});
+  for (const NodeId node : {1, 2}) answers[node].set_verified(true);
+  EXPECT_EQ(taken(answers, live), 99);
+  answers[3].set_verified(true);
+  EXPECT_EQ(taken(answers, live), 2);
+}
+
 TEST(Descent, ATermThatWasNeverConfirmedIsNoHistory) {
   const CatalogState start = founded();
   const CatalogState failed = elect(start, 2, 0);
