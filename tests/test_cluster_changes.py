@@ -315,3 +315,89 @@ def test_a_leader_that_is_told_to_stop_hands_over(make_hosts, machines):
             hosts.start(leader)
             hosts.await_healthy()
     assert sorted(seconds)[2] < 1, seconds
+
+
+def test_etcd_leaves_a_crowded_rack_as_the_cluster_grows(make_hosts):
+    racks = "AABBCC"
+    hosts = make_hosts(3, racks=racks)
+    for machine in range(3, 6):
+        said = hosts.run("cluster", "add", hosts.host(machine), "--rack", racks[machine]).stderr
+        assert (b"stops without it" in said) == (machine < 5)
+        hosts.start(machine)
+        hosts.await_healthy()
+    hosts.kill(0, 1)
+    commit(hosts, "t")
+
+
+def test_a_host_whose_old_file_names_no_running_node_is_sent_the_new_one(make_hosts):
+    hosts = make_hosts(3)
+    folder = hosts.file_of(0).parent
+    backup = shutil.copytree(folder, hosts.folder / "backup")
+    for old in (1, 2):
+        add_and_start(hosts, old + 2)
+        hosts.run("cluster", "drain", f"n{old}")
+        hosts.run("cluster", "replace", f"n{old}", f"n{old + 2}")
+        hosts.kill(old)
+    hosts.await_healthy()
+    hosts.kill(0)
+    # Nodes that look for a leader pass the file on anyway.
+    commit(hosts, "t")
+    time.sleep(3)
+    shutil.rmtree(folder)
+    backup.rename(folder)
+    hosts.start(0)
+    wait_until(lambda: hosts.file_of(0).read_text() == hosts.file.read_text(), "the new file", timeout=40)
+    hosts.await_healthy()
+
+
+def test_a_node_that_runs_at_its_old_address_stops(make_hosts):
+    hosts = make_hosts(4)
+    hosts.run("cluster", "sync")
+    hosts.file.write_text(hosts.file.read_text().replace(f"{hosts.host(3)}:7400", f"{hosts.host(3)}:7500"))
+    hosts.run("cluster", "sync")
+    assert hosts.processes[3].wait(40) == -signal.SIGTERM
+    assert "address_changed" in hosts.log(3)
+    hosts.start(3)
+    hosts.await_healthy()
+
+
+def test_replace_makes_no_dead_node_a_keeper(make_hosts):
+    hosts = make_hosts(7)
+    hosts.kill(1, 6)
+    wait_until(lambda: hosts.status()["nodes"][6]["state"] == "down" and hosts.status()["leader"], "the loss")
+    said = hosts.run("cluster", "replace", "n1", check=False, timeout=40).stderr
+    assert b"n6 would become a keeper, but is down" in said
+    hosts.run("cluster", "drain", "n6")
+    hosts.run("cluster", "replace", "n1")
+    assert roles(hosts)[0] == {0, 2, 3, 4, 5}
+
+
+def test_a_dead_member_of_five_on_five_machines_moves_as_advised(tmp_path):
+    with Hosts(tmp_path, 5) as hosts:
+        config = json.loads(hosts.file.read_text())
+        first = json.dumps(config["etcd"][0])
+        moved = [first.replace(hosts.host(0), hosts.host(at)).replace('m0"', f'm{at}"') for at in range(5)]
+        config["etcd"] = [json.loads(member) for member in moved]
+        hosts.file.write_text(json.dumps(config))
+        hosts.start(*range(5))
+        hosts.await_healthy()
+        hosts.destroy(4)
+        assert b"for the etcd member of n4: add one" in hosts.run("cluster", "replace", "n4").stderr
+        assert b"add a host and run" in hosts.run("cluster", "drain", "n4").stderr
+        assert b"drain it" not in hosts.run("cluster", "replace", "n4", check=False).stderr
+        add_and_start(hosts, 5)
+        hosts.run("cluster", "replace", "n4")
+        assert roles(hosts)[1] == {0, 1, 2, 3, 5}
+
+
+def test_an_edited_host_is_sent_only_with_the_authoritys_key(make_hosts):
+    hosts = make_hosts(4)
+    key = (hosts.folder / "config.ca-key.pem").rename(hosts.folder / "elsewhere")
+    hosts.kill(3)
+    hosts.run("cluster", "sync")
+    hosts.file.write_text(hosts.file.read_text().replace(hosts.host(3) + ":", hosts.host(9) + ":"))
+    assert b"--authority-key" in hosts.run("cluster", "sync", check=False).stderr
+    assert hosts.host(9) + ":" not in hosts.file_of(0).read_text()
+    hosts.run("cluster", "sync", "--authority-key", key)
+    assert hosts.host(9) + ":" in hosts.file_of(0).read_text()
+    assert b"Fetched" in hosts.run("cluster", "sync", "--authority-key", key).stderr

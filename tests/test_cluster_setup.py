@@ -185,6 +185,12 @@ def test_a_file_of_release_0_3_0_opens_and_four_machines_gain_a_keeper(tmp_path)
     run("cluster", "add", "127.0.0.5", "--cluster", file)
 
 
+def test_a_record_with_the_token_is_refused_if_others_can_read_it(file):
+    run("cluster", "add", "127.0.0.4", "--cluster", file)
+    (file.parent / "secrets" / "installed").chmod(0o644)
+    assert "installed: run chmod" in refusal(1, "cluster", "status", "--cluster", file)
+
+
 def test_secrets_are_private_and_never_replaced(file):
     secrets = file.parent / "secrets"
     assert {stat.S_IMODE(path.stat().st_mode) & 0o077 for path in [secrets, *secrets.iterdir()]} == {0}

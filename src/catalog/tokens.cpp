@@ -8,12 +8,19 @@ namespace {
 
 constexpr size_t kShortestToken = 16;
 
+bool is_open_to_others(const Path& path) {
+  using std::filesystem::perms;
+  return exists(path) && (std::filesystem::status(path).permissions() &
+                          (perms::group_all | perms::others_all)) != perms::none;
+}
+
 std::string load_token(const Path& path) {
   std::string text = read_file(path);
-  using std::filesystem::perms;
-  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none)
-    fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", path.string());
   text.erase(text.find_last_not_of(" \r\n") + 1);
+  // The record of the last change holds the tokens too.
+  for (const Path& holder : {path, path.parent_path() / "installed"})
+    if (is_open_to_others(holder) && read_file(holder).find(text) != std::string::npos)
+      fail(Fault::kFailed, "other users may read {}: run chmod -R go-rwx on its folder", holder.string());
   if (text.size() < kShortestToken)
     fail(Fault::kFailed, "the token in {} is too short: copy the cluster's secrets again", path.string());
   return text;

@@ -26,6 +26,23 @@ bool add_keeper(ClusterFile& cluster) {
   return true;
 }
 
+// `count` keepers of which no rack holds half, with as many of the present ones as can stay.
+std::optional<std::vector<NodeId>> respread_keepers(const ClusterFile& cluster, size_t count) {
+  std::vector<NodeId> keepers;
+  const auto fits = [&](NodeId node) {
+    return keepers.size() < count &&
+           2 * (count_in_rack(cluster, keepers, cluster.nodes[node].rack) + 1) < count;
+  };
+  for (const NodeId node : cluster.keepers)
+    if (fits(node)) keepers.push_back(node);
+  while (keepers.size() < count) {
+    const std::optional<NodeId> next = next_machine(cluster, keepers);
+    if (!next || !fits(*next)) return std::nullopt;
+    keepers.push_back(*next);
+  }
+  return keepers;
+}
+
 }  // namespace
 
 std::vector<NodeId> first_node_of_each_machine(const ClusterFile& cluster) {
@@ -89,6 +106,22 @@ std::vector<NodeId> etcd_nodes(const ClusterFile& cluster) {
 void top_up_keepers(ClusterFile& cluster) {
   while (cluster.keepers.size() < kMostKeepers && add_keeper(cluster)) {
   }
+  for (size_t count = kMostKeepers; count >= kFewestGoodKeepers && fatal_rack(cluster, cluster.keepers);
+       --count)
+    cluster.keepers = respread_keepers(cluster, count).value_or(cluster.keepers);
+}
+
+std::optional<MemberMove> find_member_to_spread(const ClusterFile& cluster) {
+  const std::vector<NodeId> members = etcd_nodes(cluster);
+  const std::optional<std::string> rack = fatal_rack(cluster, members);
+  const std::optional<NodeId> heir = next_machine(cluster, members);
+  if (!rack || !heir ||
+      count_in_rack(cluster, members, cluster.nodes[*heir].rack) + 1 >=
+          count_in_rack(cluster, members, *rack))
+    return std::nullopt;
+  const auto crowded =
+      std::ranges::find(members, *rack, [&](NodeId node) { return cluster.nodes[node].rack; });
+  return MemberMove{static_cast<size_t>(crowded - members.begin()), *heir};
 }
 
 void even_out_keepers(ClusterFile& cluster) {

@@ -27,7 +27,15 @@ std::optional<std::string> fatal_rack(const ClusterFile& cluster, std::span<cons
 // The nodes that run the etcd members.
 std::vector<NodeId> etcd_nodes(const ClusterFile& cluster);
 
-// Gives a cluster that has grown as many keepers as a new one would get. None is taken away.
+struct MemberMove {
+  size_t member;
+  NodeId heir;
+};
+// A move that takes an etcd member out of a fatal rack, into one that has fewer.
+std::optional<MemberMove> find_member_to_spread(const ClusterFile& cluster);
+
+// Gives a cluster that has grown as many keepers as a new one would get. Some are taken away only if the
+// catalogue then survives the loss of any rack, and did not before.
 void top_up_keepers(ClusterFile& cluster);
 // Adds a keeper if their number is odd and a machine is free. Two majorities of an even number share two
 // keepers, so one of them may go back in time.

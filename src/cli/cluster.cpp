@@ -57,7 +57,7 @@ void bring_up(const LocalRequest& request) {
   const size_t found_running = start_local_cluster(cluster);
   fmt::print(stderr, "{} nodes are up. Their machines are only labels: all copies share one real disk.\n",
              cluster.nodes.size());
-  warn_of_fatal_rack(cluster);
+  spread_over_racks(cluster.path);
   if (found_running > 0)
     fmt::print(stderr, "{} were running already, with the settings that they started with.\n", found_running);
   fmt::print(stderr, "Set PREFIXSORT_CLUSTER to {}, or pass that with --cluster.\n", cluster.path.string());
@@ -136,6 +136,7 @@ void define_status(CLI::App& parent) {
     const std::optional<std::string> moved =
         survey["leader"].is_null() ? explain_moved_members(cluster) : std::nullopt;
     if (moved) fmt::print(stderr, "{}.\n", *moved);
+    warn_of_fatal_rack(cluster);
     if (as_json->count() == 0) return print_survey(survey, refusal || moved);
     fmt::print("{}\n", survey.dump(2));
   });
@@ -167,7 +168,7 @@ void define_init(CLI::App& parent) {
                "Copy {} to every host, and run on each, with its name from n0 to {}:\n"
                "  prefixsort node --cluster {} --name NAME\n",
                cluster.path.parent_path().string(), cluster.nodes.back().name, cluster.path.string());
-    fmt::print(stderr, "Keep {} safe, and off the hosts. Only `cluster add` and `cluster rotate` need it.\n",
+    fmt::print(stderr, "Keep {} safe, and off the hosts. Only new addresses and `cluster rotate` need it.\n",
                find_authority_key(cluster, request->authority_key).string());
     warn_of_fatal_rack(cluster);
   });

@@ -48,6 +48,8 @@ void define_add(CLI::App& parent) {
   command->add_option("--rack", host->rack, "Its rack, if the others have one")->type_name("NAME");
   add_authority_option(*command, *key);
   command->callback([host, key, load_cluster = add_cluster_option(*command)] {
+    // The new host does not run yet, so it can take none. And a command that fails must add no node.
+    spread_members(load_cluster().path);
     std::string name;
     Edited edited = edit_cluster(
         load_cluster().path,
@@ -60,6 +62,7 @@ void define_add(CLI::App& parent) {
     const Path path = report(edited).path;
     fmt::print(stderr, "Copy {} to {}, and run there:\n  prefixsort node --cluster {} --name {}\n",
                path.parent_path().string(), host->name, path.string(), name);
+    warn_of_fatal_rack(edited.cluster);
   });
 }
 
@@ -132,6 +135,9 @@ void replace(const Path& path, const std::string& old_name, const std::string& n
   };
   fmt::print(stderr, "The keepers are {}. etcd runs beside {}.\n", names(cluster.keepers),
              names(etcd_nodes(cluster)));
+  if (std::ranges::count(etcd_nodes(cluster), cluster.find_node(old_name)) > 0)
+    fmt::print(stderr, "No running machine is free for the etcd member of {}: add one, and run this again.\n",
+               old_name);
   tell_of_drained(before, cluster);
   warn_of_fatal_rack(cluster);
 }
@@ -147,7 +153,7 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
     set_drained(file, node, !undo);
     if (undo) top_up_keepers(file);
   }));
-  if (undo) return;
+  if (undo) return spread_over_racks(path);
   const bool runs =
       await_drained(cluster, node, [](const std::string& news) { fmt::print(stderr, "{}\n", news); });
   // Only now, so that a drain which fails or is cut short takes no keys from later nights.
@@ -172,9 +178,13 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   const bool can_be_spared =
       next_machine(cluster, cluster.keepers) || (!runs && cluster.keepers.size() > kFewestGoodKeepers);
   if (serves_catalog && !can_be_spared) {
+    const bool needs_host = std::ranges::count(cluster.keepers, node) > 0
+                                ? cluster.keepers.size() <= kLeastMachines
+                                : !next_machine(cluster, etcd_nodes(cluster));
     fmt::print(stderr,
-               "{0} is drained, but serves the catalogue: {1}, or run `prefixsort cluster replace {0}`.\n",
-               name, runs ? "leave it running" : "start it again and undo the drain");
+               "{0} is drained, but serves the catalogue: {1}, or {2}run `prefixsort cluster replace {0}`.\n",
+               name, runs ? "leave it running" : "start it again and undo the drain",
+               needs_host ? "add a host and " : "");
     return;
   }
   if (serves_catalog) {
@@ -248,14 +258,17 @@ void define_rotate(CLI::App& parent) {
 void define_sync(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
       "sync", "Fetch the nodes' cluster file and secrets, or send an edit of this cluster file");
-  command->callback([load_cluster = add_cluster_option(*command)] {
+  const auto key = std::make_shared<std::optional<Path>>();
+  add_authority_option(*command, *key);
+  command->callback([key, load_cluster = add_cluster_option(*command)] {
     const ClusterFile cluster = load_cluster();
-    const Synced synced = sync_cluster(cluster.path);
+    const Synced synced = sync_cluster(cluster.path, *key);
     const uint64_t revision = report(synced.edited).revision;
     if (synced.has_sent)
       fmt::print(stderr, "Sent revision {}.\n", revision);
     else
       fmt::print(stderr, "Fetched revision {} into {}.\n", revision, cluster.path.parent_path().string());
+    if (synced.has_sent) spread_over_racks(cluster.path);
   });
 }
 
@@ -272,6 +285,11 @@ void add_authority_option(CLI::App& command, std::optional<Path>& path) {
       .add_option("--authority-key", path,
                   "The authority's key (default: beside the cluster's folder, as DIR.ca-key.pem)")
       ->type_name("FILE");
+}
+
+void spread_over_racks(const Path& path) {
+  spread_members(path);
+  warn_of_fatal_rack(ClusterFile::load(path));
 }
 
 void warn_of_fatal_rack(const ClusterFile& cluster) {

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <malloc.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <future>
@@ -8,10 +9,12 @@
 #include "base/block_cache.h"
 #include "base/borrowed.h"
 #include "base/disk_call.h"
+#include "base/log.h"
 #include "base/usage.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "client/cluster_client.h"
+#include "cluster/call_nodes.h"
 #include "cluster/etcd_member.h"
 #include "http/http_server.h"
 
@@ -65,6 +68,31 @@ void stop_when_told(Node& server, const std::optional<EtcdMember>& etcd) {
   static_cast<void>(std::raise(signal));
 }
 
+// Whether calls to the node's address in this file reach this process, as when only its spelling is new.
+bool is_reached_by(const ClusterFile& cluster, Peer self) {
+  constexpr int64_t kAnswerMs = 5000;
+  ClusterClient client(cluster);
+  const Reply reply = call_nodes(client, std::vector{self.node}, find_leader_request(), kAnswerMs)[self.node];
+  return !reply.error && reply.from.incarnation == self.incarnation;
+}
+
+// Nobody calls a node at its old address, and its heartbeats would depose the process at the new one.
+void stop_when_moved(const Node& server, ClusterFile known) {
+  const Peer self = server.self();
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
+    const auto now = server.cluster();
+    // An edit that has not been sent keeps its revision.
+    if (now->revision == known.revision) continue;
+    const std::string& address = now->nodes[self.node].address;
+    if (address != known.nodes[self.node].address && !is_reached_by(*now, self)) {
+      log("address_changed", "{} is now at {}, so this process stops", now->nodes[self.node].name, address);
+      ::kill(::getpid(), SIGTERM);
+      return;
+    }
+    known = *now;
+  }
+}
+
 // On a thread of its own, since any other may be the one that hangs.
 [[noreturn]] void watch_for_hangs() {
   constexpr std::chrono::milliseconds kTick{1000};
@@ -92,6 +120,7 @@ const Command command([](CLI::App& program) {
     std::optional<EtcdMember> etcd;
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();
+    std::thread([&] { stop_when_moved(server, cluster); }).detach();
     server.run();
   });
 });

@@ -17,6 +17,7 @@
 #include "catalog/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
+#include "cluster/secrets.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -134,14 +135,20 @@ struct Proposal {
 
   pb::ConfigBundle make(uint64_t revision, const ConfigChange& change) const {
     ClusterFile next = cluster;
-    Secrets secrets(base.secrets().begin(), base.secrets().end());
+    Secrets secrets = base_secrets();
     next.revision = revision - 1;
     change(next, secrets);
     next.revision = revision;
-    next.check_follows(before());
+    const ClusterFile last = before();
+    next.check_follows(last);
+    if (std::ranges::mismatch(last.nodes, next.nodes, {}, &NodeConfig::rack, &NodeConfig::rack).in1 !=
+        last.nodes.end())
+      top_up_keepers(next);
+    name_new_hosts(last, next, secrets);
     even_out_keepers(next);
     return next_bundle(base, text, next, secrets);
   }
+  Secrets base_secrets() const { return {base.secrets().begin(), base.secrets().end()}; }
   ClusterFile before() const { return ClusterFile::parse(cluster.path, base.cluster_file()); }
 
   pb::ConfigBundle base;
@@ -282,7 +289,7 @@ void confirm_config(const Path& path) {
     edit_cluster(path, [](ClusterFile&, Secrets&) {}, Consent::kOfSurvivors);
 }
 
-Synced sync_cluster(const Path& path) {
+Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key) {
   const Answers pulled = pull(path);
   const Proposal own{ConfigFolder(path)};
   if (!own.cluster.local && pulled.of.empty())
@@ -295,9 +302,14 @@ Synced sync_cluster(const Path& path) {
     return !outranks(own.base, theirs) && !outranks(theirs, own.base) &&
            theirs.checksum() != own.base.checksum();
   });
-  if (own.text == own.base.cluster_file() && !needs_revision)
+  if (own.text == own.base.cluster_file() && !needs_revision &&
+      !can_mend_certificate(own.cluster, own.base_secrets(), authority_key))
     return {push_config(path), own.cluster.local || outranks(own.base, *pulled.newest())};
-  return {edit_cluster(path, [](ClusterFile&, Secrets&) {}), true};
+  const auto mend_certificate = [&](const ClusterFile& cluster, Secrets& secrets) {
+    if (can_mend_certificate(cluster, secrets, authority_key))
+      issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
+  };
+  return {edit_cluster(path, mend_certificate), true};
 }
 
 }  // namespace prefixsort

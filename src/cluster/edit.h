@@ -45,7 +45,7 @@ struct Synced {
   bool has_sent = false;
 };
 
-// Fetches, and makes a new revision only if this host's file was edited.
-Synced sync_cluster(const Path& path);
+// Fetches, and makes a new revision only if this host's file was edited, or the certificate lacks a host.
+Synced sync_cluster(const Path& path, const std::optional<Path>& authority_key);
 
 }  // namespace prefixsort

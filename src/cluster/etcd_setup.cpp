@@ -135,6 +135,15 @@ void EtcdSetup::clear_space_alarm() {
 
 bool EtcdSetup::serves() { return etcd_.member_serves(index_); }
 
+void EtcdSetup::refuse_twin() const {
+  if (history_.answers_peers(index_))
+    fail(
+        Fault::kFailed,
+        "this cluster's etcd member at {} already runs, but was not started from {}: if one is a copy of the "
+        "other, only one can run at a time, so stop that first",
+        config().peer_address, cluster_.path.parent_path().string());
+}
+
 std::optional<size_t> EtcdSetup::find_serving_peer() {
   for (size_t peer = 0; peer < cluster_.etcd.size(); ++peer)
     if (peer != index_ && etcd_.member_serves(peer)) return peer;
@@ -234,6 +243,7 @@ EtcdSetup::Command EtcdSetup::command(int minor_version) const {
 }
 
 EtcdSetup::Command EtcdSetup::rejoin(size_t peer, int minor_version) {
+  refuse_twin();
   claim_member_list(peer);
   set_disk_aside();
   remove_members(peer, [&](const Json& entry) {

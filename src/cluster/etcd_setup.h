@@ -28,6 +28,8 @@ class EtcdSetup {
   // shrinks this member's, and the next ends the alarm, so that the other members have had their turn.
   void clear_space_alarm();
   bool serves();
+  // Call while this member's etcd does not run. Throws if one of this cluster answers at its address anyway.
+  void refuse_twin() const;
   // Another member through which a quorum answers.
   std::optional<size_t> find_serving_peer();
   // Whether that peer's member list lacks the member that this disk belongs to.

@@ -146,7 +146,7 @@ ClusterFile update_local_cluster(const Path& path, const LocalRequest& request) 
   if (nodes > cluster.nodes.size()) grow_local_cluster(cluster, nodes, request.machines);
   const size_t racks = request.racks.value_or(count_racks(before));
   if (racks > 0 && (request.racks || nodes > before.nodes.size())) deal_to_racks(cluster, racks);
-  if (nodes > before.nodes.size()) top_up_keepers(cluster);
+  if (cluster.nodes != before.nodes) top_up_keepers(cluster);
   if (cluster != before) cluster.save();
   return cluster;
 }

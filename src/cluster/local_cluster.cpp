@@ -58,16 +58,22 @@ Started ensure_running(const ClusterFile& cluster, const std::string& command, c
   return {label, log, process};
 }
 
-Started ensure_member(const ClusterFile& cluster, size_t member) {
+// Whether the member that was started from this folder runs. Ends what is left of one that does not.
+bool settle_member(const ClusterFile& cluster, size_t member) {
   const Path etcd_file = etcd_pid_file(cluster, member);
   const Path supervisor_file = supervisor_pid_file(cluster, member);
   // When either of the two is killed, the other follows only a moment later.
   const std::vector<Process> pair = load_all({supervisor_file, etcd_file});
-  if (!std::ranges::all_of(pair, &Process::is_running)) {
-    end_processes(pair);
-    remove(etcd_file);
-  }
-  return ensure_running(cluster, "etcd", "--machine", cluster.etcd[member].machine, supervisor_file);
+  if (!pair.empty() && std::ranges::all_of(pair, &Process::is_running)) return true;
+  end_processes(pair);
+  remove(etcd_file);
+  return false;
+}
+
+Started ensure_member(const ClusterFile& cluster, size_t member) {
+  settle_member(cluster, member);
+  return ensure_running(cluster, "etcd", "--machine", cluster.etcd[member].machine,
+                        supervisor_pid_file(cluster, member));
 }
 
 class Startup {
@@ -76,6 +82,9 @@ class Startup {
 
   void start_members() {
     const File lock = lock_folder(pid_folder(cluster_));
+    // Before any starts, or one whose twin is down would join the other cluster.
+    for (size_t member = 0; member < cluster_.etcd.size(); ++member)
+      if (!settle_member(cluster_, member)) EtcdSetup(cluster_, member).refuse_twin();
     for (size_t member = 0; member < cluster_.etcd.size(); ++member)
       members_.push_back(ensure_member(cluster_, member));
   }

@@ -10,6 +10,7 @@
 #include "cluster/beacon.h"
 #include "cluster/call_nodes.h"
 #include "cluster/drain.h"
+#include "cluster/edit.h"
 #include "cluster/keeper_calls.h"
 #include "cluster/layout.h"
 #include "cluster/local_cluster.h"
@@ -41,6 +42,34 @@ bool may_succeed(const ClusterFile& cluster, const pb::StatusReply& status, Node
          is_up(status, node);
 }
 
+// Those that answer are up. It needs no leader.
+pb::StatusReply probe_status(const ClusterFile& cluster) {
+  ClusterClient client(cluster);
+  pb::StatusReply status;
+  for (const bool answers : probe_nodes(client, all_nodes(cluster))) status.add_nodes()->set_up(answers);
+  return status;
+}
+
+// The file as if all that are down were drained, so that none is chosen.
+ClusterFile only_running(ClusterFile cluster, const pb::StatusReply& status) {
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
+    if (!is_up(status, node)) cluster.nodes[node].drained = true;
+  return cluster;
+}
+
+// The node, which is down, and the others of its machine that do not answer. Unless all are drained, one of
+// them is made a keeper again.
+std::vector<NodeId> down_with(const ClusterFile& cluster, NodeId node) {
+  std::vector<NodeId> nodes;
+  for (const NodeId other : all_nodes(cluster))
+    if (other != node && cluster.nodes[other].machine == cluster.nodes[node].machine) nodes.push_back(other);
+  ClusterClient client(cluster);
+  const std::vector<bool> answers = probe_nodes(client, nodes);
+  std::erase_if(nodes, [&](NodeId other) { return answers[other]; });
+  nodes.push_back(node);
+  return nodes;
+}
+
 // Who takes the place of `holders[at]`: the wanted node, unless it is a holder already.
 std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusReply& status,
                                 std::vector<NodeId> holders, size_t at, std::optional<NodeId> wanted) {
@@ -48,33 +77,40 @@ std::optional<NodeId> find_heir(const ClusterFile& cluster, const pb::StatusRepl
   if (wanted && (!find_beside(cluster, holders, *wanted) || may_succeed(cluster, status, old_node, *wanted)))
     return wanted;
   holders.erase(holders.begin() + static_cast<ptrdiff_t>(at));
-  ClusterFile available = cluster;
-  for (NodeId node = 0; node < cluster.nodes.size(); ++node)
-    if (!is_up(status, node)) available.nodes[node].drained = true;
-  if (const std::optional<NodeId> heir = next_machine(available, holders, old_node)) return heir;
+  if (const auto heir = next_machine(only_running(cluster, status), holders, old_node)) return heir;
   for (const NodeId node : all_nodes(cluster))
     if (may_succeed(cluster, status, old_node, node)) return node;
   return std::nullopt;
 }
 
-void require_other_members(const ClusterFile& cluster, size_t leaving) {
+std::optional<size_t> find_down_member(const ClusterFile& cluster, size_t leaving) {
   EtcdAccess access(cluster, nullptr);
   for (size_t member = 0; member < cluster.etcd.size(); ++member)
-    if (member != leaving && !EtcdClient(access).member_serves_after_election(member))
-      fail(Fault::kFailed, "the etcd member of {} is down: start or replace that one first",
-           cluster.etcd[member].machine);
+    if (member != leaving && !EtcdClient(access).member_serves_after_election(member)) return member;
+  return std::nullopt;
 }
 
-// Whether the member has ever served, as the others' list shows.
-bool has_joined(EtcdAccess& access, const EtcdConfig& member) try {
+// Whether an earlier run has moved the member here, and been cut short before it served. One that `recover`
+// has taken off the list is not on its way, unless its node runs again.
+bool is_on_its_way(const ClusterFile& cluster, EtcdAccess& access, const EtcdConfig& member) try {
   using Json = nlohmann::json;
+  if (member.since_revision == 0) return false;
   const Json list = EtcdClient(access).call("cluster/member/list", Json::object(), for_ms(kSignOfLifeMs));
-  return std::ranges::any_of(list.at("members"), [&](const Json& entry) {
-    return entry.value("clientURLs", Json::array()) == Json::array({"https://" + member.address});
-  });
+  bool has_predecessor = false;
+  for (const Json& entry : list.at("members")) {
+    const auto listed =
+        std::ranges::find(cluster.etcd, entry.at("peerURLs").at(0).get<std::string>(),
+                          [](const EtcdConfig& one) { return "https://" + one.peer_address; });
+    has_predecessor |= listed == cluster.etcd.end();
+    if (listed != cluster.etcd.end() && *listed == member)
+      return entry.value("clientURLs", Json::array()).empty();
+  }
+  ClusterClient client(cluster);
+  const NodeId node = cluster.node_of(member);
+  return has_predecessor || probe_nodes(client, std::vector{node})[node];
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnreachable) throw;
-  return false;
+  return true;
 }
 
 // A new member shows its beacon until it serves.
@@ -95,6 +131,48 @@ bool keepers_agree(ClusterClient& client, const ClusterFile& cluster,
     if (is_write_quorum(config, agreeing)) return true;
   }
   return false;
+}
+
+void await(const std::string& what, int64_t deadline_ms, const std::function<bool()>& is_done) {
+  while (!is_done()) {
+    if (steady_ms() > deadline_ms)
+      fail(Fault::kFailed,
+           "{} has not caught up yet, and goes on trying: read its log, and see `prefixsort cluster status`",
+           what);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+void await_members(const ClusterFile& before, const ClusterFile& cluster, int64_t deadline_ms) {
+  EtcdAccess access(cluster, nullptr);
+  const auto await_member = [&](size_t member) {
+    const EtcdConfig& config = cluster.etcd[member];
+    if (cluster.local) start_local_member(cluster, member);
+    int64_t seen_ms = steady_ms();
+    await("the etcd member of " + config.machine, deadline_ms, [&] {
+      if (EtcdClient(access).member_serves(member)) return true;
+      if (is_starting(cluster, member)) seen_ms = steady_ms();
+      if (steady_ms() - seen_ms < kSignOfLifeMs) return false;
+      fail(Fault::kFailed,
+           "{0} does not start its new etcd member: see that etcd is installed there, read its log, and run "
+           "this again; or move the member on with `prefixsort cluster replace {0} NODE`",
+           cluster.nodes[cluster.node_of(config)].name);
+    });
+  };
+  // These come first, since they take their predecessors off the list.
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    if (cluster.etcd[member] != before.etcd[member]) await_member(member);
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    if (is_on_its_way(cluster, access, cluster.etcd[member])) await_member(member);
+}
+
+// A keeper that is down is never filled, and until it is no other can be changed.
+void refuse_down_stand_in(ClusterFile cluster, const pb::StatusReply& status) {
+  const NodeId last = cluster.keepers.back();
+  even_out_keepers(cluster);
+  if (const NodeId added = cluster.keepers.back(); added != last && !is_up(status, added))
+    fail(Fault::kFailed, "{} would become a keeper, but is down: start it or drain it first",
+         cluster.nodes[added].name);
 }
 
 }  // namespace
@@ -121,7 +199,9 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   const bool is_gone = !is_up(status, holder) || (keeper && ask_keepers(client, {holder}).empty());
   const ClusterFile before = cluster;
   if (member) {
-    require_other_members(cluster, *member);
+    if (const std::optional<size_t> down = find_down_member(cluster, *member))
+      fail(Fault::kFailed, "the etcd member of {} is down: start or replace that one first",
+           cluster.etcd[*down].machine);
     if (const auto heir = find_heir(cluster, status, etcd_nodes(cluster), *member, new_node))
       cluster.etcd[*member] = lay_out_member(cluster, *heir);
   }
@@ -134,9 +214,11 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   }
   if (cluster == before)
     fail(Fault::kFailed, "no running machine is free to take over from {}: add one{}", name,
-         cluster.keepers.size() > kLeastMachines ? ", or drain it first to do with a keeper less" : "");
-  // Or it would be made a keeper again when the cluster next grows.
-  if (is_gone) set_drained(cluster, holder, true);
+         keeper && cluster.keepers.size() > kLeastMachines ? ", or drain it first to do with a keeper less"
+                                                           : "");
+  if (is_gone)
+    for (const NodeId node : down_with(cluster, holder)) set_drained(cluster, node, true);
+  refuse_down_stand_in(cluster, status);
 }
 
 bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {
@@ -144,15 +226,13 @@ bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {
   EtcdAccess access(before, nullptr);
   for (size_t member = 0; member < before.etcd.size(); ++member)
     if (EtcdClient(access).member_serves_after_election(member)) return false;
-  ClusterClient client(before);
-  pb::StatusReply status;
-  for (const bool answers : probe_nodes(client, all_nodes(before))) status.add_nodes()->set_up(answers);
+  const pb::StatusReply status = probe_status(before);
   for (const NodeId node : lost) {
     const std::optional<size_t> member = cluster.find_member(cluster.nodes[node].machine);
     if (!member || is_up(status, cluster.node_of(cluster.etcd[*member]))) continue;
     if (const auto heir = find_heir(cluster, status, etcd_nodes(cluster), *member, std::nullopt)) {
       cluster.etcd[*member] = lay_out_member(cluster, *heir);
-      cluster.nodes[node].drained = true;
+      for (const NodeId down : down_with(before, node)) cluster.nodes[down].drained = true;
     }
   }
   return cluster != before;
@@ -163,39 +243,27 @@ void start_moved_members(const ClusterFile& before, const ClusterFile& cluster) 
     if (cluster.etcd[member] != before.etcd[member]) start_local_member(cluster, member);
 }
 
+void spread_members(const Path& path) try {
+  while (true) {
+    const ClusterFile before = ClusterFile::load(path);
+    if (!find_member_to_spread(before)) return;
+    const auto move = find_member_to_spread(only_running(before, probe_status(before)));
+    if (!move || find_down_member(before, move->member)) return;
+    const Edited edited = edit_cluster(path, [&](ClusterFile& file, Secrets&) {
+      if (file.etcd == before.etcd) file.etcd[move->member] = lay_out_member(file, move->heir);
+    });
+    await_members(before, edited.cluster, steady_ms() + kCatchUpMs);
+  }
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnreachable) throw;
+}
+
 void await_catalog_roles(const ClusterFile& before, const ClusterFile& cluster, NodeId old_node) {
   const int64_t deadline_ms = steady_ms() + kCatchUpMs;
-  const auto await = [&](const std::string& what, const std::function<bool()>& is_done) {
-    while (!is_done()) {
-      if (steady_ms() > deadline_ms)
-        fail(
-            Fault::kFailed,
-            "{} has not caught up yet, and goes on trying: read its log, and see `prefixsort cluster status`",
-            what);
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    }
-  };
-  EtcdAccess access(cluster, nullptr);
-  for (size_t member = 0; member < cluster.etcd.size(); ++member) {
-    const EtcdConfig& config = cluster.etcd[member];
-    // An earlier run may have moved it, and been cut short.
-    if (config == before.etcd[member] && (config.since_revision == 0 || has_joined(access, config))) continue;
-    if (cluster.local) start_local_member(cluster, member);
-    int64_t seen_ms = steady_ms();
-    await("the etcd member of " + config.machine, [&] {
-      if (EtcdClient(access).member_serves(member)) return true;
-      if (is_starting(cluster, member)) seen_ms = steady_ms();
-      if (steady_ms() - seen_ms < kSignOfLifeMs) return false;
-      fail(Fault::kFailed,
-           "{0} does not start its new etcd member: see that etcd is installed there, read its log, and run "
-           "this "
-           "again; or move the member on with `prefixsort cluster replace {0} NODE`",
-           cluster.nodes[cluster.node_of(config)].name);
-    });
-  }
+  await_members(before, cluster, deadline_ms);
   ClusterClient client(cluster);
   const NodeSet wanted(cluster.keepers.begin(), cluster.keepers.end());
-  await("the new keeper", [&] {
+  await("the new keeper", deadline_ms, [&] {
     return keepers_agree(client, cluster, [&](const NodeSet& members) {
       if (cluster.keepers != before.keepers) return members == wanted;
       return wanted.contains(old_node) || !members.contains(old_node);

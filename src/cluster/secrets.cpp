@@ -15,6 +15,7 @@
 
 #include "base/error.h"
 #include "catalog/host_port.h"
+#include "catalog/moved_members.h"
 
 namespace prefixsort {
 namespace {
@@ -153,17 +154,28 @@ std::string sign_authority(const Authority& subject, const Authority& issuer) {
                {NID_authority_key_identifier, "keyid:always"}});
 }
 
+// Those at which HTTPS clients or etcd's members check the certificate.
+std::vector<std::string> checked_addresses(const ClusterFile& cluster) {
+  std::vector<std::string> addresses;
+  for (const NodeConfig& node : cluster.nodes)
+    if (!node.http_address.empty()) addresses.push_back(node.http_address);
+  for (const EtcdConfig& member : cluster.etcd)
+    addresses.insert(addresses.end(), {member.address, member.peer_address});
+  return addresses;
+}
+
+// A node's own address counts too, since an etcd member may be moved there.
+std::vector<std::string> named_addresses(const ClusterFile& cluster) {
+  std::vector<std::string> addresses = checked_addresses(cluster);
+  for (const NodeConfig& node : cluster.nodes) addresses.push_back(node.address);
+  return addresses;
+}
+
 std::string host_names(const ClusterFile& cluster) {
   std::set<std::string> names = {"DNS:localhost", "IP:127.0.0.1"};
-  const auto add = [&](const std::string& address) {
+  for (const std::string& address : named_addresses(cluster)) {
     const HostPort place = HostPort::parse(address);
     names.insert((place.is_number() ? "IP:" : "DNS:") + place.host);
-  };
-  for (const NodeConfig& node : cluster.nodes)
-    add(node.http_address.empty() ? node.address : node.http_address);
-  for (const EtcdConfig& member : cluster.etcd) {
-    add(member.address);
-    add(member.peer_address);
   }
   return fmt::format("{}", fmt::join(names, ","));
 }
@@ -181,6 +193,11 @@ Path key_among_secrets(const ClusterFile& cluster) { return cluster.secrets / "c
 
 Path key_beside_folder(const ClusterFile& cluster) {
   return cluster.path.parent_path().string() + ".ca-key.pem";
+}
+
+Path authority_key_path(const ClusterFile& cluster, const std::optional<Path>& given) {
+  return absolute(given.value_or(exists(key_among_secrets(cluster)) ? key_among_secrets(cluster)
+                                                                    : key_beside_folder(cluster)));
 }
 
 }  // namespace
@@ -208,8 +225,7 @@ void create_secrets(const ClusterFile& cluster, const std::optional<Path>& autho
 }
 
 Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& given) {
-  const Path path = absolute(given.value_or(exists(key_among_secrets(cluster)) ? key_among_secrets(cluster)
-                                                                               : key_beside_folder(cluster)));
+  const Path path = authority_key_path(cluster, given);
   if (!exists(path))
     fail(Fault::kMissing,
          "the authority's key is not at {}: run this where `cluster init` was run, or give --authority-key",
@@ -225,6 +241,28 @@ void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path&
   const Key key = load_key(cluster.key_file(), text_of(secrets, kKeyName));
   secrets[kCertificateName] = sign_hosts(cluster, key, load_authority(secrets, authority_key)) +
                               read_certificates(text_of(secrets, kCertificateName), 1, kMostCrossSigned);
+}
+
+bool can_mend_certificate(const ClusterFile& cluster, const Secrets& secrets,
+                          const std::optional<Path>& authority_key) {
+  return !unnamed_hosts(text_of(secrets, kCertificateName), named_addresses(cluster)).empty() &&
+         (authority_key || exists(authority_key_path(cluster, {})));
+}
+
+void name_new_hosts(const ClusterFile& before, const ClusterFile& cluster, Secrets& secrets) {
+  const std::vector<std::string> old = checked_addresses(before);
+  const std::set<std::string> known(old.begin(), old.end());
+  std::vector<std::string> addresses = checked_addresses(cluster);
+  std::erase_if(addresses, [&](const std::string& address) { return known.contains(address); });
+  const std::vector<std::string> unnamed = unnamed_hosts(text_of(secrets, kCertificateName), addresses);
+  if (unnamed.empty()) return;
+  const Path key = authority_key_path(cluster, {});
+  if (!exists(key))
+    fail(Fault::kMissing,
+         "the certificate does not name {}, and the authority's key is not at {}, so nothing has changed: "
+         "first run `prefixsort cluster sync --authority-key FILE`",
+         unnamed[0], key.string());
+  issue_certificate(cluster, secrets, key);
 }
 
 void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key) {

@@ -14,6 +14,11 @@ Path find_authority_key(const ClusterFile& cluster, const std::optional<Path>& g
 void check_authority_key(const Secrets& secrets, const Path& authority_key);
 // Issues the certificate again, for the hosts that the cluster has now.
 void issue_certificate(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key);
+// Whether the certificate lacks a host of the cluster, and there is a key to issue it with.
+bool can_mend_certificate(const ClusterFile& cluster, const Secrets& secrets,
+                          const std::optional<Path>& authority_key);
+// Issues it again if a change puts HTTPS or etcd on a host that it lacks. Throws if the key is not at hand.
+void name_new_hosts(const ClusterFile& before, const ClusterFile& cluster, Secrets& secrets);
 // Makes a new authority, key and certificate. Whoever trusts only the old authority accepts them too.
 void renew_authority(const ClusterFile& cluster, Secrets& secrets, const Path& authority_key);
 void drop_old_authorities(Secrets& secrets);

@@ -113,6 +113,8 @@ void DialedConnection::connect(const Endpoint& endpoint) {
 void DialedConnection::watch(int64_t now_ms) {
   Connection::watch(now_ms);
   if (closed()) return;
+  // Whatever still answers at the old one is no longer that node.
+  if (context().options.address_of(peer().node) != address_) return close("it has a new address");
   if (connected() && probing_often_ == calls_.empty()) {
     probing_often_ = !calls_.empty();
     // All nodes may wait for one, and the leader waits for all. Neither gets over a hundred keepalives a

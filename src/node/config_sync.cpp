@@ -109,23 +109,31 @@ void ConfigSync::step(NodeId leader) {
   const size_t nodes = cluster->nodes.size();
   // The leader may be a node that this file does not have yet.
   const NodeId peer = leader < nodes ? leader : static_cast<NodeId>(random_id() % nodes);
-  if (peer == node_.self.node || steady_ms() < next_ms_) return;
-  next_ms_ = steady_ms() + heartbeat_gap_ms(nodes);
-  const auto send = [&](pb::ConfigBundle offer) {
-    return call<pb::ConfigExchange>(node_.network, peer, offer_of(std::move(offer)),
-                                    {{}, silence_limit_ms(nodes), Lane::kControl});
+  // One that seems absent may run, on a file so old that it names no node to ask.
+  Ids peers = leader == node_.self.node ? long_absent_() : Ids{peer};
+  std::erase(peers, node_.self.node);
+  if (peers.empty() || steady_ms() < next_ms_) return;
+  const auto wait_heartbeats = [&](int64_t count) {
+    next_ms_ = steady_ms() + count * heartbeat_gap_ms(nodes);
   };
-  try {
-    const pb::ConfigBundle own = own_summary();
-    const pb::ConfigBundle theirs = send(own).bundle();
-    if (outranks(own, theirs)) {
-      pb::ConfigBundle whole = ConfigFolder(cluster->path).bundle();
-      send(std::move(whole));
+  wait_heartbeats(leader == node_.self.node ? kHeartbeatsPerCheck : 1);
+  const CallOptions options{{}, silence_limit_ms(nodes), Lane::kControl};
+  const pb::ConfigBundle own = own_summary();
+  Calls calls(node_.network, [] {});
+  for (const NodeId one : peers) calls.start(one, static_cast<NodeId>(one), offer_of(own), options);
+  while (calls.in_flight() > 0) {
+    try {
+      const Calls::Finished answer = calls.next_success();
+      const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(answer.reply.body).bundle();
+      if (outranks(own, theirs)) {
+        const pb::Request whole = offer_of(ConfigFolder(cluster->path).bundle());
+        call<pb::ConfigExchange>(node_.network, static_cast<NodeId>(answer.tag), whole, options);
+      }
+      take(node_.cluster, theirs);
+      if (next_ms_ != 0) wait_heartbeats(kHeartbeatsPerCheck);
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
     }
-    take(node_.cluster, theirs);
-    if (next_ms_ != 0) next_ms_ = steady_ms() + kHeartbeatsPerCheck * heartbeat_gap_ms(nodes);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kUnreachable) log("cluster_file_not_shared", "{}", error.what());
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "node/context.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 
@@ -11,18 +13,21 @@ namespace prefixsort {
 // nodes, so this is for those that were down or cut off then.
 class ConfigSync {
  public:
-  explicit ConfigSync(NodeContext& node) : node_(node) {}
+  ConfigSync(NodeContext& node, std::function<Ids()> long_absent)
+      : node_(node), long_absent_(std::move(long_absent)) {}
 
   // Takes the offer if it is newer, and answers with this host's bundle. Throws unless the node then runs
   // with that. Thread-safe.
   pb::ConfigExchange exchange(const pb::ConfigExchange& offer);
-  // Now and then compares revisions with the leader, or with any node if there is none. Blocks.
+  // Now and then compares revisions with the leader, or with any node if there is none. The leader does so
+  // with those that it does not hear from. Blocks.
   void step(NodeId leader);
 
  private:
   pb::ConfigBundle own_summary();
 
   NodeContext& node_;
+  std::function<Ids()> long_absent_;
   std::atomic<int64_t> next_ms_ = 0;
   std::mutex mutex_;
   std::vector<uint64_t> versions_;  // of the files that `summary_` was read from

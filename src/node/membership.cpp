@@ -130,6 +130,11 @@ void Membership::send_heartbeat() {
                      });
 }
 
+Ids Membership::long_absent() {
+  const std::lock_guard lock(answer_mutex_);
+  return to_ids(parse<pb::IdSet>(heartbeat_answer_));
+}
+
 // A node that cannot goes on with the last that it read, which the others and the clients may no longer have.
 bool Membership::can_read_secrets(const ClusterFile& cluster) {
   constexpr int64_t kCheckGapMs = 1000;
@@ -206,16 +211,13 @@ bool Membership::campaign(int64_t silence_ms) {
     return false;
   }
   const bool silent = last_leader_ != node_.self.node && steady_ms() - heard_ms_ > silence_ms;
-  std::unique_lock lock(answer_mutex_);
-  const Ids long_absent = to_ids(parse<pb::IdSet>(heartbeat_answer_));
-  lock.unlock();
   LeaderHost host{.self = node_.self.node,
                   .network = node_.network,
                   .cluster = node_.cluster,
                   .share_plan = std::bind_front(&Plans::put, &node_.plans),
                   .held_plan_epoch = std::bind_front(&Plans::latest_epoch, &node_.plans),
                   .silent_leader = silent ? last_leader_ : departed_.load(),
-                  .long_absent = long_absent,
+                  .long_absent = long_absent(),
                   .buffers = node_.buffers};
   replace_own_leader(std::make_unique<Leader>(std::move(host), std::move(term)));
   return true;

@@ -32,6 +32,8 @@ class Membership {
   void hear(Peer peer);
 
   NodeId leader() const { return leader_; }
+  // The nodes that the leader has last named as down for long.
+  Ids long_absent();
   // Hands the request to the leader's loop if this node leads, and refuses it otherwise.
   void deliver(pb::Request request, const std::shared_ptr<Incoming>& incoming);
 

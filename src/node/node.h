@@ -20,6 +20,8 @@ class Node {
   [[noreturn]] void run();
   // If this node leads, lets another take over. Call it only before the process ends.
   void hand_over() { membership_.hand_over(); }
+  Peer self() const { return context_.self; }
+  std::shared_ptr<const ClusterFile> cluster() const { return context_.cluster.get(); }
 
  private:
   using Call = std::shared_ptr<Incoming>;
@@ -48,7 +50,7 @@ class Node {
   const std::string error_prefix_ = context_.name + ": ";
   Catalog catalog_;
   Membership membership_{context_, catalog_};
-  ConfigSync config_sync_{context_};
+  ConfigSync config_sync_{context_, [this] { return membership_.long_absent(); }};
   SliceServer slices_{context_};
   CommandLog orders_{context_.self};
   UploadWatch uploads_{context_};
