@@ -6,7 +6,7 @@ Found by a later tester, a model, in [this fix](bug-uploads-were-never-repaired.
 
 **Cause.** `JobQueue::accept` now counts an upload's copies, and fails at once if no holder of a chunk is up. The client does not wait and offer again.
 
-**Fix.** While some node is down, the leader says that a chunk has no holder, and the client offers its job again each second, for all of `--patience`. A `load` of a client's files has no patience, and fails at once, as it did in 0.6.0.
+**Fix.** While some node is down, the leader says that a chunk has no holder, and the client offers its job again each second, for all of `--patience`. A `load` [got this later](bug-short-pause-fails-stored-load.md).
 
 **Test.** The case `short-pause-fails-stored-upload`.
 

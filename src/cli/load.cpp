@@ -26,9 +26,9 @@ void load(const std::function<ClusterFile()>& load_cluster, const LoadOptions& o
   const int64_t start_ms = steady_ms();
   ClientFiles files(options.files);
   ClusterClient client(load_cluster());
-  Upload upload(client, options.name);
+  Upload upload(client, options.name, patience_ms);
   if (!options.local.empty()) {
-    upload.store_local(options.local, options.nodes, patience_ms, [](const std::string& node) {
+    upload.store_local(options.local, options.nodes, [](const std::string& node) {
       tell("waiting: node {} does not answer, and only it can read its files", node);
     });
   } else {
@@ -59,10 +59,9 @@ void define_load(CLI::App& program) {
                   "The nodes that hold --local input, as n0,n3 or ^n2; default: all")
       ->type_name("LIST")
       ->needs(local);
-  command.add_option("--patience", options->patience, "How long to wait for such a node")
+  command.add_option("--patience", options->patience, "How long to wait for a node that the load needs")
       ->type_name("DURATION")
-      ->capture_default_str()
-      ->needs(local);
+      ->capture_default_str();
   command.callback([options, load_cluster = add_cluster_option(command)] { load(load_cluster, *options); });
 }
 

@@ -45,6 +45,14 @@ std::vector<NodeId> find_targets(const ClusterFile& cluster, const pb::StatusRep
   return targets;
 }
 
+std::vector<NodeId> undrained_nodes(const ClusterFile& cluster) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    if (!cluster.nodes[node].drained) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 Placement place_on(const ClusterClient& client, const std::vector<NodeId>& targets) {
   const auto are_apart = [&client](NodeId a, NodeId b) {
     return client.machine_name(a) != client.machine_name(b);
@@ -133,10 +141,13 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
   patience_ms_ = static_cast<int64_t>(spec_.patience_ms());
+  placement_.add_spares(undrained_nodes(client.cluster()));
   if (!spec_.removals_digest().empty() && !is_repeat()) store_removals(*removals, options);
 }
 
-Upload::Upload(ClusterClient& client, std::string dataset) : Upload(client, {}, nullptr, {}) {
+Upload::Upload(ClusterClient& client, std::string dataset, int64_t patience_ms)
+    : Upload(client, {}, nullptr, {}) {
+  patience_ms_ = patience_ms;
   dataset_ = std::move(dataset);
 }
 
@@ -257,8 +268,7 @@ void Upload::store_removals(const RemovalLists& lists, const UploadOptions& opti
 }
 
 void Upload::store_local(const std::vector<std::string>& patterns, std::string_view nodes,
-                         int64_t patience_ms, std::function<void(const std::string&)> waiting) {
-  patience_ms_ = patience_ms;
+                         std::function<void(const std::string&)> waiting) {
   waiting_ = std::move(waiting);
   run_or_fail([&] {
     // The leader's file says which nodes have input, since this host's may be out of date.
@@ -396,7 +406,7 @@ void Upload::gather_local(const std::vector<std::string>& patterns, const Ids& o
 void Upload::hand_over(const std::function<pb::Shortfall()>& offer) {
   run_or_fail([&] {
     for (int round = 0; round < kCommitRounds; ++round) {
-      const pb::Shortfall shortfall = await_holders(offer, static_cast<int64_t>(spec_.patience_ms()));
+      const pb::Shortfall shortfall = await_holders(offer, patience_ms_);
       if (shortfall.singles().empty()) return;
       Placement placement = place_on(client_, find_targets(client_.cluster(), fetch_status(client_)));
       copy_again(

@@ -28,8 +28,8 @@ class Upload {
   // The job takes its place among its table's now, and its removals are stored.
   Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalLists* removals,
          const UploadOptions& options);
-  // To make or replace the dataset of this name.
-  Upload(ClusterClient& client, std::string dataset);
+  // To make or replace the dataset of this name. It waits up to `patience_ms` for nodes that are away.
+  Upload(ClusterClient& client, std::string dataset, int64_t patience_ms);
 
   uint64_t job() const { return job_; }
   // Whether `job` is an earlier one with the same request id, whose input is then only compared.
@@ -40,8 +40,8 @@ class Upload {
   void store(InputPieces pieces, const UploadOptions& options);
   // Stores regular files, but for those that the table's current version, or the dataset, holds already.
   void store_files(const std::vector<FixedFile>& inputs, UploadOptions options);
-  // Waits up to `patience_ms` for a node that is away, and tells `waiting` so.
-  void store_local(const std::vector<std::string>& patterns, std::string_view nodes, int64_t patience_ms,
+  // Tells `waiting` of a node that is away.
+  void store_local(const std::vector<std::string>& patterns, std::string_view nodes,
                    std::function<void(const std::string& node)> waiting);
 
   // And then one of these two.
