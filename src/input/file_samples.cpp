@@ -15,6 +15,7 @@ namespace {
 
 // They count as sorting bytes.
 constexpr size_t kSamples = 256;
+constexpr size_t kLastingSamples = 4;
 
 enum class Reach : uint8_t {
   kHost,
@@ -70,7 +71,10 @@ FileSamples take_samples(const Listing& files) {
     Reach reach;
     uint64_t id;
 
-    uint64_t place() const { return reach == Reach::kHost ? id : kAnyPlace; }
+    uint64_t place() const {
+      if (reach == Reach::kHost) return id;
+      return reach == Reach::kNetwork ? kAnyPlace : kPooledPlace;
+    }
   };
   std::map<uint64_t, Device> devices;
   const auto device_of = [&](const ListedFile& file) -> const Device& {
@@ -80,6 +84,9 @@ FileSamples take_samples(const Listing& files) {
   };
   FileSamples samples;
   std::map<uint64_t, ListedFile> by_path;
+  std::map<uint64_t, ListedFile> by_inode;  // of those, for their hard links
+  // A node that lists late finds another state of the files, so these few leave it out.
+  std::map<uint64_t, uint64_t> lasting;  // their places
   files.for_each([&](const ListedFile& file) {
     if (file.bytes == 0) return;
     const Device& device = device_of(file);
@@ -87,9 +94,17 @@ FileSamples take_samples(const Listing& files) {
     samples.inodes += checksum(bytes_of(hash), device.reach == Reach::kNetwork ? kAnyPlace : device.id);
     samples.hashes[device.place()].insert(hash);
     keep_least(kSamples, samples.hashes[device.place()], samples.has_all);
-    if (device.reach != Reach::kUnknown) return;
-    by_path.emplace(hash_by_path(file), file);
+    bool ignored = true;
+    if (device.reach != Reach::kUnknown) {
+      lasting[checksum(file.path, file.inode)] = device.place();
+      return keep_least(kLastingSamples, lasting, ignored);
+    }
+    const uint64_t path_hash = hash_by_path(file);
+    samples.inodes += path_hash;
+    by_path.emplace(path_hash, file);
     keep_least(kSamples / 8, by_path, samples.has_all);
+    by_inode.emplace(hash, file);
+    keep_least(kSamples / 8, by_inode, samples.has_all);
   });
   keep_least(kSamples / 2, samples.hashes, samples.has_all);
   for (auto& [place, hashes] : samples.hashes)
@@ -102,11 +117,13 @@ FileSamples take_samples(const Listing& files) {
       keep_least(kSamples / 4, links, samples.has_all);
     });
   }
+  links.merge(lasting);
   for (const auto& [hash, place] : links) samples.hashes[place].insert(hash);
   for (const ListedFile& file : files.oldest_by_pattern()) {
     samples.hashes[device_of(file).place()].insert(hash_with_state(file.inode, file));
     if (device_of(file).reach == Reach::kUnknown) by_path.emplace(hash_by_path(file), file);
   }
+  by_path.merge(by_inode);
   for (const auto& [hash, file] : by_path)
     samples.hashes[kAnyPlace].insert(with_first_bytes(hash, files, file));
   return samples;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -9,9 +10,15 @@ namespace prefixsort {
 
 // The place of files that other hosts may see too, under any device number.
 constexpr uint64_t kAnyPlace = 0;
+// The same, but two of its files may have one number, so it is compared only with other places.
+constexpr uint64_t kPooledPlace = 1;
+
+inline bool may_be_one_place(uint64_t one, uint64_t other) {
+  return one == other ? one != kPooledPlace : std::min(one, other) <= kPooledPlace;
+}
 
 // Hashes that tell whether two nodes see the same files, under any names. Two that are equal stand for one
-// file if their places are equal, or either is kAnyPlace.
+// file if their places may be one.
 struct FileSamples {
   // By place, which is one device of one host: the least hashes, and one of each pattern. Nodes that share
   // many of their files, or all that a pattern matches, have one in common.

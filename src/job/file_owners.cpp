@@ -17,7 +17,7 @@ class SampleOwners {
       for (const uint64_t hash : samples.hashes()) {
         for (auto [one, end] = by_hash_.equal_range(hash); one != end; ++one) {
           const auto [its_place, node] = one->second;
-          if (its_place == place || its_place == kAnyPlace || place == kAnyPlace) nodes.insert(node);
+          if (may_be_one_place(its_place, place)) nodes.insert(node);
         }
       }
     }

@@ -13,7 +13,10 @@
 namespace prefixsort {
 namespace {
 
-constexpr const char* kNoPlace = "waiting: a place among the jobs that run at once";
+std::string wait_for_place(const MemoryBudget& memory) {
+  return memory.jobs_at_once() < kJobsAtOnce ? "waiting: other jobs, since the leader's memory is full"
+                                             : "waiting: a place among the jobs that run at once";
+}
 
 // Jobs of release 0.3.0 have no sequence number.
 auto place_of(const pb::JobRecord* record) {
@@ -461,7 +464,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   view.mutable_record()->clear_lives();
   if (const JobRun* run = find_run(job)) {
     run->describe_progress(view);
-    if (!run->has_place() && !run->waiting()) view.set_phase(kNoPlace);
+    if (!run->has_place() && !run->waiting()) view.set_phase(wait_for_place(context_.memory));
     if (with_report) *view.mutable_report() = run->report();
     return view;
   }
@@ -470,7 +473,7 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
     if (const std::string error = tables_.repairer(job).disk_error(); !error.empty())
       view.set_waiting_for(fmt::format("a disk that takes its copies ({})", error));
   }
-  if (view.record().state() == pb::JOB_QUEUED) view.set_phase(kNoPlace);
+  if (view.record().state() == pb::JOB_QUEUED) view.set_phase(wait_for_place(context_.memory));
   if (const uint64_t ahead = view.record().state() == pb::JOB_QUEUED ? job_ahead_of(view.record()) : 0)
     view.set_phase(fmt::format("waiting: job {} was submitted to this table first", job_name(ahead)));
   if (with_report)

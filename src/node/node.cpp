@@ -50,6 +50,10 @@ std::vector<NodeId> nodes_elsewhere(const ClusterFile& cluster, NodeId self) {
   return nodes;
 }
 
+bool is_transfer(const pb::Request& request) {
+  return request.has_read_keys() || (request.has_read_blocks() && !request.read_blocks().has_to());
+}
+
 template <typename Read>
 Read within_room(Read read, const ReplyRoom& room, const Incoming& call) {
   if (call.from.node == kNoNode) read.set_max_bytes(std::min(read.max_bytes(), room.page_bytes()));
@@ -210,7 +214,9 @@ void Node::receive(Call call) {
         membership_.deliver(is_read(*request) ? *request : std::move(*request), asking);
       }
     };
-    call->from.node == kNoNode&& is_read(*request) ? context_.reply_room.serve(call, route) : route(call);
+    call->from.node == kNoNode&& is_read(*request)
+        ? context_.reply_room.serve(call, is_transfer(*request), route)
+        : route(call);
   } catch (const Error& error) {
     call->refuse(error);
   }

@@ -63,11 +63,13 @@ class ReplyRoom::Pool {
 };
 
 ReplyRoom::ReplyRoom(uint64_t bytes)
-    : short_replies_(std::make_unique<Pool>(bytes / 2)), long_replies_(std::make_unique<Pool>(bytes / 2)) {}
+    : short_replies_(std::make_unique<Pool>(bytes * 3 / 8)),
+      long_replies_(std::make_unique<Pool>(bytes / 8)),
+      long_transfers_(std::make_unique<Pool>(bytes / 2)) {}
 
 ReplyRoom::~ReplyRoom() = default;
 
-void ReplyRoom::serve(const Call& call, const std::function<void(const Call&)>& answer) {
+void ReplyRoom::serve(const Call& call, bool is_transfer, const std::function<void(const Call&)>& answer) {
   const auto answer_again = [=](Pool::Lease lease) {
     if (call->connection.expired()) return;
     call->kept_until_sent = std::move(lease);
@@ -79,7 +81,8 @@ void ReplyRoom::serve(const Call& call, const std::function<void(const Call&)>& 
   };
   const auto respond = [=, this](Reply reply) {
     if (reply.body.size() > kTinyBytes) {
-      Pool& pool = reply.body.size() <= kShortBytes ? *short_replies_ : *long_replies_;
+      Pool& long_pool = is_transfer ? *long_transfers_ : *long_replies_;
+      Pool& pool = reply.body.size() <= kShortBytes ? *short_replies_ : long_pool;
       Pool::Lease lease = pool.take(reply.body.size(), answer_again);
       if (!lease) return;
       call->kept_until_sent = std::move(lease);
@@ -95,7 +98,7 @@ void ReplyRoom::serve(const Call& call, const std::function<void(const Call&)>& 
 }
 
 uint32_t ReplyRoom::page_bytes() const {
-  const uint64_t bytes = long_replies_->free_bytes() / 4;
+  const uint64_t bytes = long_transfers_->free_bytes() / 4;
   return bytes > kShortBytes ? static_cast<uint32_t>(std::min<uint64_t>(bytes, UINT32_MAX)) : kShortBytes / 4;
 }
 

@@ -19,16 +19,17 @@ class ReplyRoom {
 
   // Has `answer` answer the call, or a stand-in for it. It may be called twice, on any thread, and must
   // neither block nor change anything.
-  void serve(const Call& call, const std::function<void(const Call&)>& answer);
+  void serve(const Call& call, bool is_transfer, const std::function<void(const Call&)>& answer);
   // The most that a page should have just now, so that a few slow readers leave room for the rest.
   uint32_t page_bytes() const;
 
  private:
   class Pool;
 
-  // Apart, so that neither kind waits for the other.
+  // Apart, so that no kind waits for another.
   std::unique_ptr<Pool> short_replies_;
   std::unique_ptr<Pool> long_replies_;
+  std::unique_ptr<Pool> long_transfers_;
 };
 
 }  // namespace prefixsort

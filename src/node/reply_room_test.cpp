@@ -14,7 +14,7 @@ class ReplyRoomTest : public testing::Test {
     const auto promise = std::make_shared<std::promise<Reply>>();
     std::future<Reply> future = promise->get_future();
     const auto respond = [promise](Reply reply) { std::exchange(*promise, {}).set_value(std::move(reply)); };
-    room_.serve(make_incoming({}, {}, connection_, respond),
+    room_.serve(make_incoming({}, {}, connection_, respond), true,
                 [=](const ReplyRoom::Call& call) { call->answer(std::string(reply_bytes, 'x')); });
     return future;
   }

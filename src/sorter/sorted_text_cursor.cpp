@@ -1,5 +1,6 @@
 #include "sorter/sorted_text_cursor.h"
 
+#include <fcntl.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -56,7 +57,14 @@ void SortedTextCursor::drop_window(const Path& scratch_folder) {
     rest.write_at(end, {frame.data(), bytes});
     end += bytes;
   }
-  open({.file = std::move(rest), .is_chunk = true});
+  // A merge in groups writes the same keys to scratch again. The file's reader may look back a little.
+  const auto discard_read = [descriptor = rest.descriptor()](uint64_t offset) {
+    constexpr uint64_t kKeptBytes = 128 << 10;
+    if (offset > kKeptBytes)
+      ::fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+                  static_cast<off_t>(offset - kKeptBytes));
+  };
+  open({.file = std::move(rest), .is_chunk = true, .note_read = discard_read});
 }
 
 size_t SortedTextCursor::refill() {
