@@ -378,6 +378,7 @@ components:
         added_unix_ms: {type: integer}
         lifted_unix_ms: {type: [integer, "null"]}
         prefixes: {type: array, items: {type: string}}
+        forgotten_prefixes: {type: integer, description: How many more it had; a lifted one keeps only its first 2 KiB}
         keys: {type: integer, description: How many whole keys it names}
         reason: {type: string}
     Versions:
