@@ -6,11 +6,12 @@ Left by [reading twice](bug-s3-damage-behind-tls-commits.md), as its author, a m
 
 **Cause.** Nodes share a plain object out by ranges, so none of them could compare it with its ETag.
 
-**Fix.** The reader of the first piece also reads all of the object, if its ETag is an MD5.
+**Fix.** The reader of the first piece also reads all of the object, if its ETag is an MD5. That includes objects with the server's own key (`AES256`), by the documents of AWS and MinIO.
+For an object of up to 5 GiB that was uploaded in parts, it asks for their sizes, and compares the MD5 of their MD5s. The second read of a whole object does that too.
 
-**Left.** The case `s3-lasting-damage-in-parts-commits` is expected to fail, and no fix has been tried for it. The ETag of an object that was uploaded in parts is, on AWS and MinIO, the MD5 of its parts' MD5s.
-Such an object may have terabytes, so one node cannot read it: each would have to hash whole parts, and the leader join the hashes. Also unnoticed are damage to an encrypted object, and a bad cache that only some nodes use.
+**Left.** The case `s3-lasting-damage-without-checksum` is expected to fail. With a KMS key the ETag is no hash of the content, so no read of the ETag and the bytes can tell a bad copy from a good one. S3's optional checksums were not tried.
+Encrypted parts are not compared, since MinIO's source disagrees with itself on their ETag; that leaves out multipart objects on AWS. For one of over 5 GiB, each node would have to hash whole parts, and the leader join the hashes. A bad cache that only some nodes use also goes unnoticed.
 
-**Test.** The case `s3-lasting-damage-commits`.
+**Tests.** The cases `s3-lasting-damage-commits`, `s3-lasting-damage-in-parts-commits` and `s3-lasting-damage-under-default-encryption`; `tests/test_s3_faults.py`.
 
-**Cost.** A third download of such objects, by one node each. AWS takes up to 5 GB in one piece. That was not timed.
+**Cost.** A third download of such objects, by one node each, which a cancel does not cut short. One request for each part's size. Neither was timed.

@@ -1,6 +1,8 @@
 """S3 servers and links that damage, lose or delay things."""
 
+import gzip
 import itertools
+import os
 import threading
 
 import pytest
@@ -116,3 +118,19 @@ def test_a_publisher_that_was_given_up_marks_no_emptied_target(s3):
     goes_on.set()
     cluster.up()
     assert answered.wait(30) and not minio.keys("out/late/")
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+def test_a_sound_object_with_uneven_parts_matches_its_etag(s3, pack):
+    cluster, minio, proxy = s3
+    keys = sorted(os.urandom(500).hex().encode() for _ in range(24_000))
+    data, place = pack(as_lines(keys)), {"Bucket": BUCKET, "Key": "in/uneven"}
+    place["UploadId"] = minio.client.create_multipart_upload(**place)["UploadId"]
+    parts = [
+        {"PartNumber": at, "ETag": minio.client.upload_part(**place, PartNumber=at, Body=body)["ETag"]}
+        for at, body in [(1, data[:6_000_000]), (2, data[6_000_000:11_500_000]), (3, data[11_500_000:])]
+    ]
+    minio.client.complete_multipart_upload(**place, MultipartUpload={"Parts": parts})
+    submit(cluster, "uneven", "--from-scratch", "--shared", f"{ROOT}/in/uneven")
+    assert read(cluster, "uneven") == keys
+    assert any("partNumber=3" in path for _, path, _ in proxy.requests)

@@ -3,10 +3,10 @@
 #include <libdeflate.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <boost/property_tree/xml_parser.hpp>
 #include <charconv>
+#include <numeric>
 #include <random>
 #include <set>
 #include <sstream>
@@ -14,12 +14,14 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "s3/parts_hash.h"
 
 namespace prefixsort {
 namespace {
 
 using Xml = boost::property_tree::ptree;
 
+constexpr unsigned kPartialContent = 206;
 constexpr unsigned kNotFound = 404;
 constexpr unsigned kPreconditionFailed = 412;
 constexpr unsigned kRangeNotSatisfiable = 416;
@@ -71,6 +73,10 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
   }
 }
 
+bool is_busy(unsigned status) {
+  return (status >= 500 && status != kNotImplemented) || status == 408 || status == 409 || status == 429;
+}
+
 // Throws kUnreachable if another try may succeed.
 [[noreturn]] void refuse(const S3Request& request, const S3Call& call, const Xml& body) {
   const unsigned status = call.status();
@@ -80,9 +86,9 @@ auto with_retries(const S3Url& url, const Attempt& attempt) {
                    : fmt::format("{}: {:.300}", code, text_of(body, "Error.Message"));
   std::string region = call.header("x-amz-bucket-region");
   if (region.empty()) region = text_of(body, "Error.Region");
-  if ((status >= 500 && status != kNotImplemented) || status / 100 == 2 || status == 408 || status == 409 ||
-      status == 429 || code == "RequestTimeout" || code == "XAmzContentSHA256Mismatch" ||
-      code == "BadDigest" || (region != call.region() && note_region(request.url.bucket, region)))
+  if (is_busy(status) || status / 100 == 2 || code == "RequestTimeout" ||
+      code == "XAmzContentSHA256Mismatch" || code == "BadDigest" ||
+      (region != call.region() && note_region(request.url.bucket, region)))
     throw Error(Fault::kUnreachable, reason);
   const S3Settings& settings = S3Settings::from_environment();
   std::string advice = "check its name, and the nodes' AWS variables";
@@ -201,6 +207,39 @@ uint64_t count_bytes(S3Call& call, uint64_t most) {
   return bytes;
 }
 
+// Nothing unless the server tells the parts' sizes. MinIO makes other ETags for encrypted parts. One node
+// reads all of the object, so it may be no larger than one that AWS takes in one piece.
+std::optional<PartsHash> hash_by_parts(const S3Object& object) {
+  constexpr uint64_t kMostBytes = uint64_t{5} << 30;
+  const std::string_view etag = object.etag;
+  if (object.bytes > kMostBytes || etag.size() <= kQuotedMd5Bytes || etag[kQuotedMd5Bytes - 1] != '-')
+    return std::nullopt;
+  uint16_t count = 0;
+  std::from_chars(etag.begin() + kQuotedMd5Bytes, etag.end(), count);
+  std::vector<uint64_t> sizes;
+  while (sizes.size() < count) {
+    const S3Request request{"HEAD", object.url, {{"partNumber", std::to_string(sizes.size() + 1)}}};
+    const std::string length = with_retries(object.url, [&] {
+      const S3Call call(request);
+      if (is_busy(call.status())) refuse(request, call, {});
+      const bool tells = call.status() == kPartialContent && call.header("etag") == etag &&
+                         call.header("x-amz-server-side-encryption").empty();
+      return tells ? call.header("content-length") : "";
+    });
+    if (std::from_chars(length.data(), length.data() + length.size(), sizes.emplace_back()).ec != std::errc())
+      return std::nullopt;
+  }
+  if (std::reduce(sizes.begin(), sizes.end()) != object.bytes) return std::nullopt;
+  return PartsHash(std::move(sizes));
+}
+
+[[noreturn]] void refuse_mismatch(const S3Url& url) {
+  fail(Fault::kFailed,
+       "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
+       "and any cache, or upload it again",
+       url.text());
+}
+
 }  // namespace
 
 void list_objects(const S3Url& prefix, const S3ListOptions& options,
@@ -276,19 +315,19 @@ void ObjectReader::verify() {
     if (object_.etag == '"' + to_hex(md5->finish()) + '"')
       stretches.pop_back();
     else if (must_match_md5())
-      fail(Fault::kFailed,
-           "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
-           "and any cache, or upload it again",
-           object_.url.text());
+      refuse_mismatch(object_.url);
   }
   std::string bytes;
   for (const Stretch& stretch : stretches) {
     uint32_t crc = 0;
+    auto parts = stretch.end - stretch.begin == object_.bytes ? hash_by_parts(object_) : std::nullopt;
     for (uint64_t at = stretch.begin; at < stretch.end; at += bytes.size()) {
       bytes.resize(std::min(kStepBytes, stretch.end - at));
       fetch(at, bytes.data(), bytes.size(), stretch.end);
       crc = libdeflate_crc32(crc, bytes.data(), bytes.size());
+      if (parts) parts->add(bytes);
     }
+    if (parts && parts->finish() != object_.etag) refuse_mismatch(object_.url);
     if (crc != stretch.crc)
       fail(Fault::kFailed, "{} was damaged on its way from the server; check the network and any proxy",
            object_.url.text());
@@ -296,13 +335,17 @@ void ObjectReader::verify() {
 }
 
 void ObjectReader::verify_whole() {
-  if (!must_match_md5()) return;
+  std::optional<PartsHash> parts = hash_by_parts(object_);
+  if (!parts && !must_match_md5()) return;
   std::string bytes;
   for (uint64_t at = 0; at < object_.bytes; at += bytes.size()) {
     bytes.resize(std::min(kStepBytes, object_.bytes - at));
     read(at, bytes.data(), bytes.size(), object_.bytes);
+    if (parts) parts->add(bytes);
   }
-  verify();
+  if (!parts) return verify();
+  unverified_.clear();
+  if (parts->finish() != object_.etag) refuse_mismatch(object_.url);
 }
 
 bool ObjectReader::must_match_md5() const {
@@ -360,9 +403,12 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   if (status == 200 ? offset != 0
                     : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
-  is_plain_ = std::ranges::all_of(
-      std::array{"x-amz-server-side-encryption", "x-goog-encryption-kms-key-name", "x-goog-component-count"},
-      [&](const char* name) { return call->header(name).empty(); });
+  // With the server's own key, as AWS uses by default, an ETag stays an MD5. In a directory bucket it never
+  // is.
+  const std::string encryption = call->header("x-amz-server-side-encryption");
+  is_plain_ = (encryption.empty() || encryption == "AES256") && !object_.url.bucket.ends_with("--x-s3") &&
+              call->header("x-goog-encryption-kms-key-name").empty() &&
+              call->header("x-goog-component-count").empty();
   call_ = std::move(call);
   next_ = offset;
   end_ = end;

@@ -11,7 +11,7 @@ from cases.rig.local import LocalCluster
 from cases.rig.s3 import start_s3
 
 
-def show(control, in_parts=False):
+def show(control, in_parts=False, encryption=None):
     minio, _ = start_s3()
     minio.put("in/keys", text := url_text("a", 200_000))
     if in_parts:
@@ -21,6 +21,8 @@ def show(control, in_parts=False):
 
     def meddle(request):
         status, fields, data = request.forward()
+        if encryption:
+            fields = dict(fields) | {"x-amz-server-side-encryption": encryption}
         return status, fields, data if control else data.replace(line, line.replace(b"example", b"dxample"))
 
     proxy.meddle = meddle
