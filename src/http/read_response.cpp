@@ -4,10 +4,10 @@
 
 #include "base/clock.h"
 #include "base/disk_call.h"
+#include "base/spool.h"
 #include "base/usage.h"
 #include "http/http_error.h"
 #include "http/preconditions.h"
-#include "http/spool.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -176,7 +176,7 @@ class LookupResponse final : public PieceWriter {
 
   Gateway& gateway_;
   const uint64_t cpu_ms_ = thread_cpu_ms();
-  ResponseSpool spool_{gateway_.scratch()};
+  Spool spool_{gateway_.scratch()};
   uint64_t read_bytes_ = 0;
 };
 
@@ -216,7 +216,7 @@ void serve_listing(const ApiCall& call, const ResponseHead& head, const std::fun
     turn.reset();
     return call.connection.respond(head, text);
   }
-  ResponseSpool spool(call.gateway.scratch());
+  Spool spool(call.gateway.scratch());
   try {
     spool.append(text);
   } catch (const Error&) {

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "base/spool.h"
-
-namespace prefixsort {
-
-using ResponseSpool = Spool;
-
-}  // namespace prefixsort
