@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/keeper_messages.h"
+#include "cluster/keeper_calls.h"
 #include "cluster/test_cluster.h"
 
 namespace prefixsort {
@@ -10,11 +11,12 @@ using Records = Catalog::Records;
 
 const Records kAcknowledged = {{"table", "acknowledged"}};
 
+// One that was recorded as out must also have been let back in.
 void await_verified_keeper(TestCluster& cluster, NodeId node, uint64_t epoch) {
   await("a keeper to catch up", [&] {
     keeper::Answer answer;
     answer.ParseFromString(cluster.node(node).serve_peer(""));
-    return answer.verified() && answer.stamp().epoch() == epoch;
+    return has_caught_up(node, answer) && answer.stamp().epoch() == epoch;
   });
 }
 
@@ -32,7 +34,7 @@ void lose_one_of_two_copies(TestCluster& cluster, const std::function<void(const
   cluster.await_etcd();
   term.reset();
   term = cluster.elect(2);
-  await_verified_keeper(cluster, 0, term->epoch());
+  for (const NodeId node : {0, 2}) await_verified_keeper(cluster, node, term->epoch());
   term.reset();
   cluster.stop_etcd(1);
   cluster.stop_node(1);
