@@ -10,12 +10,14 @@
 #include "net/accepted_connection.h"
 #include "net/dialed_connection.h"
 #include "net/relays.h"
+#include "net/spare_lane.h"
 
 namespace prefixsort {
 namespace {
 
 constexpr auto kTick = std::chrono::milliseconds(200);
 constexpr const char* kShuttingDown = "this process is shutting down";
+constexpr int64_t kOverdueMs = 700;  // for an answer in the spare lane
 
 }  // namespace
 
@@ -39,7 +41,15 @@ struct Network::State {
     Callback done;
   };
 
+  struct Spare {
+    std::optional<int64_t> usual_since_ms;  // calls have gone unanswered in the control lane
+    std::optional<int64_t> own_since_ms;    // and on the spare connection
+    bool has_answered = false;              // that connection
+  };
+
   void call(NodeId peer, std::string request, CallOptions options, Callback done);
+  void call_with_spare(NodeId peer, std::string request, CallOptions options, Callback done);
+  void renew_spare(NodeId peer, int64_t now_ms);
   std::shared_ptr<DialedConnection> connection_to(NodeId peer, Lane lane);
   std::vector<std::shared_ptr<DialedConnection>> connections_to(NodeId peer);
   bool make_room(Lane lane);
@@ -61,6 +71,7 @@ struct Network::State {
   boost::asio::steady_timer ticker{*context.io};
   std::map<Lane, std::map<NodeId, std::shared_ptr<DialedConnection>>> dialed;  // the latest, perhaps closed
   std::map<Lane, std::deque<Call>> waiting;  // for room for their connections
+  std::map<NodeId, Spare> spares;
   const std::shared_ptr<DialedConnection> to_self =
       std::make_shared<DialedConnection>(context, context.options.self.node, Charge());
   Relays relays{context.options,
@@ -82,6 +93,43 @@ void Network::State::call(NodeId peer, std::string request, CallOptions options,
   if (connection_to(peer, options.lane)) return send(std::move(call));
   waiting[options.lane].push_back(std::move(call));
   send_waiting(options.lane);
+}
+
+void Network::State::call_with_spare(NodeId peer, std::string request, CallOptions options, Callback done) {
+  const int64_t now_ms = steady_ms();
+  const auto first = [waiter = std::make_shared<Callback>(std::move(done))](Reply reply) {
+    if (*waiter) std::exchange(*waiter, nullptr)(std::move(reply));
+  };
+  Spare& spare = spares[peer];
+  spare.usual_since_ms = spare.usual_since_ms.value_or(now_ms);
+  if (now_ms - *spare.usual_since_ms > kOverdueMs) {
+    renew_spare(peer, now_ms);
+    call(peer, request, options, [&spare, first](Reply reply) {
+      if (reply.error) return;
+      spare.own_since_ms.reset();
+      spare.has_answered = true;
+      first(std::move(reply));
+    });
+  }
+  options.lane = Lane::kControl;
+  relays.call(peer, std::move(request), options, [&spare, first](Reply reply) {
+    if (!reply.error) spare.usual_since_ms.reset();
+    first(std::move(reply));
+  });
+}
+
+// A paused peer is left its handshake, or new connections would pile up there.
+void Network::State::renew_spare(NodeId peer, int64_t now_ms) {
+  Spare& spare = spares[peer];
+  const auto connection = connection_to(peer, kSpareLane);
+  if (connection && now_ms - spare.own_since_ms.value_or(now_ms) > kOverdueMs &&
+      (spare.has_answered || !connection->connected() || connection->is_silent(now_ms)))
+    connection->close("its answers are overdue");
+  if (!connection || connection->closed()) {
+    spare.own_since_ms.reset();
+    spare.has_answered = false;
+  }
+  spare.own_since_ms = spare.own_since_ms.value_or(now_ms);
 }
 
 std::shared_ptr<DialedConnection> Network::State::connection_to(NodeId peer, Lane lane) {
@@ -261,6 +309,8 @@ void Network::serve(Handler handler) {
 void Network::call(NodeId peer, std::string request, CallOptions options, Callback done) {
   state_->post(
       [state = state_.get(), peer, request = std::move(request), options, done = std::move(done)]() mutable {
+        if (options.lane == kSpareLane)
+          return state->call_with_spare(peer, std::move(request), options, std::move(done));
         state->relays.call(peer, std::move(request), options, std::move(done));
       });
 }

@@ -6,6 +6,7 @@
 #include "exchange/training.h"
 #include "load/load_local.h"
 #include "load/load_watch.h"
+#include "net/spare_lane.h"
 #include "node/base_keys.h"
 #include "node/compactor.h"
 #include "node/file_service.h"
@@ -71,12 +72,13 @@ Node::Node(const ClusterFile& cluster, NodeId id)
                 .call_peer =
                     [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
                       constexpr int64_t kTimeoutMs = 10'000;
+                      const Lane lane = Catalog::is_poll(body) ? kSpareLane : Lane::kControl;
                       pb::Request request;
                       request.set_catalog(std::move(body));
                       // Behind a range's keys, an answer can take longer than the leader waits for its
                       // keepers.
-                      context_.network.call(peer, request.SerializeAsString(),
-                                            {charge, kTimeoutMs, Lane::kControl}, std::move(done));
+                      context_.network.call(peer, request.SerializeAsString(), {charge, kTimeoutMs, lane},
+                                            std::move(done));
                     }}) {
   context_.network.serve([this](const Call& call) { receive(call); });
 }
