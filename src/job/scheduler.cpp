@@ -456,6 +456,9 @@ void Scheduler::settle(const Work& work, const Outcome& outcome) {
   }
   if (!outcome.error) {
     job_.picker.note_success(work.node);
+  } else if (work.is_attempt && outcome.error->fault() == Fault::kStale &&
+             epoch_of(work.attempt) != job_.epoch) {
+    job_.disturbed = true;  // its plan went with the last leader, which is no fault of the node or the range
   } else if (!work.called_off) {
     // A recovery file cannot resume, so each failure is followed by a longer rest.
     if (work.protects && job_.world.up(outcome.culprit))

@@ -37,4 +37,5 @@ def show(control):
     if status["state"] == "committed":
         c.require_table("t", as_lines(sorted(keys)))
     seen = f"{status['state']} after {took + 6:.0f} s, at {status['done']} of {status['total']} bytes"
-    return took > 45, f"with the leader paused, the job is {seen}, waiting for {status['waiting_for']!r}"
+    is_bad = took > 45 or status["state"] != "committed"
+    return is_bad, f"with the leader paused, the job is {seen}, waiting for {status['waiting_for']!r}"
