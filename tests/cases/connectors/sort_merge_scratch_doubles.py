@@ -20,7 +20,7 @@ def show(control):
     for name in names:
         text = b"".join(sorted(base64.encodebytes(dice.randbytes(57 * 130_000)).splitlines(True)))
         size += len(text)
-        packer = ["zstd", "-q", "-1", f"--zstd=wlog={16 if control else 23}", "-o", folder / name]
+        packer = ["zstd", "-q", "-1", f"--zstd=wlog={16 if control else 23}", "-o", str(folder / name)]
         subprocess.run(packer, input=text, check=True)
     (folder / "scratch").mkdir()
     script = (
