@@ -11,3 +11,5 @@ Found by a tester (a model).
 **Test.** The case `short-pause-fails-stored-load`.
 
 **Cost.** If both holders are gone for good, a load fails only after `--patience`.
+
+A second tester found it too; its case is `load-fails-on-short-pause`.

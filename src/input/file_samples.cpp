@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 #include "format/fixed_record.h"
 #include "input/file_status.h"
 
@@ -32,6 +33,7 @@ Reach reach_of(const ListedFile& file) {
   constexpr std::array<uint32_t, 8> kLocal = {
       EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
       OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     SQUASHFS_MAGIC,    kZfs};
+  const DiskCall call(Storage::kInput);
   struct statfs system{};
   if (::statfs(file.path.c_str(), &system) != 0) return Reach::kUnknown;
   const auto type = static_cast<uint32_t>(system.f_type);
@@ -44,6 +46,7 @@ uint64_t hash_with_state(uint64_t name, const ListedFile& file) {
 }
 
 uint64_t hash_by_path(const ListedFile& file) {
+  const DiskCall call(Storage::kInput);
   std::error_code gone;  // whoever reads it will name the cause
   return hash_with_state(checksum(std::filesystem::canonical(file.path, gone).native()), file);
 }
@@ -55,6 +58,7 @@ uint64_t with_first_bytes(uint64_t hash, const Listing& files, const ListedFile&
 }
 
 bool is_link(const ListedFile& file) {
+  const DiskCall call(Storage::kInput);
   struct stat status{};
   return ::lstat(file.path.c_str(), &status) == 0 && (S_ISLNK(status.st_mode) || status.st_nlink > 1);
 }

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/clock.h"
+#include "base/disk_call.h"
 #include "input/file_status.h"
 
 namespace prefixsort {
@@ -58,6 +59,7 @@ bool is_mapped_for_writing(const struct stat& status) {
 }  // namespace
 
 MappedWrites find_mapped_writes(int descriptor) {
+  const DiskCall call(Storage::kInput);
   struct statfs system{};
   if (::fstatfs(descriptor, &system) != 0 ||
       (system.f_type != TMPFS_MAGIC && system.f_type != NFS_SUPER_MAGIC))

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 
 namespace prefixsort {
 
@@ -15,6 +16,7 @@ TmpfsContents read_tmpfs_contents(const Listing& all, const std::function<void()
   std::map<uint64_t, bool> is_tmpfs;  // by device
   TmpfsContents contents{all.select([&](const ListedFile& file) {
     const auto [device, is_new] = is_tmpfs.try_emplace(file.device);
+    const DiskCall call(Storage::kInput);
     if (struct statfs system{}; is_new && ::statfs(file.path.c_str(), &system) == 0)
       device->second = system.f_type == TMPFS_MAGIC;
     return device->second;
