@@ -6,4 +6,10 @@ Found by a tester (a model).
 
 **Cause.** Deltas travel as parcels, and only files that came as they are stored were read back. Recovery files, rebuilt segments and files that got their name back were not read back either.
 
-**Test.** The case `sent-delta-not-read-back`.
+**The fix.** All four are synced and read back before they count. The sender of a mirror's copy no longer counts as checked, since it may have read its cache: the spread copy stays until it has read its disk.
+
+**Tests.** The case `sent-delta-not-read-back`, which counts reads, and one in `replica_repairer_test.cpp` for the sender. No test counts the reads of recovery files, rebuilt segments or renamed files.
+
+**Cost.** Each such file is read once more, and recovery files and deltas before the commit. After a first night's mirror, its senders read their segments once more before the runs go. It was not timed.
+
+**Gap.** The copy that a range's owner makes for itself still counts at commit without being read back.

@@ -66,6 +66,7 @@ void store_parcel(NodeContext& node, const KeyFile& parcel, const pb::SealFile& 
   const Packing packing = packing_of(node, name.job(), request.parcel());
   unpack_parcel(parcel, earlier ? *earlier : parcel, {node.buffers, packing.model.get(), packing.fold_cdx},
                 File::create(recovery.path()));
+  check_written(File::open(recovery.path()), name.kind());
   node.store.publish(recovery.path(), name);
 }
 
@@ -100,6 +101,7 @@ pb::Receipt rebuild_segment(NodeContext& node, Charge charge, const pb::Rebuild&
   rebuild_range(recovery_files, channel, node.buffers, writer);
   writer.finish(original);
   const pb::FileName name = file_name(job, pb::KIND_SEGMENT, command.attempt());
+  check_written(File::open(segment.path()), name.kind());
   node.store.publish(segment.path(), name);
   return node.receipt(name);
 }

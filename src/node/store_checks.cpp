@@ -203,7 +203,9 @@ void Store::restore_name(const pb::FileName& found_as, const pb::FileName& name,
   std::filesystem::copy_file(path, draft.path(), error);
   if (error) fail(Fault::kDisk, "cannot copy {}: {}", path.string(), error.message());
   std::vector<File> files;
-  files.push_back(File::open(draft.path()));
+  const File& copy = files.emplace_back(File::open(draft.path()));
+  copy.sync();
+  copy.drop_cache();
   if (digest_of(check_content(std::move(files), name).info) != digest) fail_on_other_keys(path);
   publish(draft.path(), name);
   log("file_taken_back", "{} is {}, and passes its checks", path.string(), path_of(name).string());
