@@ -6,4 +6,10 @@ Found by a tester (a model).
 
 **Cause.** `ReplicaRepairer::disk_error` called a running copy hopeless if its range had been refused three times. That stayed so until some copy ended, and it became so only when every range had had three turns.
 
-**Tests.** The cases `freed-disks-still-called-full` and `night-without-room-fails-late`.
+**The fix.** A copy is also hopeless if its target has refused three, whatever their ranges. And no copy is hopeless once it has run for twice as long as the slowest refused one, plus 3 s.
+
+**Tests.** The cases `night-without-room-fails-late` (it now fails the merge after 31 s) and `freed-disks-still-called-full`. The second depends on timing, and held in one run without the fix, so `replica_repairer_test.cpp` has a test that always fails without it.
+
+**Cost.** None in format or protocol.
+
+**Gap.** The leader does not see a copy's bytes. If a refusal itself took over about 10 s (for a job) or 17 s (for a drain or a wait), the old error can still end a command just after space is freed. Nothing is lost, and the copies go on.

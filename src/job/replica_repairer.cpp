@@ -18,11 +18,7 @@ size_t count_sources(const JobFiles::Attempt& attempt) {
 }  // namespace
 
 ReplicaRepairer::ReplicaRepairer(StoredVersion subject, const World& world, JobFiles& files)
-    : subject_(std::move(subject)),
-      world_(world),
-      files_(files),
-      judge_(std::in_place, world, files, true),
-      in_work_(items()) {
+    : subject_(std::move(subject)), world_(world), files_(files), judge_(std::in_place, world, files, true) {
   subject_.files[subject_.record.id()] = &files;
   subject_.add_up();
 }
@@ -65,7 +61,7 @@ bool ReplicaRepairer::needs_work(const Assessment& state) const {
 
 void ReplicaRepairer::enqueue(size_t item) {
   const Assessment state = assess(item);
-  if (in_work_[item] || !needs_work(state)) return;
+  if (running_.contains(item) || !needs_work(state)) return;
   std::deque<size_t>& queue = queues_[state.node];
   // A range without a segment needs every origin, so rebuilds go first, in key order. Then comes what has
   // only one copy.
@@ -169,7 +165,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   load_.clear();
   incoming_.clear();
   detoured_.clear();
-  refusals_.clear();
+  refusals_ = {};
   if (files_.sources.empty()) judge_.emplace(world_, files_, true);
   return {};
 }
@@ -183,7 +179,7 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
     for (; !queue.empty() && load_[node] < kTasksPerNode && picker_->rested(node); queue.pop_front()) {
       const size_t item = queue.front();
       const Assessment state = assess(item);
-      if (in_work_[item] || !needs_work(state)) continue;
+      if (running_.contains(item) || !needs_work(state)) continue;
       std::optional<NodeCommand> command = remedy(item, state);
       if (!command) break;
       start(item, state.safety, node, commands.emplace_back(std::move(*command)));
@@ -197,27 +193,27 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
 void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeCommand& command) {
   ++load_[queue];
   ++incoming_[command.target];
-  in_work_[item] = true;
-  // Both ends of a mirror's copy read all of it.
+  running_[item] = {command.target == kNoNode ? command.node : command.target, world_.now_ms};
+  // The target of a mirror's copy reads it back from its disk. The sender may have read only its cache.
   const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
   command.settled = [this, item, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
+    const Running ended = running_.extract(item).mapped();
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
-    if (!outcome.error) refusals_.clear();
+    if (!outcome.error) refusals_ = {};
     if (outcome.error && outcome.error->fault() == Fault::kDisk) {
-      ++refusals_[item];
-      last_refusal_ = outcome.error->what();
+      ++refusals_.of_item[item];
+      ++refusals_.by_writer[ended.writer];
+      refusals_.slowest_ms = std::max(refusals_.slowest_ms, world_.now_ms - ended.began_ms);
+      refusals_.last = outcome.error->what();
     }
     --incoming_[target];
-    in_work_[item] = false;
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
     if (!outcome.error) picker_->note_success(node);
-    for (const NodeId end : {node, target}) {
-      if (checks && !outcome.error) checks_.note_sound(end, subject_.file(item), began);
-    }
+    if (checks && !outcome.error) checks_.note_sound(target, subject_.file(item), began);
     to_visit_.insert(queue);
     enqueue(item);
   };
@@ -225,10 +221,16 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
 
 std::string ReplicaRepairer::disk_error() const {
   constexpr unsigned kHopelessRefusals = 3;
-  const auto hopeless_work = std::ranges::count_if(refusals_, [&](const auto& entry) {
-    return in_work_[entry.first] && entry.second >= kHopelessRefusals;
-  });
-  return refusals_.empty() || hopeless_work < std::ssize(work_) ? "" : last_refusal_;
+  constexpr int64_t kSlackMs = 3000;
+  const auto is_hopeless = [](const auto& counts, auto key) {
+    return counts.contains(key) && counts.at(key) >= kHopelessRefusals;
+  };
+  for (const auto& [item, work] : running_) {
+    if (!is_hopeless(refusals_.of_item, item) && !is_hopeless(refusals_.by_writer, work.writer)) return "";
+    // Work that far outlasts all that was refused has found room.
+    if (world_.now_ms - work.began_ms > (2 * refusals_.slowest_ms) + kSlackMs) return "";
+  }
+  return refusals_.last;
 }
 
 bool ReplicaRepairer::are_checked(const pb::FileName& name, const std::vector<NodeId>& holders) {

@@ -75,11 +75,20 @@ class ReplicaRepairer {
   std::map<NodeId, unsigned> load_;
   std::map<NodeId, int> incoming_;  // tasks that send to each node
   std::multiset<Safety> work_;      // that of each item in work, when it began
-  std::vector<bool> in_work_;
   // Items whose usual remedy met a full or failing disk. Their next writes nothing on the node that had it.
   std::set<size_t> detoured_;
-  std::map<size_t, unsigned> refusals_;  // by disks, of each item since any work last succeeded
-  std::string last_refusal_;
+  struct Running {
+    NodeId writer;
+    int64_t began_ms;
+  };
+  std::map<size_t, Running> running_;  // by item
+  // By full or failing disks, since any work last succeeded.
+  struct Refusals {
+    std::map<size_t, unsigned> of_item;
+    std::map<NodeId, unsigned> by_writer;
+    int64_t slowest_ms = 0;
+    std::string last;
+  } refusals_;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;

@@ -117,6 +117,37 @@ TEST_F(ReplicaRepairerTest, ARangeIsRebuiltElsewhereIfItsRecoveryFileIsOnAFullDi
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
+TEST_F(ReplicaRepairerTest, ACopyThatOutlastsTheRefusedOnesEndsTheDiskError) {
+  for (int refused = 0; refused < 30;) {
+    world_.now_ms += 100;
+    for (const NodeCommand& command : repairer_->advance(ReplicaRepairer::RepairLevel::kWhole)) {
+      command.settled({.error = Error(Fault::kDisk, "no room"), .culprit = command.target});
+      ++refused;
+    }
+  }
+  world_.now_ms += 10'000;
+  ASSERT_EQ(repairer_->advance(ReplicaRepairer::RepairLevel::kWhole).size(), 1);
+  EXPECT_EQ(repairer_->disk_error(), "no room");
+  world_.now_ms += 10'000;
+  EXPECT_EQ(repairer_->disk_error(), "");
+}
+
+TEST_F(ReplicaRepairerTest, TheSpreadCopyStaysUntilTheMirrorsSenderHasReadItsDisk) {
+  const auto advance = [&] { return repairer_->advance(ReplicaRepairer::RepairLevel::kWhole); };
+  for (const NodeCommand& copy : advance()) {
+    ASSERT_TRUE(obey(copy));
+    copy.settled({});
+  }
+  ASSERT_TRUE(repairer_->mirrored());
+  EXPECT_TRUE(repairer_->take_garbage().empty());
+  const std::vector<NodeCommand> checks = advance();
+  ASSERT_EQ(checks.size(), 1);
+  EXPECT_EQ(checks[0].node, kOwner);
+  checks[0].settled({});
+  advance();
+  EXPECT_FALSE(repairer_->take_garbage().empty());
+}
+
 TEST_F(ReplicaRepairerTest, ADrainedNodeSendsTheCopyThatItsPartnerCannot) {
   index_.add(4, segment_);
   for (NodeId node = 0; node < kNodes; ++node) index_.remove(node, run_of(node).name());
