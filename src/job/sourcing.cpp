@@ -1,6 +1,7 @@
 #include "job/sourcing.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "job/sifting.h"
 #include "job/sizing.h"
@@ -11,6 +12,23 @@ namespace {
 
 // The bound on sorting bytes has room for this many sorts a node. The budget pays for more.
 constexpr uint64_t kFreeGenerations = 3;
+
+// The node that listed the shared input, until a sort on another machine has found the same files. Its mount
+// may be absent or stale, so its word alone commits nothing.
+std::optional<NodeId> unconfirmed_lister(const JobSetting& job) {
+  if (job.record.spec().input_kind() != pb::INPUT_SHARED || job.input.listings().empty()) return std::nullopt;
+  const NodeId lister = job.input.listings(0).node();
+  const auto confirms = [&](NodeId node) { return job.world.machine(node) != job.world.machine(lister); };
+  if (std::ranges::any_of(job.sort_ms | std::views::keys, confirms) ||
+      std::ranges::any_of(job.files.sources | std::views::keys, confirms, origin_of))
+    return std::nullopt;
+  return lister;
+}
+
+std::string describe_unconfirmed(const JobSetting& job, NodeId lister) {
+  return fmt::format("no second machine has seen the files that {} lists for {}; check the nodes' mounts",
+                     job.world.nodes.at(lister).name, job.record.spec().input());
+}
 
 }  // namespace
 
@@ -142,6 +160,13 @@ void Sourcing::assign(std::vector<bool> covered) {
       anyone.push_back(node);
     }
   }
+  // The lister's machine gets only its part of the first round, so that work is left to confirm it by.
+  const std::optional<NodeId> lister = unconfirmed_lister(job_);
+  const auto is_with_lister = [&](NodeId node) {
+    return lister && job_.world.machine(node) == job_.world.machine(*lister);
+  };
+  if (open.size() < covered.size() || std::ranges::all_of(anyone, is_with_lister))
+    std::erase_if(anyone, is_with_lister);
   if (!anyone.empty()) hung.clear();
   std::map<NodeId, Ids> shares;
   std::vector<uint64_t> load(job_.nodes());
@@ -160,7 +185,8 @@ void Sourcing::assign(std::vector<bool> covered) {
     load[reader] += splits_.weight(open[at]);
     shares[reader].push_back(open[at]);
   }
-  if (!unreadable.empty()) job_.blocked = splits_.describe(unreadable);
+  if (!unreadable.empty())
+    job_.blocked = lister ? describe_unconfirmed(job_, *lister) : splits_.describe(unreadable);
   if (!hung.empty()) job_.blocked = job_.describe_hangs(hung);
 
   // Sorts take turns on each node, so a job that waits may do what it can. The last ones need a place.
@@ -225,6 +251,7 @@ Ids Sourcing::late_sorts() const {
 // Others race the late sorts, if they can read their splits.
 void Sourcing::mark_overdue() {
   if (splits_.local() || (job_.crashed.empty() && generation_ >= kFreeGenerations)) return;
+  if (unconfirmed_lister(job_)) return;  // its machine may not take over
   // One race at a time: if the racers are as slow, the input is to blame.
   if (std::ranges::any_of(sorts_, [](const auto& entry) { return entry.second.overdue; })) return;
   for (const uint64_t source : late_sorts()) {
@@ -286,7 +313,10 @@ void Sourcing::advance(bool wanted) {
   Cover best = newest.splits == splits_.count() ? newest : cover(false);
   splits_sorted_ = std::max(newest.splits, best.splits);
   if (best.splits == splits_.count()) {
-    if (!join_sources(best.sources)) adopt(std::move(best.sources));
+    if (const std::optional<NodeId> lister = unconfirmed_lister(job_))
+      job_.blocked = describe_unconfirmed(job_, *lister);
+    else if (!join_sources(best.sources))
+      adopt(std::move(best.sources));
     return;
   }
   can_replace_ = true;
