@@ -115,6 +115,8 @@ Each entry records a decision: the problem, the options that were measured, and 
 
 One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes-cost.md) has their times.
 
+- [One disk of an abandoned history undid a restored cluster](bug-abandoned-history-undoes-restored-cluster.md)
+- [Waits for a job whose clients had gone made a node refuse reads](bug-abandoned-waits-refuse-lookups.md)
 - [Another catalogue overwrites the real one](bug-another-catalogue-overwrites-the-real-one.md)
 - [A new file fails a `--local` job on common files](bug-arrival-fails-local-job-on-common-files.md)
 - [A folder that is renamed into place fails a running job](bug-arriving-folder-fails-a-job.md)
@@ -125,10 +127,13 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
+- [A cut of the client fails an upload after 30 s](bug-client-cut-fails-upload.md)
 - [A step of the clock named every node as crashed, and so did starting late](bug-clock-step-names-every-node-crashed.md)
 - [One folder of a cluster that was made from a backup replaced the original's catalogue](bug-clone-folder-overwrites-catalogue.md)
 - [With standard input closed, `sort -o` emptied its file](bug-closed-input-empties-output.md)
+- [`collapse` gave equal lines once although they lacked its field](bug-collapse-drops-copies-without-field.md)
 - [`collapse` on long lines was in no budget](bug-collapse-takes-memory.md)
+- [A filter on the whole line gave nothing if it had a colon](bug-colon-in-line-filter-is-ignored.md)
 - [Any cluster command rewrote relative paths](bug-commands-rewrite-relative-paths.md)
 - [Connections outlived their token, and a replayed hello was charged to a job](bug-connections-outlive-secrets.md)
 - [Avro files and `ar` archives commit as keys](bug-containers-commit-as-keys.md)
@@ -136,22 +141,27 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A folder that was copied over another kept that one's tokens, or turned back into it](bug-copied-folder-keeps-old-record.md)
 - [Both copies of a range stayed in one rack](bug-copies-stayed-in-one-rack.md)
 - [A copy of a job's folder makes a node delete the real files](bug-copy-of-a-folder-deletes-the-files.md)
+- [`cluster up` on a copy expelled the running cluster's etcd members](bug-copy-of-local-cluster-expels-etcd.md)
 - [A removal list with CR line ends passes if a key has a control byte](bug-cr-list-with-control-byte-accepted.md)
 - [A removal list with CR line ends is accepted, and removes nothing](bug-cr-removal-list-removes-nothing.md)
-- [A cut of 27 s fails `load --local`](bug-cut-fails-local-load.md)
+- [A cut of 27 s failed `load --local`](bug-cut-fails-local-load.md)
 - [Damage that is found during a job is neither shown nor repaired](bug-damage-unseen-during-a-job.md)
 - [An etcd member with a zeroed log or a short database never rejoins](bug-damaged-etcd-never-rejoins.md)
 - [One flipped bit in a host's record damaged every host's key](bug-damaged-record-spreads.md)
 - [Bytes that are damaged on their way from or to S3 become keys](bug-damaged-s3-bytes-become-keys.md)
 - [One damaged S3 listing commits a table without an object](bug-damaged-s3-listing-commits-short.md)
 - [Files on a dead or unmounted disk count as copies for ever](bug-dead-disk-counts-as-a-copy.md)
-- [One dead node costs a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
-- [One long-dead machine slows every election](bug-dead-node-slows-every-election.md)
+- [One dead node cost a small job all of `--patience`](bug-dead-node-costs-all-patience.md)
+- [One long-dead machine slowed every election](bug-dead-node-slows-every-election.md)
 - [A deposed leader went on serving old versions and taken-down keys](bug-deposed-leader-serves-stale-reads.md)
+- [Whether disks had room was judged by each range's past refusals](bug-disks-called-full-by-past-refusals.md)
 - [`dns:` records of Java indexers, and some hosts, were not found](bug-dns-and-unicode-hosts-not-found.md)
+- [`drain` and `replace` advised each other for a dead etcd member](bug-drain-and-replace-advise-each-other.md)
+- [A drain failed over an etcd member that had been given up](bug-drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
 - [Each read held two copies of a takedown](bug-each-read-copies-the-takedown.md)
 - [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
+- [The certificate did not name a host whose address was edited](bug-edited-address-lacks-certificate.md)
 - [An empty guard was left out](bug-empty-guard-is-dropped.md)
 - [An empty value took the next option](bug-empty-value-takes-next-option.md)
 - [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
@@ -160,24 +170,29 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A half-published S3 export cannot be finished under another leader](bug-export-is-stuck-under-another-leader.md)
 - [An export lands on the disk of a node that lacks the mount](bug-export-lands-on-one-nodes-disk.md)
 - [`export --parts` gives unequal and empty files under a takedown](bug-export-parts-are-uneven-under-a-takedown.md)
+- [An export held a takedown once for each part](bug-exports-copy-takedown-per-part.md)
 - [Two exports mix if the server ignores `If-None-Match`](bug-exports-mix-if-condition-is-ignored.md)
 - [The alert for a failed job stayed at 0](bug-failed-job-missing-from-metrics.md)
+- [A failed job's report did not fit `openapi.yaml`](bug-failed-report-breaks-openapi.md)
 - [`rollback` and `DELETE` ignored their body](bug-fields-in-body-are-ignored.md)
 - [A stored file is trusted by its name](bug-file-is-trusted-by-its-name.md)
 - [A file that was missing at a node's start is not taken back](bug-file-put-back-is-not-used.md)
 - [A reader's filter ran for good, or took ten times `--memory`](bug-filter-never-ends.md)
 - [`cluster sync` erased the first edit of a copy without a word](bug-first-edit-erased-by-sync.md)
+- [A recent job's report can lose a few KB when the leader goes](bug-fresh-report-shrinks-after-leader-change.md)
 - [Full disks stop etcd, and with it `rm` and reads](bug-full-disks-stop-etcd.md)
 - [A full leader with long keys passes `--memory`](bug-full-leader-passes-memory.md)
 - [Disks that were given up, and one snapshot, undo a commit](bug-given-up-disks-outvote-a-commit.md)
 - [A host that was given up came back and undid `cluster recover`](bug-given-up-host-undoes-recover.md)
+- [A cluster that had grown stopped with the loss of one rack](bug-grown-cluster-stops-with-one-rack.md)
 - [gzip that is cut after a member that ends a line commits short](bug-gzip-cut-after-whole-line.md)
 - [gzip that is cut between members commits half a key](bug-gzip-cut-between-members.md)
 - [Requests with no token took any amount of memory](bug-heads-take-any-memory.md)
 - [The highest revision of the cluster file won, whatever it was made from](bug-highest-revision-undoes-changes.md)
 - [HTTP/1.0 was refused from 32 KiB on](bug-http-1-0-refused-early.md)
-- [One hung disk of three holds a job](bug-hung-disk-of-three-holds-job.md)
-- [Work on a node whose disk or mount hangs has no time limit](bug-hung-disk-stalls-work.md)
+- [Look-ups hang on a node whose disk hangs](bug-hung-disk-hangs-lookups.md)
+- [One hung disk of three held a job](bug-hung-disk-of-three-holds-job.md)
+- [Work on a node whose disk or mount hung had no time limit](bug-hung-disk-stalls-work.md)
 - [After the disk of etcd's leader hung, no new leader kept office for up to 21 s](bug-hung-etcd-disk-delays-hand-over.md)
 - [An identical retry was refused](bug-identical-retry-refused.md)
 - [`If-Match` overwrote a table that had another ETag](bug-if-match-passes-to-another-table.md)
@@ -189,69 +204,98 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A last copy on a full or read-only disk was never copied off it](bug-last-copy-stayed-on-a-full-disk.md)
 - [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
 - [A node that joined a job late, and crashed, is not named](bug-late-node-crash-not-named.md)
+- [A late node reads common files again if they have changed](bug-late-node-doubles-changed-file.md)
 - [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
+- [Losing the leader soon after a cut had healed stopped three machines](bug-leader-lost-after-healed-cut.md)
+- [Nodes went on asking a lost leader for the plan](bug-leader-lost-as-plan-spreads.md)
 - [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
 - [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)
+- [Lifted takedowns filled the leader's memory](bug-lifted-takedowns-fill-leader.md)
+- [Lists of chunks can pass the byte bound](bug-lists-of-chunks-can-pass-the-bound.md)
 - [A live node behind a restarted proxy was called crashed](bug-live-node-called-crashed.md)
 - [`load --local` took its nodes from the client's stale file](bug-load-takes-nodes-from-stale-file.md)
+- [`--local` doubles a folder that one node has on disk and another through FUSE](bug-local-doubles-beside-file-server.md)
 - [`--local` on a shared FUSE mount reads each file on every node](bug-local-doubles-on-fuse-mount.md)
 - [A file that two nodes share among many of their own is read twice](bug-local-doubles-one-shared-file.md)
+- [`--local` on pooled disks reads only one node's file](bug-local-pooled-disks-lose-a-file.md)
+- [`--local` refuses different files on separate FUSE stores](bug-local-refuses-alike-fuse-files.md)
 - [In a one-machine cluster, a stale edit undid a change](bug-local-stale-edit-undoes-change.md)
 - [A list of paths with CR line ends is refused above 1 MiB](bug-long-cr-list-is-refused.md)
+- [A failed download with long headers committed as keys](bug-long-http-headers-commit-as-keys.md)
 - [A look-up's answer passed through the disk unchecked](bug-lookup-spool-unchecked.md)
 - [A look-up's turn was held while waiting or scanning](bug-lookup-turn-held-while-waiting.md)
 - [`ls` and the alerts hid the loss of a kept version](bug-loss-of-a-kept-version-was-hidden.md)
 - [A lost cache fails a night that has an older new file](bug-lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](bug-lost-cache-fails-a-night.md)
+- [Readers that lose their link hold up look-ups](bug-lost-readers-hold-reply-room.md)
 - [Writes through a mapping commit as a blend](bug-mapped-writes-commit-as-a-blend.md)
 - [With no fault, a merge failed every time: "the bound cannot pay"](bug-merge-cannot-pay-with-no-fault.md)
 - [A mirror that does not fit never ends](bug-mirror-without-room-never-ends.md)
 - [A mixed load takes nodes past `--memory`](bug-mixed-load-passes-memory.md)
+- [A mount that hangs between two reads is never noticed](bug-mount-hangs-between-reads.md)
 - [A cluster whose addresses were edited has no leader, and names no cause](bug-moved-cluster-names-no-cause.md)
+- [A cluster that was moved with its disks could not change its keepers](bug-moved-disks-freeze-keepers.md)
+- [Nodes went on calling a moved node at its old address](bug-moved-node-still-called-at-old-address.md)
 - [Files that 0.4.0 set aside are never taken back](bug-nameless-files-are-never-taken-back.md)
+- [A revisit a few lines after its original stayed unresolved](bug-near-revisit-is-not-resolved.md)
 - [A new catalogue takes the old founding](bug-new-catalogue-takes-the-old-founding.md)
+- [A node that could not dial out held a `--local` night beyond its patience](bug-node-that-cannot-dial-out-holds-night.md)
+- [A node with very many files stays down in silence](bug-node-with-many-files-stays-down.md)
 - [Two `cluster add`s from a stale copy undid a change](bug-offline-adds-undo-change.md)
 - [A committed job was later called cancelled](bug-old-commit-called-cancelled.md)
 - [An old etcd member stops the cluster for a minute](bug-old-etcd-member-stops-the-cluster-for-a-minute.md)
 - [Old releases destroy newer tables](bug-old-releases-destroy-newer-tables.md)
 - [An old request id became free again](bug-old-request-id-is-free-again.md)
 - [One file under two paths, or on two nodes, is read twice](bug-one-file-is-read-twice.md)
+- [One full disk failed a merge into a spread table](bug-one-full-disk-fails-merge.md)
 - [One odd line fails a whole filtered CDX query](bug-one-odd-line-fails-filter.md)
 - [Numbers with a leading zero were octal](bug-padded-numbers-are-octal.md)
+- [cdx_toolkit ended early, with no error](bug-paging-ends-silently.md)
 - [A pause of two other nodes fails the drain of a healthy one](bug-pause-of-others-fails-drain.md)
+- [A paused holder of a `--remove` list stalled the job](bug-paused-holder-stalls-removal-list.md)
 - [A paused publisher spoils a later export](bug-paused-publisher-spoils-a-later-export.md)
 - [`per_node` had no input after a late change of leader](bug-per-node-input-zero-after-leader-change.md)
 - [Two files with one inode number are taken for one](bug-pooled-disks-lose-a-file.md)
-- [A machine that loses power costs a small job all of `--patience`](bug-power-loss-costs-all-patience.md)
+- [A machine that lost power cost a small job all of `--patience`](bug-power-loss-costs-all-patience.md)
 - [A run that was put back did not restore its range](bug-put-back-run-was-not-used.md)
 - [pywb was given another capture than it asked for](bug-pywb-gets-another-capture.md)
+- [pywb found no captures of an IPv6 address](bug-pywb-misses-ipv6-host.md)
 - [`job status` does not say why a fourth job waits](bug-queued-job-names-no-cause.md)
 - [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
 - [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
+- [`secrets/installed` could be open to others](bug-readable-record-holds-the-token.md)
 - [300 readers take a node of 64 MiB to over 200](bug-readers-pass-memory.md)
 - [Reads starved behind the leader's scans](bug-reads-starved-behind-the-leaders-scans.md)
 - [A rebuild held its range's bounds once for each origin](bug-rebuild-copies-bounds-per-origin.md)
 - [A new host at a dead one's address could never be a keeper](bug-rebuilt-host-never-keeper.md)
 - [`cluster recover` cannot rescue a minority of the keepers](bug-recover-cannot-rescue-a-minority.md)
-- [`recover` does not say that a keeper was restored](bug-recover-hides-a-restored-keeper.md)
+- [`recover` lost a commit beside a restored keeper](bug-recover-hides-a-restored-keeper.md)
 - [Cluster commands exited 0 when every node refused them](bug-refused-commands-exit-0.md)
 - [A second `load` commits on damaged chunks that it never read](bug-reload-commits-unread-damage.md)
+- [Loading a dataset again waits for a crawling disk](bug-reload-waits-for-crawling-disk.md)
 - [A merge with removals beside another table's night stopped the cluster](bug-removal-list-deadlocks-serving.md)
+- [Renewing the credentials file in place failed a job](bug-renewed-credentials-fail-job.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](bug-repeated-bytes-miss-restarts.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](bug-repeated-drain-exits-0.md)
+- [`cluster replace` made a dead node a keeper](bug-replace-picks-dead-sibling.md)
 - [`sort -o` opened a file with an ACL to its group](bug-replaced-file-opens-to-its-group.md)
 - [Replacing a takedown lets a slow reader print its keys](bug-replaced-takedown-leaks-keys.md)
 - [`total_bytes` less `etcd_bytes` was more than crossed between the nodes](bug-report-counts-etcd-bytes.md)
 - [After resets, a report counted bytes that never left their machine](bug-report-counts-unsent-bytes.md)
+- [A leader that died after the verdict left a report without counts](bug-report-lacks-the-last-count.md)
 - [A report misses the answers to checks of copies](bug-report-misses-the-answers-to-checks.md)
-- [A finished report shrinks when the leader restarts](bug-report-shrinks-after-leader-change.md)
+- [A finished report shrank when the leader restarted](bug-report-shrinks-after-leader-change.md)
 - [HTTP requests went on after their token had ended](bug-request-outlives-its-token.md)
+- [Requests took a node past its memory before they had a turn](bug-requests-take-memory-before-their-turn.md)
 - [After resets, a job stood still on a sound network, and failed](bug-resets-fail-small-job.md)
-- [A restart from before a job is reported as a crash in it](bug-restart-before-job-called-crash.md)
+- [A restart from before a job was reported as a crash in it](bug-restart-before-job-called-crash.md)
+- [A restarted node counted files whose names were not yet durable](bug-restart-counts-unsynced-names.md)
 - [Another account's mapped write commits as a blend](bug-resting-mapped-write-commits-blend.md)
+- [After a restore, commands did not name the host that etcd waited for](bug-restore-names-no-missing-member.md)
 - [After a restore, new files get the names of old ones](bug-restore-reuses-file-names.md)
+- [A restored host stayed down if its file named no running node](bug-restored-host-knows-only-retired-nodes.md)
 - [Restored keepers do not wait for the one that kept its disk](bug-restored-keepers-outvote-the-survivor.md)
 - [Restored keepers undo the commits of one that was added after the backup](bug-restored-keepers-skip-newer-keeper.md)
 - [A resume key skipped a capture](bug-resume-key-skips-a-capture.md)
@@ -264,34 +308,57 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A default `rollback` brought back a version that had been undone](bug-rollback-picks-undone-version.md)
 - [Cluster commands that ran as root left secrets which the node could not read](bug-root-leaves-unreadable-secrets.md)
 - [One wrong bit in one etcd member deletes a table](bug-rot-in-etcd-deletes-a-table.md)
+- [A run's digest loses a node's kept hashes](bug-run-digest-loses-kept-hashes.md)
 - [A server that streams whole objects in chunks is refused](bug-s3-chunked-whole-answer-refused.md)
 - [S3 bytes that are damaged behind the end of TLS become keys](bug-s3-damage-behind-tls-commits.md)
 - [A damaged continuation token commits a table short](bug-s3-damaged-token-commits-short.md)
+- [A bit that a disk changed went into an export to S3](bug-s3-export-spool-is-unchecked.md)
+- [A cache's bad copy of an S3 object commits as keys](bug-s3-lasting-damage-commits.md)
 - [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
 - [A CDX scan outlived its client](bug-scan-outlives-its-client.md)
+- [A delta's second copy counted without being read from its disk](bug-sent-delta-not-read-back.md)
+- [Nodes exported ZipNum with short blocks](bug-shared-zipnum-has-short-blocks.md)
+- [A second removal list hides one with CR line ends](bug-short-cr-list-beside-another-accepted.md)
 - [A brief mapped write commits as a blend](bug-short-mapping-commits-blend.md)
+- [A short pause of two nodes failed a `load` that was wholly stored](bug-short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](bug-short-pause-fails-stored-upload.md)
-- [A snapshot with its memory undoes a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
+- [Readers behind one slow link slow the whole cluster](bug-slow-readers-block-lookups.md)
+- [A small table or part waited for slow downloads](bug-small-part-waits-for-transfers.md)
+- [A snapshot with its memory undid a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
 - [`sort -h` printed the help as its output](bug-sort-h-prints-help.md)
 - [`sort` holds a zstd window for each input](bug-sort-holds-many-zstd-windows.md)
+- [`sort` of very long keys needs a little more scratch than its input](bug-sort-long-keys-pass-scratch.md)
+- [`sort -m` on many zstd files needs more scratch than their text](bug-sort-merge-scratch-doubles.md)
 - [`sort -o` fails in a user namespace on a file with an ACL](bug-sort-refuses-acl-in-container.md)
 - [`{ read header; sort; } < FILE` was refused](bug-sort-refuses-input-after-header.md)
 - [`sort` needs twice the scratch that it states](bug-sort-scratch-exceeds-input.md)
 - [A sound removal list with a CR inside a key is refused](bug-sound-removal-list-refused.md)
+- [A space in a WARC's name moved a CDX line's fields](bug-space-in-warc-name-shifts-columns.md)
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
+- [A stale mount on the leader's machine fails every shared job](bug-stale-leader-mount-fails-shared-job.md)
+- [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
+- [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
+- [After a restore, a new takedown passed for one that was lost](bug-takedown-numbers-return-after-restore.md)
 - [On full disks, one takedown leaves no leader](bug-takedown-on-full-disks-stops-the-cluster.md)
 - [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
 - [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
 - [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
-- [A node that cannot be dialled costs a job 49 s](bug-undiallable-node-costs-a-job.md)
+- [A node that could not be dialled cost a job 49 s](bug-undiallable-node-costs-a-job.md)
+- [A `--local` job waited for ever for a node that could not be dialled](bug-undiallable-node-outlasts-patience.md)
 - [An unknown field, or 14 columns, silently gave too few lines](bug-unknown-field-gives-few-lines.md)
 - [`unmatched` was wrong after a takedown, and marked exact](bug-unmatched-after-takedown.md)
+- [`unmatched` was too high around merges under a takedown](bug-unmatched-in-merges-under-takedowns.md)
+- [A leader without the mount commits what lies under the mount point](bug-unmounted-leader-commits-leftovers.md)
 - [An object that the server unpacks commits short](bug-unpacked-object-commits-short.md)
+- [A hung input root fails jobs that do not use it](bug-unused-hung-root-fails-jobs.md)
 - [After an upgrade, later nights kept what an earlier release had misread](bug-upgrade-keeps-misread-input.md)
+- [A night that was open during an upgrade had a wrong report](bug-upgrade-spoils-open-nights-report.md)
+- [An upload never used a node that was down when it began](bug-upload-ignores-returned-node.md)
 - [An accepted upload could have one copy, and was never repaired](bug-uploads-were-never-repaired.md)
 - [Jobs that waited for a node all run at once](bug-waiting-jobs-all-run.md)
+- [A job that waited through a restore committed without its removals](bug-waiting-submit-loses-its-removals.md)
 - [`?` leaves out names that are not ASCII](bug-wildcards-match-bytes.md)
 - [The working folder's name is read as a pattern](bug-working-folder-is-read-as-a-pattern.md)
 - [A wrong run of the right size is served](bug-wrong-run-of-same-size.md)

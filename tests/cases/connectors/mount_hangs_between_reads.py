@@ -40,7 +40,7 @@ def show(control, load=False, sorting=False):
     pid = c.pid(2)
     words = ["load" if load else "submit", "t", "--local", f"{inputs}/{{node}}/*", "--patience", "10s"]
     client = c.spawn_for_text(*words)
-    seen = collections.Counter()
+    seen: collections.Counter[str] = collections.Counter()
     while client.poll() is None:
         time.sleep(random.uniform(0.02, 0.06))
         mount.hang()
