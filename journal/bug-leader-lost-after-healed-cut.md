@@ -24,7 +24,7 @@ The case `leader-lost-after-healed-cut`.
 
 Nothing while polls are answered. A keeper that is down or cut off is dialed up to 2.5 times a second more by each other keeper. No format or protocol changes. Nothing was timed.
 
-**Left.** The election's own calls still wait for the old connection, which costs time only.
+**Left.** The election's own calls still wait for the old connection, which costs time only. With a follower that was cut off from everyone, [it still showed once](bug-leader-lost-after-isolation.md).
 
 ## A unit test that failed now and then
 
