@@ -26,4 +26,4 @@ The jobs of the first two committed 4 to 5 s after a kill, and 7 to 8 s after a 
 **Cost.** Such a job has fewer ranges under way at first, and holds a few audits with no fault. That was not timed. Jobs on `--local` input, and on keys with longer prefixes such as URLs, start as before.
 
 **What is left.** A job can still wait if earlier faults have spent the room, or if its heads cost nearly all that they earn. The bound then cannot pay, and a cut must not lift it.
-The case `firewall-is-no-crash` now finds that its jobs can pay, so only the simulated `TightJob` tests make a job wait for a live node.
+Jobs on random keys in the case `firewall-is-no-crash` can now pay, and for a while it passed without reading a report. It now judges every report, and goes on to `gen twins` keys, whose job has to wait.

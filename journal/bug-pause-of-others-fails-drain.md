@@ -12,4 +12,4 @@ Found by a later tester, a model, in [this fix](bug-drain-counted-files.md).
 
 **Test.** The case `pause-of-others-fails-drain`.
 
-**Cost.** If those nodes are gone for good, the drain fails ten minutes later. So the case `drain-empty-disk` now runs until its command's time limit.
+**Cost.** If those nodes are gone for good, the drain fails ten minutes later. So the case `drain-empty-disk` brings the absent node back after 45 s, and demands that the drain then succeeds and leaves the table safe.

@@ -1,6 +1,10 @@
-"""One machine is down, and another has started without its data disk. The second is drained."""
+"""One machine is down, and another has started without its data disk. The second is drained.
+The drain must not succeed while the table is unreadable. Once the first is back, it must succeed, and leave
+the table safe without the second."""
 
+import contextlib
 import os
+import subprocess
 import time
 
 from cases.rig.basics import ROOT
@@ -23,10 +27,23 @@ def show(control):
         os.rename(c.disk(drained)[0], ROOT + "/not-mounted")
     c.start(drained)
     c.ready()
-    code = c.attempt("cluster", "drain", f"n{drained}", "--retire", show=True)[0]
+    drain = c.spawn_for_text("cluster", "drain", f"n{drained}", "--retire")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        drain.wait(45)  # over twice the silence limit
     c.attempt("ls", show=True)
+    if drain.poll() == 0 and c.attempt("cat", "index")[1] != sorted_lines(keys):
+        return True, "the drain exited 0, and the table is unreadable"
+    waited = drain.poll() is None
+    if waited:
+        c.start(down)
+    try:
+        said = drain.communicate(timeout=120)[0]
+    except subprocess.TimeoutExpired:
+        return True, f"the drain had not ended 120 s after n{down} was back"
+    safe = c.is_safe("index")
+    c.stop(drained)
     whole = c.attempt("cat", "index")[1] == sorted_lines(keys)
     return (
-        code == 0 and not whole,
-        f"the drain exited {code}, and the table is {'whole' if whole else 'unreadable'}",
+        drain.returncode != 0 or not safe or not whole,
+        f"the drain exited {drain.returncode}; waited: {waited}, safe: {safe}, whole: {whole}; {said[-400:]}",
     )

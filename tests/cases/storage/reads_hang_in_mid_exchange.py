@@ -17,7 +17,7 @@ def show(control):
     c.give_own_disk("n2", mount_bindfs)
     path, wanted = random_keys("40M")
     disk = processes_with("bindfs")
-    job = c.detach("submit", "t", "--shared", path, "--patience", "60s")
+    job = c.detach("submit", "t", "--shared", path, "--patience", "30s")
     until(lambda: c.json("job", "status", job, "--json")["phase"] == "exchanging", "the exchange")
     try:
         for pid in [] if control else disk:
