@@ -209,6 +209,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
 - [Losing the leader soon after a cut had healed stopped three machines](bug-leader-lost-after-healed-cut.md)
+- [Losing the leader soon after a follower was cut off wholly can stop three machines](bug-leader-lost-after-isolation.md)
 - [Nodes went on asking a lost leader for the plan](bug-leader-lost-as-plan-spreads.md)
 - [A `lift` in mid-job spoilt the report](bug-lift-spoils-report.md)
 - [After a `lift`, every night lacked the keys](bug-lifted-keys-never-return.md)

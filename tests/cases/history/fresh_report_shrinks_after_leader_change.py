@@ -10,7 +10,7 @@ from cases.rig.basics import wait
 from cases.rig.hosts import HostCluster
 from cases.rig.inputs import url_lines, write
 
-WAYS = [[], ["--from-scratch"], ["--mirror", "never"]]
+WAYS: list[list[str]] = [[], ["--from-scratch"], ["--mirror", "never"]]
 
 
 def show(control, gently=False):
