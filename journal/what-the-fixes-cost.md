@@ -1,17 +1,18 @@
 # What the fixes cost in time
 
-0.6.0 (6ed12ac) and the fixes up to 1dfd55f ran in turn, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). Every output was checked.
+0.6.0 (6ed12ac) and the fixes up to 631cb17 ran in turn, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). Every output was checked.
 
     sudo python3 -m bench.rig --nodes 16 --size 2G --mbit 100 --nights first,appended,rewritten,unchanged
 
 | Night | Seconds to commit, 0.6.0 | With the fixes | CPU seconds, 0.6.0 | With the fixes |
 |---|---|---|---|---|
-| first | 3.37, 3.02, 3.21 | 3.09, 3.03, 3.12 | 43.2, 38.2, 39.0 | 37.2, 38.2, 39.3 |
-| appended | 0.70, 0.79, 0.81 | 0.82, 0.90, 0.88 | 7.0, 8.7, 9.0 | 9.6, 10.0, 10.0 |
-| rewritten | 1.15, 1.24, 1.24 | 1.26, 1.28, 1.22 | 13.5, 14.6, 14.8 | 15.0, 15.9, 15.1 |
-| unchanged | 0.30, 0.32, 0.32 | 0.64, 0.67, 0.71 | 2.0, 2.0, 2.5 | 3.3, 3.5, 3.6 |
+| first | 3.10, 2.98, 3.04 | 2.86, 3.08, 3.07 | 39.7, 38.0, 37.5 | 35.0, 38.5, 37.5 |
+| appended | 0.69, 0.79, 0.73 | 0.93, 0.95, 0.93 | 7.4, 9.1, 8.4 | 10.6, 9.6, 10.6 |
+| rewritten | 1.05, 1.19, 1.18 | 1.33, 1.34, 1.32 | 12.1, 14.8, 14.0 | 16.0, 15.9, 16.5 |
+| unchanged | 0.31, 0.33, 0.33 | 0.68, 0.70, 0.71 | 2.2, 2.3, 2.5 | 3.7, 3.6, 3.9 |
 
-A first night is as before. An appended night takes about a tenth longer, and an unchanged one twice as long. The likely cause is that a later night now
-[reads both copies of its base](bug-later-night-commits-unread-damage.md), which grows with the table and the slowness of its disks; the fixes were not timed one by one. Bytes changed by about 1% on an appended night, and less otherwise.
+A first night is as before. An appended night takes about a quarter longer, a rewritten one an eighth, and an unchanged one twice as long. The likely causes are that a later night now
+[reads both copies of its base](bug-later-night-commits-unread-damage.md), which grows with the table and the slowness of its disks, and reads its new copies back. The fixes were not timed one by one.
+At 1dfd55f, before copies were read back, the three later nights took 0.88, 1.26 and 0.67 s against 0.79, 1.24 and 0.32 (medians). Bytes changed by 1 to 2% on an appended night.
 
-Not timed: S3, `verify`, CDX filters, listings of very many files, and the later changes to the leader's reports.
+Not timed: S3, tmpfs input, `sort`, `verify`, CDX filters, listings of very many files, keys with short prefixes, and nodes of 64 MiB.
