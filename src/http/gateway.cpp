@@ -73,8 +73,8 @@ bool Gateway::drop_idle_client() {
 }
 
 Gateway::Slot Gateway::take_turn() {
-  return std::make_shared<std::array<Slot, 3>>(
-      std::array{transfers_.take({}, "transfers"), take_long_stay(), turns_.take(kWaitForTurn, "transfers")});
+  return std::make_shared<std::array<Slot, 2>>(
+      std::array{take_transfer_place(), turns_.take(kWaitForTurn, "transfers")});
 }
 
 Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTurn, "look-ups"); }
@@ -82,6 +82,11 @@ Gateway::Slot Gateway::take_lookup_turn() { return lookup_turns_.take(kWaitForTu
 Gateway::Slot Gateway::take_listing_turn() { return listing_turns_.take(kWaitForTurn, "lists"); }
 
 Gateway::Slot Gateway::take_long_stay() { return long_stays_.take({}, "long requests"); }
+
+Gateway::Slot Gateway::take_transfer_place() {
+  return std::make_shared<std::array<Slot, 2>>(
+      std::array{transfers_.take({}, "transfers"), take_long_stay()});
+}
 
 Gateway::Slot Gateway::take_waiting_place() {
   return std::make_shared<std::array<Slot, 2>>(

@@ -39,6 +39,8 @@ class Gateway {
   Slot take_listing_turn();
   // The right to keep a connection for long. Some connections are always left for look-ups.
   Slot take_long_stay();
+  // The same, to send a download. These leave places for look-ups.
+  Slot take_transfer_place();
   // The same, to wait for a lost range. These never crowd out transfers.
   Slot take_waiting_place();
   // The same, to wait for a job. These leave places for transfers and for look-ups.

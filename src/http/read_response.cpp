@@ -137,7 +137,7 @@ class LookupResponse final : public PieceWriter {
   }
 
   // False if it is too large. Nothing has been sent then.
-  bool run(const std::function<void(ReadResponse&)>& read) {
+  bool run(ReadKind kind, const std::function<void(ReadResponse&)>& read) {
     const auto started = std::chrono::steady_clock::now();
     try {
       const Gateway::Slot turn = gateway_.take_lookup_turn();
@@ -152,7 +152,9 @@ class LookupResponse final : public PieceWriter {
     }
     gateway_.lookups().add((std::chrono::steady_clock::now() - started) / std::chrono::microseconds(1));
 
-    const Gateway::Slot stay = spool_.bytes() > 0 ? gateway_.take_long_stay() : nullptr;
+    Gateway::Slot stay;
+    if (spool_.bytes() > 0)
+      stay = kind == ReadKind::kDownload ? gateway_.take_transfer_place() : gateway_.take_long_stay();
     spool_.read([this](std::string_view piece) { send(piece); });
     send_rest();
     return true;
@@ -185,7 +187,7 @@ bool serve_lookup(const ApiCall& call, ReadKind kind, const std::function<void(R
   Gateway::Slot stay;
   for (const int64_t end_ms = steady_ms() + kMostWaitMs;;) {
     try {
-      return LookupResponse(call).run(read);
+      return LookupResponse(call).run(kind, read);
     } catch (const MustWait& wait) {
       if (kind == ReadKind::kDownload) return false;
       if (steady_ms() > end_ms && wait.step == ReadStep::kAwaitRebuild) return false;

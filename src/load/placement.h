@@ -25,6 +25,10 @@ class Placement {
   // Nodes that were down when the others were chosen. One is tried as a partner once all others have failed,
   // and is like any other partner once it has taken a copy.
   void add_spares(std::span<const NodeId> nodes);
+  bool is_spare(NodeId node) {
+    const std::lock_guard lock(mutex_);
+    return spares_.contains(node);
+  }
 
   struct Slot {
     NodeId holder = kNoNode;

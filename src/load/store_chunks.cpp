@@ -114,7 +114,7 @@ class Delivery {
     } catch (const Error& error) {
       transfers_.end(*last_, false, steady_ms());
       check_();
-      pause_or_give_up(error);
+      pause_or_give_up(error, to);
       return false;
     }
     transfers_.end(*last_, true, steady_ms());
@@ -135,15 +135,18 @@ class Delivery {
     fail(Fault::kUnreachable, "node {} does not pass its chunks on", node);
   }
 
-  void pause_or_give_up(const Error& error) {
+  void pause_or_give_up(const Error& error, NodeId to) {
     if (failures_++ == 0) first_failure_ms_ = steady_ms();
     // A node that returns from a cut has its copies called off by the leader.
-    if (error.fault() == Fault::kUnreachable || error.fault() == Fault::kCancelled) cut_ms_ = steady_ms();
+    const bool is_cut = error.fault() == Fault::kUnreachable || error.fault() == Fault::kCancelled;
+    if (!is_cut) refusal_ = error.what();
+    // A node that was down from the start is no reason to keep quiet about a full disk.
+    if (is_cut && (refusal_.empty() || !placement_.is_spare(to))) cut_ms_ = steady_ms();
     if (failures_ < kLeastTries) return;
     if (steady_ms() - first_failure_ms_ > patience_ms_ ||
         steady_ms() - std::max(first_failure_ms_, cut_ms_) > kRetryForMs) {
       fail(Fault::kFailed, "cannot store the input on two machines: {}; see `prefixsort cluster status`",
-           error.what());
+           is_cut && !refusal_.empty() ? refusal_ + "; " + error.what() : std::string(error.what()));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
   }
@@ -163,7 +166,8 @@ class Delivery {
   bool copied_ = false;
   int failures_ = 0;
   int64_t first_failure_ms_ = 0;
-  int64_t cut_ms_ = 0;  // when the network last failed it
+  int64_t cut_ms_ = 0;   // when the network last failed it
+  std::string refusal_;  // the last error that was not the network's
 };
 
 }  // namespace

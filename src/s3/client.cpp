@@ -236,7 +236,8 @@ std::optional<PartsHash> hash_by_parts(const S3Object& object) {
 [[noreturn]] void refuse_mismatch(const S3Url& url) {
   fail(Fault::kFailed,
        "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
-       "and any cache, or upload it again",
+       "and any cache, or upload it again; if the server's ETags only look like MD5s, as with MinIO's "
+       "--no-compat, download the object and submit the file",
        url.text());
 }
 
