@@ -7,9 +7,17 @@ was undone.
 **Cause.** A keeper remembers 32 terms and takes any older one for its own, so etcd and three sound keepers
 seemed to be ancestors of the copy. The check for this counted only keepers that had not restarted.
 
-**Open. Tried:** in `discount_other_histories`, a copy that has forgotten the terms of etcd and of every sound
-keeper counts as an emptied disk if those keepers are a write quorum; if they are fewer, the leader waits and
-names both sides. The unit tests passed, but not all restore cases had passed in the time left, so it is not in.
-`is_ours` in `keeper_feed.cpp` has the same blind spot.
+**Fix** (`out_of_reach_of` in `src/catalog/descent.cpp`). A copy that has forgotten the terms of etcd and of
+every sound keeper counts as an emptied disk if those keepers are a write quorum. If they are fewer, the leader
+waits and names both sides.
 
-**Test.** The case `many-elections-hide-abandoned-history`, which the tester saw fail.
+**Tests.** The case `many_elections_hide_abandoned_history`, which the tester saw fail, and
+`Descent.ACopyThatIsTooFarAheadToCompareDoesNotOutweighEtcdAndSoundKeepers`. Neither was run again without the
+fix.
+
+**Cost.** No change of format or protocol. If etcd and a write quorum all went back 32 or more elections
+unnoticed, a later backup of the same history no longer wins.
+
+**Gaps.** The rule needs a record in etcd, and a keeper that knows it is a copy: a machine snapshot that looks
+sound still wins. `is_ours` in `keeper_feed.cpp` still takes a forgotten term for its own; it is unchanged, since
+a keeper that was only down for many elections must rejoin.

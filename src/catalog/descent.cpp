@@ -91,6 +91,23 @@ bool is_unseen(const keeper::Config& config, const KeeperAnswers& answers, const
          is_write_quorum(in_etcd.config, unaware);
 }
 
+// Nor can a copy be compared with etcd and the sound keepers once it has forgotten their terms. Returns those
+// keepers.
+NodeSet out_of_reach_of(const keeper::Answer& copy, const KeeperAnswers& answers,
+                        const CatalogState& in_etcd) {
+  const keeper::Config config = parse_config(copy.config());
+  NodeSet sound;
+  if (copy.standing() != keeper::DOUBTFUL || in_etcd.config.rules().empty() ||
+      !has_forgotten(config, in_etcd.stamp.epoch))
+    return sound;
+  for (const auto& [node, answer] : answers) {
+    if (answer.standing() != keeper::SOUND) continue;
+    if (!has_forgotten(config, answer.stamp().epoch())) return {};
+    sound.insert(node);
+  }
+  return sound;
+}
+
 void count_as_emptied(keeper::Answer& answer) {
   answer.set_standing(keeper::EMPTY);
   answer.clear_stamp();
@@ -134,10 +151,17 @@ Sifted discount_other_histories(KeeperAnswers& answers, const CatalogState& in_e
   while (!answers.empty()) {
     Branch higher{state_of(newest_of(answers).second)};
     if (higher.tip.config.founding() == 0 || in_etcd.stamp > higher.tip.stamp) break;
-    if (is_unseen(higher.tip.config, answers, in_etcd)) {
+    const NodeId newest = newest_of(answers).first;
+    const NodeSet behind = out_of_reach_of(answers.at(newest), answers, in_etcd);
+    if (is_unseen(higher.tip.config, answers, in_etcd) ||
+        (!behind.empty() && is_write_quorum(in_etcd.config, behind))) {
       sifted.has_discounted = true;
-      count_as_emptied(answers.at(newest_of(answers).first));
+      count_as_emptied(answers.at(newest));
       continue;
+    }
+    if (!behind.empty()) {
+      sifted.undecided = Fork{{newest}, behind};
+      break;
     }
     Branch lower{};
     for (const auto& [node, answer] : answers) {

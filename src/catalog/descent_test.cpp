@@ -56,6 +56,18 @@ TEST(Descent, KeepersThatNeverStoppedOutweighAHistoryThatIsTooFarAheadToCompare)
   EXPECT_EQ(taken(answers, live), 2);
 }
 
+TEST(Descent, ACopyThatIsTooFarAheadToCompareDoesNotOutweighEtcdAndSoundKeepers) {
+  const CatalogState live = elect(founded(), 2);
+  CatalogState other = founded();
+  for (uint64_t epoch = 2; epoch < 100; ++epoch) other = elect(other, epoch);
+  KeeperAnswers answers = sound_keepers({other, live, live, live});
+  answers[0].set_standing(keeper::DOUBTFUL);
+  EXPECT_EQ(taken(answers, live), 2);
+  EXPECT_EQ(taken(answers, other), 99);
+  answers.erase(3);
+  EXPECT_EQ(taken(answers, live), 0);
+}
+
 TEST(Descent, ATermThatWasNeverConfirmedIsNoHistory) {
   const CatalogState start = founded();
   const CatalogState failed = elect(start, 2, 0);
