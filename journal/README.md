@@ -125,7 +125,9 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](bug-blackout-waits-for-operator.md)
 - [One node's broken mount fails every shared job](bug-broken-mount-fails-shared-job.md)
 - [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
+- [A cancelled job's download holds up the next job](bug-cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
+- [`cluster down` on a copy of a local cluster's folder stops nothing](bug-changes-miss-running-copy.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
 - [A cut of the client fails an upload after 30 s](bug-client-cut-fails-upload.md)
 - [A step of the clock named every node as crashed, and so did starting late](bug-clock-step-names-every-node-crashed.md)
@@ -156,6 +158,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A deposed leader went on serving old versions and taken-down keys](bug-deposed-leader-serves-stale-reads.md)
 - [Whether disks had room was judged by each range's past refusals](bug-disks-called-full-by-past-refusals.md)
 - [`dns:` records of Java indexers, and some hosts, were not found](bug-dns-and-unicode-hosts-not-found.md)
+- [A down node hides a full disk](bug-down-node-hides-full-disk.md)
 - [`drain` and `replace` advised each other for a dead etcd member](bug-drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](bug-drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
@@ -163,6 +166,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
 - [The certificate did not name a host whose address was edited](bug-edited-address-lacks-certificate.md)
 - [An empty guard was left out](bug-empty-guard-is-dropped.md)
+- [Wrong usage leaves the last report in place](bug-empty-option-keeps-old-report.md)
 - [An empty value took the next option](bug-empty-value-takes-next-option.md)
 - [After `rotate --finish`, etcd still accepted the old certificate](bug-etcd-keeps-old-certificate.md)
 - [etcd stays down after a restore](bug-etcd-stays-down-after-a-restore.md)
@@ -205,6 +209,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [If DNS was late at boot, nodes exited with 2 and stayed down](bug-late-dns-stops-nodes.md)
 - [A node that joined a job late, and crashed, is not named](bug-late-node-crash-not-named.md)
 - [A late node reads common files again if they have changed](bug-late-node-doubles-changed-file.md)
+- [One machine's later snapshot undoes a rollback of all](bug-later-machine-snapshot-undoes-rollback.md)
 - [A later night commits on files that it never read](bug-later-night-commits-unread-damage.md)
 - [After a change of leader, a file that two nodes share is read twice](bug-leader-change-doubles-common-file.md)
 - [A change of leader fails a `--local` job on common files](bug-leader-change-fails-local-job-on-common-files.md)
@@ -231,6 +236,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A lost cache fails a night that has an older new file](bug-lost-cache-and-late-folder-fails-job.md)
 - [A lost cache fails a night](bug-lost-cache-fails-a-night.md)
 - [Readers that lose their link hold up look-ups](bug-lost-readers-hold-reply-room.md)
+- [A backup from many elections after a rollback undid confirmed writes](bug-many-elections-hide-abandoned-history.md)
 - [Writes through a mapping commit as a blend](bug-mapped-writes-commit-as-a-blend.md)
 - [With no fault, a merge failed every time: "the bound cannot pay"](bug-merge-cannot-pay-with-no-fault.md)
 - [A mirror that does not fit never ends](bug-mirror-without-room-never-ends.md)
@@ -266,6 +272,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`job status` does not say why a fourth job waits](bug-queued-job-names-no-cause.md)
 - [A queued job read a node that had been retired](bug-queued-job-reads-retired-node.md)
 - [A queued `merge` committed across a `rollback` or `rm`](bug-queued-merge-survives-rollback.md)
+- [An edit of the racks makes a dead node a keeper](bug-rack-edit-makes-dead-node-keeper.md)
 - [`secrets/installed` could be open to others](bug-readable-record-holds-the-token.md)
 - [300 readers take a node of 64 MiB to over 200](bug-readers-pass-memory.md)
 - [Reads starved behind the leader's scans](bug-reads-starved-behind-the-leaders-scans.md)
@@ -278,6 +285,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Loading a dataset again waits for a crawling disk](bug-reload-waits-for-crawling-disk.md)
 - [A merge with removals beside another table's night stopped the cluster](bug-removal-list-deadlocks-serving.md)
 - [Renewing the credentials file in place failed a job](bug-renewed-credentials-fail-job.md)
+- [A new address for a host with an etcd member stops that member](bug-renumbered-hosts-stop-etcd.md)
 - [`repeated_bytes` missed ranges after all nodes restarted](bug-repeated-bytes-miss-restarts.md)
 - [A repeated `drain` or `replace` exited 0 with its work undone](bug-repeated-drain-exits-0.md)
 - [`cluster replace` made a dead node a keeper](bug-replace-picks-dead-sibling.md)
@@ -310,9 +318,11 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Cluster commands that ran as root left secrets which the node could not read](bug-root-leaves-unreadable-secrets.md)
 - [One wrong bit in one etcd member deletes a table](bug-rot-in-etcd-deletes-a-table.md)
 - [A run's digest loses a node's kept hashes](bug-run-digest-loses-kept-hashes.md)
+- [A bad range in an S3 cache commits although the ETag is checked](bug-s3-bad-cached-range-commits.md)
 - [A server that streams whole objects in chunks is refused](bug-s3-chunked-whole-answer-refused.md)
 - [S3 bytes that are damaged behind the end of TLS become keys](bug-s3-damage-behind-tls-commits.md)
 - [A damaged continuation token commits a table short](bug-s3-damaged-token-commits-short.md)
+- [An ETag that is no MD5 fails a job (open)](bug-s3-etag-that-is-no-md5-fails-job.md)
 - [A bit that a disk changed went into an export to S3](bug-s3-export-spool-is-unchecked.md)
 - [A cache's bad copy of an S3 object commits as keys](bug-s3-lasting-damage-commits.md)
 - [An S3 object that does not match its MD5 commits](bug-s3-wrong-md5-is-accepted.md)
@@ -324,6 +334,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A short pause of two nodes failed a `load` that was wholly stored](bug-short-pause-fails-stored-load.md)
 - [A short pause of two nodes fails an upload that is wholly stored](bug-short-pause-fails-stored-upload.md)
 - [Readers behind one slow link slow the whole cluster](bug-slow-readers-block-lookups.md)
+- [Slow small downloads refuse look-ups](bug-slow-small-downloads-refuse-lookups.md)
 - [A small table or part waited for slow downloads](bug-small-part-waits-for-transfers.md)
 - [A snapshot with its memory undid a write, on three machines](bug-snapshot-with-memory-undoes-a-write.md)
 - [`sort -o /dev/fd/N` appended](bug-sort-appends-to-open-file.md)
@@ -339,6 +350,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
 - [A stale mount on the leader's machine fails every shared job](bug-stale-leader-mount-fails-shared-job.md)
 - [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
+- [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
 - [Reads of several tables with long takedowns do not end](bug-takedown-lists-thrash-leader.md)
 - [After a restore, a new takedown passed for one that was lost](bug-takedown-numbers-return-after-restore.md)
@@ -346,6 +358,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A long takedown kept the leader from answering](bug-takedown-starves-the-leader.md)
 - [One truncated file stops its node from freeing space](bug-truncated-file-pins-the-disk.md)
 - [Two nodes without the mount fail every export](bug-two-unmounted-nodes-fail-export.md)
+- [A CDX type with two parameters spoils the URL](bug-type-with-two-parameters-spoils-url.md)
 - [A node that could not be dialled cost a job 49 s](bug-undiallable-node-costs-a-job.md)
 - [A `--local` job waited for ever for a node that could not be dialled](bug-undiallable-node-outlasts-patience.md)
 - [An unknown field, or 14 columns, silently gave too few lines](bug-unknown-field-gives-few-lines.md)
