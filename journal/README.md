@@ -128,6 +128,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A cancelled job's download holds up the next job](bug-cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
 - [`cluster down` on a copy of a local cluster's folder stops nothing](bug-changes-miss-running-copy.md)
+- [A check of a sound file fails while an older version is dropped](bug-check-fails-while-a-version-is-dropped.md)
 - [Checks read the page cache, so a damaged disk passes](bug-checks-read-the-page-cache.md)
 - [A cut of the client fails an upload after 30 s](bug-client-cut-fails-upload.md)
 - [A step of the clock named every node as crashed, and so did starting late](bug-clock-step-names-every-node-crashed.md)

@@ -139,10 +139,17 @@ void Store::prove(const pb::FileName& name) {
     const std::lock_guard turn(proving_);
     const std::optional<Stored> file = lowest_unproven(name);
     if (!file) return;
-    if (file->parent()) {
-      prove_layer(*file);
-    } else if (const std::optional<Error> damage = scrub(file->key())) {
-      throw Error(*damage);
+    try {
+      if (file->parent()) {
+        prove_layer(*file);
+      } else if (const std::optional<Error> damage = scrub(file->key())) {
+        throw Error(*damage);
+      }
+    } catch (const Error& error) {
+      // A lower file's version may have been dropped meanwhile.
+      const std::lock_guard lock(mutex_);
+      const Stored* now = find(file->key());
+      if (error.fault() != Fault::kMissing || (now != nullptr && now->version == file->version)) throw;
     }
   }
 }
