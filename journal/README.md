@@ -125,6 +125,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [Three machines that lose one in a blackout, or four that lose two, wait for an operator](bug-blackout-waits-for-operator.md)
 - [One node's broken mount fails every shared job](bug-broken-mount-fails-shared-job.md)
 - [A broken S3 answer with status 200 is not retried](bug-broken-s3-answer-is-not-retried.md)
+- [On busy machines, waits for a mirror without room do not end](bug-busy-machines-wait-for-room.md)
 - [A cancelled job's download holds up the next job](bug-cancelled-s3-read-holds-next-job.md)
 - [A CDXJ line that is not clean Unicode had no fields](bug-cdxj-line-loses-its-fields.md)
 - [`cluster down` on a copy of a local cluster's folder stops nothing](bug-changes-miss-running-copy.md)
@@ -350,6 +351,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A space in a WARC's name moved a CDX line's fields](bug-space-in-warc-name-shifts-columns.md)
 - [A leader with an old cluster file left an added host out of `--local` nights](bug-stale-leader-leaves-out-node.md)
 - [A stale mount on the leader's machine fails every shared job](bug-stale-leader-mount-fails-shared-job.md)
+- [A job never ends if a node does not know its leader](bug-stale-node-cannot-reach-added-leader.md)
 - [`--report` kept last night's verdict](bug-stale-report-after-failed-submit.md)
 - [A very slow HTTPS upload is closed](bug-steady-slow-tls-upload-is-closed.md)
 - [A slow but steady upload or download was closed after 60 s](bug-steady-slow-transfer-is-closed.md)
