@@ -164,6 +164,7 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [`drain` and `replace` advised each other for a dead etcd member](bug-drain-and-replace-advise-each-other.md)
 - [A drain failed over an etcd member that had been given up](bug-drain-blames-given-up-member.md)
 - [A drain counted a node's files, in place of asking whether all data was safe](bug-drain-counted-files.md)
+- [A drain succeeds although the other disks were filled](bug-drain-succeeds-on-full-disks.md)
 - [Each read held two copies of a takedown](bug-each-read-copies-the-takedown.md)
 - [A client's unedited copy undid an edit that was made before the first start](bug-early-copy-undoes-first-edit.md)
 - [The certificate did not name a host whose address was edited](bug-edited-address-lacks-certificate.md)
