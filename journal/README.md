@@ -379,4 +379,5 @@ One entry each, fixed or open, since 0.6.0. [What the fixes cost](what-the-fixes
 - [A job that waited through a restore committed without its removals](bug-waiting-submit-loses-its-removals.md)
 - [`?` leaves out names that are not ASCII](bug-wildcards-match-bytes.md)
 - [The working folder's name is read as a pattern](bug-working-folder-is-read-as-a-pattern.md)
+- [A write that is sent during a pause of etcd does not act](bug-write-during-etcd-pause-does-not-act.md)
 - [A wrong run of the right size is served](bug-wrong-run-of-same-size.md)
