@@ -17,7 +17,7 @@ LAST_RELEASE = OLD_RELEASE.with_name("0.6.0")
 
 
 def show(control):
-    need(LAST_RELEASE.exists(), "the program of 0.6.0")
+    need(LAST_RELEASE.exists(), "the program of 0.6.0: run scripts/setup-old-release in a full clone")
     c = HostCluster(4, program=BINARY if control else LAST_RELEASE)
     old, new = url_lines("old", 7000), url_lines("new", 1_500_000)
     listed = set(old[::7])
