@@ -1,11 +1,13 @@
-# Wrong usage leaves the last report in place
+# Wrong usage left the last report in place
 
-Found by a tester, a model, that tried the fixes. **It is open.**
+Found by a tester, a model, that tried the fixes.
 
 **How it showed.** `submit --shared "" --report FILE` exited 2, and FILE still said `committed`.
 
-**Likely cause.** The file is emptied only after the parser has accepted all options.
+**Cause.** The file was emptied only after the parser had accepted all options. An unknown option or a missing table did the same.
 
-**Not yet tried.** It could be emptied as soon as `--report` is parsed.
+**Fix.** It is emptied before the words are parsed, unless they ask for help (`src/cli/report_file.cpp`).
 
-**Test.** The case `empty-option-keeps-old-report`, expected to fail.
+**Test.** The case `empty-option-keeps-old-report`.
+
+**Cost.** None.

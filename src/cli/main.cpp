@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "cli/report_file.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 
@@ -46,8 +47,10 @@ int run(int argc, char** argv) {
     if (!alone || is_named(one)) one.define(program);
   }
   ClusterClient::report_obstacle = [](const std::string& why) { tell("waiting for a leader: {}", why); };
+  const std::span words(argv + 1, argv + argc);
+  clear_report(program, words);
   try {
-    program.parse(spell_out(program, std::span(argv + 1, argv + argc)));
+    program.parse(spell_out(program, words));
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? 0 : 2;
   }

@@ -28,15 +28,13 @@ struct SubmitOptions {
   bool detach = false;
 };
 
-// An earlier job's report must not pass for this one's, even if this client is killed.
-void clear_report(const Path& report) {
+void check_report(const Path& report) {
   const Path path =
       std::filesystem::exists(report) ? report : std::filesystem::absolute(report).parent_path();
   if (std::filesystem::is_directory(report)) fail(Fault::kUsage, "--report: {} is a folder", report.string());
   if (::access(path.c_str(), W_OK) != 0) {
     fail(Fault::kFailed, "--report: cannot write {}: {}", report.string(), describe_errno(errno));
   }
-  if (std::filesystem::is_regular_file(report)) std::filesystem::resize_file(report, 0);
 }
 
 void write_report(const ClusterClient& client, const pb::JobView& job, const std::string& path) {
@@ -96,7 +94,7 @@ bool start_job(ClusterClient& client, const SubmitOptions& options, pb::JobRecor
 }
 
 void submit(const std::function<ClusterFile()>& load_cluster, const SubmitOptions& options) {
-  if (!options.report.empty()) clear_report(options.report);
+  if (!options.report.empty()) check_report(options.report);
   pb::JobView view;
   pb::JobRecord& record = *view.mutable_record();
   *record.mutable_spec() = options.request.to_spec();

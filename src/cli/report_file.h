@@ -1,0 +1,12 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <span>
+
+namespace prefixsort {
+
+// Empties the file that `--report` names among the words after the program's name. An earlier job's report
+// must not pass for this one's, even if the words are refused or this client is killed.
+void clear_report(const CLI::App& program, std::span<char*> words);
+
+}  // namespace prefixsort
