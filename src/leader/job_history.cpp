@@ -24,11 +24,13 @@ std::string_view difference(const pb::JobRecord& job, pb::JobSpec spec, std::vec
   const bool same_nodes = spec.input_kind() != pb::INPUT_LOCAL ||
                           (first.has_nodes() && spec.nodes() == first.nodes()) ||
                           select_nodes(nodes, spec.nodes()) == to_ids(job.local_nodes());
-  const bool same_upload = first.upload_digest().empty() || spec.upload_digest().empty() ||
-                           first.upload_digest() == spec.upload_digest();
-  if (first.input_kind() != spec.input_kind() || inputs_of(first) != inputs_of(spec) || !same_nodes ||
-      !same_upload)
+  if (first.input_kind() != spec.input_kind() || inputs_of(first) != inputs_of(spec) || !same_nodes)
     return "had other input";
+  // A client asks once before it has read its input.
+  if (!spec.upload_digest().empty() && spec.upload_digest() != first.upload_digest())
+    return first.upload_digest().empty()
+               ? "is of release 0.4.0, which kept nothing to compare this input with"
+               : "had other input";
   if (first.removals_digest() != spec.removals_digest()) return "had other removals";
   spec.clear_nodes();
   if (first.has_nodes()) spec.set_nodes(first.nodes());
@@ -131,9 +133,11 @@ std::vector<const pb::JobRecord*> JobHistory::surplus(std::set<uint64_t> in_use)
       jobs.push_back(&job);
   }
   std::ranges::sort(jobs, std::greater(), &pb::JobRecord::ended_unix_ms);
+  // All are listed in one message, where each takes under half of what it does here.
+  const uint64_t most_bytes = std::min<uint64_t>(memory_bytes_ / 8, kMaxMessageBytes);
   uint64_t bytes = 0;
   std::erase_if(jobs, [&](const pb::JobRecord* job) {
-    return (bytes += Records::memory_bytes_of("job/", job->ByteSizeLong())) <= memory_bytes_ / 8;
+    return (bytes += Records::memory_bytes_of("job/", job->ByteSizeLong())) <= most_bytes;
   });
   return jobs;
 }

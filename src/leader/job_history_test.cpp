@@ -48,6 +48,19 @@ TEST_F(JobHistoryTest, MemoryStaysBoundedAndWhatIsNeededStays) {
   EXPECT_EQ(job, 5U);
 }
 
+TEST_F(JobHistoryTest, HoweverMuchMemoryThereIsTheRecordsFitOneMessage) {
+  JobHistory history(records_, files_, uint64_t{16} << 30);
+  pb::JobRecord record;
+  record.set_state(pb::JOB_COMMITTED);
+  record.mutable_spec()->set_input(std::string(64 << 10, 'x'));
+  for (uint64_t job = 1; job <= 1200; ++job) {
+    record.set_id(job);
+    records_.write(Records::Change().put_job(record), {});
+    history.advance([] { return std::set<uint64_t>(); });
+  }
+  EXPECT_LT(records_.jobs().size() * record.ByteSizeLong(), kMaxMessageBytes * 2 / 3);
+}
+
 TEST_F(JobHistoryTest, ARequestIdStaysTakenForGoodAtNineBytes) {
   commit_jobs(20'000, true);
   EXPECT_LT(records_.memory_bytes(), (kMemoryBytes * 3 / 16) + (9 * 20'000) + (32 << 10));
