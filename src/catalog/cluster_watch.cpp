@@ -18,19 +18,25 @@ std::shared_ptr<const ClusterFile> ClusterWatch::get() const {
 
 void ClusterWatch::poll() {
   const std::lock_guard polling(poll_mutex_);
-  const auto old = get();
-  const std::vector<uint64_t> version = file_versions({old->path});
-  if (std::exchange(version_, version) == version || !exists(old->path)) return;
+  const Path path = get()->path;
+  const std::vector<uint64_t> version = file_versions({path});
+  if (std::exchange(version_, version) == version || !exists(path)) return;
   try {
-    auto file = std::make_shared<const ClusterFile>(ClusterFile::load(old->path));
-    file->check_follows(*old);
-    if (file->revision < old->revision)
-      fail(Fault::kStale, "{} has gone back to revision {}", old->path.string(), file->revision);
-    const std::lock_guard lock(mutex_);
-    current_ = std::move(file);
+    ClusterFile file = ClusterFile::load(path);
+    stored_revision_ = file.revision;
+    follow(std::move(file));
   } catch (const Error& problem) {
     log("cluster_file_ignored", "{}", problem.what());
   }
+}
+
+void ClusterWatch::follow(ClusterFile file) {
+  const std::lock_guard lock(mutex_);
+  file.check_follows(*current_);
+  if (file.revision < current_->revision)
+    fail(Fault::kStale, "{} has revision {}, and this process has seen {}", file.path.string(), file.revision,
+         current_->revision);
+  current_ = std::make_shared<const ClusterFile>(std::move(file));
 }
 
 }  // namespace prefixsort

@@ -48,12 +48,6 @@ void fill(pb::ConfigBundle& bundle, uint64_t revision, const std::string& text, 
   bundle.mutable_secrets()->insert(secrets.begin(), secrets.end());
 }
 
-bool is_intact(const pb::ConfigBundle& bundle) {
-  pb::ConfigBundle again;
-  fill(again, bundle.revision(), bundle.cluster_file(), {bundle.secrets().begin(), bundle.secrets().end()});
-  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
-}
-
 void require_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
   if (!is_intact(bundle)) fail(Fault::kCorrupt, "the sender's cluster file or secrets are damaged");
   for (const Path& path :
@@ -102,6 +96,12 @@ void write_secrets(const ClusterFile& cluster, const pb::ConfigBundle& bundle) {
 }
 
 }  // namespace
+
+bool is_intact(const pb::ConfigBundle& bundle) {
+  pb::ConfigBundle again;
+  fill(again, bundle.revision(), bundle.cluster_file(), {bundle.secrets().begin(), bundle.secrets().end()});
+  return again.checksum() == bundle.checksum() && bundle.confirmed() <= bundle.revision();
+}
 
 bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other) {
   return std::pair(one.confirmed(), one.revision()) > std::pair(other.confirmed(), other.revision());
@@ -233,6 +233,15 @@ bool finish_install(const ClusterFile& cluster) {
   if (::access(pending_file(cluster).c_str(), R_OK) != 0) return false;
   const ConfigFolder folder(cluster.path);
   return true;
+}
+
+void sync_config(const ClusterFile& cluster) {
+  const Path folder = cluster.path.parent_path();
+  std::vector<Path> paths = shared_secrets(cluster);
+  paths.insert(paths.end(),
+               {record_file(cluster), cluster.path, cluster.secrets, folder, folder.parent_path()});
+  for (const Path& path : paths)
+    if (::access(path.c_str(), R_OK) == 0) File::open(path).sync();
 }
 
 void check_secrets(const ClusterFile& cluster) {

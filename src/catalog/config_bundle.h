@@ -12,6 +12,8 @@ namespace prefixsort {
 
 using Secrets = std::map<std::string, std::string>;  // by file name
 
+// Whether its files match its checksum.
+bool is_intact(const pb::ConfigBundle& bundle);
 // Of two bundles, hosts keep the one that outranks the other.
 bool outranks(const pb::ConfigBundle& one, const pb::ConfigBundle& other);
 // Whether the bundle has this text of the cluster file, or was made from it.
@@ -73,6 +75,8 @@ std::vector<Path> bundle_files(const ClusterFile& cluster);
 // Completes an install that a crash has cut short, which may have left a key without its certificate.
 // Returns whether there was one.
 bool finish_install(const ClusterFile& cluster);
+// Makes the cluster file and the secrets durable, as a copy that has just been made is not.
+void sync_config(const ClusterFile& cluster);
 // Throws unless this process can read all the secrets.
 void check_secrets(const ClusterFile& cluster);
 

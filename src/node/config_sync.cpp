@@ -41,7 +41,10 @@ void take_agreed(ClusterWatch& watch, ConfigFolder& folder, const pb::ConfigBund
   try {
     take(folder, bundle);
   } catch (const std::exception&) {
-    if (is_news) watch.note_revision(bundle.revision());
+    if (!is_news) throw;
+    watch.note_revision(bundle.revision());
+    // Or it could not call an added node, which may lead.
+    if (is_intact(bundle)) watch.follow(ClusterFile::parse(folder.cluster().path, bundle.cluster_file()));
     throw;
   }
   watch.poll();
@@ -107,8 +110,8 @@ void ConfigSync::step(NodeId leader) {
   const auto cluster = node_.cluster.get();
   finish_install(*cluster);  // of a command that was run in this folder
   const size_t nodes = cluster->nodes.size();
-  // The leader may be a node that this file does not have yet.
-  const NodeId peer = leader < nodes ? leader : static_cast<NodeId>(random_id() % nodes);
+  // The leader may be a node that this file does not have yet, or be gone with no successor.
+  const NodeId peer = leader < nodes && !has_missed_ ? leader : static_cast<NodeId>(random_id() % nodes);
   // One that seems absent may run, on a file so old that it names no node to ask.
   Ids peers = leader == node_.self.node ? long_absent_() : Ids{peer};
   std::erase(peers, node_.self.node);
@@ -119,11 +122,13 @@ void ConfigSync::step(NodeId leader) {
   wait_heartbeats(leader == node_.self.node ? kHeartbeatsPerCheck : 1);
   const CallOptions options{{}, silence_limit_ms(nodes), Lane::kControl};
   const pb::ConfigBundle own = own_summary();
+  has_missed_ = true;
   Calls calls(node_.network, [] {});
   for (const NodeId one : peers) calls.start(one, static_cast<NodeId>(one), offer_of(own), options);
   while (calls.in_flight() > 0) {
     try {
       const Calls::Finished answer = calls.next_success();
+      has_missed_ = false;
       const pb::ConfigBundle theirs = parse<pb::ConfigExchange>(answer.reply.body).bundle();
       if (outranks(own, theirs)) {
         const pb::Request whole = offer_of(ConfigFolder(cluster->path).bundle());

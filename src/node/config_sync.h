@@ -19,7 +19,7 @@ class ConfigSync {
   // Takes the offer if it is newer, and answers with this host's bundle. Throws unless the node then runs
   // with that. Thread-safe.
   pb::ConfigExchange exchange(const pb::ConfigExchange& offer);
-  // Now and then compares revisions with the leader, or with any node if there is none. The leader does so
+  // Now and then compares revisions with the leader, or with any node if none answers. The leader does so
   // with those that it does not hear from. Blocks.
   void step(NodeId leader);
 
@@ -29,6 +29,7 @@ class ConfigSync {
   NodeContext& node_;
   std::function<Ids()> long_absent_;
   std::atomic<int64_t> next_ms_ = 0;
+  bool has_missed_ = false;  // the last step got no answer
   std::mutex mutex_;
   std::vector<uint64_t> versions_;  // of the files that `summary_` was read from
   pb::ConfigBundle summary_;

@@ -53,7 +53,7 @@ std::shared_ptr<const Plans::Loaded> Plans::get(uint64_t job, uint64_t epoch, si
 
 std::optional<std::string> Plans::fetch(uint64_t job, uint64_t epoch, size_t nodes) {
   const NodeId leader = commander_;
-  if (leader == self_ || leader >= nodes) fail_as_gone();
+  if (leader == self_ || leader == kNoNode) fail_as_gone();
   constexpr size_t kChildren = 4;
   constexpr int64_t kLeaderTimeoutMs = 20'000;
   const size_t place = (self_ + nodes - leader) % nodes;
@@ -64,6 +64,8 @@ std::optional<std::string> Plans::fetch(uint64_t job, uint64_t epoch, size_t nod
     return ask_while_leading(network_, commander_, leader, node, request,
                              {{job, Counter::kSort}, timeout_ms});
   };
+  // A leader that the cluster file lacks is in no tree. This call fails as one to any node out of reach.
+  if (leader >= nodes) return ask(leader, kLeaderTimeoutMs);
   try {
     // A deeper node waits longer, so that only the children of a stuck node go to the leader.
     if (parent != leader) return ask(parent, 1000 + (700 * static_cast<int64_t>(std::bit_width(place))));

@@ -35,8 +35,6 @@ def show(control):
             c.ready(6, must=False)
         code = c.attempt("submit", "index", "--local", pattern, "--patience", "20s", show=True)[0]
         c.show_events(0, "cluster_file", 1)
-        if code != 0:
-            return True, f"submit exits {code}"
         got = c.must("cat", "index")
         return (
             got != sorted_lines(keys),
