@@ -1,11 +1,14 @@
-# `cluster down` on a copy of a local cluster's folder stops nothing
+# `cluster down` on a copy of a local cluster's folder stopped nothing
 
-Found by a tester, a model, that tried the fixes. **It is open.**
+Found by a tester, a model, that tried the fixes.
 
-**How it showed.** It exited 0 while the original ran, and `cluster drain` waited without end.
+**How it showed.** It exited 0 while the other copy ran, and `cluster drain` waited without end.
 
-**Likely cause.** `local_cluster.cpp` stops by the folder's own pid files, and `edit_cluster` assumes that all nodes share the folder. Only `up` calls `refuse_twin`.
+**Cause.** `down` stops by the folder's own pid files, and a change assumes that all nodes share the folder. Only `up` looked for a twin.
 
-**Not yet tried.** All `cluster` commands could refuse there. `rotate`, `replace` and `sync` take the same path.
+**Fix.** If no etcd member runs from this folder, and one answers at its address, `down` and all changes refuse before they write, and `status` says why it shows nodes as down.
+A copy of a running cluster has its pid files too. There a change fails once the nodes answer with an older revision, and `down` stops the original.
 
-**Test.** The case `changes-miss-running-copy`, expected to fail.
+**Tests.** The case `changes-miss-running-copy`, and `test_a_change_to_a_copy_of_a_running_local_cluster_fails`.
+
+**Cost.** A local cluster cannot be changed from another pid namespace, where its pid files mean nothing.

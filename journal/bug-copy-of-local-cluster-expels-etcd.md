@@ -10,4 +10,4 @@
 
 **Cost.** One more connection attempt for each member that is started.
 
-**Gaps.** A copy has the original's addresses and secrets, so commands with its file act on whichever runs. A copy of a *running* cluster also has its pid files, so `up` and `down` take the original's processes for its own (only read).
+**Gaps.** A copy has the original's addresses and secrets, so commands with its file act on whichever runs, [except those that change it](bug-changes-miss-running-copy.md). A copy of a *running* cluster also has its pid files, so `up` and `down` take the original's processes for its own (only read).

@@ -11,4 +11,6 @@
 
 **Cost.** Those commands may now wait for an etcd member to move, and can undo a `replace` that made a rack fatal.
 
-**Gaps.** Still open: if all new hosts are added before any is started, the members stay, and the commands only warn (`operator/hosts-started-late-leave-etcd-in-one-rack`). Giving a member to a host that does not run was rejected: etcd would have no slack until it does.
+**Hosts that are started late.** If all new hosts were added before any was started, the members stayed, and the commands only warned. Giving a member to a host that does not run was rejected: etcd would have no slack until it does.
+Now a keeper without a member does the moves as it starts, before it sends heartbeats. Only keepers do, so that hundreds of new hosts do not race. `cluster status` reads the keepers' file while its own shows a member to move.
+The tests are `operator/hosts-started-late-leave-etcd-in-one-rack` and `test_hosts_that_are_added_and_then_started_at_once_take_etcd_out_of_one_rack`. Such a start takes some seconds longer, and makes a revision that clients' copies lack.

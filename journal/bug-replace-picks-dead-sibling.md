@@ -10,4 +10,4 @@
 
 **Cost.** Each of those nodes needs its own `drain --undo` if the machine returns.
 
-**Gaps.** `add` and `drain --undo` may still pick a node that is down, since it looks like a host that is about to be started. `replace` of that node mends it.
+**Gaps.** `add` and `drain --undo` still pick a node that is down [if a rack is fatal without it](bug-rack-edit-makes-dead-node-keeper.md), since it looks like a host that is about to be started. `replace` of that node mends it.

@@ -13,4 +13,4 @@ In the same way a keeper lost its whole log, with writes that it had confirmed a
 
 **Cost.** One sync for each job's folder at a start. It was not timed.
 
-**Not done.** `syncfs` would cover more, but waits for every other writer on the file system. So the contents of files that an operator copies in while the node is stopped are not synced, and nor is the cluster file's folder.
+**Not done.** `syncfs` would cover more, but waits for every other writer on the file system. So the contents of files that an operator copies in while the node is stopped are not synced. The cluster's folder [now is](bug-power-cut-empties-copied-folder.md).

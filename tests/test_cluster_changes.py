@@ -401,3 +401,61 @@ def test_an_edited_host_is_sent_only_with_the_authoritys_key(make_hosts):
     hosts.run("cluster", "sync", "--authority-key", key)
     assert hosts.host(9) + ":" in hosts.file_of(0).read_text()
     assert b"Fetched" in hosts.run("cluster", "sync", "--authority-key", key).stderr
+
+
+def give_new_hosts(hosts, machines):
+    config = json.loads(hosts.file.read_text())
+    for machine in machines:
+        host = hosts.host(machine + 20)
+        config["nodes"][machine] |= {"address": f"{host}:7400", "http_address": f"{host}:7401"}
+    hosts.file.write_text(json.dumps(config))
+    hosts.run("cluster", "sync")
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+def test_etcd_members_follow_their_nodes_to_new_hosts(make_hosts, at_once):
+    hosts = make_hosts(4)
+    commit(hosts, "before")
+    members = sorted(roles(hosts)[1])
+    # With most keepers at new addresses, it takes a leader that stays to agree to the edit.
+    while at_once and (leader := int(hosts.status()["leader"][1:])) in members:
+        hosts.processes[leader].terminate()
+        hosts.processes.pop(leader).wait()
+        hosts.start(leader)
+        hosts.await_healthy()
+    for group in [members] if at_once else [[member] for member in members]:
+        give_new_hosts(hosts, group)
+        for machine in group:
+            hosts.processes[machine].wait(40)
+            del hosts.processes[machine]
+        hosts.start(*group)
+        hosts.await_healthy()
+    assert [one["address"] for one in hosts.status()["etcd"]] == [
+        f"{hosts.host(machine + 20)}:7402" for machine in members
+    ]
+    hosts.kill(members[0])
+    commit(hosts, "after")
+    assert tables(hosts) == ["after", "before"]
+
+
+def test_replace_does_not_wait_for_an_added_keeper_that_is_down(make_hosts):
+    hosts = make_hosts(5)
+    hosts.run("cluster", "add", hosts.host(5))
+    hosts.run("cluster", "add", hosts.host(6))
+    hosts.start(6)
+    hosts.await_healthy()
+    said = hosts.run("cluster", "replace", "n1", check=False, timeout=40).stderr
+    assert b"n5 is to become a keeper, but is down" in said
+    hosts.run("cluster", "replace", "n5")
+    assert roles(hosts)[0] == {0, 1, 2, 3, 4, 6}
+
+
+def test_hosts_that_are_added_and_then_started_at_once_take_etcd_out_of_one_rack(make_hosts):
+    hosts = make_hosts(3, racks="aaa")
+    for machine, rack in enumerate("bbcc", 3):
+        hosts.run("cluster", "add", hosts.host(machine), "--rack", rack)
+    hosts.start(3, 4, 5, 6)
+    wait_until(lambda: sorted("aaabbcc"[at] for at in roles(hosts)[1]) == list("abc"), "the moves", 60)
+    hosts.await_healthy()
+    hosts.kill(0, 1, 2)
+    commit(hosts, "after")

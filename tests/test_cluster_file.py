@@ -233,3 +233,13 @@ def test_a_copy_from_before_the_first_edit_only_fetches(tmp_path):
         hosts.await_healthy()
         assert b"Fetched" in cluster_command(laptop, "sync").stderr
         assert on_hosts(hosts, "threads") == [2] * 3 and laptop.read_text() == hosts.file.read_text()
+
+
+def test_a_change_to_a_copy_of_a_running_local_cluster_fails(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4)
+    (copy := tmp_path / "copy").mkdir()
+    shutil.copy(cluster.file, copy)
+    for folder in ("secrets", "run"):
+        shutil.copytree(cluster.folder / folder, copy / folder)
+    drain = run("cluster", "drain", "n3", "--cluster", copy / "cluster.json", check=False, timeout=40)
+    assert drain.returncode == 1 and b"runs from another copy" in drain.stderr

@@ -3,6 +3,7 @@
 #include "base/size.h"
 #include "catalog/founding.h"
 #include "catalog/moved_members.h"
+#include "catalog/topology.h"
 #include "cli/arguments.h"
 #include "cli/cluster_changes.h"
 #include "cli/cluster_option.h"
@@ -128,7 +129,9 @@ void define_status(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("status", "Show every node and etcd member");
   const CLI::Option* as_json = command->add_flag("--json")->description("Print JSON");
   command->callback([as_json, load_cluster = add_cluster_option(*command)] {
-    const ClusterFile cluster = load_cluster();
+    ClusterFile cluster = load_cluster();
+    // In this case a node that starts moves a member, which a client's copy does not show.
+    if (!cluster.local && find_member_to_spread(cluster)) cluster = peek_config(cluster);
     const Json survey = survey_cluster(cluster);
     const std::optional<std::string> refusal =
         survey["leader"].is_null() ? find_refusal(cluster) : std::nullopt;

@@ -151,7 +151,7 @@ void drain(const Path& path, const std::string& name, bool undo, bool retire) {
   const NodeId node = pull_config(path).find_node(name);
   ClusterFile cluster = report(edit_cluster(path, [&](ClusterFile& file, Secrets&) {
     set_drained(file, node, !undo);
-    if (undo) top_up_keepers(file);
+    if (undo) top_up_keepers_with(file, node);
   }));
   if (undo) return spread_over_racks(path);
   const bool runs =

@@ -11,11 +11,14 @@
 #include "base/disk_call.h"
 #include "base/log.h"
 #include "base/usage.h"
+#include "catalog/topology.h"
 #include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "client/cluster_client.h"
 #include "cluster/call_nodes.h"
 #include "cluster/etcd_member.h"
+#include "cluster/etcd_program.h"
+#include "cluster/replace.h"
 #include "http/http_server.h"
 
 namespace prefixsort {
@@ -44,6 +47,26 @@ ClusterFile fetch_newest(const ClusterFile& cluster) {
   ClusterWatch watch(cluster);
   catch_up_with_keepers(ClusterClient(cluster).network(), watch);
   return *watch.get();
+}
+
+// Or a power cut soon after the folder was copied here would leave empty files, and a node that cannot start.
+void secure_config(const ClusterFile& cluster) try {
+  if (!cluster.local) sync_config(cluster);
+} catch (const Error& error) {
+  log("cluster_file_not_synced", "{}", error.what());
+}
+
+// `cluster add` could give this host no etcd member, since it did not run yet. The keepers are spread over
+// the racks already, and are few enough to all try.
+void take_member_from_fatal_rack(const ClusterFile& cluster, NodeId self) try {
+  if (cluster.local || std::ranges::count(cluster.keepers, self) == 0 ||
+      cluster.find_member(cluster.nodes[self].machine) || !find_member_to_spread(cluster))
+    return;
+  if (const ConfigFolder folder(cluster.path); folder.is_edited()) return;  // only a command sends an edit
+  etcd_minor_version();
+  spread_members(cluster.path);
+} catch (const std::exception& error) {
+  log("etcd_not_spread", "{}", error.what());
 }
 
 sigset_t stop_signals() {
@@ -109,6 +132,7 @@ const Command command([](CLI::App& program) {
     ClusterFile cluster = load_cluster();
     const NodeId id = cluster.find_node(*name);
     prepare_process(cluster);
+    secure_config(cluster);
     if (ClusterFile newest = fetch_newest(cluster); newest != cluster)
       prepare_process(cluster = std::move(newest));
     const sigset_t signals = stop_signals();
@@ -121,6 +145,7 @@ const Command command([](CLI::App& program) {
     if (!cluster.local) etcd.emplace(cluster, cluster.nodes[id].machine, id);
     std::thread([&] { stop_when_told(server, etcd); }).detach();
     std::thread([&] { stop_when_moved(server, cluster); }).detach();
+    take_member_from_fatal_rack(cluster, id);
     server.run();
   });
 });

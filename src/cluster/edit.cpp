@@ -17,6 +17,9 @@
 #include "catalog/topology.h"
 #include "client/status.h"
 #include "cluster/call_nodes.h"
+#include "cluster/layout.h"
+#include "cluster/local_cluster.h"
+#include "cluster/replace.h"
 #include "cluster/secrets.h"
 #include "protocol/ids.h"
 
@@ -110,6 +113,7 @@ Answers pull(const Path& path) {
   for (bool has_changed = true; has_changed;) {
     const ClusterFile cluster = ConfigFolder(path).cluster();
     if (cluster.local) {
+      refuse_running_copy(cluster);
       refuse_unsent_edit(ConfigFolder(path));
       return {};
     }
@@ -143,7 +147,8 @@ struct Proposal {
     next.check_follows(last);
     if (std::ranges::mismatch(last.nodes, next.nodes, {}, &NodeConfig::rack, &NodeConfig::rack).in1 !=
         last.nodes.end())
-      top_up_keepers(next);
+      spread_keepers(next);
+    move_members_with_nodes(last, next);
     name_new_hosts(last, next, secrets);
     even_out_keepers(next);
     return next_bundle(base, text, next, secrets);
@@ -231,7 +236,19 @@ ClusterFile pull_config(const Path& path) {
   return ClusterFile::load(path);
 }
 
+ClusterFile peek_config(const ClusterFile& cluster) {
+  const Answers answers = exchange(cluster, cluster.keepers, {}, kNodeProbeMs);
+  const pb::ConfigBundle* newest = answers.newest();
+  if (newest == nullptr || newest->revision() <= cluster.revision) return cluster;
+  return ClusterFile::parse(cluster.path, newest->cluster_file());
+}
+
 std::optional<std::string> find_refusal(const ClusterFile& cluster) {
+  try {
+    if (cluster.local) refuse_running_copy(cluster);
+  } catch (const Error& error) {
+    return error.what();
+  }
   const Answers answers = exchange(cluster, cluster.keepers, {}, kNodeProbeMs);
   return answers.of.empty() && !answers.errors.empty() ? std::optional(answers.errors[0]) : std::nullopt;
 }
@@ -251,6 +268,9 @@ Edited push_config(const Path& path) {
         if (theirs.checksum() != own.base.checksum() && !includes(theirs, own.base.cluster_file()) &&
             !edited.cluster.local)
           edited.refusals.push_back(client.node_name(node) + " has another change");
+        // A copy of a running cluster's folder has its pid files too.
+        if (edited.cluster.local && theirs.revision() < own.base.revision())
+          edited.refusals.push_back(client.node_name(node) + " runs from another copy of the folder");
         continue;
       }
       const bool is_unreachable = reply.error->fault() == Fault::kUnreachable;
@@ -269,7 +289,8 @@ Edited push_config(const Path& path) {
 }
 
 Edited edit_cluster(const Path& path, const ConfigChange& change, Consent consent) {
-  if (ClusterFile::load(path).local) {
+  if (const ClusterFile cluster = ClusterFile::load(path); cluster.local) {
+    refuse_running_copy(cluster);
     // All nodes share this folder, so its lock is enough.
     ConfigFolder folder(path);
     folder.install(Proposal(folder).make(folder.bundle().revision() + 1, change));

@@ -11,7 +11,10 @@ namespace prefixsort {
 // aside.
 ClusterFile pull_config(const Path& path);
 
-// Why the keepers turn this host away, if some do and none answers it.
+// The keepers' cluster file if it is newer than this one, or else this one. Writes nothing.
+ClusterFile peek_config(const ClusterFile& cluster);
+
+// Why nodes that run may seem down: the keepers turn this host away, or run from a copy of this folder.
 std::optional<std::string> find_refusal(const ClusterFile& cluster);
 
 struct Edited {

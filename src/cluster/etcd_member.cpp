@@ -215,6 +215,7 @@ class EtcdMember::Supervisor {
         }
         // These need a member that serves. Without one, each of their calls would only delay the next look.
         if (!outage_.has_begun()) {
+          setup_->announce_address();
           disk_fault_ = audit();
           if (!disk_fault_.empty()) break;
           setup_->clear_space_alarm();

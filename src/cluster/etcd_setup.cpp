@@ -140,7 +140,7 @@ void EtcdSetup::refuse_twin() const {
     fail(
         Fault::kFailed,
         "this cluster's etcd member at {} already runs, but was not started from {}: if one is a copy of the "
-        "other, only one can run at a time, so stop that first",
+        "other, only one can run at a time, so use that one, or stop it first",
         config().peer_address, cluster_.path.parent_path().string());
 }
 
@@ -155,6 +155,24 @@ bool EtcdSetup::was_removed(size_t peer) {
   const std::string id = read_file(config().dir / kIdName);
   const Json list = call_membership(peer, "list", Json::object());
   return std::ranges::none_of(list.at("members"), [&](const Json& entry) { return entry.at("ID") == id; });
+}
+
+void EtcdSetup::announce_address() try {
+  if (is_announced_ || config().since_revision == 0 || !exists(config().dir / kIdName)) return;
+  const std::optional<size_t> through = serves() ? index_ : find_serving_peer();
+  if (!through) return;
+  const std::string id = read_file(config().dir / kIdName);
+  const Json list = call_membership(*through, "list", Json::object());
+  for (const Json& entry : list.at("members")) {
+    if (entry.at("ID") != id || is_entry_of(entry, config())) continue;
+    claim_member_list(*through);
+    call_membership(*through, "update",
+                    {{"ID", id}, {"peerURLs", Json::array({url(config().peer_address)})}});
+    log("etcd_moved", "this member is now at {}", config().peer_address);
+  }
+  is_announced_ = true;
+} catch (const Error& error) {
+  log("etcd_address_not_announced", "{}", error.what());
 }
 
 void EtcdSetup::expel() {

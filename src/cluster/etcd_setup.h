@@ -34,6 +34,8 @@ class EtcdSetup {
   std::optional<size_t> find_serving_peer();
   // Whether that peer's member list lacks the member that this disk belongs to.
   bool was_removed(size_t peer);
+  // Once the cluster file has given this member another address, tells the others.
+  void announce_address();
   std::optional<std::string> find_split() { return history_.find_split(); }
   // Takes this member off the list, if the others serve and it does not.
   void expel();
@@ -66,6 +68,7 @@ class EtcdSetup {
   EtcdClient etcd_;
   EtcdHistoryCheck history_{cluster_, index_, access_};
   bool has_shrunk_ = false;
+  bool is_announced_ = false;
   std::pair<uint64_t, uint64_t> reserved_for_;  // the database's identity and size
 };
 

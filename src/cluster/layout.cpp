@@ -10,6 +10,7 @@
 #include "cluster/host_names.h"
 #include "cluster/local_files.h"
 #include "cluster/ports.h"
+#include "cluster/replace.h"
 #include "cluster/secrets.h"
 #include "s3/url.h"
 #include "sorter/machine.h"
@@ -220,6 +221,21 @@ EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node) {
           .node = is_first ? "" : beside.name};
 }
 
+void move_members_with_nodes(const ClusterFile& before, ClusterFile& cluster) {
+  if (cluster.local) return;  // its members do not run under the nodes
+  for (EtcdConfig& member : cluster.etcd) {
+    const std::optional<size_t> was = before.find_member(member.machine);
+    const NodeId node = cluster.node_of(member);
+    if (!was || before.node_of(before.etcd[*was]) != node) continue;
+    const std::string old_host = HostPort::parse(before.nodes[node].address).host;
+    const std::string new_host = HostPort::parse(cluster.nodes[node].address).host;
+    for (std::string* address : {&member.address, &member.peer_address, &member.beacon_address})
+      if (const HostPort place = HostPort::parse(*address); place.host == old_host && new_host != old_host)
+        *address = HostPort{new_host, place.port}.text();
+    if (member.peer_address != before.etcd[*was].peer_address) member.since_revision = cluster.revision;
+  }
+}
+
 void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
               const std::optional<Path>& authority_key) {
   if (cluster.local)
@@ -237,8 +253,8 @@ void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
   if (!cluster.tls && !HostPort::parse(cluster.nodes.back().address).is_loopback())
     fail(Fault::kUsage, "the other nodes are on loopback, where {} cannot reach them: make a new cluster",
          host.name);
-  top_up_keepers(cluster);
   cluster.check();
+  top_up_keepers_with(cluster, static_cast<NodeId>(cluster.nodes.size() - 1));
   issue_certificate(cluster, secrets, find_authority_key(cluster, authority_key));
 }
 

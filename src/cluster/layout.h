@@ -47,5 +47,7 @@ void add_host(ClusterFile& cluster, Secrets& secrets, const Host& host,
               const std::optional<Path>& authority_key);
 // An etcd member beside that node, with ports and a folder of its own.
 EtcdConfig lay_out_member(const ClusterFile& cluster, NodeId node);
+// Where a node has been given another host since `before`, so is its etcd member.
+void move_members_with_nodes(const ClusterFile& before, ClusterFile& cluster);
 
 }  // namespace prefixsort

@@ -175,10 +175,19 @@ void start_local_member(const ClusterFile& cluster, size_t member) {
   ensure_member(cluster, member);
 }
 
+void refuse_running_copy(const ClusterFile& cluster) {
+  for (size_t member = 0; member < cluster.etcd.size(); ++member)
+    if (std::ranges::any_of(load_all({supervisor_pid_file(cluster, member), etcd_pid_file(cluster, member)}),
+                            &Process::is_running))
+      return;
+  for (size_t member = 0; member < cluster.etcd.size(); ++member) EtcdSetup(cluster, member).refuse_twin();
+}
+
 void stop_local_cluster(const ClusterFile& cluster) {
   if (!cluster.local)
     fail(Fault::kUsage, "{} is for real hosts: stop `prefixsort node` on each of them",
          cluster.path.string());
+  refuse_running_copy(cluster);
   if (!exists(pid_folder(cluster))) return;
   const File lock = lock_folder(pid_folder(cluster));
   std::vector<Path> node_files;

@@ -175,7 +175,53 @@ void refuse_down_stand_in(ClusterFile cluster, const pb::StatusReply& status) {
          cluster.nodes[added].name);
 }
 
+// The same holds for one that has been chosen earlier.
+void refuse_unfilled_keeper(ClusterClient& client, const ClusterFile& cluster,
+                            const pb::StatusReply& status) {
+  for (const NodeId node : cluster.keepers)
+    if (!is_up(status, node) &&
+        keepers_agree(client, cluster, [&](const NodeSet& members) { return !members.contains(node); }))
+      fail(Fault::kFailed, "{} is to become a keeper, but is down: start or replace that one first",
+           cluster.nodes[node].name);
+}
+
+// By the file on disk, since a client would take one that is still being changed for a later revision.
+pb::StatusReply probe_during_change(const ClusterFile& cluster) {
+  pb::StatusReply status = probe_status(ClusterFile::load(cluster.path));
+  while (std::cmp_less(status.nodes_size(), cluster.nodes.size())) status.add_nodes();
+  return status;
+}
+
+void top_up_among(ClusterFile& cluster, const pb::StatusReply& status) {
+  ClusterFile running = only_running(cluster, status);
+  top_up_keepers(running);
+  cluster.keepers = running.keepers;
+}
+
 }  // namespace
+
+void spread_keepers(ClusterFile& cluster) {
+  const pb::StatusReply status = probe_during_change(cluster);
+  // A cluster that is stopped is started whole.
+  if (std::ranges::none_of(status.nodes(), &pb::NodeStatus::up)) return top_up_keepers(cluster);
+  top_up_among(cluster, status);
+  refuse_down_stand_in(cluster, status);
+}
+
+void top_up_keepers_with(ClusterFile& cluster, NodeId coming) {
+  ClusterFile among_all = cluster;
+  top_up_keepers(among_all);
+  const auto needs_no_probe = [&](NodeId node) {
+    return node == coming || std::ranges::count(cluster.keepers, node) > 0;
+  };
+  if (!std::ranges::all_of(among_all.keepers, needs_no_probe)) {
+    pb::StatusReply status = probe_during_change(cluster);
+    status.mutable_nodes(static_cast<int>(coming))->set_up(true);
+    top_up_among(cluster, status);
+    if (!fatal_rack(cluster, cluster.keepers) || fatal_rack(cluster, among_all.keepers)) return;
+  }
+  cluster.keepers = among_all.keepers;
+}
 
 void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<NodeId> new_node) {
   const std::string& name = cluster.nodes[old_node].name;
@@ -219,6 +265,7 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
   if (is_gone)
     for (const NodeId node : down_with(cluster, holder)) set_drained(cluster, node, true);
   refuse_down_stand_in(cluster, status);
+  if (keeper) refuse_unfilled_keeper(client, cluster, status);
 }
 
 bool move_lost_members(ClusterFile& cluster, const NodeSet& lost) {

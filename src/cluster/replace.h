@@ -14,6 +14,12 @@ void move_catalog_roles(ClusterFile& cluster, NodeId old_node, std::optional<Nod
 // and drains those nodes. It needs no leader: the members that then wait found a new etcd, which the keepers
 // fill. Returns whether it has changed anything.
 bool move_lost_members(ClusterFile& cluster, const NodeSet& lost);
+// Tops up the keepers after an edit of the racks, with nodes that run. Throws if one that is down would still
+// have to make their number even.
+void spread_keepers(ClusterFile& cluster);
+// The same for a node that is about to be started. Others that do not run may be too, but are chosen only if
+// a rack is fatal without them.
+void top_up_keepers_with(ClusterFile& cluster, NodeId coming);
 // Moves etcd's members out of a rack whose loss would stop it, one at a time, as far as machines of other
 // racks run and the cluster can be changed.
 void spread_members(const Path& path);
