@@ -25,5 +25,7 @@ An [earlier fix](starved-updates.md) took the lightest ranges first, and was onl
 **Cost.** With removals, the proof reads part of the base once more, and each holder fetches the whole list. Joining rewrites the table. Neither was timed.
 Stored plans have two more fields, and the messages that name a base's segments have changed.
 
-**What is left.** Even a joined plan must name each of the base's segments to its holder, at up to 130 bytes each. A merge that removes nearly all of a table with over 1,000 ranges a node cannot pay for that, and fails.
-That is by arithmetic; no case makes so many ranges in CI's time, and no fix has been tried. A holder could find its segments from the base's job and the range's bounds.
+**Very many ranges.** Even a joined plan must name each of the base's segments to its holder, as must the proof. Whole names were priced at 26 bytes on each of up to five trips, so a merge that removed nearly all of a table with over 1,000 ranges a node could not pay.
+Lists now take two or three bytes a name (`protocol/segment_names.h`), and `update_plan_test.cpp` fits 10,000 ranges a node.
+
+**What is left.** Well beyond that, such a merge still fails, within the bound. A holder cannot find the segments by a rule: a version shares those of earlier jobs, and only the leader knows which of two holders is to serve each.

@@ -8,6 +8,8 @@
 #include "delta/base_matcher.h"
 #include "job/scheduler.h"
 #include "job/sifting.h"
+#include "protocol/disk_refusal.h"
+#include "protocol/segment_names.h"
 #include "protocol/timing.h"
 
 namespace prefixsort {
@@ -212,15 +214,15 @@ void Scheduler::add_base(uint32_t number, NodeId owner, pb::RunRange& run) const
                                                                      run.layout().part_bytes());
   }
   if (job_.extends_base() && !run.update().extends_base()) {
-    std::map<NodeId, pb::RunRange::BaseSlice> slices;
+    std::map<NodeId, std::vector<pb::FileName>> slices;
     for (const uint32_t at : overlap->all) {
       const NodeId holder = range.updates ? owner : job_.base->first_holder(at, job_.world, range.failed_on);
-      *slices[holder].add_segments() = base.file(at);
+      slices[holder].push_back(base.file(at));
     }
     Ids sources = to_ids(run.source_set());
-    for (auto& [holder, slice] : slices) {
+    for (const auto& [holder, slice] : slices) {
       sources.push_back(base_source_id(job_.epoch, holder));
-      *run.add_base_slices() = std::move(slice);
+      *run.add_base_slices() = pack_names(slice);
     }
     *run.mutable_source_set() = to_id_set(sources);
   }

@@ -5,6 +5,7 @@
 
 #include "exchange/plan.h"
 #include "exchange/slice_budget.h"
+#include "protocol/segment_names.h"
 
 namespace prefixsort {
 namespace {
@@ -183,13 +184,13 @@ pb::Plan plan_joined(const Night& night, const std::vector<Drift>& drifts, Clust
                      const Sizing& sizing) {
   SourceSet with_base = night.source_set;
   with_base.base_keys = night.base.version.totals().keys;
-  cluster.spent_bytes += joined_names_bytes(night.base);
   const uint64_t most_bytes = bytes_for_ranges(with_base, cluster, sizing);
   for (size_t stride = 2;; stride *= 2) {
     Cut cut = join_ranges(night, drifts, stride, cluster.nodes);
     cut.plan.set_prefix_credit(with_base.prefix_credit);
-    if (stride >= drifts.size() ||
-        plan_cost_bytes(with_base, cluster, cut.plan, cut.base_slices) <= most_bytes)
+    if (stride >= drifts.size() || plan_cost_bytes(with_base, cluster, cut.plan, cut.base_slices) +
+                                           joined_names_bytes(night.base, cut.plan, cluster.nodes) <=
+                                       most_bytes)
       return std::move(cut.plan);
   }
 }
@@ -221,8 +222,17 @@ bool outweighs_bound(const Night& night, double new_share, ClusterShape cluster)
 
 }  // namespace
 
-// Each goes to the owner, and on to the holder.
-uint64_t joined_names_bytes(const Base& base) { return 2 * kFileNameBytes * base.version.items(); }
+// Each goes to the owner, and on to the holder. Each holder's list for each range has its own stems.
+uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nodes) {
+  std::vector<pb::FileName> names;
+  for (size_t range = 0; range < base.version.items(); ++range) {
+    if (base.version.range(range).parts() > 0) names.push_back(base.version.file(range));
+  }
+  pb::SegmentNames packed = pack_names(names);
+  const uint64_t stems = std::min<uint64_t>(names.size(), nodes * plan.weights_size() * packed.stems_size());
+  packed.clear_stems();
+  return 2 * (packed.ByteSizeLong() + (kFileNameBytes * stems));
+}
 
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing) {
   constexpr const char* kTooSmall = "the job is too small to update it within the byte bound";

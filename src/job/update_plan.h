@@ -31,7 +31,7 @@ struct Update {
 // joined to a neighbour. A merge that cannot afford the ranges joins others too, and sorts them anew.
 Update plan_update(const Night& night, ClusterShape cluster, const Sizing& sizing);
 
-// What it costs to name the base's segments, if a plan joins them.
-uint64_t joined_names_bytes(const Base& base);
+// What it costs to name the base's segments, if the plan joins them.
+uint64_t joined_names_bytes(const Base& base, const pb::Plan& plan, uint64_t nodes);
 
 }  // namespace prefixsort

@@ -19,6 +19,7 @@ class UpdatePlanTest : public testing::Test {
 
   std::optional<pb::Plan> plan(double new_share = 0.02) {
     Base base;
+    base.version.record.mutable_spec();
     base.copy_bytes = copy_bytes;
     base.prefix_sum = base_prefix_sum;
     KeyList sample;
@@ -117,6 +118,32 @@ TEST_F(UpdatePlanTest, AMergeGetsNoPlanThatItCannotAfford) {
   const pb::Plan joined = plan(1).value_or(pb::Plan());
   EXPECT_TRUE(joined.joins_base());
   EXPECT_LE(joined.weights_size(), kRanges / 2);
+}
+
+// A merge that leaves no prefixes has only the nodes' allowances.
+TEST(JoinedPlan, CanNameTenThousandSegmentsANode) {
+  constexpr uint64_t kNodes = 3;
+  Base base;
+  base.version.record.mutable_spec();
+  base.version.record.set_id(uint64_t{1} << 47);
+  for (uint64_t range = 0; range < 10'000 * kNodes; ++range) {
+    if (range > 0) base.version.splitters.add(fmt::format("{:05}", range), 0);
+    pb::Manifest::Range& entry = *base.version.manifest.add_ranges();
+    entry.set_parts(1);
+    entry.set_attempt(attempt_id(5, range + 1));
+    base.plan.add_weights(1);
+  }
+  const SourceSet sources;
+  const KeyList sample;
+  // The holders were sent the names once before, and answered with a zero for each.
+  const ClusterShape cluster{kNodes, 3, uint64_t{4} << 30, 4 * base.version.items()};
+  const Sizing sizing = size_job(sources, cluster);
+  const Update update = plan_update({base, sources, sample, true, 1, UINT64_MAX, {}, true}, cluster, sizing);
+  const pb::Plan plan = update.plan.value_or(pb::Plan());
+  ASSERT_TRUE(plan.joins_base());
+  EXPECT_LE(plan_cost_bytes(sources, cluster, plan, kNodes * plan.weights_size()) +
+                joined_names_bytes(base, plan, kNodes),
+            bytes_for_ranges(sources, cluster, sizing));
 }
 
 TEST_F(UpdatePlanTest, AGrownRangeIsSplitInPlace) {

@@ -1,5 +1,7 @@
 #include "leader/base_proof.h"
 
+#include "protocol/segment_names.h"
+
 namespace prefixsort {
 
 BaseProof::BaseProof(RunningJob& job, const Base& base, uint64_t wanted_bytes)
@@ -25,7 +27,9 @@ void BaseProof::begin_round() {
 void BaseProof::ask(NodeId holder, const Ids& ranges, uint64_t enough_bytes) {
   pb::Request request;
   pb::ProveBase& command = *request.mutable_prove_base();
-  for (const uint64_t range : ranges) *command.add_segments() = base_.version.file(range);
+  std::vector<pb::FileName> names;
+  for (const uint64_t range : ranges) names.push_back(base_.version.file(range));
+  *command.mutable_segments() = pack_names(names);
   command.set_has_removals(job_.removes_from_base());
   command.set_enough_bytes(enough_bytes);
   ++open_calls_;

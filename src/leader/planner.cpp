@@ -114,7 +114,8 @@ bool Planner::advance() {
     shared.set_secret(KeyedHash::new_secret());
   shared.set_optimize_cpu(job_.record.spec().optimize_cpu());
   job_.budget.charge(planning_bytes(draft.source_set, shape(), draft.sizing, *job_.plan));
-  if (job_.plan->joins_base() && job_.base) job_.budget.charge(joined_names_bytes(*job_.base));
+  if (job_.plan->joins_base() && job_.base)
+    job_.budget.charge(joined_names_bytes(*job_.base, *job_.plan, job_.record.nodes()));
   draft_.reset();
   job_.plan_epoch = job_.epoch;
   job_.context.host.share_plan(job_.record.id(), job_.epoch, shared.SerializeAsString());

@@ -22,8 +22,8 @@ uint64_t kept_prefix_sum(const Segment& segment, const Removals* removals, const
 }  // namespace
 
 bool SegmentsCursor::next() {
-  for (; name_ != end_; ++name_) {
-    if (store_.check_on_failure(*name_, [&] { return next_of_segment(); })) return true;
+  for (; at_ < names_.size(); ++at_) {
+    if (store_.check_on_failure(names_[at_], [&] { return next_of_segment(); })) return true;
     keys_.reset();
   }
   return false;
@@ -33,7 +33,7 @@ bool SegmentsCursor::next_of_segment() {
   const bool is_first = !keys_;
   if (is_first) {
     // NOLINTNEXTLINE(modernize-make-unique): it cannot move
-    segment_.reset(new Segment(store_.open_segment(*name_)));
+    segment_.reset(new Segment(store_.open_segment(names_[at_])));
     keys_.emplace(*segment_, bounds_);
   }
   if (!keys_->next()) return false;
@@ -47,7 +47,7 @@ pb::BaseCredits prove_base(NodeContext& node, uint64_t job, const pb::ProveBase&
   const auto removals = command.has_removals() ? fetch_removals(node, job, [&] { task.check(); }) : nullptr;
   pb::BaseCredits credits;
   uint64_t proven_bytes = 0;
-  for (const pb::FileName& name : command.segments()) {
+  for (const pb::FileName& name : unpack_names(command.segments())) {
     task.check();
     const auto sum = node.store.check_on_failure(name, [&]() -> std::optional<uint64_t> {
       const Segment segment = node.store.open_segment(name);

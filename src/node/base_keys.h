@@ -2,16 +2,16 @@
 
 #include "delta/segment.h"
 #include "node/context.h"
+#include "protocol/segment_names.h"
 
 namespace prefixsort {
 
 // A cursor over the keys that some of this node's segments have within the bounds. The names are in key
-// order, and must outlive it, as must the bounds.
+// order. The bounds must outlive it.
 class SegmentsCursor {
  public:
-  using Names = google::protobuf::RepeatedPtrField<pb::FileName>;
-  SegmentsCursor(Store& store, const Names& names, const Bounds& bounds)
-      : store_(store), name_(names.begin()), end_(names.end()), bounds_(bounds) {}
+  SegmentsCursor(Store& store, const pb::SegmentNames& names, const Bounds& bounds)
+      : store_(store), names_(unpack_names(names)), bounds_(bounds) {}
 
   bool next();
   const Entry& entry() const { return entry_; }
@@ -20,8 +20,8 @@ class SegmentsCursor {
   bool next_of_segment();
 
   Store& store_;
-  Names::const_iterator name_;
-  const Names::const_iterator end_;
+  std::vector<pb::FileName> names_;
+  size_t at_ = 0;
   const Bounds& bounds_;
   std::unique_ptr<const Segment> segment_;
   std::optional<SegmentCursor> keys_;

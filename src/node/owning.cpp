@@ -57,9 +57,9 @@ void own_range(NodeContext& node, uint64_t job, const pb::RunRange& command, con
   {
     RemoteSlices channel(node, task, job, source_set, opening_of(command),
                          {budget, outcome, node.limits.packet_bytes_for(packing), !command.race()});
-    for (const pb::RunRange::BaseSlice& slice : command.base_slices()) {
+    for (const pb::SegmentNames& slice : command.base_slices()) {
       pb::SliceRequest& opening = channel.add_last_opening();
-      *opening.mutable_segments() = slice.segments();
+      *opening.mutable_segments() = slice;
       opening.set_has_removals(command.has_removals());
     }
     RangePull pull(channel, node.buffers, packing, source_set.size(),

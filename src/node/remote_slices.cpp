@@ -100,8 +100,10 @@ bool RemoteSlices::pay(size_t position, const Puller::Way& way, pb::SliceCall& c
                          (way.relayed && way.may_heal && !budget_.ample())))
       return false;
     const size_t closes = unclosed_ ? unclosed_->value.count(peer(position)) : 0;
-    turn.need.request_bytes = turn.request.asks().size() + opening.bounds().ByteSizeLong() +
-                              (kFileNameBytes * opening.segments_size()) + (kMaxVarintBytes * closes);
+    turn.need.request_bytes =
+        turn.request.asks().size() + opening.bounds().ByteSizeLong() +
+        (opening.has_segments() ? kMaxVarintBytes + opening.segments().ByteSizeLong() : 0) +
+        (kMaxVarintBytes * closes);
     turn.need.most_reply_bytes = slices_[position].fragile               ? kPieceBytes
                                  : way.most_bytes < longest_reply_bytes_ ? way.most_bytes
                                                                          : 0;

@@ -56,7 +56,7 @@ pb::SliceReply SliceServer::open(Session& session, const pb::SliceRequest& reque
                  if (request.with_dropped()) send_dropped(*session.runs->back(), bounds, out);
                });
   };
-  if (!request.segments().empty()) {
+  if (request.has_segments()) {
     session.runs = filtered_runs(SegmentsCursor(node_.store, request.segments(), bounds), node_,
                                  removals.get(), bounds, reply);
     open_slice();

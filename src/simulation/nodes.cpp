@@ -2,6 +2,7 @@
 
 #include "base/keyed_hash.h"
 #include "format/key_block.h"
+#include "protocol/segment_names.h"
 
 namespace prefixsort {
 namespace {
@@ -130,7 +131,7 @@ std::string SimulatedNodes::answer(NodeId node, uint64_t job, const pb::Request&
     }
     case pb::Request::kProveBase: {
       pb::BaseCredits credits;
-      for (const pb::FileName& name : request.prove_base().segments())
+      for (const pb::FileName& name : unpack_names(request.prove_base().segments()))
         credits.add_prefix_sums(open(node, name).segment().prefix_sum());
       return credits.SerializeAsString();
     }

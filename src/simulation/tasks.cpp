@@ -1,3 +1,4 @@
+#include "protocol/segment_names.h"
 #include "protocol/timing.h"
 #include "simulation/nodes.h"
 
@@ -185,8 +186,8 @@ void SimulatedNodes::pull(const Shared& task) {
   uint64_t source = obstacle(*task);
   pb::FileName file = file_name(task->job, pb::KIND_SOURCE, source);
   auto holder = task->pulling->end() - run.base_slices_size();
-  for (const pb::RunRange::BaseSlice& slice : run.base_slices()) {
-    for (const pb::FileName& segment : slice.segments()) {
+  for (const pb::SegmentNames& slice : run.base_slices()) {
+    for (const pb::FileName& segment : unpack_names(slice)) {
       const bool is_missing = nodes_[origin_of(*holder)].disk.find(segment) == nullptr;
       if (source == 0 && is_missing) source = *holder;
       if (source == *holder) file = segment;
@@ -305,8 +306,8 @@ void SimulatedNodes::finish_range(Task& task) {
   const Bounds bounds = Bounds::of_range(jobs_.at(task.job).splitters, run.range());
   Buckets keys = input_of(task);
   const Totals added = totals_of(keys);
-  for (const pb::RunRange::BaseSlice& slice : run.base_slices()) {
-    for (const pb::FileName& segment : slice.segments())
+  for (const pb::SegmentNames& slice : run.base_slices()) {
+    for (const pb::FileName& segment : unpack_names(slice))
       add_buckets(keys, buckets_within(keys_in(segment), bounds));
   }
   pb::FileInfo info;
