@@ -6,8 +6,6 @@
 
 **Fix.** The hash is of each takedown's random request id.
 
-**Left.** A long list of hidden keys is still named by numbers, and shared within a process while a read uses it. By the code, a read that outlasts a `cluster recover` which loses a takedown could lend its list to a new read. That was not tried.
-
 **Tests.** The cases `etag-survives-restore-and-takedown` and `resumed-export-keeps-lost-takedown`.
 
 **Cost.** A table with a takedown since its last job gets a new `ETag` at the upgrade, and an export of it that was cut short begins again.

@@ -22,6 +22,13 @@ std::pair<size_t, size_t> span_within(const KeyList& list, const Bounds& bounds)
 
 }  // namespace
 
+uint64_t hash_of_takedowns(const Records& records, const std::string& table, const Ids& takedowns) {
+  uint64_t hash = 0;
+  for (const uint64_t id : takedowns)
+    hash = checksum(std::to_string(records.takedowns(table).at(id).record.request()), hash);
+  return hash;
+}
+
 const HiddenKeys& HiddenLists::hidden_by(const std::string& table, uint64_t takedown) const {
   const auto found = records_.takedowns(table).find(takedown);
   if (found == records_.takedowns(table).end())
@@ -65,6 +72,7 @@ pb::Hiding HiddenLists::offer(const std::string& table, const Ids& takedowns, co
   pb::HiddenList& list = *hiding.mutable_list();
   list.set_table(table);
   *list.mutable_takedowns() = to_id_set(takedowns);
+  list.set_takedowns_hash(hash_of_takedowns(records_, table, takedowns));
   *list.mutable_bounds() = shared_bounds.to_message();
   return hiding;
 }
@@ -89,6 +97,8 @@ void HiddenLists::check_keys_are_kept(const pb::HiddenList& list) const {
     if ((record.key_count() > 0 && !has_keys) || record.forgotten_prefixes() > 0)
       fail(Fault::kConflict, "takedown {} of table {} has been lifted", id, list.table());
   }
+  if (hash_of_takedowns(records_, list.table(), to_ids(list.takedowns())) != list.takedowns_hash())
+    fail(Fault::kConflict, "the takedowns of table {} have changed, as by a restore", list.table());
 }
 
 pb::HiddenPage HiddenLists::read(const pb::ReadHidden& request, int64_t now_ms) {

@@ -7,6 +7,9 @@
 
 namespace prefixsort {
 
+// Names these takedowns even after a catalogue that is restored has given their numbers out again.
+uint64_t hash_of_takedowns(const Records& records, const std::string& table, const Ids& takedowns);
+
 // Tells readers and nodes what takedowns hide. A long list takes a good part of a second to pack, so it is
 // packed once for all who ask, and sent in pages.
 class HiddenLists {
@@ -18,7 +21,7 @@ class HiddenLists {
   pb::Hiding offer(const std::string& table, const Ids& takedowns, const Bounds& bounds,
                    const Bounds& shared_bounds) const;
   // A page with no checksum asks for patience, while other lists take up the room. Throws kConflict if a
-  // takedown has lost its keys by being lifted.
+  // takedown has lost its keys by being lifted, or is no longer the one that was meant.
   pb::HiddenPage read(const pb::ReadHidden& request, int64_t now_ms);
 
  private:

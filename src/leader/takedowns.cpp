@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/log.h"
 
 namespace prefixsort {
@@ -118,11 +117,7 @@ Ids takedowns_since(const Records& records, const pb::JobRecord& job) {
 }
 
 uint64_t hash_of_takedowns_since(const Records& records, const pb::JobRecord& job) {
-  // Not of their ids, which a catalogue that is restored gives out again.
-  uint64_t hash = 0;
-  for (const uint64_t id : takedowns_since(records, job))
-    hash = checksum(std::to_string(records.takedowns(job.spec().table()).at(id).record.request()), hash);
-  return hash;
+  return hash_of_takedowns(records, job.spec().table(), takedowns_since(records, job));
 }
 
 }  // namespace prefixsort
