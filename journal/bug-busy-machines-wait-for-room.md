@@ -1,9 +1,15 @@
-# On busy machines, waits for a mirror without room do not end
+# On busy machines, waits for a mirror without room did not end
 
-Found by the project's own run of the cases, beside the end-to-end tests. **It is open.**
+Found by the project's own run of the cases, beside the end-to-end tests.
 
-**How it showed.** `job wait --mirrored` and two merges had not ended after 60 to 90 s, though they should fail after 45 and 30. All three cases had held in the run before.
+**How it showed.** `job wait --mirrored` and two merges had not ended after 60 to 90 s, though they should fail after 45 and 30.
 
-**Likely cause.** `disk_error` is cleared by any copy that runs for long enough, so that freed disks are not called full, and each such moment restarts the timers. On a busy machine a copy that will be refused can run so long. No fix has been tried.
+**Cause.** The leader guessed whether a running copy had found room, by how often its range and its target had been refused and by how long it had run. Each good guess cleared the error, and that restarted the waiters' timers.
+On a busy machine a copy that will be refused can run for any time.
 
-**Tests.** The cases `mirror-without-room-never-ends`, `night-on-unmirrored-base` and `night-without-room-fails-late`, which are expected to fail and can miss.
+**Fix.** The guesses are gone. `ReplicaRepairer::refusal` gives the stretch of time in which every copy that began was refused. It ends at the latest refusal, or where the oldest running copy began, and any success clears it.
+A waiter fails once that stretch covers its patience (`protocol/disk_refusal.h`). So only a new refusal can end a wait, and no slow copy can restart one.
+
+**Tests.** The cases `mirror-without-room-never-ends`, `night-on-unmirrored-base` and `night-without-room-fails-late`, which showed it only now and then. `replica_repairer_test.cpp` has refusals that take ever longer, and a copy that takes ten minutes.
+
+**Cost.** A wait fails later by the time that one refusal takes, or a rest of up to 6.4 s. `TableSummary` and `JobView` have a new field.

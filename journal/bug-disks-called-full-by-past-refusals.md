@@ -12,4 +12,4 @@ Found by a tester (a model).
 
 **Cost.** None in format or protocol.
 
-**Gap.** The leader does not see a copy's bytes. If a refusal itself took over about 10 s (for a job) or 17 s (for a drain or a wait), the old error can still end a command just after space is freed. Nothing is lost, and the copies go on.
+**Replaced.** These guesses [failed on busy machines](bug-busy-machines-wait-for-room.md), and the old error could still end a command just after space was freed. Now only a new refusal ends a wait.

@@ -6,8 +6,8 @@ Found by a later tester, a model.
 
 **Cause.** `ReplicaRepairer` retried a failed copy without end, and kept no error. A drain whose copies found no room waited for ever in the same way.
 
-**The fix.** The repairer keeps the last refusal by a disk until some copy succeeds, and shows it unless a copy is running that may fare better ([how that is judged](bug-disks-called-full-by-past-refusals.md)). `job status` gives it as what the mirror waits for.
-`job wait --mirrored` and `cluster drain` fail with it once they have seen it for 45 s, which outlasts the freeing of a table that was just removed. The leader keeps trying, so the mirror ends once there is room.
+**The fix.** The repairer keeps the last refusal by a disk until some copy succeeds, and [for how long all copies have been refused](bug-busy-machines-wait-for-room.md). `job status` gives it as what the mirror waits for.
+`job wait --mirrored` and `cluster drain` fail with it once that has lasted for 45 s of their wait, which outlasts the freeing of a table that was just removed. The leader keeps trying, so the mirror ends once there is room.
 
 A merge or later night on such a table waited for its mirror for ever too, at "exchanging". It now fails with that error after 30 s.
 

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/clock.h"
+#include "protocol/disk_refusal.h"
 #include "protocol/ids.h"
 
 namespace prefixsort {
@@ -87,7 +88,7 @@ pb::JobView wait_for_job(ClusterClient& client, uint64_t job, const WaitOptions&
   watch.set_wait_ms(kProgressEveryMs);
   watch.set_mirrored(options.until_mirrored);
   std::optional<int64_t> outage_since_ms;
-  for (int64_t had_room_ms = steady_ms();;) {
+  for (const int64_t began_ms = steady_ms();;) {
     try {
       auto view = client.ask<pb::JobView>(request, {kOutageNoticeMs, kProgressEveryMs});
       outage_since_ms.reset();
@@ -96,12 +97,11 @@ pb::JobView wait_for_job(ClusterClient& client, uint64_t job, const WaitOptions&
       // A report is dear on a large cluster, so it is asked for only at the end.
       const bool mirroring = options.until_mirrored && view.mirror_state() == pb::MIRROR_STATE_RUNNING;
       watch.set_report(has_ended(view) && !mirroring);
-      if (!mirroring || view.waiting_for().empty()) had_room_ms = steady_ms();
-      if (steady_ms() - had_room_ms > kRoomPatienceMs) {
+      if (mirroring && has_lasted(view.refusal(), steady_ms() - began_ms, kRoomPatienceMs)) {
         fail(Fault::kDisk,
-             "job {} has committed, but its mirror is waiting for {}. It goes on once you free space or add "
-             "nodes",
-             job_name(job), view.waiting_for());
+             "job {} has committed, but its mirror is waiting for a disk that takes its copies ({}). It goes "
+             "on once you free space or add nodes",
+             job_name(job), view.refusal().error());
       }
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnreachable) throw;

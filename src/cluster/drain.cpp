@@ -13,6 +13,7 @@
 #include "client/status.h"
 #include "client/tables.h"
 #include "cluster/call_nodes.h"
+#include "protocol/disk_refusal.h"
 #include "protocol/ids.h"
 #include "protocol/timing.h"
 
@@ -26,8 +27,7 @@ struct Damage {
   void add(const std::string& name, const pb::TableSummary& stored) {
     repairable += stored.ranges_at_risk() - stored.ranges_unreadable();
     if (stored.ranges_unreadable() > 0) unreadable.push_back(name);
-    if (stored.ranges_at_risk() > stored.ranges_unreadable() && !stored.disk_error().empty())
-      disk_error = stored.disk_error();
+    if (stored.ranges_at_risk() > stored.ranges_unreadable()) keep_longer(refusal, stored.refusal());
   }
   void add_version(const pb::TableSummary& version) {
     add(fmt::format("table {} version {}", version.name(), version.version()), version);
@@ -35,7 +35,7 @@ struct Damage {
 
   uint64_t repairable = 0;  // ranges and chunks
   std::vector<std::string> unreadable;
-  std::string disk_error;  // that holds up a repair
+  pb::DiskRefusal refusal;  // that holds up a repair
 };
 
 Damage find_damage(ClusterClient& client) {
@@ -116,13 +116,12 @@ bool await_drained(const ClusterFile& cluster, NodeId node,
     if (damage.unreadable.empty()) readable_ms = steady_ms();
     if (fetch_node_status(client, node).up() != status.up()) continue;
     const std::string who = status.up() ? name + " is being emptied" : name + " is down";
-    if (std::exchange(repairable, damage.repairable) != damage.repairable || damage.disk_error.empty())
-      progress_ms = steady_ms();
-    if (steady_ms() - progress_ms > kRoomPatienceMs) {
+    if (std::exchange(repairable, damage.repairable) != damage.repairable) progress_ms = steady_ms();
+    if (has_lasted(damage.refusal, steady_ms() - progress_ms, kRoomPatienceMs)) {
       fail(Fault::kDisk,
            "{}, but no disk takes the copies that {} ranges or chunks need ({}): free space or add nodes, "
            "and drain again",
-           who, damage.repairable, damage.disk_error);
+           who, damage.repairable, damage.refusal.error());
     } else if (damage.repairable > 0) {
       tell(fmt::format("{}, and {} ranges or chunks still need another copy", who, damage.repairable));
     } else if (!damage.unreadable.empty()) {

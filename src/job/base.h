@@ -13,7 +13,7 @@ struct Base {
   pb::Plan plan;
   uint64_t prefix_sum = 0;  // its keys' D is at least this
   uint64_t copy_bytes = 0;  // on disk, of the tighter copy of each range
-  std::function<std::string()> disk_error = [] { return std::string(); };  // that holds up its mirror
+  std::function<pb::DiskRefusal()> refusal = [] { return pb::DiskRefusal(); };  // of its mirror
 
   // The ranges with keys that a range of tonight's overlaps. There is one, unless the plan joins them.
   struct Overlap {

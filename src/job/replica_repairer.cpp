@@ -165,7 +165,7 @@ std::vector<NodeCommand> ReplicaRepairer::advance_repairs(RepairLevel effort) {
   load_.clear();
   incoming_.clear();
   detoured_.clear();
-  refusals_ = {};
+  refusals_.reset();
   if (files_.sources.empty()) judge_.emplace(world_, files_, true);
   return {};
 }
@@ -193,22 +193,18 @@ std::vector<NodeCommand> ReplicaRepairer::start_work() {
 void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeCommand& command) {
   ++load_[queue];
   ++incoming_[command.target];
-  running_[item] = {command.target == kNoNode ? command.node : command.target, world_.now_ms};
+  running_[item] = world_.now_ms;
   // The target of a mirror's copy reads it back from its disk. The sender may have read only its cache.
   const bool checks = safety == Safety::kSpread && subject_.record.base_job() == 0;
   command.settled = [this, item, checks, queue, node = command.node, target = command.target,
                      began = world_.version, work = work_.insert(safety)](const Outcome& outcome) {
     --load_[queue];
-    const Running ended = running_.extract(item).mapped();
+    running_.erase(item);
     if (outcome.error && detoured_.erase(item) == 0 && outcome.error->fault() == Fault::kDisk)
       detoured_.insert(item);
-    if (!outcome.error) refusals_ = {};
-    if (outcome.error && outcome.error->fault() == Fault::kDisk) {
-      ++refusals_.of_item[item];
-      ++refusals_.by_writer[ended.writer];
-      refusals_.slowest_ms = std::max(refusals_.slowest_ms, world_.now_ms - ended.began_ms);
-      refusals_.last = outcome.error->what();
-    }
+    if (!outcome.error) refusals_.reset();
+    if (outcome.error && outcome.error->fault() == Fault::kDisk)
+      refusals_ = {refusals_ ? refusals_->first_ms : world_.now_ms, world_.now_ms, outcome.error->what()};
     --incoming_[target];
     work_.erase(work);
     if (outcome.error) picker_->note_failure(outcome.culprit == kNoNode ? node : outcome.culprit);
@@ -219,18 +215,15 @@ void ReplicaRepairer::start(size_t item, Safety safety, NodeId queue, NodeComman
   };
 }
 
-std::string ReplicaRepairer::disk_error() const {
-  constexpr unsigned kHopelessRefusals = 3;
-  constexpr int64_t kSlackMs = 3000;
-  const auto is_hopeless = [](const auto& counts, auto key) {
-    return counts.contains(key) && counts.at(key) >= kHopelessRefusals;
-  };
-  for (const auto& [item, work] : running_) {
-    if (!is_hopeless(refusals_.of_item, item) && !is_hopeless(refusals_.by_writer, work.writer)) return "";
-    // Work that far outlasts all that was refused has found room.
-    if (world_.now_ms - work.began_ms > (2 * refusals_.slowest_ms) + kSlackMs) return "";
-  }
-  return refusals_.last;
+pb::DiskRefusal ReplicaRepairer::refusal() const {
+  pb::DiskRefusal refusal;
+  if (!refusals_) return refusal;
+  int64_t ended_ms = refusals_->last_ms;
+  for (const auto& [item, began_ms] : running_) ended_ms = std::min(ended_ms, began_ms);
+  refusal.set_error(refusals_->last);
+  refusal.set_lasted_ms(std::max<int64_t>(0, ended_ms - refusals_->first_ms));
+  refusal.set_ended_ago_ms(world_.now_ms - ended_ms);
+  return refusal;
 }
 
 bool ReplicaRepairer::are_checked(const pb::FileName& name, const std::vector<NodeId>& holders) {

@@ -44,8 +44,7 @@ class ReplicaRepairer {
     return idle() && to_visit_.empty() && !checks_.are_due() &&
            swept_ == Versions(world_.version, subject_.files_version());
   }
-  // The last refusal by a full or failing disk, while nothing that runs is likely to fare better.
-  std::string disk_error() const;
+  pb::DiskRefusal refusal() const;  // empty if there is none
   size_t items() const { return subject_.items(); }
   Assessment assess(size_t item);
   const Health& health();
@@ -77,18 +76,14 @@ class ReplicaRepairer {
   std::multiset<Safety> work_;      // that of each item in work, when it began
   // Items whose usual remedy met a full or failing disk. Their next writes nothing on the node that had it.
   std::set<size_t> detoured_;
-  struct Running {
-    NodeId writer;
-    int64_t began_ms;
-  };
-  std::map<size_t, Running> running_;  // by item
+  std::map<size_t, int64_t> running_;  // when each item's work began
   // By full or failing disks, since any work last succeeded.
   struct Refusals {
-    std::map<size_t, unsigned> of_item;
-    std::map<NodeId, unsigned> by_writer;
-    int64_t slowest_ms = 0;
+    int64_t first_ms = 0;
+    int64_t last_ms = 0;
     std::string last;
-  } refusals_;
+  };
+  std::optional<Refusals> refusals_;
   using Versions = std::pair<uint64_t, uint64_t>;
   Versions scanned_;
   Versions swept_;

@@ -4,6 +4,7 @@
 
 #include "catalog/cluster_file.h"
 #include "job/file_index.h"
+#include "protocol/disk_refusal.h"
 
 namespace prefixsort {
 namespace {
@@ -83,6 +84,17 @@ class ReplicaRepairerTest : public testing::Test {
     return repairer_->assess(0).safety;
   }
 
+  // Returns how many commands there were.
+  int refuse_after(int64_t ms) {
+    world_.now_ms += 100;
+    const std::vector<NodeCommand> commands = repairer_->advance(ReplicaRepairer::RepairLevel::kWhole);
+    for (const NodeCommand& command : commands) {
+      world_.now_ms += ms;
+      command.settled({.error = Error(Fault::kDisk, "no room"), .culprit = command.target});
+    }
+    return static_cast<int>(commands.size());
+  }
+
   void lose(NodeId node) {
     world_.nodes[node].up = false;
     ++world_.version;
@@ -117,19 +129,19 @@ TEST_F(ReplicaRepairerTest, ARangeIsRebuiltElsewhereIfItsRecoveryFileIsOnAFullDi
   EXPECT_LE(after_a_minute(), Safety::kSpread);
 }
 
-TEST_F(ReplicaRepairerTest, ACopyThatOutlastsTheRefusedOnesEndsTheDiskError) {
-  for (int refused = 0; refused < 30;) {
-    world_.now_ms += 100;
-    for (const NodeCommand& command : repairer_->advance(ReplicaRepairer::RepairLevel::kWhole)) {
-      command.settled({.error = Error(Fault::kDisk, "no room"), .culprit = command.target});
-      ++refused;
-    }
-  }
-  world_.now_ms += 10'000;
+TEST_F(ReplicaRepairerTest, ACopyThatMayYetArriveEndsNoWait) {
+  for (int refused = 0; refused < 30;) refused += refuse_after(0);
+  ASSERT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 1000));
+  const int64_t began_ms = world_.now_ms += 10'000;
   ASSERT_EQ(repairer_->advance(ReplicaRepairer::RepairLevel::kWhole).size(), 1);
-  EXPECT_EQ(repairer_->disk_error(), "no room");
-  world_.now_ms += 10'000;
-  EXPECT_EQ(repairer_->disk_error(), "");
+  world_.now_ms += 600'000;
+  EXPECT_FALSE(has_lasted(repairer_->refusal(), world_.now_ms - began_ms, 1000));
+}
+
+TEST_F(ReplicaRepairerTest, AWaitEndsHoweverLongEachRefusalTakes) {
+  for (int64_t copy_ms = 100; world_.now_ms < 60'000;) copy_ms <<= 2 * refuse_after(copy_ms);
+  EXPECT_TRUE(has_lasted(repairer_->refusal(), world_.now_ms, 30'000));
+  EXPECT_EQ(repairer_->refusal().error(), "no room");
 }
 
 TEST_F(ReplicaRepairerTest, TheSpreadCopyStaysUntilTheMirrorsSenderHasReadItsDisk) {

@@ -87,7 +87,6 @@ void Scheduler::advance(const SourceSet* source_set) {
   load_.resize(job_.nodes());
   received_.resize(job_.nodes());
   health_.update();
-  if (!job_.base || job_.base->disk_error().empty()) base_had_room_ms_ = job_.now_ms();
   for (const uint64_t number : std::exchange(job_.begun_ranges, {})) ranges_.at(number).moved = everything();
   awaits_input_ = job_.input_is_away && (needs_source_set() || std::ranges::any_of(load_, std::identity()));
   // If the commit waits long for a few disks, recovery files take the place of their runs.

@@ -130,10 +130,10 @@ class Scheduler {
   std::vector<Held> held_;  // by node
   int64_t next_listing_ms_ = 0;
   uint64_t base_keys_ = 0;
-  unsigned stalls_ = 0;                       // of updates, for want of bytes
-  bool base_is_away_ = false;                 // a pending range has had to wait for a holder in this turn
-  NodeId unable_holder_ = kNoNode;            // or for a copy, since this one's disk has failed it
-  int64_t base_had_room_ms_ = job_.now_ms();  // when its mirror last was not held up by disks
+  unsigned stalls_ = 0;             // of updates, for want of bytes
+  bool base_is_away_ = false;       // a pending range has had to wait for a holder in this turn
+  NodeId unable_holder_ = kNoNode;  // or for a copy, since this one's disk has failed it
+  int64_t began_ms_ = job_.now_ms();
   CopyChecks checks_{job_.world};
   std::set<uint32_t> unchecked_;  // ranges that rest on copies of the base which have yet to be read
   std::set<uint32_t> to_review_;

@@ -90,9 +90,10 @@ bool Scheduler::awaits_base_copy(const Range& range) {
 
 // It waits as long as a table that was just removed may take to free its space.
 void Scheduler::fail_if_base_has_no_room() {
-  if (!job_.base || job_.now_ms() - base_had_room_ms_ <= kPinMs) return;
-  job_.failure = fmt::format("it builds on the table's current version, which cannot be mirrored: {}",
-                             job_.base->disk_error());
+  const pb::DiskRefusal refusal = job_.base ? job_.base->refusal() : pb::DiskRefusal();
+  if (!has_lasted(refusal, job_.now_ms() - began_ms_, kPinMs)) return;
+  job_.failure =
+      fmt::format("it builds on the table's current version, which cannot be mirrored: {}", refusal.error());
 }
 
 std::map<uint32_t, pb::FileName> Scheduler::shared_segments() const {

@@ -470,8 +470,10 @@ pb::JobView JobQueue::view(uint64_t job, bool with_report) {
   }
   view.set_mirror_state(tables_.mirror_state(view.record()));
   if (view.mirror_state() == pb::MIRROR_STATE_RUNNING) {
-    if (const std::string error = tables_.repairer(job).disk_error(); !error.empty())
-      view.set_waiting_for(fmt::format("a disk that takes its copies ({})", error));
+    const pb::DiskRefusal& refusal = *view.mutable_refusal() = tables_.repairer(job).refusal();
+    // A copy that has run for so long has probably found room.
+    if (!refusal.error().empty() && refusal.ended_ago_ms() < kCopyStallMs)
+      view.set_waiting_for(fmt::format("a disk that takes its copies ({})", refusal.error()));
   }
   if (view.record().state() == pb::JOB_QUEUED) view.set_phase(wait_for_place(context_.memory));
   if (const uint64_t ahead = view.record().state() == pb::JOB_QUEUED ? job_ahead_of(view.record()) : 0)

@@ -24,7 +24,7 @@ std::optional<Base> base_of(LeaderContext& context, TableManager& tables, const 
   }
   return Base{version, context.records.get<pb::Plan>("plan", record.base_job()).value_or(pb::Plan()),
               report.prefix_sum() - std::min(report.prefix_sum(), lost_bytes), copy_bytes,
-              [&tables, job = record.base_job()] { return tables.repairer(job).disk_error(); }};
+              [&tables, job = record.base_job()] { return tables.repairer(job).refusal(); }};
 }
 
 JobSetting setting_for(LeaderContext& context, TableManager& tables, const pb::JobRecord& record,

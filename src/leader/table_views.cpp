@@ -4,6 +4,7 @@
 #include "job/listed_keys.h"
 #include "job/versions.h"
 #include "leader/takedowns.h"
+#include "protocol/disk_refusal.h"
 #include "protocol/names.h"
 
 namespace prefixsort {
@@ -33,7 +34,7 @@ pb::TableSummary summarize(LeaderContext& context, ReplicaRepairer& repairer, co
   if (context.world.copy_sets.has_racks()) summary.set_rack_safe(repairer.health().not_apart == 0);
   summary.set_ranges_at_risk(repairer.health().at_risk);
   summary.set_ranges_unreadable(repairer.health().unreadable);
-  summary.set_disk_error(repairer.disk_error());
+  *summary.mutable_refusal() = repairer.refusal();
   summary.set_committed_unix_ms(subject.record.ended_unix_ms());
   summary.set_stored_bytes(stored_bytes(context, subject));
   summary.set_takedowns(hash_of_takedowns_since(context.records, subject.record));
@@ -51,7 +52,7 @@ pb::TableSummary summarize_dataset(LeaderContext& context, TableManager& tables,
     if (all.has_rack_safe()) all.set_rack_safe(all.rack_safe() && one.rack_safe());
     all.set_ranges_at_risk(all.ranges_at_risk() + one.ranges_at_risk());
     all.set_ranges_unreadable(all.ranges_unreadable() + one.ranges_unreadable());
-    if (all.disk_error().empty()) all.set_disk_error(one.disk_error());
+    keep_longer(*all.mutable_refusal(), one.refusal());
     all.set_stored_bytes(all.stored_bytes() + one.stored_bytes());
   }
   *all.mutable_totals() = to_message(totals);
@@ -113,7 +114,7 @@ pb::TableList list_tables(LeaderContext& context, TableManager& tables) {
       summary.set_job(job);
       summary.set_ranges_at_risk(input->health().at_risk);
       summary.set_ranges_unreadable(input->health().unreadable);
-      summary.set_disk_error(input->disk_error());
+      *summary.mutable_refusal() = input->refusal();
     }
   }
   return list;
