@@ -1,11 +1,17 @@
-# A recent job's report can lose a few KB when the leader goes
+# A recent job's report could lose a few KB when the leader went
 
-Found by a tester, a model, that tried the fixes. **It is open.**
+Found by a tester, a model, that tried the fixes.
 
-**How it showed.** Seven reports shrank by 2 to 3 KB in 30 faults, with `unknown` empty. The case shows it in about one run of five.
+**How it showed.** Seven reports shrank by 2 to 3 KB in 30 faults, with `unknown` empty.
 
-**Likely cause.** `read_report` shows bookkeeping that is only in the leader's meter, and is stored once the deletions have ended.
+**Cause.** `read_report` added the bookkeeping that was only in the leader's meter, such as orders to delete files. That is stored once the last order has ended.
 
-**Not yet tried.** It could be shown only once it is stored, and the next leader could name the last in `unknown`.
+**Fix.** A report shows only what is stored: itself and its [closing](bug-report-shrinks-after-leader-change.md), whose bytes now leave the meter. Bytes that no storing follows, such as a late keeper's answer, are stored when the report is next asked for.
+That happens twice a job at most, or a keeper that is always late would let readers spend the bound.
 
-**Test.** The case `fresh-report-shrinks-after-leader-change`, expected to fail.
+**Not chosen.** For the next leader to name the last in `unknown`, each deletion would need a write to the catalogue before it, and full disks must not keep files from being deleted.
+So a leader that is killed still takes its last orders' bytes along, but no report has shown them.
+
+**Tests.** The case `report-shrinks-while-files-are-deleted` pauses a node, so that an order stays open, and lost 4,280 bytes without the fix. `fresh-report-shrinks-after-leader-change` showed it in about one run of five.
+
+**Cost.** A report lags while its job's files are being deleted. Reading one can cause three writes to the catalogue. Stored reports have a new field.

@@ -18,4 +18,4 @@ Working out the price from the message would repeat what the framing, TLS and et
 
 **Cost.** Two small writes to the catalogue for each storing of a report, one pair of them before the client gets its verdict, and three writes when a job's files are deleted. They count in the report, and each waits up to 250 ms for a slow keeper. It was not timed.
 
-**What is left.** A leader that dies within those writes takes their bytes along, as it does those of any last second. If a keeper is late for the last of them, a later leader's figure is off by that keeper's answer.
+**What is left.** A leader that dies within those writes takes their bytes along, as it does those of any last second. A keeper's late answer is [stored when the report is read](bug-fresh-report-shrinks-after-leader-change.md).

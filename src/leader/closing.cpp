@@ -45,9 +45,9 @@ void store_closing(LeaderContext& context, Charge charge) {
   for (int writes = 0; writes < kMostWrites && !said.empty(); ++writes) {
     context.records.write(Records::Change().put("closing", charge.job, to_closing(context.host.self, said)),
                           charge);
+    if (context.host.meter().take_bookkeeping_if(charge.job, said)) return;
     context.records.amend(Records::Change().drop("closing", charge.job));
     const ByPeer now = context.host.meter().bookkeeping(charge.job);
-    if (now == said) return;
     said = extrapolate(std::exchange(before, now), now);
   }
 }

@@ -83,7 +83,6 @@ void add_bookkeeping(pb::Report& report, NodeId leader, const std::map<NodeId, T
   }
 }
 
-// Only an earlier leader's closing is still among the records.
 void add_closing(const LeaderContext& context, pb::Report& report, uint64_t job) {
   if (const auto closing = context.records.get<pb::Closing>("closing", job))
     add_bookkeeping(report, closing->leader(), traffic_of(*closing));
@@ -224,11 +223,20 @@ void store_deletions(LeaderContext& context, uint64_t job, const std::vector<Pla
   context.inventories.after_deletions(job, [&context, charge] { store_bookkeeping(context, charge); });
 }
 
+void store_late_bookkeeping(LeaderContext& context, uint64_t job) {
+  // A keeper that is always late would make each reading cost another, and those count towards the bound.
+  constexpr uint32_t kMostLateStores = 2;
+  if (context.inventories.is_deleting(job) || context.host.meter().bookkeeping(job).empty()) return;
+  std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
+  if (!report || report->late_stores() >= kMostLateStores) return;
+  report->set_late_stores(report->late_stores() + 1);
+  store_report(context, std::move(*report), clearing_charge(context.records.job(job)));
+}
+
 pb::Report read_report(LeaderContext& context, uint64_t job) {
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report) return {};
   add_closing(context, *report, job);
-  add_bookkeeping(*report, context.host.self, context.host.meter().bookkeeping(job));
   return *report;
 }
 

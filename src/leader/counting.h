@@ -42,13 +42,16 @@ void collect_counts(LeaderContext& context, const pb::JobRecord& job, Charge cha
 Charge clearing_charge(const pb::JobRecord& job);
 
 // No round of counts can hold its own bytes, nor a report those of its storing. All such bookkeeping starts
-// at the leader, so its meter has both directions. Storing a report takes them in, and reading one adds
-// what has come since. A later leader has that from the closing (closing.h).
+// at the leader, so its meter has both directions. Storing a report takes them in, and its closing
+// (closing.h) has the rest.
 void store_report(LeaderContext& context, pb::Report report, Charge charge);
 // For bookkeeping that no count follows, such as orders to delete files.
 void store_bookkeeping(LeaderContext& context, Charge charge);
 // Does that once the orders to delete these files have ended.
 void store_deletions(LeaderContext& context, uint64_t job, const std::vector<PlacedFile>& files);
+// For bytes that have come after the last storing, such as a late keeper's answer.
+void store_late_bookkeeping(LeaderContext& context, uint64_t job);
+// It has only what is stored, so no later leader shows less.
 pb::Report read_report(LeaderContext& context, uint64_t job);
 
 }  // namespace prefixsort

@@ -51,6 +51,7 @@ class Inventories {
   void remove(const std::vector<PlacedFile>& files, Charge charge);
   // Calls `done` once no order to delete files of the job is under way, perhaps at once.
   void after_deletions(uint64_t job, Done done);
+  bool is_deleting(uint64_t job) const { return deletions_.contains(job); }
   // Files that turn up unasked are this load's, and it pays for listing them. 0 for none.
   void expect_uploads(uint64_t job) { loading_job_ = job; }
   // Nodes that report in keep these jobs' plans, and the leader keeps their files' metadata whole.

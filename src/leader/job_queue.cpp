@@ -505,6 +505,8 @@ void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
       now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
     tables_.recount(request.job(), false, wait);
   } else {
+    if (request.report() && !is_running(request.job()) && !tables_.is_counting())
+      store_late_bookkeeping(context_, request.job());
     wait();
   }
 }

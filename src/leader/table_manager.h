@@ -49,6 +49,7 @@ class TableManager {
   uint64_t keys_of(const pb::Table& table);
   // Brings the report's mirror bytes up to date, then calls `done`.
   void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
+  bool is_counting() const { return recording_; }
 
  private:
   struct Kept {

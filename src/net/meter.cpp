@@ -85,6 +85,14 @@ std::map<NodeId, Traffic> Meter::take_bookkeeping(uint64_t job) {
   return found == bookkeeping_.end() ? std::map<NodeId, Traffic>() : std::exchange(found->second, {});
 }
 
+bool Meter::take_bookkeeping_if(uint64_t job, const std::map<NodeId, Traffic>& expected) {
+  const auto lock = hold();
+  const auto found = bookkeeping_.find(job);
+  if (found == bookkeeping_.end() || found->second != expected) return false;
+  found->second.clear();
+  return true;
+}
+
 void Meter::forget_bookkeeping() {
   const auto lock = hold();
   bookkeeping_.clear();

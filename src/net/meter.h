@@ -68,6 +68,8 @@ class Meter {
   // A recent job's bookkeeping, by peer. It is in the total but not in the job's figures above.
   std::map<NodeId, Traffic> bookkeeping(uint64_t job) const;
   std::map<NodeId, Traffic> take_bookkeeping(uint64_t job);
+  // Takes it only if it is just that.
+  bool take_bookkeeping_if(uint64_t job, const std::map<NodeId, Traffic>& expected);
   void forget_bookkeeping();
 
   // Keeps readers out between a write to a socket and its count, so that nobody who has heard of the
