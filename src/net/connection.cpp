@@ -48,6 +48,14 @@ void Connection::require_secret(const std::vector<std::string>& valid) {
     close("its token has been ended", Outage::kBreak);
 }
 
+bool Connection::has_stuck_bytes(uint64_t job) {
+  if (closed_ || !begun_ || !metered()) return false;
+  const auto is_of_job = [&](const WriteLog::Write& write) { return write.charge.job == job; };
+  if (std::ranges::none_of(written_.unsent(socket_), is_of_job)) return false;
+  const PathState path = path_state(socket_);
+  return std::max(path.resends, path.keepalives) >= 2;
+}
+
 void Connection::guarded(void (Connection::*step)()) {
   if (closed_) return;
   try {

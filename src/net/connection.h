@@ -52,6 +52,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool connected() const { return begun_; }
   // Closes the connection unless it was made with one of these.
   void require_secret(const std::vector<std::string>& valid);
+  // Whether the kernel holds bytes of the job that it has not sent, and the peer's does not answer.
+  bool has_stuck_bytes(uint64_t job);
   // Called a few times a second. Closes the connection if it is stuck.
   virtual void watch(int64_t now_ms);
 

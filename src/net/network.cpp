@@ -336,6 +336,13 @@ void Network::disconnect(NodeId peer) {
   });
 }
 
+void Network::drop_stuck_bytes(uint64_t job) {
+  const auto& connections = state_->context.connections;
+  for (const auto& connection : std::vector(connections.begin(), connections.end())) {
+    if (connection->has_stuck_bytes(job)) connection->close("its link is cut", Outage::kSilence);
+  }
+}
+
 NodeId Network::relay_for(NodeId peer) const { return state_->relays.relay_for(peer); }
 
 int64_t Network::unreached_ms(NodeId peer) const {

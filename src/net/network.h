@@ -108,6 +108,9 @@ class Network {
   void dial(NodeId peer, Charge charge);
   // Closes this node's connections to the peer, failing their calls.
   void disconnect(NodeId peer);
+  // Closes the cut connections that hold unsent bytes of the job. Those may never leave, and must be off the
+  // meter before they are reported. Only for a handler, which runs on the network's thread.
+  void drop_stuck_bytes(uint64_t job);
   // A node through which to call the peer while the link to it is dead, or kNoNode. Thread-safe.
   NodeId relay_for(NodeId peer) const;
   // For how long calls in the control lane have had no way to the peer's kernel, direct or relayed.

@@ -425,6 +425,7 @@ bool Node::route_attempt_command(const Call& call, const std::shared_ptr<const p
       answer(call, [&] {
         const pb::GetCounts& get = request->get_counts();
         if (get.job_over()) end_job(get.job(), get.committed());
+        context_.network.drop_stuck_bytes(get.job());
         pb::Counts counts = context_.accounts.counts(get);
         counts.set_inventory_version(context_.store.version());
         counts.set_busy(context_.tasks.runs(get.job()));
