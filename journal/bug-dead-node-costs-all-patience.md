@@ -25,9 +25,18 @@ The jobs of the first two committed 4 to 5 s after a kill, and 7 to 8 s after a 
 
 **Cost.** Such a job has fewer ranges under way at first, and holds a few audits with no fault. That was not timed. Jobs on `--local` input, and on keys with longer prefixes such as URLs, start as before.
 
-**It is not wholly fixed.** On a busy machine, `test_receivers_report_what_a_dead_node_sent` still waited in 3 of about 30 runs, and in 2 of 120 with a trace. No range had finished, and three were open.
-Two estimates of their waste alternated: 0.2 MB after an audit that saw them under way, and 21 MB, their whole keys, when `begun_` was empty again. Even the lower seems to fall just short of the last test in `can_restart`, though only 87 KB had been spent.
-That test is expected to time out now and then, and the first two cases are marked for the same reason, though neither was seen to fail since the fix.
+**A second fix.** On a busy machine, `test_receivers_report_what_a_dead_node_sent` still waited in 2 to 10 runs of 100. The first range of each node is opened whatever it costs, and four things made `can_restart` too dear for those:
+
+| It assumed | Now |
+|---|---|
+| That all other nodes sort the lost one's input, each adding a slice to every range | If that is too dear, half as many do, down to one. A slow origin is still replaced by all or not at all |
+| That each new source adds a slice | One of them takes the lost source's place |
+| That stopped attempts cost half as much again as an audit had seen | They cost what it has seen |
+| That heads pay for themselves only while no range has finished | That always holds |
+
+The estimate also flips between audits, from what they saw to the ranges' whole keys. That was a wrong guess at the cause: the job decides at least once after each audit.
+
+`DeadNode` in `src/simulation/recovery_test.cpp` kills a node in 60 such jobs. With fewer stand-ins, the lost input takes longer to sort, at worst as long as it did at first.
 
 **What is left.** A job can still wait if earlier faults have spent the room, or if its heads cost nearly all that they earn. The bound then cannot pay, and a cut must not lift it.
 Jobs on random keys in the case `firewall-is-no-crash` can now pay, and for a while it passed without reading a report. It now judges every report, and goes on to `gen twins` keys, whose job has to wait.

@@ -185,7 +185,6 @@ def test_keys_that_stay_on_their_machine_are_copied_off_it(make_cluster):
 
 
 @pytest.mark.timed
-@pytest.mark.xfail(raises=subprocess.TimeoutExpired, strict=False, reason="now and then the job waits")
 def test_receivers_report_what_a_dead_node_sent(cluster):
     (cluster.inputs / "keys").write_bytes(as_lines(random_keys(300_000)))
     victim = "n1" if cluster.leader() == "n0" else "n0"

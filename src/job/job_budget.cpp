@@ -151,7 +151,8 @@ bool JobBudget::may_risk_another() {
     return true;
   // With room to spare, for this attempt and for what the estimates miss.
   const Ids more(1 + (open / 2), 0);
-  if (open < most_at_risk_ && can_restart(more, static_cast<uint64_t>(nodes_) - 1, true)) return true;
+  if (open < most_at_risk_ && can_waste(open_bytes(), more, static_cast<uint64_t>(nodes_) - 1, true))
+    return true;
   most_at_risk_ = open;
   return false;
 }
@@ -308,21 +309,34 @@ uint64_t JobBudget::estimate_bytes(uint32_t range, Rate rate) const {
          static_cast<uint64_t>(ranges_[range].slices * kUsualSliceBytes);
 }
 
+// What the self-funded attempts are likely to have cost when they end.
+uint64_t JobBudget::open_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, attempt] : attempts_) bytes += attempt.prepaid ? 0 : usual_bytes(attempt.range);
+  return bytes;
+}
+
 bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const {
+  // Attempts that are stopped now do not add the half that an audit expects of them.
+  const bool is_by_audit = finished_.weight == 0 && begun_.has_value();
+  return can_waste(is_by_audit ? open_bytes() / 3 * 2 : open_bytes(), lost, new_sources, may_overdraw);
+}
+
+bool JobBudget::can_waste(uint64_t waste_bytes, const Ids& lost, uint64_t new_sources,
+                          bool may_overdraw) const {
   if (lifted_ || !audited_ || command_bytes_ == 0) return lifted_;
-  uint64_t waste_bytes = 0;
-  for (const auto& [id, attempt] : attempts_) waste_bytes += attempt.prepaid ? 0 : usual_bytes(attempt.range);
   for (const uint64_t range : lost) waste_bytes += usual_bytes(static_cast<uint32_t>(range));
   uint64_t rest_bytes = 0;
-  int64_t framing_bytes = 0;  // of that
-  uint64_t new_slices = lost.size() * new_sources;
+  int64_t framing_bytes = 0;                                             // of that
+  const uint64_t more_sources = std::max<uint64_t>(new_sources, 1) - 1;  // one takes the lost one's place
+  uint64_t new_slices = lost.size() * more_sources;
   for (uint32_t range = 0; range < ranges_.size(); ++range) {
     if (ranges_[range].prefix_sum && !ranges_[range].self_funded) continue;
     rest_bytes += usual_bytes(range) + static_cast<uint64_t>(command_bytes_);
     framing_bytes += (ranges_[range].slices * kUsualSliceBytes) + command_bytes_;
-    new_slices += new_sources;
+    new_slices += more_sources;
   }
-  const uint64_t worst_bytes = (new_sources * PlanBudget::kSourceDebtBytes) + (new_slices * kSliceCostBytes);
+  const uint64_t worst_bytes = (more_sources * PlanBudget::kSourceDebtBytes) + (new_slices * kSliceCostBytes);
   if (as_signed(waste_bytes + (waste_bytes / 4) + worst_bytes) <= free_bytes()) return true;
   rest_bytes += new_slices * kUsualSliceBytes;
   // Prepaid attempts can go a few at a time, each on what those before it have proven.
@@ -334,12 +348,11 @@ bool JobBudget::can_restart(const Ids& lost, uint64_t new_sources, bool may_over
       earnings_bytes(std::max<int64_t>(0, likely_prefix_sum - std::max(prefix_credit_, prefix_sum_)));
   if (!may_overdraw || left_bytes < as_signed(std::min(rest_bytes, 3 * usual_bytes(0)))) return false;
   if (left_bytes + unproven_bytes >= as_signed(rest_bytes) / 4 * 5) return true;
-  if (finished_.weight > 0) return false;
-  // No range has shown what its keys earn. But heads cost no more than that, except for short keys' debts.
-  const uint64_t more_sources = std::max<uint64_t>(new_sources, 1) - 1;  // one takes the lost one's place
+  // Whatever the other ranges' keys earn, their heads cost no more than that, except for short keys' debts.
   const int64_t debt_bytes = held_bytes_ + as_signed(more_sources * PlanBudget::kSourceDebtBytes);
   framing_bytes += as_signed(new_slices) * kUsualSliceBytes;
-  return left_bytes - earnings_bytes(prefix_credit_) >= debt_bytes + (framing_bytes / 4 * 5);
+  const int64_t unearned_bytes = earnings_bytes(std::max<int64_t>(0, prefix_credit_ - prefix_sum_));
+  return left_bytes - unearned_bytes >= debt_bytes + (framing_bytes / 4 * 5);
 }
 
 }  // namespace prefixsort

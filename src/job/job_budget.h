@@ -75,7 +75,7 @@ class JobBudget {
   // itself.
   bool can_stake(uint64_t bytes) const;
   // Whether the job is likely to finish if all open attempts are stopped, the `lost` ranges are done again,
-  // and it gets that many more sources. The surplus must cover that, unless `may_overdraw`.
+  // and that many sources replace one. The surplus must cover that, unless `may_overdraw`.
   bool can_restart(const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
   // Estimates of what an attempt costs, and of what it would with whole keys.
   uint64_t usual_bytes(uint32_t range) const;
@@ -114,6 +114,8 @@ class JobBudget {
   bool in_doubt() const { return surplus_bytes() < 0 && surplus_bytes() + doubt_bytes_ >= 0; }
 
   bool may_risk_another();
+  uint64_t open_bytes() const;
+  bool can_waste(uint64_t waste_bytes, const Ids& lost, uint64_t new_sources, bool may_overdraw) const;
   bool resume(const pb::RunningAttempt& attempt, bool inherited);
   void open(uint64_t id, const Attempt& attempt);
   void close(uint64_t id, int64_t wasted_bytes);

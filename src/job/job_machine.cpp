@@ -63,11 +63,19 @@ void JobMachine::watch_nodes() {
 
 // The bound comes before speed: an origin is waited for until the budget can pay for what stopping would
 // throw away, and for the sources that take its place. A straggler may be lost next, with its ranges.
+// Each of those costs a slice of every range, so rather than stand still, the job has fewer nodes stand in.
 bool JobMachine::can_restart(size_t new_splits, bool replaceable, NodeId straggler) {
-  const size_t new_sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;
-  const bool paid = job_.budget.can_restart(scheduler_->lost_ranges(straggler), new_sources, replaceable);
-  job_.short_of_bytes |= !paid && new_sources > 0;
-  return paid;
+  const Ids lost = scheduler_->lost_ranges(straggler);
+  const bool is_only_slow = straggler != kNoNode && !job_.world.nodes[straggler].disk_hangs;
+  const bool may_have_fewer = job_.record.spec().input_kind() == pb::INPUT_SHARED && !is_only_slow;
+  size_t new_sources = replaceable ? std::min(new_splits, job_.nodes() - 1) : 0;
+  for (; !job_.budget.can_restart(lost, new_sources, replaceable); new_sources /= 2) {
+    if (may_have_fewer && new_sources > 1) continue;
+    job_.short_of_bytes |= new_sources > 0;
+    return false;
+  }
+  if (new_sources > 0) sourcing_.set_most_stand_ins(new_sources);
+  return true;
 }
 
 void JobMachine::weigh_absences() {

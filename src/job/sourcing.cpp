@@ -105,6 +105,7 @@ void Sourcing::adopt(Ids sources) {
     return look_again();
   }
   members_ = std::move(sources);
+  most_stand_ins_ = SIZE_MAX;
   for (const auto& [source, sort] : sorts_) job_.call_off(origin_of(source), source);
   sorts_.clear();
 }
@@ -168,6 +169,7 @@ void Sourcing::assign(std::vector<bool> covered) {
   if (open.size() < covered.size() || std::ranges::all_of(anyone, is_with_lister))
     std::erase_if(anyone, is_with_lister);
   if (!anyone.empty()) hung.clear();
+  if (open.size() < covered.size()) anyone.resize(std::min(anyone.size(), most_stand_ins_));
   std::map<NodeId, Ids> shares;
   std::vector<uint64_t> load(job_.nodes());
   Ids unreadable;

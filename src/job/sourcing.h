@@ -18,6 +18,8 @@ class Sourcing {
   void advance(bool wanted);
   // For a change that no version shows.
   void look_again() { next_look_ms_ = 0; }
+  // How many nodes may sort shared splits again, until there is a new source set.
+  void set_most_stand_ins(size_t count) { most_stand_ins_ = count; }
 
   const std::optional<SourceSet>& source_set() const { return source_set_; }
   const Ids& members() const { return members_; }
@@ -62,6 +64,7 @@ class Sourcing {
   std::optional<SourceSet> source_set_;
   size_t splits_sorted_ = 0;
   bool can_replace_ = true;
+  size_t most_stand_ins_ = SIZE_MAX;
   std::map<uint64_t, Sort> sorts_;         // by source
   std::set<uint64_t> syncing_;             // sources
   std::set<NodeId> sorters_;               // that have been given a sort

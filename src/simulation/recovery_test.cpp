@@ -271,6 +271,30 @@ TEST_F(Recovery, AStragglerThatTheBudgetCannotReplaceIsWaitedFor) {
   EXPECT_TRUE(crashed_.empty());
 }
 
+// Keys with short prefixes, whose open ranges have spent most of the nodes' allowances when one node dies.
+class DeadNode : public Recovery,
+                 public testing::WithParamInterface<std::tuple<uint32_t, uint64_t, int64_t>> {};
+
+TEST_P(DeadNode, CostsSecondsAndNotThePatience) {
+  const auto [ranges, range_kib, delay_ms] = GetParam();
+  ranges_ = ranges;
+  nodes_.set_costs({range_kib << 10, 2, 1000, 100, 600, 100});
+  nodes_.leave_little_over();
+  start(pb::INPUT_SHARED);
+  run_until([&] { return commands(pb::Request::kRunRange) > 0; });
+  run_for(delay_ms);
+  nodes_.kill(3);
+  run_until([&] { return committed_ || time_.now_ms() > 60'000; });
+  EXPECT_TRUE(committed_);
+  EXPECT_LE(nodes_.sort_bytes(kSimulatedJob),
+            sort_bound(ranges * nodes_.prefix_sum(range_kib << 10), kNodes));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, DeadNode,
+                         testing::Combine(testing::Values(8, 16, 24, 32, 48),
+                                          testing::Values(64, 256, 400, 512),
+                                          testing::Values(0, 1000, 2500)));
+
 // All of its ranges are under way at once, and they leave nothing over.
 class TightJob : public Recovery {
  protected:
