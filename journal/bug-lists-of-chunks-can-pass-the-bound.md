@@ -1,21 +1,19 @@
-# Lists of chunks can pass the byte bound
+# Lists of chunks could pass the byte bound
 
-Found by a model that went through [the proof](byte-bound-proof.md). **It is open.** It follows from arithmetic, and nobody has made it show.
+Found by a model that went through [the proof](byte-bound-proof.md), by arithmetic.
 
-**What would happen.** The command that has a node sort a dataset names its chunks. That takes up to 10 bytes a chunk of 64 MB, and by the size of the fields about 20 for each load that the node has a chunk of.
-A node's first three sorts are not paid from the job's budget, and the planner prices only the list of splits. If the keys are nearly all blank, D pays for none of it. The bound is passed with
-over 300 GB of such lines a node. It could also be with 3,200 `--local` loads of them, if cuts make every node sort three times.
+**How it showed.** The command that has a node sort a dataset names its chunks, and the source's metadata names them twice more. If the keys are nearly all blank, D pays for none of that.
+A node's first three sorts were not paid from the job's budget. So terabytes of such lines passed the bound, as could 3,200 `--local` loads of them if cuts made every node sort three times.
 
-**Considered, and not built.**
+**Cause.** Each chunk went to whichever of its two holders had less to sort. That scatters a node's chunks, so each is named by itself.
 
-| Idea | Why not |
-|---|---|
-| Refuse such a job | Before the sort the leader knows only that D is at most the input's size. It would have to refuse large datasets of URLs too |
-| Price the commands in the plan | Three sorts of 3,200 loads take all of the fixed allowance, so a job that now commits within the bound would fail with no fault |
-| Pay for them from the budget | It has 32 KiB a node before there is a plan, so one reset would then stall the job |
+**Fix.** A chunk of mostly blank lines goes to the node that was first sent it. Those have consecutive ids, so one load takes a few bytes a node, whatever its size.
+Such chunks that must go to another node, and each load that has any, are priced. Half of the nodes' allowances is free for that, and the budget pays for more. A job that cannot pay for a sort says so, and fails after `--patience`. It used to wait with no end.
 
-**What would work.** Commands whose size does not grow with the dataset: a node would sort "the chunks that it holds, of these datasets, by this rule", and know a dataset's loads from when they were stored.
+**Not chosen.** Pricing every chunk would refuse large datasets of URLs too, since before the sort the leader knows next to nothing of D. A rule by which a node finds its own chunks would need it to know who holds the other copies.
+
+**Tests.** `BlankLines` in `src/simulation/recovery_test.cpp`, with 0.6 and 2.5 TB a node. Real processes would take hours to load that.
+
+**Cost.** Blank chunks are not balanced between their holders. A job fails if over about 13,000 of them a node, or 850 GB, have moved since they were loaded. Loading them again cures that.
 
 **The 28 KiB.** The small costs that the proof lists are still not reserved. An audit counts them once they are spent.
-
-**No case.** The first trigger takes about a terabyte. The second takes thousands of loads, and cuts timed to the sorts.

@@ -12,4 +12,4 @@ Found by a tester (a model). It outlived [an earlier fix](bug-undiallable-node-c
 
 **Cost.** A lock for each reply in the control lane.
 
-**Left.** If the bound cannot pay to ask a node for its listing again, the job waits and names no cause. That is from reading, and was not seen.
+**A listing that cannot be paid for.** If resets had spent the bytes for asking a node again, the job waited with no end, and named no cause. A fixer found that by reading. The job now holds an audit, says what it waits for, and fails after `--patience`. `src/simulation/recovery_test.cpp` has the test.

@@ -132,11 +132,10 @@ audits when it is short of bytes, since the counters are usually lower than the 
 - An audit cannot see bytes that were lost on their way from a node that is down, nor those between two such nodes. The next audit
   after their return does.
 - The cluster has at most 100 keepers.
-- A merge can name its base's ranges, at up to 130 bytes each. With next to no D left, the allowance covers about 1,000 ranges a node. A merge that cannot even pay for that fails.
+- A merge can name its base's ranges, at about 10 bytes each in all. With next to no D left, the allowance covers over 10,000 ranges a node. A merge that cannot even pay for that fails.
 - The lists of splits fit. A loaded chunk of 64 MB takes about 10 bytes to name, which its keys' prefixes pay for unless they are
-  blank lines. A dataset of over 300 GB a node that is nearly all blank lines can pass the bound.
+  blank lines. [Such chunks](bug-lists-of-chunks-can-pass-the-bound.md) are named in stretches, and what they cost beyond half of the nodes' allowances is paid from the budget.
   A job has at most 100 datasets of 32 loads each, and 3,072 loads of one blank line cost 136 KB of the 786 KB of three nodes.
-  [Repeated sorts](bug-lists-of-chunks-can-pass-the-bound.md) of as many `--local` loads could pass it.
 
 ## Details of counting
 

@@ -167,6 +167,7 @@ void JobMachine::watch_patience() {
   if (reason.empty() && machines_keeping(job_.world, everyone) < 2) {
     reason = "fewer than two machines are up, so there is nowhere to put a second copy";
   }
+  if (std::exchange(job_.listing_is_unpaid, false) && reason.empty()) reason = kUnpaid;
   const bool stuck = reason.empty() && job_.awaited.empty() && scheduler_;
   if (stuck) reason = scheduler_->obstacle();
   if (reason.empty() && auditor_.overdue() && job_.budget.audited()) reason = kUnpaid;

@@ -62,6 +62,7 @@ struct JobSetting {
   std::set<uint64_t> begun_ranges;  // by attempts whose owners cannot tell how far they got
   bool lost_track = false;          // of an attempt, so an audit is due
   bool short_of_bytes = false;      // work that must be done waits for the budget
+  bool listing_is_unpaid = false;   // since the job's patience was last looked at
   bool disturbed = inherited;       // a fault has had work done again, which no plan allows for
   bool lost_a_node = inherited;
   bool needs_all_keys = false;  // so sifted sources will not do
@@ -84,6 +85,12 @@ struct JobSetting {
   }
   bool out_of_patience(int64_t since_ms) const {
     return static_cast<uint64_t>(now_ms() - since_ms) > record.spec().patience_ms();
+  }
+
+  bool pay_to_list_again(uint64_t bytes) {
+    if (budget.pay(bytes)) return true;
+    short_of_bytes = listing_is_unpaid = true;
+    return false;
   }
 
   // Says which storage of these nodes does not answer.

@@ -182,8 +182,9 @@ void Sourcing::assign(std::vector<bool> covered) {
     std::erase_if(readers,
                   [&](NodeId node) { return hangs(node) || overdue[node] || !job_.picker.rested(node); });
     if (readers.empty() || !splits_.fixed(open[at])) continue;
-    const NodeId reader = std::ranges::min(
-        readers, {}, [&](NodeId node) { return std::pair(job_.picker.slow(node), load[node]); });
+    const NodeId reader = std::ranges::min(readers, {}, [&](NodeId node) {
+      return std::tuple(job_.picker.slow(node), splits_.wanted_reader(open[at]) != node, load[node]);
+    });
     load[reader] += splits_.weight(open[at]);
     shares[reader].push_back(open[at]);
   }
@@ -197,15 +198,22 @@ void Sourcing::assign(std::vector<bool> covered) {
 
 void Sourcing::start_sorts(std::map<NodeId, Ids> shares) {
   uint64_t price_bytes = 0;
+  uint64_t names_bytes = 0;
   for (const auto& [node, splits] : shares) {
     // Nodes that report in one by one get their first sorts late.
-    if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) continue;
-    price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
+    if (generation_ < kFreeGenerations || (!splits_.shared() && !sorters_.contains(node))) {
+      names_bytes += splits_.blank_names_bytes(node, splits);
+    } else {
+      price_bytes += (3 * splits_.sort_command(0, splits).ByteSizeLong()) + (2 * PlanBudget::kTaskBytes);
+    }
   }
+  price_bytes += names_bytes - std::min(names_bytes, free_names_bytes_);
   if (!job_.budget.pay(price_bytes)) {
     job_.short_of_bytes = true;
+    if (sorts_.empty() && job_.blocked.empty()) job_.blocked = kUnpaid;
     return;
   }
+  free_names_bytes_ -= std::min(names_bytes, free_names_bytes_);
   ++generation_;
   const bool sifts = can_sift(job_);
   for (auto& [node, splits] : shares) {

@@ -71,6 +71,8 @@ class Sourcing {
   std::map<uint64_t, unsigned> failures_;  // by split
   std::vector<double> ms_per_weight_;      // of finished sorts
   uint64_t generation_ = 0;
+  // For naming chunks of blank lines. Such keys need little else of the nodes' allowances.
+  uint64_t free_names_bytes_ = job_.record.nodes() * PlanBudget::kAllowanceBytes / 2;
   uint64_t first_joined_source_ = 0;  // sources are joined once at most
   std::tuple<uint64_t, uint64_t, uint64_t, int> seen_versions_;
   int64_t next_look_ms_ = 0;

@@ -46,6 +46,27 @@ const pb::FileListing* Splits::listing(uint64_t split) const {
   return found != listings.end() && found->node() == local_nodes_[split] ? &*found : nullptr;
 }
 
+std::optional<NodeId> Splits::wanted_reader(uint64_t split) const {
+  if (chunks_.empty()) return std::nullopt;
+  const pb::Chunk& chunk = *chunks_[split].chunk;
+  const bool is_blank = chunk.totals().bytes() < 2 * chunk.totals().keys();
+  return is_blank ? std::optional(first_holder_of(chunk.id())) : std::nullopt;
+}
+
+uint64_t Splits::blank_names_bytes(NodeId node, const Ids& splits) const {
+  // In the command, and in the source's metadata twice.
+  constexpr uint64_t kStrayChunkBytes = 12;
+  constexpr uint64_t kLoadBytes = 30;
+  uint64_t strays = 0;
+  std::set<uint64_t> loads;
+  for (const uint64_t split : splits) {
+    const std::optional<NodeId> wanted = wanted_reader(split);
+    strays += wanted && *wanted != node ? 1 : 0;
+    if (wanted) loads.insert(chunks_[split].load->job);
+  }
+  return (kStrayChunkBytes * strays) + (kLoadBytes * loads.size());
+}
+
 pb::SortSplits Splits::sort_command(uint64_t source, const Ids& splits) const {
   pb::SortSplits command;
   command.set_source(source);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "job/job_setting.h"
@@ -22,6 +23,12 @@ class Splits {
   uint64_t weight(uint64_t split) const {
     return chunks_.empty() ? 1 : chunks_[split].chunk->totals().bytes();
   }
+  // The node that was first sent the split, if that is a chunk of mostly blank lines. Such a chunk may have
+  // no prefix to pay for its name, and one node's chunks of a load have consecutive ids, which are named at
+  // once.
+  std::optional<NodeId> wanted_reader(uint64_t split) const;
+  // What it costs to name those of the splits to this node.
+  uint64_t blank_names_bytes(NodeId node, const Ids& splits) const;
   pb::SortSplits sort_command(uint64_t source, const Ids& splits) const;
   // Names splits that no live node can read.
   std::string describe(const Ids& splits) const;

@@ -143,7 +143,7 @@ void InputSurvey::ask(NodeId node) {
     list.set_table(keeps_hashes_for(record_));
     list.set_base_job(record_.base_job());
   }
-  if (!asked_.insert(node).second && !job_.budget.pay(request.ByteSizeLong() + PlanBudget::kTaskBytes))
+  if (!asked_.insert(node).second && !job_.pay_to_list_again(request.ByteSizeLong() + PlanBudget::kTaskBytes))
     return;
   listing_.insert(node);
   job_.call(node, request, 0, std::bind_front(&InputSurvey::take, this, node));
@@ -205,7 +205,7 @@ void InputSurvey::compare(NodeId node, const pb::CompareListings& listings) {
   const uint64_t price_bytes = request.ByteSizeLong() + PlanBudget::kTaskBytes;
   if (compared_.insert(node).second)
     job_.budget.charge(price_bytes);
-  else if (!job_.budget.pay(price_bytes))
+  else if (!job_.pay_to_list_again(price_bytes))
     return;
   listing_.insert(node);
   job_.call(node, request, 0, [=, this](const Reply& reply) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "protocol/ids.h"
 
 namespace prefixsort {
 
@@ -30,7 +31,7 @@ void Placement::add_spares(std::span<const NodeId> nodes) {
 Placement::Slot Placement::next_slot(int64_t now_ms, std::span<const NodeId> wanted) {
   const std::lock_guard lock(mutex_);
   const NodeId holder = choose(holders_, holder_turn_, [](NodeId) { return true; }, now_ms, wanted);
-  return {holder, (uint64_t{holder} << 32) | (first_chunk_ + chunk_counts_[holder]++)};
+  return {holder, chunk_id(holder, first_chunk_ + chunk_counts_[holder]++)};
 }
 
 NodeId Placement::next_partner(NodeId holder, int64_t now_ms, std::span<const NodeId> wanted) {

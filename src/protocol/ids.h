@@ -35,6 +35,12 @@ constexpr uint64_t attempt_id(uint64_t epoch, uint64_t serial) {
 }
 constexpr uint64_t epoch_of(uint64_t source_or_attempt) { return source_or_attempt >> kEpochShift; }
 
+// A chunk's id starts with the node that was first sent it.
+constexpr uint64_t chunk_id(NodeId first_holder, uint64_t serial) {
+  return (uint64_t{first_holder} << 32) | serial;
+}
+constexpr NodeId first_holder_of(uint64_t chunk) { return static_cast<NodeId>(chunk >> 32); }
+
 uint64_t random_id();
 std::string job_name(uint64_t job);
 

@@ -15,7 +15,9 @@ constexpr uint64_t kLongPrefixBytes = 8;
 
 class Recovery : public testing::Test {
  protected:
-  Recovery() { nodes_.set_costs({kSplitBytes, 2, 1000, 100, 600, 100}); }
+  explicit Recovery(uint64_t memory_bytes = kThreeSlotsMemoryBytes) : memory_bytes_(memory_bytes) {
+    nodes_.set_costs({kSplitBytes, 2, 1000, 100, 600, 100});
+  }
 
   // Returns once the job is accepted.
   void start(pb::InputKind kind) {
@@ -100,12 +102,13 @@ class Recovery : public testing::Test {
   }
 
   // Three at a time on each node, the ranges take about 11 s.
+  uint64_t memory_bytes_;
   Timeline time_{1};
   SimulatedNodes nodes_{time_, kNodes, kNodes};
   SimulatedCluster cluster_{
       time_,
       nodes_,
-      kThreeSlotsMemoryBytes,
+      memory_bytes_,
       {.planner = [this](const auto&...) { return even_plan(ranges_); },
        .called =
            [this](uint64_t job, const NodeCommand& one) {
@@ -417,6 +420,72 @@ TEST_F(Recovery, NodesThatReportInOneByOneCostTheBudgetNothing) {
   run_to_commit();
   EXPECT_EQ(commands(pb::Request::kSortSplits), kNodes);
   EXPECT_TRUE(crashed_.empty());
+}
+
+TEST_F(Recovery, AJobEndsEvenIfResetsHaveSpentWhatItMayPayForListings) {
+  spec_.set_input(std::string(4096, 'x'));
+  nodes_.alter(3).paused = true;
+  start(pb::INPUT_LOCAL);
+  nodes_.alter(3).paused = false;
+  const auto count_asks = [&] {
+    return std::ranges::count_if(
+        commands_, [](const NodeCommand& one) { return one.node == 3 && one.request.has_list_input(); });
+  };
+  const auto is_asked_again = [&] {
+    const auto before = count_asks();
+    for (const int64_t end_ms = time_.now_ms() + 20'000; time_.now_ms() < end_ms && count_asks() == before;)
+      time_.step();
+    return count_asks() > before;
+  };
+  for (int resets = 0; resets < 60 && is_asked_again(); ++resets) cluster_.break_connections(3, 5000);
+  ASSERT_GT(count_asks(), 5);
+  for (const int64_t end_ms = time_.now_ms() + 700'000;
+       time_.now_ms() < end_ms && !committed_ && failure_.empty();)
+    time_.step();
+  EXPECT_TRUE(committed_ || failure_.find("cannot pay") != std::string::npos) << failure_;
+}
+
+// Chunks of 64 MB, dealt as a load does it. They have no prefixes that could pay for their names.
+class BlankLines : public Recovery {
+ protected:
+  BlankLines() : Recovery(uint64_t{4} << 30) {}
+
+  void load(uint64_t chunks_per_node, NodeId moved_by) {
+    for (NodeId first = 0; first < kNodes; ++first) {
+      for (uint64_t serial = 0; serial < chunks_per_node; ++serial) {
+        pb::Chunk& chunk = *dataset_.add_chunks();
+        chunk.set_id((uint64_t{first} << 32) | serial);
+        *chunk.mutable_totals() = to_message({64 << 20, 64 << 20, 0});
+        const NodeId holder = first + moved_by;
+        for (const uint64_t node : {uint64_t{holder}, holder + 1 + (serial % (kNodes - 2))})
+          nodes_.alter(node % kNodes).disk.store(file_name(kChunksJob, pb::KIND_CHUNK, chunk.id()), {});
+      }
+    }
+  }
+  // A source's metadata lists its splits too, and is sent twice.
+  uint64_t names_bytes() const {
+    uint64_t bytes = 0;
+    for (const NodeCommand& one : commands_) {
+      const pb::SortSplits& sort = one.request.sort_splits();
+      bytes += sort.ByteSizeLong() + (2 * sort.splits().ByteSizeLong());
+    }
+    return bytes;
+  }
+};
+
+TEST_F(BlankLines, TerabytesOfThemAreNamedInAFewBytes) {
+  load(10'000, 0);
+  start(pb::INPUT_DATASET);
+  run_until([&] { return commands(pb::Request::kSortSplits) == kNodes; });
+  EXPECT_LT(names_bytes(), 1000 * kNodes);
+}
+
+TEST_F(BlankLines, IfAllHaveMovedTheirNamesDoNotPassTheBound) {
+  load(40'000, 1);
+  start(pb::INPUT_DATASET);
+  run_for(250);
+  EXPECT_LE(names_bytes(), sort_bound(0, kNodes));
+  EXPECT_EQ(progress().waiting_for(), kUnpaid);
 }
 
 TEST_F(Recovery, NorDoTheHoldersOfADatasetsChunks) {
