@@ -15,3 +15,6 @@ So a leader that is killed still takes its last orders' bytes along, but no repo
 **Tests.** The case `report-shrinks-while-files-are-deleted` pauses a node, so that an order stays open, and lost 4,280 bytes without the fix. `fresh-report-shrinks-after-leader-change` showed it in about one run of five.
 
 **Cost.** A report lags while its job's files are being deleted. Reading one can cause three writes to the catalogue. Stored reports have a new field.
+
+**A race that this widened.** `job wait --mirrored` returns before the last checks and deletions, so a report that was read at once lacked some hundred bytes in about one run of ten of `test_honesty.py`, before this fix too.
+A request for a report now waits up to a second for such work.

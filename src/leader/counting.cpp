@@ -226,7 +226,7 @@ void store_deletions(LeaderContext& context, uint64_t job, const std::vector<Pla
 void store_late_bookkeeping(LeaderContext& context, uint64_t job) {
   // A keeper that is always late would make each reading cost another, and those count towards the bound.
   constexpr uint32_t kMostLateStores = 2;
-  if (context.inventories.is_deleting(job) || context.host.meter().bookkeeping(job).empty()) return;
+  if (context.host.meter().bookkeeping(job).empty()) return;
   std::optional<pb::Report> report = context.records.get<pb::Report>("report", job);
   if (!report || report->late_stores() >= kMostLateStores) return;
   report->set_late_stores(report->late_stores() + 1);

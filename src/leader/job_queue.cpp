@@ -505,19 +505,26 @@ void JobQueue::watch(const pb::WatchJob& request, const Call& call) {
       now.mirror_state() == pb::MIRROR_STATE_RUNNING) {
     tables_.recount(request.job(), false, wait);
   } else {
-    if (request.report() && !is_running(request.job()) && !tables_.is_counting())
-      store_late_bookkeeping(context_, request.job());
     wait();
   }
 }
 
 void JobQueue::answer_watchers(int64_t now_ms) {
-  watchers_.remove_if([&](const Watcher& watcher) {
+  // A report shows only what is stored, so it waits a moment for bytes that are about to be.
+  constexpr int64_t kMostTidyingMs = 1000;
+  watchers_.remove_if([&](Watcher& watcher) {
     const uint64_t job = watcher.request.job();
     const bool waits = shown_state(job) <= pb::JOB_RUNNING ||
                        (watcher.request.mirrored() && !is_running(job) &&
                         tables_.mirror_state(context_.records.job(job)) == pb::MIRROR_STATE_RUNNING);
     if (waits ? now_ms < watcher.deadline_ms : watcher.request.report() && is_running(job)) return false;
+    if (watcher.request.report() && !is_running(job)) {
+      watcher.due_ms = std::min(watcher.due_ms, now_ms);
+      if (!tables_.is_tidying(job))
+        store_late_bookkeeping(context_, job);
+      else if (now_ms - watcher.due_ms < kMostTidyingMs)
+        return false;
+    }
     watcher.call->answer(view(job, watcher.request.report()).SerializeAsString());
     return true;
   });

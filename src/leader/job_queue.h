@@ -49,6 +49,7 @@ class JobQueue {
     pb::WatchJob request;
     Call call;
     int64_t deadline_ms = 0;
+    int64_t due_ms = INT64_MAX;  // when it could first have been answered
   };
 
   struct Loader {

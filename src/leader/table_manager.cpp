@@ -358,6 +358,14 @@ void TableManager::recount(uint64_t job, bool mirrored, NodeRegistry::Done done)
   });
 }
 
+bool TableManager::is_tidying(uint64_t job) const {
+  if (context_.inventories.is_deleting(job)) return true;
+  const auto found = kept_.find(job);
+  if (found == kept_.end() || !found->second.mirror_recorded) return false;
+  const Kept& entry = found->second;
+  return recording_ || entry.recount_due || entry.repairer.is_checking() || !entry.repairer.at_rest();
+}
+
 pb::MirrorState TableManager::mirror_state(const pb::JobRecord& job) {
   if (job.state() != pb::JOB_COMMITTED) return pb::MIRROR_STATE_NONE;
   if (mirror_state_at_commit(job) != pb::MIRROR_STATE_RUNNING) return mirror_state_at_commit(job);

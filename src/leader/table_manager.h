@@ -49,7 +49,8 @@ class TableManager {
   uint64_t keys_of(const pb::Table& table);
   // Brings the report's mirror bytes up to date, then calls `done`.
   void recount(uint64_t job, bool mirrored, NodeRegistry::Done done);
-  bool is_counting() const { return recording_; }
+  // Whether checks, deletions or counts are under way whose bytes the job's report has yet to get.
+  bool is_tidying(uint64_t job) const;
 
  private:
   struct Kept {
