@@ -1,9 +1,12 @@
 """S3 servers and links that damage, lose or delay things."""
 
+import base64
 import gzip
+import hashlib
 import itertools
 import os
 import threading
+import zlib
 
 import pytest
 from cluster_fixture import Cluster, wait_until
@@ -134,3 +137,73 @@ def test_a_sound_object_with_uneven_parts_matches_its_etag(s3, pack):
     submit(cluster, "uneven", "--from-scratch", "--shared", f"{ROOT}/in/uneven")
     assert read(cluster, "uneven") == keys
     assert any("partNumber=3" in path for _, path, _ in proxy.requests)
+
+
+def crc(data, polynomial, size):
+    table = list(range(256))
+    for _ in range(8):
+        table = [(entry >> 1) ^ (polynomial if entry & 1 else 0) for entry in table]
+    ones = state = (1 << 8 * size) - 1
+    for byte in data:
+        state = table[(state ^ byte) & 255] ^ (state >> 8)
+    return (state ^ ones).to_bytes(size, "big")
+
+
+CHECKSUMS = {
+    "crc32": lambda data: zlib.crc32(data).to_bytes(4, "big"),
+    "crc32c": lambda data: crc(data, 0x82F63B78, 4),
+    "crc64nvme": lambda data: crc(data, 0x9A6C9329AC4BC9B5, 8),
+    "sha1": lambda data: hashlib.sha1(data).digest(),
+    "sha256": lambda data: hashlib.sha256(data).digest(),
+}
+
+
+def check_lasting_damage_is_refused(s3, key, keys, more_fields):
+    """First the object is sound. Then each read of its last key gives the same damage."""
+    cluster, _, proxy = s3
+    served = keys[-1]
+
+    def meddle(request):
+        status, fields, data = request.forward()
+        return status, fields | more_fields, data.replace(keys[-1], served)
+
+    proxy.meddle = meddle
+    words = ["--from-scratch", "--shared", f"{ROOT}/{key}"]
+    submit(cluster, "checked", *words)
+    served = served[:-1] + b"~"
+    said = cluster.run("submit", "checked", *words, check=False).stderr.decode()
+    assert f"{key} was damaged" in said and read(cluster, "checked") == keys
+
+
+KMS = {"x-amz-server-side-encryption": "aws:kms"}
+
+
+@pytest.mark.parametrize("name", CHECKSUMS)
+def test_a_stored_checksum_stands_in_for_an_etag_that_is_no_md5(s3, name):
+    data = as_lines(KEYS[:2000])
+    stated = {f"Checksum{name.upper()}": base64.b64encode(CHECKSUMS[name](data)).decode()}
+    if name == "crc64nvme":  # which AWS adds by itself, and this boto3 cannot send
+        fields, stated = KMS | {f"x-amz-checksum-{name}": stated.popitem()[1]}, {}
+    else:
+        fields = KMS
+    s3[1].client.put_object(Bucket=BUCKET, Key=f"in/{name}", Body=data, **stated)
+    check_lasting_damage_is_refused(s3, f"in/{name}", KEYS[:2000], fields)
+
+
+@pytest.mark.parametrize("name", ["crc32", "sha256", "full", None])
+def test_an_encrypted_object_in_parts_is_checked(s3, name):
+    keys = sorted(os.urandom(500).hex().encode() for _ in range(6_000))
+    client, data, place = s3[1].client, as_lines(keys), {"Bucket": BUCKET, "Key": f"in/parts-{name}"}
+    kind = {"ChecksumAlgorithm": name.upper()} if name in CHECKSUMS else {}
+    upload = client.create_multipart_upload(**place, **kind)["UploadId"]
+    parts = []
+    for at, body in [(1, data[:5_500_000]), (2, data[5_500_000:])]:
+        stated = {f"Checksum{name.upper()}": base64.b64encode(CHECKSUMS[name](body)).decode()} if kind else {}
+        sent = client.upload_part(**place, UploadId=upload, PartNumber=at, Body=body, **stated)
+        parts.append({"PartNumber": at, "ETag": sent["ETag"]} | stated)
+    client.complete_multipart_upload(**place, UploadId=upload, MultipartUpload={"Parts": parts})
+    fields = KMS if name else {"x-amz-server-side-encryption": "AES256", "server": "AmazonS3"}
+    if name == "full":
+        value = base64.b64encode(CHECKSUMS["crc32"](data)).decode()
+        fields = KMS | {"x-amz-checksum-type": "FULL_OBJECT", "x-amz-checksum-crc32": value}
+    check_lasting_damage_is_refused(s3, place["Key"], keys, fields)

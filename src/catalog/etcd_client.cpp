@@ -126,13 +126,6 @@ EtcdClient::KeepTrying for_ms(int64_t duration_ms) {
   return [deadline_ms = steady_ms() + duration_ms] { return steady_ms() < deadline_ms; };
 }
 
-std::string to_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
-  return text;
-}
-
 std::string bytes_field(const nlohmann::json& object, const char* name) {
   const std::string text = object.value(name, "");
   std::string bytes(text.size() / 4 * 3, '\0');

@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "base/base64.h"
 #include "catalog/etcd_connection.h"
 #include "net/meter.h"
 
@@ -66,7 +67,6 @@ class EtcdClient {
 EtcdClient::KeepTrying for_ms(int64_t duration_ms);
 
 // The gateway writes bytes as base64 and 64-bit numbers as strings, and leaves out empty fields.
-std::string to_base64(std::string_view bytes);
 std::string bytes_field(const nlohmann::json& object, const char* name);
 uint64_t number_field(const nlohmann::json& object, const char* name);
 

@@ -40,13 +40,11 @@ void FileSource::keep_lines(uint64_t begin, uint64_t end) {
   // The search stops one byte past the longest key, which is enough for the reader to refuse it.
   const bool has_last_line = begin_ < end && end != UINT64_MAX;
   end_ = has_last_line ? line_start(end, end + kMaxKeyBytes + 1) : end;
-  is_first_piece_ = begin == 0 && end > 0;
 }
 
 size_t FileSource::read(char* out, size_t size) {
   if (position_ >= end_) {
     check_unchanged();
-    if (std::exchange(is_first_piece_, false)) file_.verify_whole();
     return 0;
   }
   size = std::min(size, end_ - position_);

@@ -50,8 +50,7 @@ class FileSource final : public Source {
   uint64_t begin_ = 0;
   uint64_t position_ = 0;
   uint64_t end_ = UINT64_MAX;
-  bool is_first_piece_ = false;  // of several, until it has been read
-  uint32_t crc_ = 0;             // of what has been read, if the file may change unseen
+  uint32_t crc_ = 0;  // of what has been read, if the file may change unseen
 };
 
 uint64_t count_line_ends(std::string_view bytes);

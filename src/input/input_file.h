@@ -29,10 +29,12 @@ class InputFile {
   // For whoever has read what it needs. Throws kBadInput if the file has left that state, and
   // kFailed if an object was damaged on its way.
   void check_unchanged() const;
-  // For the reader of the first of several pieces: see ObjectReader::verify_whole.
-  void verify_whole() const {
-    if (object_) object_->reader.verify_whole();
+  // An object calls `check` between all of its downloads' steps, and that may throw to stop them.
+  void stop_by(std::function<void()> check) {
+    if (object_) object_->reader.stop_by(std::move(check));
   }
+  // For an object: see ObjectReader::read_checked.
+  bool read_checked(const ObjectReader::Take& take) const { return object_->reader.read_checked(take); }
   // Then only a second read shows a change.
   bool may_change_unseen() const { return mapped_writes_ == MappedWrites::kUnknown; }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "job/object_shares.h"
 #include "job/sifting.h"
 #include "job/sizing.h"
 #include "protocol/timing.h"
@@ -98,6 +99,13 @@ SourceSet Sourcing::line_up(Ids sources) const {
 }
 
 void Sourcing::adopt(Ids sources) {
+  if (const std::string object = find_damaged_object(job_.files, sources); !object.empty()) {
+    job_.failure = fmt::format(
+        "{} was damaged on its way from the server: the ranges that the nodes read differ from the whole; "
+        "check each node's network and any cache",
+        object);
+    return;
+  }
   source_set_ = line_up(sources);
   if (!accept_sifted(job_, *source_set_)) {
     job_.needs_all_keys = true;

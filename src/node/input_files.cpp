@@ -12,14 +12,6 @@
 namespace prefixsort {
 namespace {
 
-// Names count as sorting bytes. The cut falls between two characters.
-std::string shortened(std::string names) {
-  size_t end = 300;
-  if (names.size() <= end) return names;
-  while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
-  return names.substr(0, end) + "...";
-}
-
 uint64_t now_ns() {
   return static_cast<uint64_t>(
       std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
@@ -106,6 +98,13 @@ PieceDigest read_lines(NodeContext& node, FileHistory& history, InputPiece file,
 }
 
 }  // namespace
+
+std::string shortened(std::string names) {
+  size_t end = 300;
+  if (names.size() <= end) return names;
+  while (end > 0 && (static_cast<uint8_t>(names[end]) & 0xc0U) == 0x80) --end;
+  return names.substr(0, end) + "...";
+}
 
 pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput& request) {
   if (request.has_compare()) {
@@ -202,13 +201,18 @@ pb::FileDigests digest_splits(NodeContext& node, uint64_t job, const pb::SortSpl
     const FileHistory::Recalled past =
         piece->is_whole() ? history->recall(piece->file) : FileHistory::Recalled();
     const bool has_text = past.text_bytes != FileHistory::kUnknown;
+    const auto open = [&] {
+      InputPiece opened = files.open(*piece);
+      opened.file.stop_by([&] { task.check(); });
+      return opened;
+    };
     // The base has only the sum of all nodes' text, so each node must know its own.
     if (!has_text && command.input_kind() == pb::INPUT_LOCAL && command.listing().has_rest_fingerprint()) {
-      digests.add(read_lines(node, *history, files.open(*piece), command.secret(), task));
+      digests.add(read_lines(node, *history, open(), command.secret(), task));
       continue;
     }
     std::optional<Hash128> digest = past.digest;
-    if (!digest) digest = history->read_digest(files.open(*piece), [&] { task.check(); });
+    if (!digest) digest = history->read_digest(open(), [&] { task.check(); });
     digests.add({piece->file.position, piece->file.bytes, *digest, has_text ? past.text_bytes : 0,
                  piece->is_whole()});
   }

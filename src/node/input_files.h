@@ -6,6 +6,9 @@
 
 namespace prefixsort {
 
+// Names count as sorting bytes. The cut falls between two characters.
+std::string shortened(std::string names);
+
 // Lists the files that the patterns match here. For `local` input, {node} stands for this node's name.
 pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput& request);
 // The files that a job fixed as its input, but for the known ones. Throws kBadInput, naming them, if they are

@@ -8,6 +8,7 @@
 #include "delta/sieve.h"
 #include "input/read_ahead.h"
 #include "node/input_files.h"
+#include "node/object_shares.h"
 #include "node/removal_lists.h"
 #include "sorter/machine.h"
 #include "sorter/runs.h"
@@ -94,7 +95,8 @@ Runs sort_lines(NodeContext& node, const pb::SortSplits& command, const Task& ta
 
 void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task,
                  InputPieces pieces, uint64_t expected_bytes, pb::SourceMetadata metadata,
-                 const std::function<void(const Totals&)>& vouch, const KeptHashes* kept = nullptr) {
+                 const std::function<void(const Totals&)>& vouch, const Listing* files = nullptr,
+                 const KeptHashes* kept = nullptr) {
   pb::InputSummary& summary = *metadata.mutable_input();
   LineReaderOptions reading;
   reading.max_window_bytes = node.limits.window_bytes;
@@ -153,6 +155,8 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   if (kept != nullptr) runs.paths.push_back(dropped.path());
   runs.totals += known;
   digester.keep(job);
+  if (files != nullptr && !command.secret().empty())
+    note_object_shares(*files, command, digests_of_source(node, job, command.source()), task, metadata);
   *metadata.mutable_splits() = command.splits();
   *summary.mutable_totals() = to_message(runs.totals);
   metadata.set_prefix_credit(runs.prefix_credit);
@@ -164,6 +168,14 @@ void sort_pieces(NodeContext& node, uint64_t job, const pb::SortSplits& command,
   node.kept_hashes.hold(
       job, {command.keep_for(), metadata.has_sifted() ? command.sift_by_job() : command.extends_job(),
             runs.totals, command.extends_job() != 0, node.store.open_runs(name)});
+}
+
+InputPieces stoppable(InputPieces pieces, const Task& task) {
+  return [next = std::move(pieces), &task] {
+    std::optional<InputPiece> piece = next();
+    if (piece) piece->file.stop_by([&task] { task.check(); });
+    return piece;
+  };
 }
 
 void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, const Task& task) {
@@ -180,13 +192,13 @@ void sort_files(NodeContext& node, uint64_t job, const pb::SortSplits& command, 
     check_tmpfs_contents(node, command, task);
   };
   const auto sort = [&](const KeptHashes* kept) {
-    sort_pieces(node, job, command, task, files.shares(shares, count), files.bytes() / count * shares.size(),
-                metadata, vouch, kept);
+    sort_pieces(node, job, command, task, stoppable(files.shares(shares, count), task),
+                files.bytes() / count * shares.size(), metadata, vouch, &files, kept);
   };
   const auto would_find_keys = [&](const KeptHashes& kept) {
     const SortMemory::Token memory = node.sort_memory.take([&] { task.check(); });
     return Sieve::would_find_keys(kept, [&](uint32_t share, uint32_t of) {
-      return std::make_unique<LineReader>(files.shares({share}, of),
+      return std::make_unique<LineReader>(stoppable(files.shares({share}, of), task),
                                           LineReaderOptions{.max_window_bytes = node.limits.window_bytes});
     });
   };

@@ -14,13 +14,13 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "s3/parts_hash.h"
 
 namespace prefixsort {
 namespace {
 
 using Xml = boost::property_tree::ptree;
 
+constexpr unsigned kOk = 200;
 constexpr unsigned kPartialContent = 206;
 constexpr unsigned kNotFound = 404;
 constexpr unsigned kPreconditionFailed = 412;
@@ -207,38 +207,58 @@ uint64_t count_bytes(S3Call& call, uint64_t most) {
   return bytes;
 }
 
-// Nothing unless the server tells the parts' sizes. MinIO makes other ETags for encrypted parts. One node
-// reads all of the object, so it may be no larger than one that AWS takes in one piece.
-std::optional<PartsHash> hash_by_parts(const S3Object& object) {
-  constexpr uint64_t kMostBytes = uint64_t{5} << 30;
-  const std::string_view etag = object.etag;
-  if (object.bytes > kMostBytes || etag.size() <= kQuotedMd5Bytes || etag[kQuotedMd5Bytes - 1] != '-')
-    return std::nullopt;
+// 0 unless the ETag is that of an upload in parts.
+uint16_t count_parts(std::string_view etag) {
   uint16_t count = 0;
-  std::from_chars(etag.begin() + kQuotedMd5Bytes, etag.end(), count);
-  std::vector<uint64_t> sizes;
-  while (sizes.size() < count) {
-    const S3Request request{"HEAD", object.url, {{"partNumber", std::to_string(sizes.size() + 1)}}};
-    const std::string length = with_retries(object.url, [&] {
-      const S3Call call(request);
-      if (is_busy(call.status())) refuse(request, call, {});
-      const bool tells = call.status() == kPartialContent && call.header("etag") == etag &&
-                         call.header("x-amz-server-side-encryption").empty();
-      return tells ? call.header("content-length") : "";
-    });
-    if (std::from_chars(length.data(), length.data() + length.size(), sizes.emplace_back()).ec != std::errc())
-      return std::nullopt;
-  }
-  if (std::reduce(sizes.begin(), sizes.end()) != object.bytes) return std::nullopt;
-  return PartsHash(std::move(sizes));
+  if (etag.size() > kQuotedMd5Bytes && etag[kQuotedMd5Bytes - 1] == '-')
+    std::from_chars(etag.begin() + kQuotedMd5Bytes, etag.end(), count);
+  return count;
 }
 
-[[noreturn]] void refuse_mismatch(const S3Url& url) {
-  fail(Fault::kFailed,
-       "{} was damaged on its way from the server, or there: its MD5 is not its ETag; check the network "
-       "and any cache, or upload it again; if the server's ETags only look like MD5s, as with MinIO's "
-       "--no-compat, download the object and submit the file",
-       url.text());
+// Whether the ETag is the object's MD5, or that of its parts' MD5s, by what the answer to a GET tells.
+bool is_made_of_md5s(const S3Object& object, const S3Call& answer) {
+  const std::string& etag = object.etag;
+  const bool has_parts = count_parts(etag) > 0;
+  if (etag.find_first_not_of("0123456789abcdef", 1) != kQuotedMd5Bytes - 1 ||
+      (!has_parts && etag.size() != kQuotedMd5Bytes))
+    return false;
+  if (object.url.bucket.ends_with("--x-s3") || !answer.header("x-goog-encryption-kms-key-name").empty() ||
+      !answer.header("x-goog-component-count").empty())
+    return false;
+  // With --no-compat, MinIO gives a random UUID, of version 4, to an object that was sent without its MD5.
+  const bool is_uuid = etag[13] == '4' && std::string_view("89ab").find(etag[17]) != std::string_view::npos;
+  if (!has_parts && is_uuid && answer.header("server").starts_with("MinIO")) return false;
+  // AWS's default, a key of the server's own, changes no ETag. On MinIO it changes those of parts.
+  const std::string encryption = answer.header("x-amz-server-side-encryption");
+  return encryption.empty() ||
+         (encryption == "AES256" && (!has_parts || answer.header("server") == "AmazonS3"));
+}
+
+// Null unless the server answers with this status, and for this version.
+std::unique_ptr<S3Call> ask_head(const S3Object& object, const S3Request& request, unsigned status) {
+  return with_retries(object.url, [&] {
+    auto call = std::make_unique<S3Call>(request);
+    if (is_busy(call->status())) refuse(request, *call, {});
+    if (call->status() != status || call->header("etag") != object.etag) call.reset();
+    return call;
+  });
+}
+
+// Empty unless the server tells them.
+std::vector<uint64_t> ask_part_sizes(const S3Object& object, const std::function<void()>& check) {
+  const uint16_t count = count_parts(object.etag);
+  if (count == 1) return {object.bytes};
+  std::vector<uint64_t> sizes;
+  while (sizes.size() < count) {
+    check();
+    const S3Request request{"HEAD", object.url, {{"partNumber", std::to_string(sizes.size() + 1)}}};
+    const std::unique_ptr<S3Call> answer = ask_head(object, request, kPartialContent);
+    const std::string length = answer ? answer->header("content-length") : "";
+    if (std::from_chars(length.data(), length.data() + length.size(), sizes.emplace_back()).ec != std::errc())
+      return {};
+  }
+  if (std::reduce(sizes.begin(), sizes.end()) != object.bytes) sizes.clear();
+  return sizes;
 }
 
 }  // namespace
@@ -311,47 +331,68 @@ void ObjectReader::read(uint64_t offset, char* out, size_t size, uint64_t end) {
 void ObjectReader::verify() {
   std::vector<Stretch> stretches = std::exchange(unverified_, {});
   std::optional<StreamHash> md5 = std::exchange(md5_, std::nullopt);
-  if (md5 && stretches.back().end == object_.bytes) {
-    // The ETag of an encrypted object may only look like an MD5, so there a second read decides.
-    if (object_.etag == '"' + to_hex(md5->finish()) + '"')
-      stretches.pop_back();
-    else if (must_match_md5())
-      refuse_mismatch(object_.url);
-  }
-  std::string bytes;
+  if (md5 && stretches.back().end == object_.bytes && object_.etag == '"' + to_hex(md5->finish()) + '"')
+    stretches.pop_back();
   for (const Stretch& stretch : stretches) {
     uint32_t crc = 0;
-    auto parts = stretch.end - stretch.begin == object_.bytes ? hash_by_parts(object_) : std::nullopt;
-    for (uint64_t at = stretch.begin; at < stretch.end; at += bytes.size()) {
-      bytes.resize(std::min(kStepBytes, stretch.end - at));
-      fetch(at, bytes.data(), bytes.size(), stretch.end);
+    const Take take = [&](uint64_t, std::string_view bytes) {
       crc = libdeflate_crc32(crc, bytes.data(), bytes.size());
-      if (parts) parts->add(bytes);
-    }
-    if (parts && parts->finish() != object_.etag) refuse_mismatch(object_.url);
+    };
+    if (stretch.end - stretch.begin < object_.bytes || !read_checked(take))
+      read_through(stretch.begin, stretch.end, take);
     if (crc != stretch.crc)
       fail(Fault::kFailed, "{} was damaged on its way from the server; check the network and any proxy",
            object_.url.text());
   }
 }
 
-void ObjectReader::verify_whole() {
-  std::optional<PartsHash> parts = hash_by_parts(object_);
-  if (!parts && !must_match_md5()) return;
-  std::string bytes;
-  for (uint64_t at = 0; at < object_.bytes; at += bytes.size()) {
-    bytes.resize(std::min(kStepBytes, object_.bytes - at));
-    read(at, bytes.data(), bytes.size(), object_.bytes);
-    if (parts) parts->add(bytes);
-  }
-  if (!parts) return verify();
-  unverified_.clear();
-  if (parts->finish() != object_.etag) refuse_mismatch(object_.url);
+bool ObjectReader::read_checked(const Take& take) {
+  ObjectChecksums checksums = find_checksums();
+  if (checksums.empty()) return false;
+  read_through(0, object_.bytes, [&](uint64_t offset, std::string_view bytes) {
+    checksums.add(bytes);
+    take(offset, bytes);
+  });
+  if (!checksums.any_matches())
+    fail(Fault::kFailed,
+         "{} was damaged on its way from the server, or there: it does not match its ETag or checksum; check "
+         "the network and any cache, or upload it again; if the server makes up ETags, as MinIO does with "
+         "--no-compat, upload it with a checksum or Content-MD5",
+         object_.url.text());
+  return true;
 }
 
-bool ObjectReader::must_match_md5() const {
-  return is_plain_ && object_.etag.size() == kQuotedMd5Bytes &&
-         object_.etag.find_first_not_of("\"0123456789abcdef") == std::string::npos;
+ObjectChecksums ObjectReader::find_checksums() const {
+  const bool has_parts = count_parts(object_.etag) > 0;
+  ObjectChecksums checksums;
+  std::optional<std::vector<uint64_t>> sizes;
+  const auto expect = [&](const char* name, const std::string& value, bool is_composite) {
+    if (!is_composite) return checksums.expect(name, value);
+    if (!sizes) sizes = ask_part_sizes(object_, check_);
+    if (!sizes->empty()) checksums.expect(name, value.substr(0, value.find('-')), *sizes);
+  };
+  if (has_md5_etag_) expect("md5", object_.etag.substr(1, kQuotedMd5Bytes - 2), has_parts);
+  // The answer to a GET of a range leaves them out.
+  const S3Request request{"HEAD", object_.url, {}, {{"x-amz-checksum-mode", "ENABLED"}}};
+  const std::unique_ptr<S3Call> answer = ask_head(object_, request, kOk);
+  for (const char* name : kChecksumNames) {
+    const std::string value = answer ? answer->header(fmt::format("x-amz-checksum-{}", name).c_str()) : "";
+    if (value.empty()) continue;
+    // A composite one ends in the number of parts, but some servers leave that out, and others its type.
+    const bool has_count = value.find('-') != std::string::npos;
+    if (!has_count) expect(name, value, false);
+    if (has_parts && answer->header("x-amz-checksum-type") != "FULL_OBJECT") expect(name, value, true);
+  }
+  return checksums;
+}
+
+void ObjectReader::read_through(uint64_t begin, uint64_t end, const Take& take) {
+  std::string bytes;
+  for (uint64_t at = begin; at < end; at += bytes.size()) {
+    bytes.resize(std::min(kStepBytes, end - at));
+    fetch(at, bytes.data(), bytes.size(), end);
+    take(at, bytes);
+  }
 }
 
 void ObjectReader::fetch(uint64_t offset, char* out, size_t size, uint64_t end) {
@@ -359,6 +400,7 @@ void ObjectReader::fetch(uint64_t offset, char* out, size_t size, uint64_t end) 
   invariant(stop <= object_.bytes, "a read lies within its object");
   while (offset < stop) {
     const size_t got = with_retries(object_.url, [&] {
+      check_();
       if (!call_ || next_ != offset) open(offset, std::clamp(end, stop, object_.bytes));
       std::unique_ptr<S3Call> call = std::move(call_);  // a failure drops it
       const size_t some = call->read(out, std::min(stop, end_) - offset);
@@ -404,12 +446,7 @@ void ObjectReader::open(uint64_t offset, uint64_t end) {
   if (status == 200 ? offset != 0
                     : call->header("content-range") != fmt::format("bytes {}/{}", range, object_.bytes))
     refuse_answer(object_.url);
-  // With the server's own key, as AWS uses by default, an ETag stays an MD5. In a directory bucket it never
-  // is.
-  const std::string encryption = call->header("x-amz-server-side-encryption");
-  is_plain_ = (encryption.empty() || encryption == "AES256") && !object_.url.bucket.ends_with("--x-s3") &&
-              call->header("x-goog-encryption-kms-key-name").empty() &&
-              call->header("x-goog-component-count").empty();
+  has_md5_etag_ = is_made_of_md5s(object_, *call);
   call_ = std::move(call);
   next_ = offset;
   end_ = end;

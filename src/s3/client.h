@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "s3/call.h"
+#include "s3/object_checksums.h"
 
 // The few operations of S3 that input and export need. All are thread-safe, and are tried again for a while
 // if the server is busy or away; then they throw kFailed. A refusal throws kBadInput.
@@ -48,18 +49,21 @@ void delete_object(const S3Url& url);
 // Reads one version of an object. Once that is replaced or deleted, it throws kBadInput. Not thread-safe.
 class ObjectReader {
  public:
+  using Take = std::function<void(uint64_t offset, std::string_view bytes)>;
+
   explicit ObjectReader(S3Object object) : object_(std::move(object)) {}
 
+  // `check` is called often, and may throw to stop a download.
+  void stop_by(std::function<void()> check) { check_ = std::move(check); }
   const S3Object& object() const { return object_; }
   // Reads exactly `size` bytes. Reads that follow on, up to `end`, share one request.
   void read(uint64_t offset, char* out, size_t size, uint64_t end);
   // Throws kFailed if what was read since the last call was damaged on its way. A whole object is compared
-  // with its ETag, if that is an MD5. S3 has no checksum of a range, and TLS may end at a proxy, so the rest
-  // is read again.
+  // with its checksums. S3 has none of a range, and TLS may end at a proxy, so the rest is read again.
   void verify();
-  // For one of those who share the object out. A cache may give each read of a range the same damage, so this
-  // reads all of the object, if its ETag is an MD5 that it must match.
-  void verify_whole();
+  // Reads all of the object, and throws kFailed unless that matches its checksums. Returns false, and reads
+  // nothing, if it has none. Some `read` must have come first.
+  bool read_checked(const Take& take);
 
  private:
   struct Stretch {
@@ -68,14 +72,16 @@ class ObjectReader {
     uint32_t crc = 0;
   };
 
-  bool must_match_md5() const;
+  ObjectChecksums find_checksums() const;
+  void read_through(uint64_t begin, uint64_t end, const Take& take);
   void fetch(uint64_t offset, char* out, size_t size, uint64_t end);
   void open(uint64_t offset, uint64_t end);
 
   S3Object object_;
   std::vector<Stretch> unverified_;
   std::optional<StreamHash> md5_;  // of the last of those, if it starts the object
-  bool is_plain_ = false;          // the server tells of no encryption or composition
+  bool has_md5_etag_ = false;      // by what the server tells of the object
+  std::function<void()> check_ = [] {};
   bool accepts_gzip_ = false;
   std::unique_ptr<S3Call> call_;  // gives the bytes from `next_` to `end_`
   uint64_t next_ = 0;

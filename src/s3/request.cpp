@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/base64.h"
 #include "base/error.h"
 
 namespace prefixsort {
@@ -30,14 +31,6 @@ std::string hash_of_body(const S3Request& request, const char* name) {
 }
 
 std::string sha256_of_body(const S3Request& request) { return to_hex(hash_of_body(request, "SHA256")); }
-
-std::string to_base64(std::string_view bytes) {
-  std::string text((2 * bytes.size()) + 4, '\0');
-  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                              reinterpret_cast<const unsigned char*>(bytes.data()),
-                              static_cast<int>(bytes.size())));
-  return text;
-}
 
 template <typename Key>
 Digest hmac(const Key& key, std::string_view text) {
@@ -101,10 +94,11 @@ HttpFields S3Request::signed_headers(const S3Settings& settings, const S3Endpoin
                                      std::time_t now) const {
   HttpFields all = headers;
   all["host"] = endpoint.authority;
+  // Without it, some servers make up an ETag, which a job that reads the object could take for damage.
+  if (method == "PUT") all["content-md5"] = to_base64(hash_of_body(*this, "MD5"));
   const HttpFields left_unsigned = accepts_gzip ? HttpFields{{"accept-encoding", "gzip"}} : HttpFields();
   if (settings.access_key.empty()) {
     all.insert(left_unsigned.begin(), left_unsigned.end());
-    if (method == "PUT") all["content-md5"] = to_base64(hash_of_body(*this, "MD5"));
     return all;
   }
   const std::string time = all["x-amz-date"] = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(now));
