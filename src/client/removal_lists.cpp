@@ -52,6 +52,38 @@ bool is_mostly_text(std::string_view key) {
   return 16 * controls <= std::ssize(key);
 }
 
+// Looks at one list for signs that CRs end its lines. A single CR inside a line may be a key's own.
+class CrLineEnds {
+ public:
+  void add(std::string_view lines) {
+    while (!lines.empty()) {
+      const std::string_view line = lines.substr(0, lines.find('\n'));
+      lines.remove_prefix(line.size() + 1);
+      if (line.find_first_not_of('\r') == std::string_view::npos || line == first_) continue;
+      const bool is_first = first_.empty();
+      if (is_first) first_ = line;
+      others_start_with_cr_ &= is_first || line.starts_with('\r');
+      if (!has_inner_cr(line)) continue;
+      const bool has_several = std::ranges::count(line, '\r') > 1;
+      const bool is_words = is_mostly_text(line);
+      if (has_several && is_words) sure_ = line.substr(0, kShownBytes);
+      if (has_several || is_words) likely_ = line.substr(0, kShownBytes);
+    }
+  }
+
+  // The start of a line that shows it, or nothing. One of the two signs is enough unless some line shows that
+  // the list has LF line ends, and not LF CR.
+  const std::string& example() const { return others_start_with_cr_ ? likely_ : sure_; }
+
+ private:
+  static constexpr size_t kShownBytes = 60;
+
+  std::string first_;
+  bool others_start_with_cr_ = true;
+  std::string likely_;
+  std::string sure_;
+};
+
 // Cuts sorted keys into chunks, each key once. Thread-safe.
 class ListCutter {
  public:
@@ -62,7 +94,6 @@ class ListCutter {
     // A smaller chunk costs more in calls than it saves, so it takes in the next range's keys too.
     constexpr uint64_t kLeastBytes = 4 << 10;
     constexpr size_t kMostBoundBytes = 200;
-    constexpr size_t kShownBytes = 60;
     const std::lock_guard lock(mutex_);
     if (!has_key_) return std::nullopt;
     NewChunk chunk{ChunkFile(scratch_)};
@@ -71,26 +102,16 @@ class ListCutter {
     size_t range = first_range;
     std::optional<std::string> end = Bounds::of_range(splitters_, range).to;
     std::string lines;
-    std::string with_cr;
     for (uint64_t bytes = 0; has_key_ && bytes < most_bytes_; has_key_ = keys_.next()) {
       const std::string_view key = keys_.entry().key;
       if (end && key >= *end) {
         if (bytes >= kLeastBytes) break;
         end = Bounds::of_range(splitters_, range = range_of(key)).to;
       }
-      if (has_inner_cr(key)) {
-        const bool has_several = std::ranges::count(key, '\r') > 1;
-        const bool is_words = is_mostly_text(key);
-        if (has_several || is_words) with_cr = key.substr(0, kShownBytes);
-        if (has_several && is_words) chunk.description.set_inner_cr(with_cr);
-      }
-      ++keys_taken_;
       lines.append(key).push_back('\n');
       bytes += key.size() + 1;
       if (lines.size() > kMaxKeyBytes) chunk.file.add(std::exchange(lines, {}));
     }
-    // One of the two signs is enough if no other line shows that the list has LF line ends.
-    if (!has_key_ && keys_taken_ == 1 && !with_cr.empty()) chunk.description.set_inner_cr(with_cr);
     if (!lines.empty()) chunk.file.add(lines);
     chunk.file.finish();
 
@@ -115,7 +136,6 @@ class ListCutter {
   std::mutex mutex_;
   SliceCursor keys_;
   bool has_key_ = keys_.next();
-  uint64_t keys_taken_ = 0;
   pb::TableView table_;
   KeyList splitters_{table_.splitters()};
   uint64_t most_bytes_;
@@ -165,10 +185,13 @@ RemovalLists::RemovalLists(const InputPieces& keys, const std::vector<std::strin
   hash("\n");
   ChunkFile spool(options.scratch);
   while (std::optional<InputPiece> list = keys()) {
+    CrLineEnds cr_line_ends;
     read_list(std::move(*list), options.reading, [&](std::string_view lines) {
       spool.add(lines);
       hash(lines);
+      cr_line_ends.add(lines);
     });
+    if (inner_cr_.empty()) inner_cr_ = cr_line_ends.example();
   }
   ::crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(digest_.data()), digest_.size());
   totals_ = spool.totals();
@@ -188,9 +211,14 @@ ChunkSource RemovalLists::chunks(pb::TableView table) const {
                           : std::clamp(totals_.bytes / kWholeChunks, kLeastChunkBytes, kMostChunkBytes);
   auto cutter = std::make_shared<ListCutter>(keys_, std::move(table), most_bytes, scratch_);
   auto has_prefixes = std::make_shared<std::atomic<bool>>(!prefixes_.empty());
+  auto has_told_cr = std::make_shared<std::atomic<bool>>(false);
   return [=, this](const std::function<void()>& check) -> std::optional<NewChunk> {
     check();
-    if (!has_prefixes->exchange(false)) return cutter->next();
+    if (!has_prefixes->exchange(false)) {
+      std::optional<NewChunk> keys = cutter->next();
+      if (keys && !has_told_cr->exchange(true)) keys->description.set_inner_cr(inner_cr_);
+      return keys;
+    }
     NewChunk chunk{ChunkFile(scratch_)};
     chunk.description.set_role(pb::Chunk::REMOVED_PREFIXES);
     for (const std::string& prefix : prefixes_) chunk.file.add(prefix + '\n');

@@ -38,6 +38,7 @@ class RemovalLists {
   SourceRuns keys_;
   Totals totals_;  // of the lists' lines
   std::string digest_;
+  std::string inner_cr_;  // see pb::Chunk
 };
 
 }  // namespace prefixsort
