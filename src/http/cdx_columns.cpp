@@ -1,7 +1,9 @@
 #include "http/cdx_columns.h"
 
 #include <array>
+#include <cctype>
 #include <optional>
+#include <span>
 
 #include "http/ascii.h"
 
@@ -31,6 +33,8 @@ const std::vector<Layout>& layouts() {
 constexpr size_t kStatus = 2;  // its place in every layout
 constexpr size_t kMostColumns = 12;
 constexpr size_t kMostWords = 48;
+// More than all spaces can add: if a line has a hash, that is its digest.
+constexpr size_t kDoubtWithoutHash = 2 * kMostWords;
 
 // Spaces beyond those lie in the first word, which is part of the URL.
 std::vector<std::string_view> last_words(std::string_view text) {
@@ -42,6 +46,37 @@ std::vector<std::string_view> last_words(std::string_view text) {
   words.push_back(text);
   std::ranges::reverse(words);
   return words;
+}
+
+// As `text/html` or `text/html;charset=utf-8`.
+bool starts_with_type(std::string_view word) {
+  const std::string_view type = word.substr(0, word.find(';'));
+  return std::ranges::count(type, '/') == 1 && !type.starts_with('/') && !type.ends_with('/') &&
+         type.find_first_of(R"(()<>@,:\"[]?=)") == std::string_view::npos;
+}
+
+// Of the words of a URL and a type, the type's first. A type has spaces only in or before its parameters.
+size_t find_type(std::span<const std::string_view> words) {
+  size_t last = words.size() - 1;
+  for (size_t at = last; at > 0; --at) {
+    if (!starts_with_type(words[at])) continue;
+    if (at == last) return at;
+    const std::string_view next = words[at + 1];
+    const bool has_parameters = words[at].find(';') != std::string_view::npos || next.starts_with(';') ||
+                                next.starts_with("charset=");
+    if (has_parameters && words[last] != "-" && words[last] != "unk") return at;
+    break;
+  }
+  while (last > 1 && words[last - 1].ends_with(';') && words[last].find('=') != std::string_view::npos)
+    --last;
+  return last;
+}
+
+// A hash in Base32 or hex, perhaps after the name of its algorithm.
+bool is_hash(std::string_view text) {
+  text.remove_prefix(text.find(':') + 1);
+  return text.size() >= 16 &&
+         std::ranges::all_of(text, [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '='; });
 }
 
 // How many spaces each column that may have some is taken to have. The last file name has the rest.
@@ -61,11 +96,9 @@ class Reading {
       next += count;
       return std::string_view(begin, words[next - 1].end());
     };
-    // A type has spaces only before its parameters.
-    const std::string_view head = take(kStatus + spaces.in_url_and_mime);
-    const size_t url_bytes = std::min(head.rfind(' ', head.rfind("; ")), head.rfind(' '));
-    values_[0] = head.substr(0, url_bytes);
-    values_[1] = head.substr(url_bytes + 1);
+    const size_t head_words = kStatus + spaces.in_url_and_mime;
+    values_[0] = take(find_type({words.data(), head_words}));
+    values_[1] = take(head_words - next);
     for (size_t at = kStatus; at + 1 < layout.size(); ++at)
       values_[at] = take(1 + (layout[at] == "filename" ? spaces.in_filename : 0));
     values_[layout.size() - 1] = take(words.size() - next);
@@ -89,12 +122,13 @@ class Reading {
     if (all_spaces_ > 0 && has_odd_digest) return std::nullopt;
     if (spaces_.in_url_and_mime > 0 && (status == "-" ? has_odd_mime : status.size() != 3))
       return std::nullopt;
-    if (all_spaces_ > spaces_.in_url_and_mime && (column("length") == "-" || column("offset") == "-"))
+    const bool may_be_in_redirect = column("length") == "-" && column("redirect") != "-";
+    if (all_spaces_ > spaces_.in_url_and_mime && (may_be_in_redirect || column("offset") == "-"))
       return std::nullopt;
     const bool has_late_digest =
         digest == "-" && column("redirect").value_or("-").find_first_of("-./") == std::string_view::npos;
-    return all_spaces_ + spaces_.in_url_and_mime + (has_odd_mime ? 2 : 0) +
-           (has_odd_digest || has_late_digest ? 3 : 0) + (has_odd_filename ? 3 : 0);
+    return (is_hash(digest) ? 0 : kDoubtWithoutHash) + all_spaces_ + spaces_.in_url_and_mime +
+           (has_odd_mime ? 2 : 0) + (has_odd_digest || has_late_digest ? 3 : 0) + (has_odd_filename ? 3 : 0);
   }
 
   Json fields() const {
