@@ -66,6 +66,12 @@ pb::JobSpec with_removals(pb::JobSpec spec, const RemovalLists* removals) {
   return spec;
 }
 
+pb::JobSpec with_patience(int64_t patience_ms) {
+  pb::JobSpec spec;
+  spec.set_patience_ms(patience_ms);
+  return spec;
+}
+
 // Empty if there is no such table yet, as when its first job is still ahead in the queue.
 pb::TableView view_ranges(ClusterClient& client, const std::string& table) {
   pb::Request request;
@@ -80,8 +86,10 @@ pb::TableView view_ranges(ClusterClient& client, const std::string& table) {
   }
 }
 
-uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec) {
+uint64_t begin_load(ClusterClient& client, uint64_t job, const pb::JobSpec& spec, bool yields = false) {
   pb::Request request;
+  request.mutable_begin_load()->mutable_patience()->set_ms(spec.patience_ms());
+  request.mutable_begin_load()->mutable_patience()->set_yields(yields);
   request.mutable_begin_load()->set_job(job);
   *request.mutable_begin_load()->mutable_spec() = spec;
   return client.ask<pb::Accepted>(request).job();
@@ -137,7 +145,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
       targets_(find_targets(client.cluster(), status_)),
       spec_(with_removals(spec, removals)),
       new_job_(new_job_id()),
-      job_(begin_load(client, new_job_, spec_)),
+      job_(begin_load(client, new_job_, spec_, options.runs_on_node)),
       pin_(client, job_),
       placement_(place_on(client, targets_)) {
   patience_ms_ = static_cast<int64_t>(spec_.patience_ms());
@@ -146,8 +154,7 @@ Upload::Upload(ClusterClient& client, const pb::JobSpec& spec, const RemovalList
 }
 
 Upload::Upload(ClusterClient& client, std::string dataset, int64_t patience_ms)
-    : Upload(client, {}, nullptr, {}) {
-  patience_ms_ = patience_ms;
+    : Upload(client, with_patience(patience_ms), nullptr, {}) {
   dataset_ = std::move(dataset);
 }
 

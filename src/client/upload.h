@@ -19,6 +19,8 @@ struct UploadOptions {
   LineReaderOptions reading;
   size_t readers = 1;                                                  // see CutOptions
   std::function<void(uint64_t input_bytes)> stored = [](uint64_t) {};  // called from all threads
+  // Then it keeps no later job waiting if it falls silent: its sender may be trying another node.
+  bool runs_on_node = false;
 };
 
 // Input being stored on the cluster, two copies of each chunk. Unless it is committed or submitted, it

@@ -111,8 +111,11 @@ uint64_t start_job(const ApiCall& call, const HttpJob& job, const pb::JobSpec& s
                    InputPieces body = nullptr, uint64_t body_bytes = 0) {
   if (!body && job.removed_keys.empty() && job.removed_prefixes.empty()) return submit_job(call.client, spec);
   const Gateway::Threads threads = call.gateway.take_upload_threads();
-  const UploadOptions options{
-      call.gateway.scratch(), body_bytes, threads.count, {.max_window_bytes = kMaxWindowBytes}};
+  const UploadOptions options{.scratch = call.gateway.scratch(),
+                              .expected_bytes = body_bytes,
+                              .threads = threads.count,
+                              .reading = {.max_window_bytes = kMaxWindowBytes},
+                              .runs_on_node = true};
   // In memory, since nothing would notice if a disk changed them.
   const File keys(::memfd_create("remove", MFD_CLOEXEC), "the keys to remove");
   if (!keys.is_open()) fail(Fault::kUnreachable, "cannot hold the keys to remove: {}", describe_errno(errno));

@@ -203,12 +203,18 @@ void JobQueue::hear_loader(uint64_t job, const Call& call) {
 }
 
 // A killed client's connection closes at once, and a live one would have dialled again for its next renewal.
-// Even so, it gets all of its pin's time unless another job waits.
+// Even so, it gets all of its pin's time unless another job waits. A client that is only silent may be paused
+// or cut off, and gets its patience.
 bool JobQueue::is_abandoned(uint64_t load, int64_t now_ms) const {
   constexpr int64_t kRedialMs = 2'000;
-  if (!tables_.pinned(load)) return true;
   const Loader& loader = loaders_.at(load);
-  if (!loader.connection.expired() || now_ms - loader.heard_ms < kPinRenewalMs + kRedialMs) return false;
+  const pb::LoaderPatience& patience = context_.records.job(load).loader_patience();
+  const int64_t silent_ms = now_ms - loader.heard_ms;
+  const bool has_lapsed = !tables_.pinned(load);
+  if (has_lapsed && (loader.has_hung_up || std::cmp_greater_equal(silent_ms, patience.ms()))) return true;
+  const bool seems_dead =
+      (loader.has_hung_up || loader.is_inherited) && silent_ms >= kPinRenewalMs + kRedialMs;
+  if (!seems_dead && !(has_lapsed && patience.yields())) return false;
   return std::ranges::any_of(open_, [&](const Open& open) {
     return !open.run && job_ahead_of(context_.records.job(open.job)) == load;
   });
@@ -227,7 +233,10 @@ void JobQueue::advance(int64_t now_ms) {
   }
   inform_registry();
   for (const uint64_t job : std::set(loading_)) {
-    loaders_.try_emplace(job, Loader{{}, now_ms});  // an earlier leader's connection is as good as closed
+    Loader& loader = loaders_.try_emplace(job, Loader{{}, now_ms, true}).first->second;
+    // Later than this, it may be this end that has given the connection up.
+    if (!loader.is_inherited && now_ms - loader.heard_ms < kPinMs - kPinRenewalMs)
+      loader.has_hung_up = loader.connection.expired();
     if (is_abandoned(job, now_ms))
       end_unstarted(job, pb::JOB_FAILED, "the client went away while it was loading");
   }
@@ -292,6 +301,7 @@ pb::Accepted JobQueue::begin_load(const pb::BeginLoad& request) {
   if (const uint64_t earlier = find_request(request.spec()); earlier != 0) return accepted(earlier);
   pb::JobRecord record = new_record(job);
   record.set_loading_for(request.spec().table());
+  *record.mutable_loader_patience() = request.patience();
   check_on_arrival(context_.records, request.spec());
   check_expected_version(record, request.spec());
   context_.memory.check(context_.memory.job_bytes(0));
@@ -380,6 +390,7 @@ pb::Accepted JobQueue::accept(const pb::Submit& request) {
   pb::JobRecord record = upload ? loading_record(job) : new_record(job);
   *record.mutable_spec() = spec;
   record.clear_loading_for();
+  record.clear_loader_patience();
   check_expected_version(record, spec);
   check_memory(spec, request.upload());
   record.set_state(pb::JOB_QUEUED);

@@ -55,6 +55,8 @@ class JobQueue {
   struct Loader {
     std::weak_ptr<const void> connection;
     int64_t heard_ms = 0;
+    bool is_inherited = false;  // this leader has not heard it
+    bool has_hung_up = false;
   };
 
   void inform_registry();
