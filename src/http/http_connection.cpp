@@ -106,6 +106,9 @@ struct HttpConnection::State {
     return static_cast<size_t>(bytes);
   }
 
+  // The body moves only once a record, of up to 16 KiB, is whole.
+  size_t tls_bytes_read() { return BIO_number_read(SSL_get_rbio(tls->native_handle())); }
+
   template <typename Buffers>
   void write(const Buffers& buffers) {
     writing = true;
@@ -221,7 +224,7 @@ void HttpConnection::read_body(uint64_t max_bytes, const std::function<void(std:
     parser.get().body().size = piece.size();
     const Code code = state.wait_on_stream(
         kStallLimitMs, [&](auto& stream, auto done) { http::async_read(stream, state.input, parser, done); },
-        [&] { return parser.get().body().size; });
+        [&] { return state.tls ? state.tls_bytes_read() : parser.get().body().size; });
     if (code != http::error::need_buffer) check_parsed(code);
     state.check_allowed();
     const size_t size = piece.size() - parser.get().body().size;
