@@ -14,28 +14,31 @@ namespace {
 
 constexpr size_t kMaxOpenRuns = 512;  // by all threads together, under the usual limit on descriptors
 constexpr size_t kLeastFanIn = 16;    // memory goes to a wider merge before it goes to another thread
-constexpr uint64_t kProgressBytes = 4 << 20;
+// Between two looks at the progress, which cost a system call for each run.
+constexpr uint64_t kStepBytesPerRun = 32 << 10;
+constexpr uint64_t kMostStepBytes = 4 << 20;
 
 Run merge(std::span<const Run> runs, RunStore& store, const MergeOptions& options) {
   std::deque<KeyFile> files;
   std::vector<KeyFileCursor> cursors;
   for (const Run& run : runs) cursors.emplace_back(files.emplace_back(store.open(run)));
   MergedCursor merged(pointers_to(cursors));
-  // The runs shrink as the result grows, so that a merge needs little more disk than its input had.
+  // The runs shrink before the result grows, so that a merge needs no more disk than its input had. A cursor
+  // has its current block in memory.
   std::vector<uint64_t> first_kept_blocks(runs.size());
   const auto discard_merged = [&] {
     for (size_t i = 0; i < runs.size(); ++i) {
       uint64_t block = first_kept_blocks[i];
-      while (block + 1 < files[i].blocks() && files[i].first_ordinal(block + 1) <= cursors[i].ordinal())
-        ++block;
+      while (block < files[i].blocks() && files[i].first_ordinal(block) <= cursors[i].ordinal()) ++block;
       if (std::exchange(first_kept_blocks[i], block) != block)
-        store.discard_start(runs[i], files[i].extent(block).begin);
+        store.discard_start(runs[i], files[i].extent(block - 1).end);
     }
   };
+  const uint64_t step_bytes = std::min(kMostStepBytes, runs.size() * kStepBytesPerRun);
   uint64_t unreported_bytes = 0;
   const Run result = store.write(merged, [&](const Entry& entry) {
     unreported_bytes += entry.key.size() + 1;
-    if (unreported_bytes < kProgressBytes) return;
+    if (unreported_bytes < step_bytes) return;
     options.progress(std::exchange(unreported_bytes, 0));
     discard_merged();
   });
