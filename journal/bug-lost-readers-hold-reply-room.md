@@ -8,6 +8,6 @@ Found by a tester, a model, that tried the fixes.
 
 **Fix.** Whole transfers have a part of the room to themselves, so look-ups, opens and lists do not wait for them.
 
-**What is left.** Another `cat` of keys over 96 KiB still waits for those connections to time out, and a read with `--to` counts as a look-up. Closing a connection that holds room and stands still would end both.
+**What that left.** [Another `cat` of long keys](bug-lost-readers-hold-up-cat.md) still waited.
 
 **Test.** The case `lost-readers-hold-reply-room`.

@@ -35,17 +35,38 @@ class AcceptedConnection final : public Connection {
     begin();
   }
 
+  // Clients that have lost their link hold room, or wait for it and would hold it next. All of them are found
+  // at once, since those that wait are probed.
+  void watch(int64_t now_ms) override {
+    constexpr int kShortLimitMs = 5'000;
+    constexpr int64_t kProbeGapMs = 1'000;
+    Connection::watch(now_ms);
+    if (closed() || !serves_client()) return;
+    const bool is_owed = unanswered_ > 0 || outbox().has_unsent_bytes();
+    const bool is_hurried = is_owed && context().options.lacks_reply_room();
+    if (std::exchange(is_hurried_, is_hurried) == is_hurried) return;
+    limit_silence(socket(), is_hurried ? kShortLimitMs : kSilenceLimitMs);
+    probe_path(socket(), is_hurried ? kProbeGapMs : kIdleProbeGapMs);
+  }
+
  private:
   Charge charge_of(const Frame& header) override { return header.charge; }
 
   void on_frame(Frame frame) override {
+    ++unanswered_;
     serve_request(
         context(), peer(), std::move(frame),
-        [weak = weak_from_this()](Frame reply) {
-          if (const auto connection = weak.lock()) connection->send(std::move(reply));
+        [this, weak = weak_from_this()](Frame reply) {
+          const auto self = weak.lock();
+          if (!self) return;
+          --unanswered_;
+          send(std::move(reply));
         },
         weak_from_this());
   }
+
+  size_t unanswered_ = 0;
+  bool is_hurried_ = false;
 };
 
 }  // namespace

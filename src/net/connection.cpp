@@ -77,7 +77,7 @@ void Connection::close(const std::string& reason, Outage outage) {
   context_.connections.erase(self);
   context_.connection_count = context_.connections.size();
   on_closed(reason, outage);
-  context_.throttle.forget(socket_.native_handle());
+  throttle().forget(socket_.native_handle());
   if (metered() && outage == Outage::kBreak) ++context_.breaks;
   // A reset keeps what is unsent off the wire and the meter. A failed handshake still says why.
   if (metered() && !context_.stopping && !(handshake_ && outage == Outage::kBreak)) {
@@ -136,6 +136,11 @@ void Connection::shake_hands(std::string_view& input) {
   if (!finished && uncounted_bytes_ > kMaxHandshakeBytes) fail(Fault::kCorrupt, "the handshake is too long");
   if (!finished) return;
   peer_ = handshake_->peer();
+  if (role_ == Role::kListener && peer_.node == kNoNode) {
+    throttle().forget(socket_.native_handle());
+    boost::system::error_code gone;  // the next read tells
+    client_host_ = socket_.remote_endpoint(gone).address();
+  }
   secret_ = handshake_->secret();
   const Charge charge = handshake_->charge();
   records_ = handshake_->make_records();
@@ -184,16 +189,14 @@ void Connection::write() {
   const std::string_view bytes = outbox_.next();
   if (bytes.empty()) return;
   const bool small = bytes.size() <= Throttle::kSmallBytes;
-  const std::string_view offered =
-      small ? bytes : bytes.substr(0, context_.throttle.room(socket_.native_handle()));
+  const std::string_view offered = small ? bytes : bytes.substr(0, throttle().room(socket_.native_handle()));
   const size_t taken_bytes = offered.empty() ? 0 : write_once(offered);
   if (!small && taken_bytes > 0)
-    context_.throttle.note_written(socket_.native_handle(), taken_bytes, round_trip_ms_);
+    throttle().note_written(socket_.native_handle(), taken_bytes, round_trip_ms_);
   if (taken_bytes == bytes.size()) return outbox_.has_frames() ? schedule_write() : void();
   write_scheduled_ = true;
   const auto resume = [self = shared_from_this()](auto...) { self->guarded(&Connection::write); };
-  taken_bytes < offered.size() ? socket_.async_wait(Socket::wait_write, resume)
-                               : context_.throttle.wait(resume);
+  taken_bytes < offered.size() ? socket_.async_wait(Socket::wait_write, resume) : throttle().wait(resume);
 }
 
 size_t Connection::write_once(std::string_view bytes) {

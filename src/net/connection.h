@@ -25,7 +25,7 @@ struct NetworkContext {
   std::shared_ptr<EventLoop> io = std::make_shared<EventLoop>();
   Meter meter;
   RecentHellos hellos;
-  Throttle throttle{*io};
+  Throttles throttles{*io};
   Network::Handler handler;
   std::unordered_set<std::shared_ptr<Connection>> connections;
   // How long new connections have taken of late. Some networks hold up the first packets to a peer.
@@ -82,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t round_trip_ms() const { return round_trip_ms_; }
   bool was_refused() const { return was_refused_; }
   bool established() const { return !handshake_; }
+  bool serves_client() const { return client_host_.has_value(); }
 
  private:
   void guarded(void (Connection::*step)());
@@ -94,6 +95,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write();
   size_t write_once(std::string_view bytes);
   bool metered() const;
+  Throttle& throttle() { return context_.throttles.of(client_host_); }
 
   NetworkContext& context_;
   Socket socket_;
@@ -107,6 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t round_trip_ms_ = 0;  // of the connect
   size_t wake_bytes_ = 1;
   Peer peer_;
+  Throttles::ClientHost client_host_;
   std::string secret_;            // that the handshake proved
   Charge frame_charge_;           // upkeep, until a header has said whose bytes are arriving
   uint64_t uncounted_bytes_ = 0;  // read, but not yet known to belong to a frame

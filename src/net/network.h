@@ -26,6 +26,8 @@ struct NetworkOptions {
   // If all are busy it waits, and its timeout starts once it is sent.
   size_t max_dialed_per_lane = SIZE_MAX;
   std::function<size_t()> node_count;  // if set, calls go round dead links through those nodes
+  // While it is true, a client that has yet to get a reply is given up after seconds of silence.
+  std::function<bool()> lacks_reply_room = [] { return false; };
 };
 
 // Heartbeats, commands and questions to the leader have a connection of their own, so that they never queue

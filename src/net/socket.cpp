@@ -102,9 +102,13 @@ void forgo_orderly_close(Socket& socket) {
 void tune_connection(Socket& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceLimitMs);
+  limit_silence(socket, kSilenceLimitMs);
   probe_path(socket, kIdleProbeGapMs);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void limit_silence(Socket& socket, int limit_ms) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, limit_ms);
 }
 
 void wake_for_bytes(Socket& socket, size_t bytes) {

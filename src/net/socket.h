@@ -38,6 +38,8 @@ void close_socket(Socket& socket);
 void forgo_orderly_close(Socket& socket);
 
 void tune_connection(Socket& socket);
+// The kernel ends the connection once data or probes have been unacknowledged for so long.
+void limit_silence(Socket& socket, int limit_ms);
 // The socket counts as readable only once it holds so many bytes, or has ended. A read still takes fewer.
 void wake_for_bytes(Socket& socket, size_t bytes);
 // Probes the path often while a reply is awaited, and seldom otherwise: one machine may hold a million

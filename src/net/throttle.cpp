@@ -75,6 +75,11 @@ void Throttle::forget(int socket) {
   timer_.cancel();
 }
 
+bool Throttle::is_unused() const {
+  constexpr int64_t kKeptMs = 60'000;
+  return flights_.empty() && waiting_.empty() && open_waits_ == 0 && steady_ms() - looked_ms_ > kKeptMs;
+}
+
 // While a full window keeps moving it looks often, so that a fast link never runs dry.
 void Throttle::plan_look() {
   const bool full = room_ == 0 && !waiting_.empty();
@@ -83,7 +88,9 @@ void Throttle::plan_look() {
   if (looked_ms_ + gap_ms >= next_look_ms_) return;
   next_look_ms_ = looked_ms_ + gap_ms;
   timer_.expires_after(std::chrono::milliseconds(next_look_ms_ - steady_ms()));
+  ++open_waits_;
   timer_.async_wait([this](boost::system::error_code replaced) {
+    --open_waits_;
     if (!replaced) look();
   });
 }
@@ -131,6 +138,12 @@ uint64_t Throttle::follow_flights(int64_t now_ms) {
   std::erase_if(flights_, [](const auto& entry) { return entry.second.bytes == 0; });
   window_.note(acknowledged_bytes, waiting_bytes, now_ms - looked_ms_, round_trip_ms);
   return moving_bytes;
+}
+
+Throttle& Throttles::of(const ClientHost& host) {
+  if (!by_host_.contains(host))
+    std::erase_if(by_host_, [](const auto& entry) { return entry.first && entry.second.is_unused(); });
+  return by_host_.try_emplace(host, io_).first->second;
 }
 
 }  // namespace prefixsort

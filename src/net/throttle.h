@@ -1,16 +1,19 @@
 #pragma once
 
+#include <boost/asio/ip/address.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <functional>
+#include <map>
+#include <optional>
 #include <unordered_map>
 
 namespace prefixsort {
 
-// How many bytes a process may have on their way, over all its connections: what its link delivers in half a
-// second. More would only wait in the link's queue, and leases and heartbeats behind them. Less would leave
-// it idle while acknowledgements wait behind what the node receives: see exchange/window_size.h. Processes
-// that share a link each take their own share's worth, so the wait does not grow with their number.
+// How many bytes a process may have on their way, over one Throttle's connections: what its link delivers in
+// half a second. More would only wait in the link's queue, and leases and heartbeats behind them. Less would
+// leave it idle while acknowledgements wait behind what the node receives: see exchange/window_size.h.
+// Processes that share a link each take their own share's worth, so the wait does not grow with their number.
 class SendWindow {
  public:
   static constexpr int64_t kQueueMs = 500;
@@ -48,6 +51,8 @@ class Throttle {
   void wait(std::function<void()> resume);
   // Before the socket is closed.
   void forget(int socket);
+  // Whether it has had nothing to do for a long while. Only then may it be destroyed before its thread ends.
+  bool is_unused() const;
 
  private:
   struct Flight {
@@ -70,10 +75,26 @@ class Throttle {
   std::unordered_map<int, Flight> flights_;  // by socket
   std::deque<std::function<void()>> waiting_;
   boost::asio::steady_timer timer_;
+  unsigned open_waits_ = 0;  // of the timer
   int64_t looked_ms_ = 0;
   int64_t next_look_ms_ = INT64_MAX;
   int64_t moved_ms_ = 0;   // when any flight last did
   int64_t passed_ms_ = 0;  // of the latest timed write that has arrived
+};
+
+// A process cannot tell a queue at its own link from one at its peer's. Nodes have like links, so they share
+// one Throttle. A client may be anywhere, so each host of clients has its own, and a slow one holds up nobody
+// else.
+class Throttles {
+ public:
+  using ClientHost = std::optional<boost::asio::ip::address>;  // none for a node
+
+  explicit Throttles(boost::asio::io_context& io) : io_(io) {}
+  Throttle& of(const ClientHost& host);
+
+ private:
+  boost::asio::io_context& io_;
+  std::map<ClientHost, Throttle> by_host_;
 };
 
 }  // namespace prefixsort

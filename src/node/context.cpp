@@ -25,7 +25,8 @@ NodeContext::NodeContext(const ClusterFile& file, NodeId id)
                      }
                      return now->nodes[node].address;
                    },
-               .node_count = [this] { return cluster.get()->nodes.size(); }}) {}
+               .node_count = [this] { return cluster.get()->nodes.size(); },
+               .lacks_reply_room = [this] { return reply_room.has_waiters(); }}) {}
 
 pb::Receipt NodeContext::receipt(const pb::FileName& file) const {
   pb::Receipt receipt = store.receipt(file);

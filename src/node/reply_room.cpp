@@ -29,6 +29,11 @@ class ReplyRoom::Pool {
     return std::max<int64_t>(free_bytes_, 0);
   }
 
+  bool has_waiters() {
+    const std::scoped_lock lock(mutex_);
+    return !waiting_.empty();
+  }
+
   // Returns null if there is no room, and gives the lease to `later` once there is.
   Lease take(uint64_t bytes, std::function<void(Lease)> later) {
     const std::scoped_lock lock(mutex_);
@@ -95,6 +100,10 @@ void ReplyRoom::serve(const Call& call, bool is_transfer, const std::function<vo
   } catch (const Error& error) {
     stand_in->refuse(error);
   }
+}
+
+bool ReplyRoom::has_waiters() const {
+  return short_replies_->has_waiters() || long_replies_->has_waiters() || long_transfers_->has_waiters();
 }
 
 uint32_t ReplyRoom::page_bytes() const {

@@ -22,6 +22,7 @@ class ReplyRoom {
   void serve(const Call& call, bool is_transfer, const std::function<void(const Call&)>& answer);
   // The most that a page should have just now, so that a few slow readers leave room for the rest.
   uint32_t page_bytes() const;
+  bool has_waiters() const;
 
  private:
   class Pool;

@@ -1,0 +1,36 @@
+"""24 `cat` readers on two far hosts read a table of long keys from three nodes with --memory 64M, until those
+hosts lose their links. A sound client then prints that table, and must not wait until all their connections
+have timed out. In the control, the far hosts did not read."""
+
+import base64
+import random
+import subprocess
+import time
+
+from cases.rig.basics import shell
+from cases.rig.machines import MachineCluster, plug_in
+
+
+def show(control):
+    dice = random.Random(1)
+    keys = [b"%06d " % n + base64.b64encode(dice.randbytes(600_000)) for n in range(60)]
+    c = MachineCluster(3, memory="64M")
+    c.must("submit", "t", "--shared", c.write("keys", keys), "--mirror", "before-commit")
+    # Or a new port might change the bridge's address.
+    shell("ip link set hub address $(ip -br link show hub | awk '{print $3}')")
+    hosts = ["far0", "far1"]
+    for number, host in enumerate(hosts):
+        plug_in(host, f"port{host}", f"10.55.0.20{number}")
+        shell(f"tc qdisc replace dev port{host} root tbf rate 25mbit burst 64k limit 500k")
+    readers = []
+    for n in range(0 if control else 24):
+        words = ["ip", "netns", "exec", hosts[n % 2], *c.argv("cat", "t", "--from", f"{n:06}")]
+        readers.append(subprocess.Popen(words, stdout=subprocess.DEVNULL))
+    time.sleep(5)
+    assert all(reader.poll() is None for reader in readers)
+    for host in hosts:
+        shell(f"ip -n {host} link set eth0 down")
+    began = time.time()
+    status, out, said = c.attempt("cat", "t", timeout=25)
+    seen = f"cat exits {status} after {time.time() - began:.0f} s: {said}"
+    return (status, out.splitlines()) != (0, keys), seen
