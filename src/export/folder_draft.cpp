@@ -24,7 +24,7 @@ class FolderDraft final : public SharedDraft {
         id_(std::move(id)),
         folder_(target_.parent_path() / drafts_name(target_.filename().native()) / id_) {
     for (const Path& path : {target_, files(), notes(), partial(), gates()}) {
-      if (roots.place_of(path) != Roots::Place::kInside) roots.refuse(target);
+      if (!roots.contains(path)) roots.refuse(target);
     }
   }
 

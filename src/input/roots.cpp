@@ -15,31 +15,55 @@ namespace {
 
 std::string with_slash(const Path& path) { return (path / "").string(); }
 
-}  // namespace
-
-Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind) {
-  const DiskCall call(Storage::kInput);
-  for (const Path& root : roots) {
-    folders_.push_back(is_s3_url(root.native())
-                           ? S3Url::parse_folder(root.native()).text()
-                           : with_slash(std::filesystem::weakly_canonical(std::filesystem::absolute(root))));
-  }
-}
-
-Roots::Place Roots::place_of(const Path& path) const {
+Path resolve(const Path& path) {
   const DiskCall call(Storage::kInput);
   std::error_code error;
   const Path real = std::filesystem::weakly_canonical(path, error);
   if (error) fail(Fault::kBadInput, "cannot read {}: {}", path.string(), error.message());
-  return place_of_real(real);
+  return real;
 }
 
-Roots::Place Roots::place_of_real(const Path& real) const {
+}  // namespace
+
+Roots::Roots(const std::vector<Path>& roots, std::string_view kind) : kind_(kind) {
+  for (const Path& root : roots) {
+    folders_.push_back(is_s3_url(root.native()) ? S3Url::parse_folder(root.native()).text()
+                                                : with_slash(std::filesystem::absolute(root)));
+  }
+}
+
+Roots::Place Roots::place_of(const Path& path) const {
+  return place_of_real(resolve(path), path, Place::kAbove);
+}
+
+bool Roots::contains(const Path& path) const {
+  return place_of_real(resolve(path), path, Place::kInside) == Place::kInside;
+}
+
+// Any root's mount may hang, so their links are followed only as far as needed, the likeliest root's first.
+Roots::Place Roots::place_of_real(const Path& real, const Path& given, Place enough) const {
   const std::string text = with_slash(real);
+  // The start of a path without links has none either.
+  if (std::ranges::any_of(folders_, [&](const std::string& folder) { return text.starts_with(folder); }))
+    return Place::kInside;
+  const auto likeness = [&, asked = with_slash(given)](const std::string& folder) {
+    const auto shared = [&](const std::string& path) {
+      return std::ranges::mismatch(folder, path).in1 - folder.begin();
+    };
+    return std::pair(asked.starts_with(folder), std::max(shared(asked), shared(text)));
+  };
+  std::vector<std::string> folders = folders_;
+  std::ranges::sort(folders, std::greater(), likeness);
   Place place = Place::kOutside;
-  for (const std::string& folder : folders_) {
-    if (text.starts_with(folder)) return Place::kInside;
-    if (folder.starts_with(text)) place = Place::kAbove;
+  for (const std::string& folder : folders) {
+    if (is_s3_url(folder)) continue;
+    const DiskCall call(Storage::kInput);
+    std::error_code broken;
+    const std::string root = with_slash(std::filesystem::weakly_canonical(folder, broken));
+    if (broken) continue;
+    if (text.starts_with(root)) return Place::kInside;
+    if (root.starts_with(text)) place = Place::kAbove;
+    if (place == enough) break;
   }
   return place;
 }
@@ -51,7 +75,8 @@ File Roots::open(const Path& path) const {
   if (pin_descriptor < 0) refuse_unreadable(path);
   const File pin(pin_descriptor, path);
   const Path pinned = fmt::format("/proc/self/fd/{}", pin.descriptor());
-  if (place_of_real(std::filesystem::read_symlink(pinned)) != Place::kInside) refuse(path);
+  if (place_of_real(std::filesystem::read_symlink(pinned), path, Place::kInside) != Place::kInside)
+    refuse(path);
   if (struct stat status{}; ::fstat(pin.descriptor(), &status) != 0 || !S_ISREG(status.st_mode))
     fail(Fault::kBadInput, "{} is not a regular file; narrow the pattern, or pipe it to submit",
          path.string());
@@ -61,7 +86,7 @@ File Roots::open(const Path& path) const {
 }
 
 File Roots::open_named(const Path& path) const {
-  if (place_of(path) != Place::kInside) refuse(path);
+  if (!contains(path)) refuse(path);
   return open(path);
 }
 

@@ -18,8 +18,9 @@ class Roots {
   // `kind` is "input" or "output", for messages.
   explicit Roots(const std::vector<Path>& roots, std::string_view kind = "input");
 
-  // The path need not exist.
+  // The path need not exist. One that is above a root may be inside another too.
   Place place_of(const Path& path) const;
+  bool contains(const Path& path) const;
   // Opens a regular file inside the roots, even while links are being swapped, or throws kBadInput.
   File open(const Path& path) const;
   // The same for a path that a user has given: the error does not tell what exists outside.
@@ -29,10 +30,10 @@ class Roots {
   [[noreturn]] void refuse(const Path& path) const;
 
  private:
-  Place place_of_real(const Path& real) const;
+  Place place_of_real(const Path& real, const Path& given, Place enough) const;
 
   std::string kind_;
-  std::vector<std::string> folders_;  // URLs, or paths without links, each ended by a slash
+  std::vector<std::string> folders_;  // URLs or absolute paths, each ended by a slash
 };
 
 // Throws kBadInput with the reason in errno.

@@ -92,10 +92,7 @@ pb::IdSet Exporter::run(const pb::ExportStep& step, const std::function<void()>&
   check();
   uint64_t text_bytes = step.publish().totals().bytes();
   for (const pb::RangeView& range : step.part().table().ranges()) text_bytes += range.totals().bytes();
-  const Roots roots = [&] {
-    const DiskCall call(Storage::kOutput);
-    return Roots(node_.cluster.get()->output_roots, "output");
-  }();
+  const Roots roots(node_.cluster.get()->output_roots, "output");
   const auto draft = SharedDraft::open(step.target(), fmt::format("{:016x}", step.id()), roots,
                                        {node_.store.scratch(), text_bytes});
   if (step.has_begin()) return to_id_set(begin(*draft, step));

@@ -9,13 +9,16 @@ from cases.rig.inputs import url_text
 from cases.rig.local import LocalCluster
 
 
-def show(control):
+def show(control, linked=False):
     inputs, behind = Path(ROOT) / "in", Path(ROOT) / "behind"
     inputs.mkdir()
+    if linked:
+        (inputs := Path(ROOT) / "link").symlink_to("in")
     (behind / "crawls").mkdir(parents=True)
     (inputs / "keys").write_bytes(url_text("a", 20_000))
     mount = Mount(behind, ROOT + "/old-server")
-    c = LocalCluster(3, inputs=[inputs] if control else [inputs, mount.place / "crawls"])
+    roots = [inputs] if control else [inputs, mount.place / "crawls"]
+    c = LocalCluster(3, inputs=roots[::-1] if linked else roots)
     mount.hang()
     status, _, said = c.attempt("submit", "t", "--shared", inputs / "keys", "--patience", "10s", timeout=80)
     mount.resume()
