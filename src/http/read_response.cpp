@@ -218,6 +218,7 @@ void serve_listing(const ApiCall& call, const ResponseHead& head, const std::fun
     turn.reset();
     return call.connection.respond(head, text);
   }
+  if (hang_watch().hangs(Storage::kOwn)) return call.connection.respond(head, text);
   Spool spool(call.gateway.scratch());
   try {
     spool.append(text);
