@@ -8,6 +8,6 @@ Found by a tester, a model, that tried the fixes.
 
 **Fix.** Four more samples hash only a path and its inode number. That cost 32 bytes a listing.
 
-**What is left.** If every common file is replaced by a new one meanwhile, or lies on FUSE, nothing matches. That is read from the code. A path alone would refuse hosts that each have their own files under one name.
+**Later.** That missed files that were replaced, and [another fix](bug-late-node-doubles-replaced-files.md) took its place.
 
 **Test.** The case `late-node-doubles-changed-file`.

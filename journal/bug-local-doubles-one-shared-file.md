@@ -11,9 +11,12 @@ one's patterns itself, checks that it finds what they did, and looks for a file 
 
 **Rejected.** A hash of every file, or of every folder. To tell whether two sets meet takes bytes in proportion to their size, and nothing pays for those before the sort.
 
-**Left.** If a node with over 256 files has mounts that the first cannot see, as in a container of its own, only the samples are compared. They find all that one pattern matches. Up to 64 hard and symbolic links are sampled too, which finds a file that is a link on both nodes.
-A symbolic link to what the other node has as a plain file can be missed: the case `containers-double-one-sided-link` is expected to fail.
+**Nodes with different mounts,** as in containers, cannot list each other's files. At first links were only sampled, which missed a link to what the other node has as a plain file, and a small common folder.
+Now each node names *suspects*: up to 128 links, and one file in each of 64 folders. Every node of that place seeks up to 512 of the others' among all of its own files.
 
-**Tests.** The cases `local-doubles-one-shared-file` and `containers-double-one-linked-file`; `tests/test_read_once.py`.
+**Left.** Among thousands of links on both nodes, one common file can still be missed: the case `containers-double-one-of-many-links` is expected to fail. An exact test of two sets needs bytes in proportion to their size,
+and refusing every such job would refuse plain use in containers.
 
-**Cost.** Up to 3 KB a node. A node with over 256 files looks at each one's status once more. Where nodes share a disk or use a network file system, and one has over 256 files, one node lists all their files again before the sort. None of that was timed.
+**Tests.** The cases `local-doubles-one-shared-file`, `containers-double-one-linked-file`, `containers-double-one-sided-link` and `containers-double-common-folder`; `tests/test_read_once.py`.
+
+**Cost.** Up to 9 KB a node. Each node looks at each file's status once more. Where nodes share a disk or use a network file system, and one has over 256 files, each lists its own files again, and one lists all of theirs, before the sort. None of that was timed.

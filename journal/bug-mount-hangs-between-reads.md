@@ -8,6 +8,7 @@ Found by a tester, a model, that tried the fixes.
 
 **Fix.** They are, and so are the calls that sample a listing. That cost nothing that could be seen.
 
-**What is left.** The tester read more unmarked calls, in `file_list.cpp`, `listing.cpp`, `late_arrivals.cpp`, `file_history.cpp`, `path_list.cpp`, `file_status.cpp` and `read_ahead.cpp`. One mark around each whole step would cover them.
+**More of the kind.** The tester read more unmarked calls: on repeated names, moved folders, lists of paths, a file's history and writers, read-ahead, and the closing of a file. One of them kept a `--shared-list` job from ever ending.
+Each is marked now. One mark around each whole step would have called a long wait for S3 a hang. Only the list has a case: the FUSE server of the cases never holds up a `close`.
 
-**Test.** The case `mount-hangs-between-reads`.
+**Test.** The cases `mount-hangs-between-reads` and `mount-hangs-in-list-of-paths`.

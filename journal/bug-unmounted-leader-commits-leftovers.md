@@ -14,5 +14,5 @@ so that work is left for a second machine. The job waits, names the cause, and f
 
 **Cost.** A shared job waits while only one machine can read its input. The lister takes over no share until another machine's sort has ended. No format or message changed.
 
-**Gaps.** Two machines with the same wrong view confirm each other, if the rest hang or are too few to fail the job. A wrong listing fails the job, and is not made again elsewhere: see
+**Later fixes** deal with [two machines that have the same wrong view](bug-two-stale-machines-confirm-each-other.md), and with
 [the stale mount](bug-stale-leader-mount-fails-shared-job.md).

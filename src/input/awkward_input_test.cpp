@@ -57,14 +57,14 @@ TEST_F(AwkwardInputTest, OldFilesThatAreMovedOrLinkedInLateAreLeftOut) {
 }
 
 TEST_F(AwkwardInputTest, LateFoldersAreToldFromOldOnesThatHaveNewEntries) {
-  for (int day = 0; day < 40; ++day)
+  for (int day = 0; day < 1000; ++day)
     write(fmt::format("{}/day{}/keys", day % 2 == 0 ? "in" : "stage", day), "1");
   const auto list = [&] { return Listing({folder_ / "in/*/*"}, {folder_}, folder_); };
   const Listing before = list();
   const uint64_t began_ns = state_of(write("now", ""))->changed_ns + 20'000'000;
   std::this_thread::sleep_for(std::chrono::milliseconds(30));
   std::set<Path> late = {write("in/day0/more", "2")};
-  for (int day = 0; day < 40; ++day) {
+  for (int day = 0; day < 1000; ++day) {
     const Path place = folder_ / fmt::format("in/day{}", day);
     if (day % 2 == 1) fs::rename(folder_ / "stage" / place.filename(), *late.insert(place).first);
     write(place / "_SUCCESS", "");

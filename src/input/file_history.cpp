@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "format/fixed_record.h"
@@ -170,7 +171,10 @@ void FileHistory::note_generation(const ListedFile& file, uint64_t generation) {
 std::optional<FileHistory::Entry> FileHistory::before_reading(const InputPiece& piece) {
   if (!piece.is_whole()) return std::nullopt;
   struct stat status{};
-  const bool has_status = ::fstat(piece.file.descriptor(), &status) == 0;
+  const bool has_status = [&] {
+    const DiskCall call(Storage::kInput);
+    return ::fstat(piece.file.descriptor(), &status) == 0;
+  }();
   const ListedFile file = listed_file(piece.file.path(), status);
   const bool settled = has_status &&
                        std::chrono::nanoseconds(file.changed_ns) + least_age_ <=

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "base/varint.h"
 #include "format/fixed_record.h"
@@ -55,6 +56,7 @@ class SeenFiles {
   // False if it is another name of an earlier one: by its real path, a hard link or a second mount.
   bool add(const ListedFile& file) {
     constexpr uint64_t kEndBytes = 64 << 10;
+    const DiskCall call(Storage::kInput);
     std::error_code gone;
     const Path real = std::filesystem::canonical(file.path, gone);
     struct statx status{};
@@ -141,7 +143,7 @@ void FileSorter::sift(const std::function<void(const ListedFile&)>& take_first,
       alike.reset();
     else if (!alike)
       alike.emplace().add(last);
-    if (!alike || alike->add(file))
+    if (alike ? alike->add(file) : file.inode != 0 || file.path != last.path)
       take_first(file);
     else
       take_repeat(last, file);

@@ -5,18 +5,22 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/disk_call.h"
 #include "format/fixed_record.h"
 #include "input/file_status.h"
+#include "s3/url.h"
 
 namespace prefixsort {
 namespace {
 
 // They count as sorting bytes.
 constexpr size_t kSamples = 256;
-constexpr size_t kLastingSamples = 4;
+constexpr size_t kSuspectLinks = 128;
+constexpr size_t kSuspectFolders = 64;
+constexpr size_t kLooks = 32;
 
 enum class Reach : uint8_t {
   kHost,
@@ -33,6 +37,7 @@ Reach reach_of(const ListedFile& file) {
   constexpr std::array<uint32_t, 8> kLocal = {
       EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
       OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     SQUASHFS_MAGIC,    kZfs};
+  if (is_s3_url(file.path)) return Reach::kNetwork;
   const DiskCall call(Storage::kInput);
   struct statfs system{};
   if (::statfs(file.path.c_str(), &system) != 0) return Reach::kUnknown;
@@ -43,6 +48,11 @@ Reach reach_of(const ListedFile& file) {
 
 uint64_t hash_with_state(uint64_t name, const ListedFile& file) {
   return checksum(bytes_of(std::array{name, file.bytes, file.modified_ns, file.changed_ns}));
+}
+
+// An object has neither an inode nor times.
+uint64_t hash_by_inode(const ListedFile& file) {
+  return hash_with_state(is_s3_url(file.path) ? checksum(file.etag, checksum(file.path)) : file.inode, file);
 }
 
 uint64_t hash_by_path(const ListedFile& file) {
@@ -58,6 +68,7 @@ uint64_t with_first_bytes(uint64_t hash, const Listing& files, const ListedFile&
 }
 
 bool is_link(const ListedFile& file) {
+  if (is_s3_url(file.path)) return false;
   const DiskCall call(Storage::kInput);
   struct stat status{};
   return ::lstat(file.path.c_str(), &status) == 0 && (S_ISLNK(status.st_mode) || status.st_nlink > 1);
@@ -68,41 +79,82 @@ void keep_least(size_t count, Sorted& sorted, bool& has_all) {
   for (; sorted.size() > count; has_all = false) sorted.erase(std::prev(sorted.end()));
 }
 
-}  // namespace
+struct Device {
+  Reach reach;
+  uint64_t id;
 
-FileSamples take_samples(const Listing& files) {
-  struct Device {
-    Reach reach;
-    uint64_t id;
+  uint64_t place() const {
+    if (reach == Reach::kHost) return id;
+    return reach == Reach::kNetwork ? kAnyPlace : kPooledPlace;
+  }
+};
 
-    uint64_t place() const {
-      if (reach == Reach::kHost) return id;
-      return reach == Reach::kNetwork ? kAnyPlace : kPooledPlace;
-    }
-  };
-  std::map<uint64_t, Device> devices;
-  const auto device_of = [&](const ListedFile& file) -> const Device& {
-    const auto [entry, is_new] = devices.try_emplace(file.device);
+class Devices {
+ public:
+  const Device& operator()(const ListedFile& file) {
+    const auto [entry, is_new] = devices_.try_emplace(file.device);
     if (is_new) entry->second = {reach_of(file), checksum(boot_id(), file.device)};
     return entry->second;
-  };
+  }
+
+ private:
+  std::map<uint64_t, Device> devices_;
+};
+
+void add_suspects(const Listing& files, FileSamples& samples) {
+  using Chosen = std::map<uint64_t, std::pair<ListedFile, uint64_t>>;  // with their places
+  Chosen links;
+  Chosen by_folder;
+  Chosen pooled;
+  bool ignored = true;
+  for_each_hash(files, [&](const ListedFile& file, uint64_t place, uint64_t hash) {
+    const uint64_t folder =
+        checksum(std::string_view(file.path).substr(0, file.path.rfind('/')), file.device);
+    if (place == kPooledPlace) {
+      pooled.try_emplace(is_link(file) ? hash : folder, file, place);
+      return keep_least(kLooks, pooled, ignored);
+    }
+    if (is_link(file))
+      links.try_emplace(hash, file, place);
+    else
+      by_folder.try_emplace(folder, file, place);
+    keep_least(kSuspectLinks, links, ignored);
+    keep_least(kSuspectFolders, by_folder, ignored);
+  });
+  links.merge(by_folder);
+  for (const auto& [file, place] : links | std::views::values)
+    samples.suspects[place].insert(hash_by_inode(file));
+  std::map<std::string, ListedFile> looked;
+  for (const auto& [file, place] : pooled | std::views::values) looked.emplace(file.path, file);
+  // One file says nothing of the others in its folder, if another pattern matches those.
+  for (const ListedFile& file : files.oldest_by_pattern()) {
+    if (reach_of(file) == Reach::kUnknown) looked.emplace(file.path, file);
+  }
+  for (const auto& [path, file] : looked) samples.looks.push_back(look_at(files, file));
+}
+
+}  // namespace
+
+void for_each_hash(const Listing& files, const TakeHash& take) {
+  Devices device_of;
+  files.for_each([&](const ListedFile& file) {
+    if (file.bytes > 0) take(file, device_of(file).place(), hash_by_inode(file));
+  });
+}
+
+FileSamples take_samples(const Listing& files) {
+  Devices device_of;
   FileSamples samples;
   std::map<uint64_t, ListedFile> by_path;
   std::map<uint64_t, ListedFile> by_inode;  // of those, for their hard links
-  // A node that lists late finds another state of the files, so these few leave it out.
-  std::map<uint64_t, uint64_t> lasting;  // their places
   files.for_each([&](const ListedFile& file) {
     if (file.bytes == 0) return;
     const Device& device = device_of(file);
-    const uint64_t hash = hash_with_state(file.inode, file);
+    const uint64_t hash = hash_by_inode(file);
     samples.inodes += checksum(bytes_of(hash), device.reach == Reach::kNetwork ? kAnyPlace : device.id);
     samples.hashes[device.place()].insert(hash);
     keep_least(kSamples, samples.hashes[device.place()], samples.has_all);
-    bool ignored = true;
-    if (device.reach != Reach::kUnknown) {
-      lasting[checksum(file.path, file.inode)] = device.place();
-      return keep_least(kLastingSamples, lasting, ignored);
-    }
+    if (device.reach != Reach::kUnknown) return;
     const uint64_t path_hash = hash_by_path(file);
     samples.inodes += path_hash;
     by_path.emplace(path_hash, file);
@@ -113,23 +165,14 @@ FileSamples take_samples(const Listing& files) {
   keep_least(kSamples / 2, samples.hashes, samples.has_all);
   for (auto& [place, hashes] : samples.hashes)
     keep_least(kSamples / samples.hashes.size(), hashes, samples.has_all);
-  // Links are the likeliest to be another node's too.
-  std::map<uint64_t, uint64_t> links;  // their places
-  if (!samples.has_all) {
-    files.for_each([&](const ListedFile& file) {
-      if (file.bytes > 0 && is_link(file)) links[hash_with_state(file.inode, file)] = device_of(file).place();
-      keep_least(kSamples / 4, links, samples.has_all);
-    });
-  }
-  links.merge(lasting);
-  for (const auto& [hash, place] : links) samples.hashes[place].insert(hash);
   for (const ListedFile& file : files.oldest_by_pattern()) {
-    samples.hashes[device_of(file).place()].insert(hash_with_state(file.inode, file));
+    samples.hashes[device_of(file).place()].insert(hash_by_inode(file));
     if (device_of(file).reach == Reach::kUnknown) by_path.emplace(hash_by_path(file), file);
   }
   by_path.merge(by_inode);
   for (const auto& [hash, file] : by_path)
     samples.hashes[kAnyPlace].insert(with_first_bytes(hash, files, file));
+  add_suspects(files, samples);
   return samples;
 }
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "input/listing.h"
+#include "input/file_looks.h"
 
 namespace prefixsort {
 
@@ -25,8 +25,16 @@ struct FileSamples {
   std::map<uint64_t, std::set<uint64_t>> hashes;
   bool has_all = true;
   uint64_t inodes = 0;  // equal only for the very same files
+  // The likeliest to be another node's too, to be sought among all of that node's files: links, and one file
+  // of each folder. Those of a pooled place go by their looks, and the rest by place and hash.
+  std::map<uint64_t, std::set<uint64_t>> suspects;
+  std::vector<FileLook> looks;
 };
 
 FileSamples take_samples(const Listing& files);
+
+// Gives each file that has any bytes, with its place and its hash.
+using TakeHash = std::function<void(const ListedFile& file, uint64_t place, uint64_t hash)>;
+void for_each_hash(const Listing& files, const TakeHash& take);
 
 }  // namespace prefixsort

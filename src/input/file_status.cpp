@@ -53,6 +53,7 @@ void await_next_tick(const FileState& state) {
 bool await_writers(int descriptor) {
   constexpr unsigned kAllPages =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const DiskCall call(Storage::kInput);
   if (has_no_writer(descriptor)) return true;
   const off_t offset = ::lseek(descriptor, 0, SEEK_CUR);
   ::lseek(descriptor, 0, SEEK_DATA);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "format/fixed_record.h"
 #include "input/file_status.h"
@@ -54,6 +55,7 @@ FileState listed_state(const ListedFile& file) { return {file.bytes, file.modifi
 // A rename sets a folder's time of change, and an entry that comes or goes sets its time of modification too.
 bool was_moved_after(const Path& path, uint64_t time_ns) {
   for (Path step = path; step.has_relative_path(); step = step.parent_path()) {
+    const DiskCall call(Storage::kInput);
     struct stat status{};
     if (::lstat(step.c_str(), &status) != 0) return false;
     const ListedFile found = listed_file({}, status);
@@ -72,8 +74,10 @@ bool lies_under(const std::set<Path>& paths, std::string_view path) {
 
 }  // namespace
 
-uint64_t member_hash(const ListedFile& file) {
-  return checksum(file.etag, checksum(file.path, checksum(bytes_of(file.bytes), file.modified_ns)));
+void toggle_member(Members& members, const ListedFile& file) {
+  const uint64_t hash =
+      checksum(file.etag, checksum(file.path, checksum(bytes_of(file.bytes), file.modified_ns)));
+  members.at(hash % members.size()) ^= hash;
 }
 
 struct Listing::State {
@@ -83,7 +87,7 @@ struct Listing::State {
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t fingerprint = 0;
-  uint64_t members = 0;
+  Members members{};
   uint64_t changes = 0;
   uint64_t newest_change_ns = 0;
   uint64_t newest_object_ns = 0;
@@ -199,7 +203,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
     numbered.position = state->files;
     state->append(numbered);
     state->sketch.add(file);
-    state->members ^= member_hash(file);
+    toggle_member(state->members, file);
   });
   state_ = std::move(state);
 }
@@ -207,7 +211,7 @@ Listing::Listing(const std::vector<std::string>& patterns, const std::vector<Pat
 uint64_t Listing::files() const { return state_->files; }
 uint64_t Listing::bytes() const { return state_->bytes; }
 uint64_t Listing::fingerprint() const { return state_->fingerprint; }
-uint64_t Listing::members() const { return state_->members; }
+const Members& Listing::members() const { return state_->members; }
 uint64_t Listing::changes() const { return state_->changes; }
 uint64_t Listing::newest_change_ns() const { return state_->newest_change_ns; }
 uint64_t Listing::newest_object_ns() const { return state_->newest_object_ns; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <set>
@@ -22,8 +23,9 @@ struct ListingCutoff {
   std::set<Path> late;  // and what lies at or under these
 };
 
-// Of its name, size, and modification time or ETag.
-uint64_t member_hash(const ListedFile& file);
+// Each word is the XOR of some files' hashes, of their names, sizes, and modification times or ETags.
+using Members = std::array<uint64_t, 32>;
+void toggle_member(Members& members, const ListedFile& file);
 
 // As InputPiece.
 struct ListedPiece {
@@ -48,10 +50,10 @@ class Listing {
   uint64_t files() const;
   uint64_t bytes() const;        // on disk
   uint64_t fingerprint() const;  // of every name, size, and modification time or ETag
-  uint64_t members() const;      // the XOR of every `member_hash`
   uint64_t changes() const;      // of every inode's time of change
   uint64_t newest_change_ns() const;
   uint64_t newest_object_ns() const;
+  const Members& members() const;
   const NameSketch& sketch() const;
   const std::vector<ListedFile>& oldest_by_pattern() const;  // of the files that have any bytes
   std::string describe() const;                              // the first few names, and how many more

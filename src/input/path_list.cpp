@@ -5,6 +5,7 @@
 #include <climits>
 #include <utility>
 
+#include "base/disk_call.h"
 #include "base/error.h"
 #include "input/typed_list.h"
 
@@ -46,6 +47,7 @@ void for_each_listed(const std::string& list, const Roots& roots, const GlobVisi
     }
     struct stat status{};
     try {
+      const DiskCall call(Storage::kInput);
       if (::fstat(roots.open_named(path).descriptor(), &status) != 0) refuse_unreadable(path);
     } catch (const Error& error) {
       fail(error.fault(), "{}, line {} ({:?}): {}", list, number, name, error.what());

@@ -58,6 +58,60 @@ void compare_neighbours(const Listings& listings, Comparisons& comparisons) {
   }
 }
 
+// The first of each node, then the second of each, and so on.
+template <typename Item>
+std::vector<Item> take_in_turns(const std::vector<std::vector<Item>>& by_node, size_t most) {
+  std::vector<Item> taken;
+  for (size_t turn = 0, before = SIZE_MAX; std::exchange(before, taken.size()) != taken.size(); ++turn) {
+    for (const std::vector<Item>& items : by_node) {
+      if (turn < items.size() && taken.size() < most) taken.push_back(items[turn]);
+    }
+  }
+  return taken;
+}
+
+// Nodes with different mounts cannot list each other's files, so each seeks the others' suspects in its own.
+void pass_suspects(const Listings& listings, Comparisons& comparisons) {
+  constexpr size_t kMostSuspects = 512;  // for one node, as they count as sorting bytes
+  using Suspects = std::vector<std::pair<NodeId, uint64_t>>;
+  std::map<uint64_t, std::vector<Suspects>> all;
+  for (const auto& [node, listed] : listings) {
+    for (const auto& [place, samples] : listed.places()) {
+      Suspects& own = all[place].emplace_back();
+      for (const uint64_t hash : samples.suspects()) own.emplace_back(node, hash);
+    }
+  }
+  std::map<uint64_t, Suspects> by_place;
+  for (const auto& [place, by_node] : all) by_place[place] = take_in_turns(by_node, kMostSuspects);
+  for (const auto& [node, listed] : listings) {
+    std::set<uint64_t, std::greater<>> places;  // the network comes last
+    for (const auto& [place, samples] : listed.places()) places.insert({place, kAnyPlace});
+    size_t count = 0;
+    for (const uint64_t place : places) {
+      for (const auto& [other, hash] : by_place[place]) {
+        if (other == node || (!listed.lacks_samples() && !listings.at(other).lacks_samples())) continue;
+        if (++count > kMostSuspects) break;
+        pb::CompareListings::Suspects& suspects = (*comparisons[node].mutable_suspects())[place];
+        suspects.add_nodes(other);
+        suspects.add_hashes(hash);
+      }
+    }
+  }
+}
+
+// Any node may have on its disk what another sees through FUSE.
+void pass_looks(const Listings& listings, Comparisons& comparisons) {
+  constexpr size_t kMostLooks = 128;
+  std::vector<std::vector<pb::FileLook>> by_node;
+  for (const auto& [node, listed] : listings)
+    by_node.emplace_back(listed.looks().begin(), listed.looks().end());
+  for (const pb::FileLook& look : take_in_turns(by_node, kMostLooks)) {
+    for (const auto& [node, listed] : listings) {
+      if (node != look.node() && !listed.places().empty()) *comparisons[node].add_looks() = look;
+    }
+  }
+}
+
 }  // namespace
 
 Comparisons give_files_owners(Listings& listings, const Listings& fixed) {
@@ -82,6 +136,8 @@ Comparisons give_files_owners(Listings& listings, const Listings& fixed) {
     listed = std::move(none);
   }
   compare_neighbours(read, comparisons);
+  pass_suspects(read, comparisons);
+  pass_looks(read, comparisons);
   return comparisons;
 }
 

@@ -44,11 +44,8 @@ InputSurvey::InputSurvey(RunningJob& job) : job_(job) {
   }
   for (const uint64_t node : to_ids(record_.local_nodes())) unlisted_.insert(static_cast<NodeId>(node));
   for (const pb::FileListing& listing : input_.listings()) unlisted_.erase(listing.node());
-  // Samples are not stored, so the nodes that an earlier leader heard are asked for theirs again.
   for (const pb::FileListing& listing : input_.listings()) {
-    if (unlisted_.empty() || listing.files() == 0) continue;
-    *fixed_[listing.node()].mutable_listing() = listing;
-    unlisted_.insert(listing.node());
+    if (!unlisted_.empty()) *fixed_[listing.node()].mutable_listing() = listing;
   }
   if (kind != pb::INPUT_SHARED || !input_.listings().empty()) return;
   for (NodeId node = 0; node < record_.nodes(); ++node) unlisted_.insert(node);
@@ -85,16 +82,19 @@ void InputSurvey::fix_datasets() {
   store();
 }
 
-// Listings come in rounds, so that a large cluster makes one write to the catalogue and not a thousand.
+// Listings are stored in two rounds at most: those of the nodes that are up, and then all others.
 void InputSurvey::advance() {
   leave_hung_digests();
   if (awaits_listings() || !digesting_.empty()) return;
   check_matches();
   if (!job_.failure.empty()) return;
-  if (!local() && !listed_.empty()) unlisted_.clear();
-  const auto is_fixed = [&](NodeId node) { return fixed_.contains(node); };
+  if (!local() && !listed_.empty()) {
+    if (awaits_witnesses()) return;
+    if (!listed_.empty()) unlisted_.clear();
+  }
+  if (unlisted_.empty() && !listed_.empty()) renew_samples();
   // A file may have moved to any node, so none is known until all have listed theirs.
-  if (!listed_.empty() && (unlisted_.empty() || (!matcher_ && std::ranges::none_of(unlisted_, is_fixed)))) {
+  if (!listed_.empty() && (unlisted_.empty() || (!matcher_ && fixed_.empty()))) {
     if (!has_owners()) return;
     if (matcher_ && !std::exchange(guessed_, true) && start_digests()) return;
     if (matcher_) input_.set_reuses_files(matcher_->mark_known(listed_));
@@ -111,13 +111,43 @@ void InputSurvey::advance() {
     for (const NodeId node : listers) ask(node);
   } else if (!listers.empty()) {
     // What hangs on a node may be another mount, so it is only the last to be asked.
-    ask(std::ranges::min(listers, {}, [&](NodeId node) {
-      return std::pair(!job_.world.nodes[node].can_list(), node != job_.leader);
-    }));
+    const NodeId lister = std::ranges::min(listers, {}, [&](NodeId node) {
+      return std::tuple(!job_.world.nodes[node].can_list(),
+                        job_.world.machine(node) == job_.world.machine(stale_), node != job_.leader);
+    });
+    ask(lister);
+    if (!witnesses_) witnesses_.emplace(job_, lister, listers);
   }
   // One machine may be at fault, but a second that hangs points to the files' server.
   const bool has_hope = !local() && job_.hung_listers.size() < 2 && !listers.empty();
   if (has_hope) job_.hung_listers.clear();
+}
+
+// Drops the listing if it is stale.
+bool InputSurvey::awaits_witnesses() {
+  if (stale_ != kNoNode || unlisted_.empty()) return false;
+  const auto& [lister, listed] = *listed_.begin();
+  const ListingWitnesses::Verdict verdict = witnesses_->judge(listed.listing());
+  if (verdict == ListingWitnesses::Verdict::kStale) {
+    stale_ = lister;
+    job_.context.host.log("listing_overruled",
+                          "{} lists other files than two other machines; check its mounts",
+                          job_.world.nodes[stale_].name);
+    listed_.clear();
+  }
+  return verdict == ListingWitnesses::Verdict::kOpen;
+}
+
+// Late nodes may have found other files where the first nodes have read theirs, so those list again. Files
+// that change after that fail the late nodes' sorts.
+void InputSurvey::renew_samples() {
+  if (std::exchange(has_renewed_, true)) return;
+  for (const auto& [node, listed] : fixed_) {
+    if (listed.listing().files() == 0) continue;
+    unlisted_.insert(node);
+    if (asked_.erase(node) > 0)
+      job_.budget.charge(job_.record.spec().ByteSizeLong() + PlanBudget::kTaskBytes);
+  }
 }
 
 // Any node can list shared files in place of one that hangs, and the first answer counts.
@@ -162,12 +192,13 @@ void InputSurvey::take(NodeId node, const Reply& reply) {
                                          listed.unmatched())});
   }
   if (fixed_.contains(node)) {
-    *listed.mutable_listing() = fixed_[node].listing();
+    for (const auto& [place, samples] : fixed_[node].places())
+      (*listed.mutable_places())[place].mutable_hashes()->MergeFrom(samples.hashes());
     fixed_[node] = std::move(listed);
   } else {
     listed_[node] = std::move(listed);
   }
-  unlisted_.erase(node);
+  if (local()) unlisted_.erase(node);
 }
 
 // It may be the only machine that cannot reach shared files, so another one tries.

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "job/file_owners.h"
-#include "leader/running_job.h"
+#include "leader/listing_witnesses.h"
 
 namespace prefixsort {
 
@@ -25,6 +25,8 @@ class InputSurvey {
   void take(NodeId node, const Reply& reply);
   void note_error(NodeId node, const Error& error);
   void check_matches();
+  void renew_samples();
+  bool awaits_witnesses();
   bool has_owners();
   void compare(NodeId node, const pb::CompareListings& listings);
   bool start_digests();
@@ -46,6 +48,9 @@ class InputSurvey {
   Listings listed_;  // and not yet stored
   Listings fixed_;   // stored, and kept for their samples while other nodes have yet to list
   std::optional<std::map<NodeId, pb::CompareListings>> unconfirmed_;  // of `listed_`
+  std::optional<ListingWitnesses> witnesses_;
+  NodeId stale_ = kNoNode;  // whose listing they have overruled
+  bool has_renewed_ = false;
   bool guessed_ = false;
   std::set<NodeId> listing_;                                         // whose calls are open
   std::map<uint64_t, std::pair<NodeId, pb::SortSplits>> digesting_;  // the calls that are waited for

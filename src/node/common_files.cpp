@@ -27,6 +27,32 @@ void check_alike(NodeContext& node, const FileLister& own, const pb::CompareList
   }
 }
 
+void check_suspects(NodeContext& node, const FileLister& own, const pb::CompareListings& listings) {
+  std::multimap<uint64_t, std::pair<uint64_t, NodeId>> by_hash;  // their places and nodes
+  for (const auto& [place, suspects] : listings.suspects()) {
+    for (int at = 0; at < std::min(suspects.hashes_size(), suspects.nodes_size()); ++at)
+      by_hash.emplace(suspects.hashes(at), std::pair(place, suspects.nodes(at)));
+  }
+  std::multimap<uint64_t, std::pair<FileLook, NodeId>> by_size;
+  for (const pb::FileLook& look : listings.looks()) {
+    const FileLook theirs{look.bytes(), look.modified_ns(), look.changed_ns(),
+                          look.path(),  look.real_path(),   look.ends()};
+    by_size.emplace(look.bytes(), std::pair(theirs, look.node()));
+  }
+  if (by_hash.empty() && by_size.empty()) return;
+  const Listing files = own.list();
+  for_each_hash(files, [&](const ListedFile& file, uint64_t place, uint64_t hash) {
+    for (auto [one, end] = by_hash.equal_range(hash); one != end; ++one) {
+      const auto [its_place, other] = one->second;
+      if (may_be_one_place(its_place, place)) refuse_overlap(node, node.self.node, other, file.path);
+    }
+    for (auto [one, end] = by_size.equal_range(file.bytes); one != end; ++one) {
+      const auto& [look, other] = one->second;
+      if (has_look(files, file, look)) refuse_overlap(node, node.self.node, other, file.path);
+    }
+  });
+}
+
 // Nothing if they are not to be seen from here, as in another container.
 std::optional<Listing> find_theirs(const FileLister& lister, const pb::FileListing& theirs) {
   try {
@@ -40,10 +66,31 @@ std::optional<Listing> find_theirs(const FileLister& lister, const pb::FileListi
 
 }  // namespace
 
+void add_samples(const Listing& files, pb::ListedInput& listed) {
+  const FileSamples samples = take_samples(files);
+  for (const auto& [place, hashes] : samples.hashes)
+    (*listed.mutable_places())[place].mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  for (const auto& [place, hashes] : samples.suspects)
+    (*listed.mutable_places())[place].mutable_suspects()->Assign(hashes.begin(), hashes.end());
+  for (const FileLook& look : samples.looks) {
+    pb::FileLook& added = *listed.add_looks();
+    added.set_node(listed.listing().node());
+    added.set_bytes(look.bytes);
+    added.set_modified_ns(look.modified_ns);
+    added.set_changed_ns(look.changed_ns);
+    added.set_path(look.path);
+    added.set_real_path(look.real_path);
+    added.set_ends(look.ends);
+  }
+  listed.set_lacks_samples(!samples.has_all);
+  listed.mutable_listing()->set_inodes(samples.inodes);
+}
+
 void compare_listings(NodeContext& node, const FileLister::Patterns& patterns,
                       const pb::CompareListings& listings) {
   const FileLister own(node, patterns, node.self.node);
   check_alike(node, own, listings);
+  check_suspects(node, own, listings);
   // Without {node}, a node that sees another's files has listed them too.
   if (std::ranges::equal(own.patterns(), patterns)) return;
   FileSorter all(node.store.scratch());

@@ -4,6 +4,8 @@
 
 namespace prefixsort {
 
+void add_samples(const Listing& files, pb::ListedInput& listed);
+
 // Confirms that each `--local` file of these listings is read once, as job/file_owners.h asks. Throws
 // kBadInput, naming the nodes, if not.
 void compare_listings(NodeContext& node, const FileLister::Patterns& patterns,

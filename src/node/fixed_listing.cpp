@@ -1,5 +1,8 @@
 #include "node/fixed_listing.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "input/late_arrivals.h"
 
 namespace prefixsort {
@@ -32,7 +35,10 @@ std::optional<Listing> FileLister::find(const pb::FileListing& fixed) const {
   ListingCutoff cutoff{fixed.listed_ns(), fixed.newest_object_ns()};
   Listing then = list(cutoff);
   if (is_as_fixed(then, fixed)) return then;
-  cutoff.late = find_late_arrivals(then, fixed.members(), fixed.began_ns());
+  Members members{};
+  if (std::cmp_equal(fixed.members_size(), members.size()))
+    std::ranges::copy(fixed.members(), members.begin());
+  cutoff.late = find_late_arrivals(then, members, fixed.began_ns());
   cutoff.skips_moved = cutoff.late.empty();
   Listing unmoved = list(cutoff);
   return is_as_fixed(unmoved, fixed) ? std::optional(unmoved) : std::nullopt;

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 #include <chrono>
 
-#include "input/file_samples.h"
 #include "input/tmpfs_contents.h"
 #include "job/known_files.h"
 #include "node/common_files.h"
@@ -73,14 +72,6 @@ Listing list_fixed(NodeContext& node, const HeldInput& held, const pb::SortSplit
              : "submit again once they are still, or use --local if each node has files of its own");
 }
 
-void add_samples(const Listing& files, pb::ListedInput& listed) {
-  const FileSamples samples = take_samples(files);
-  for (const auto& [place, hashes] : samples.hashes)
-    (*listed.mutable_places())[place].mutable_hashes()->Assign(hashes.begin(), hashes.end());
-  listed.set_lacks_samples(!samples.has_all);
-  listed.mutable_listing()->set_inodes(samples.inodes);
-}
-
 // Has the history remember the file's digest, and the size of its text.
 PieceDigest read_lines(NodeContext& node, FileHistory& history, InputPiece file, const std::string& secret,
                        const Task& task) {
@@ -116,14 +107,15 @@ pb::ListedInput list_input(NodeContext& node, uint64_t job, const pb::ListInput&
   pb::ListedInput listed;
   listed.set_unmatched(files.unmatched());
   pb::FileListing& listing = *listed.mutable_listing();
+  listing.set_fingerprint(files.fingerprint());
+  if (request.as_witness()) return listed;
   listing.set_node(node.self.node);
   listing.set_files(files.files());
-  listing.set_fingerprint(files.fingerprint());
   listing.set_changes(files.changes());
   listing.set_newest_object_ns(files.newest_object_ns());
   listing.set_sketch(files.sketch().bytes());
   listing.set_names(shortened(files.describe()));
-  listing.set_members(files.members());
+  listing.mutable_members()->Assign(files.members().begin(), files.members().end());
   listing.set_began_ns(began_ns);
   listing.set_listed_ns(now_ns());
   if (request.local()) {
