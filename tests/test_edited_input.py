@@ -26,11 +26,12 @@ def test_an_edit_in_mid_job_never_commits_as_a_blend(make_cluster, tmp_path):
             path.write_bytes(b"new\n" * 100_000)
             os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
-        listings, all_nodes = itertools.count(), threading.Barrier(3, edit, timeout=30)
+        # All three nodes list at the start, and again to sort. Each listing comes twice.
+        listings, rounds = itertools.count(), [threading.Barrier(3, act, 30) for act in (None, None, edit)]
 
         def hold_the_listings_of_the_sorts(request):
-            if "list-type" in request.path and 2 <= next(listings) <= 4:  # each listing comes twice
-                all_nodes.wait()
+            if "list-type" in request.path and (number := next(listings) // 3) < len(rounds):
+                rounds[number].wait()
 
         proxy.meddle = hold_the_listings_of_the_sorts
         done = cluster.run("submit", "t", "--shared", path, "--shared", f"{root}/*", check=False)
