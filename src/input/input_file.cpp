@@ -11,6 +11,12 @@ namespace prefixsort {
 InputFile::InputFile(const S3Object& object)
     : file_(-1, object.url.text()), object_(std::make_unique<Object>(ObjectReader(object))) {}
 
+// FUSE asks its server even to close a file that was only read.
+InputFile::~InputFile() {
+  const DiskCall call(Storage::kInput);
+  const File closing = std::move(file_);
+}
+
 uint64_t InputFile::size() const {
   const DiskCall call(Storage::kInput);
   return object_ ? object_->reader.object().bytes : file_.size();

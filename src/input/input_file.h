@@ -17,6 +17,9 @@ class InputFile {
   InputFile() = default;
   InputFile(File file) : file_(std::move(file)) {}  // NOLINT(google-explicit-constructor)
   explicit InputFile(const S3Object& object);
+  InputFile(InputFile&&) = default;
+  InputFile& operator=(InputFile&&) = default;
+  ~InputFile();
 
   bool is_object() const { return object_ != nullptr; }
   int descriptor() const { return file_.descriptor(); }  // negative for an object

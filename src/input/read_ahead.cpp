@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/disk_call.h"
 #include "base/usage.h"
 #include "base/workers.h"
 #include "input/compression.h"
@@ -25,7 +26,7 @@ constexpr size_t kMostOpenPieces = 32;
 
 // The bytes of one piece:  dropped <= read <= asked <= end
 struct ByteSpan {
-  File file;
+  InputFile file;
   uint64_t dropped = 0;
   std::atomic<uint64_t> read = 0;
   uint64_t asked = 0;
@@ -36,6 +37,7 @@ struct ByteSpan {
   void fetch(uint64_t from, uint64_t to) const {
     static const int nowhere = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
     for (uint64_t at = from; (at = std::max<uint64_t>(at, read)) < to; at += kFetchBytes) {
+      const DiskCall call(Storage::kInput);
       auto offset = static_cast<off_t>(at);
       if (::sendfile(nowhere, file.descriptor(), &offset, std::min(kFetchBytes, to - at)) <= 0) return;
     }
@@ -43,6 +45,7 @@ struct ByteSpan {
 
   void drop_up_to(uint64_t offset) {
     if (offset <= dropped) return;
+    const DiskCall call(Storage::kInput);
     ::posix_fadvise(file.descriptor(), static_cast<off_t>(dropped), static_cast<off_t>(offset - dropped),
                     POSIX_FADV_DONTNEED);
     dropped = offset;
