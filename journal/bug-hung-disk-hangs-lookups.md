@@ -8,6 +8,6 @@ Found by a tester, a model, that tried the fixes.
 
 **Fix.** A node whose disk hangs skips the spool. That came with the fixes to the HTTP turns.
 
-**What is left.** By reading, a look-up that gets stuck in the 20 s before the verdict keeps its turn, and long listings are still spooled.
+**What is left.** By reading, a look-up that gets stuck in the 20 s before the verdict keeps its turn. [Long lists](bug-hung-disk-hangs-long-lists.md) were fixed later.
 
 **Test.** The case `hung-disk-hangs-lookups`.
