@@ -1,32 +1,56 @@
 """The reply to an `rm` or `rollback` is lost, and 70 other removals come before the command's own retry.
 It must act once."""
 
-import signal
+import json
+import select
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cases.rig.basics import shell, until
 from cases.rig.machines import MachineCluster, nft, plug_in
-from cases.rig.processes import signal_all
+
+
+def relay_until(has_acted, listener, address):
+    """Passes bytes both ways, but none from `address` once the request has acted. So its reply is lost,
+    however many calls come first. Returns the sockets, still open."""
+    host, port = address.split(":")
+    other_end: dict[socket.socket, socket.socket] = {}
+    upstream = set()
+    while ready := select.select([listener, *other_end], [], [], 20)[0]:
+        for one in ready:
+            if one is listener:
+                near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+                other_end |= {near: far, far: near}
+                upstream.add(far)
+            elif one not in other_end:
+                continue
+            elif not (data := one.recv(1 << 16)):
+                del other_end[other_end.pop(one)]
+            elif one in upstream and has_acted():
+                return list(other_end)
+            else:
+                other_end[one].sendall(data)
+    raise RuntimeError("the first try did not act")
 
 
 def with_lost_reply(c, words, has_acted, meanwhile):
     """Runs one command on a client whose link drops out after the request has gone, and comes back later."""
     leader = c.leader_number()
-    # While etcd is paused, for about a second, the write stays open; so the cut falls between request and
-    # reply.
-    etcds = [pid for i in range(3) for pid in c.pids(i) if pid != c.processes[i].pid]
-    signal_all(etcds, signal.SIGSTOP)
+    listener = socket.create_server(("10.55.0.1", 0))
+    folder, config = c.client(f"for-{words[0]}"), c.config()
+    address = config["nodes"][leader]["address"]
+    config["nodes"][leader]["address"] = "%s:%d" % listener.getsockname()
+    Path(folder, "cluster.json").write_text(json.dumps(config))
     command = subprocess.Popen(
-        ["ip", "netns", "exec", "client", *c.argv(*words)], stderr=subprocess.PIPE, text=True
+        ["ip", "netns", "exec", "client", *c.argv(*words, at=folder)], stderr=subprocess.PIPE, text=True
     )
     try:
-        time.sleep(0.9)
+        sockets = relay_until(has_acted, listener, address)
         nft("client", "add rule inet t i drop")
         began = time.time()
-        signal_all(etcds, signal.SIGCONT)
-        until(has_acted, "the first try to act", 10)
         # The leader's machine crashes, and its reply, which TCP was still trying to deliver, dies with it.
         shell(f"ip link set port{leader} down")
         c.kill(leader)
@@ -37,6 +61,8 @@ def with_lost_reply(c, words, has_acted, meanwhile):
         said = command.communicate(timeout=60)[1].strip()
     finally:
         command.kill()
+    for one in (listener, *sockets):
+        one.close()
     print(*words, f"exited with {command.returncode} after its link was down for {away:.0f} s:", said)
     if "no leader" in said:
         raise RuntimeError("the client gave up before it could retry")
@@ -46,15 +72,6 @@ def with_lost_reply(c, words, has_acted, meanwhile):
 
 
 def show(control):
-    try:
-        return judge_retries(control)
-    except AssertionError as error:
-        if "the first try to act" not in str(error):
-            raise
-        return True, f"the retry was never judged: {error}"
-
-
-def judge_retries(control):
     others = 50 if control else 70
     c = MachineCluster(4)
     with ThreadPoolExecutor(8) as pool:
