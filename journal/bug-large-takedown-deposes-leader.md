@@ -1,12 +1,14 @@
-# Over slow links, a large takedown deposes the leader
+# Over slow links, a large takedown deposed the leader
 
-Found by a later tester, a model. **It is open.**
+Found by a later tester, a model. **It is fixed.**
 
 **How it showed.** 75,000 keys were taken down over links of 10 Mbit/s. `ls` and the takedown failed with "no leader", and the next leader took 27 s. At 100 Mbit/s, other requests only waited 5 s.
 
-**Likely cause.** The leader's thread is blocked for the whole write. The record goes to each keeper as one message, whose call ends after 10 s whatever its size. The keepers then count as out of reach, which ends the term.
+**Cause.** The leader's thread was blocked for the whole write, which is longer than clients wait. And the record went to each keeper as one message, whose call ended after 10 s whatever its size. The keepers then counted as out of reach, which ends the term.
 
-**What a fix needs.** Read from the code, and not built. `KeeperGroup::ask` allows more time for a large message, but `call_peer` in `src/node/node.cpp` still ends each call after 10 s. That alone is not enough: in one run `ls` failed after 31 s because the leader had not answered.
-Only the opening of a table is answered during a write, and the command that adds the takedown waits just 30 s. So the list must be stored in pieces, between the leader's other work, and then be put in force by one small write.
+**Fix.** The client sends a list of over 128 KiB in pieces, and the leader stores each as a record, between its other work. One small write then puts the takedown in force. A refusal drops the pieces at once,
+and so does the leader if no more have come for ten minutes. A call to a keeper now gets time by its size, for the long records of earlier releases.
 
-**Test.** The case `large-takedown-deposes-leader`, which is expected to fail.
+**Tests.** The case `large-takedown-deposes-leader`, `tests/test_long_takedowns.py` and `src/leader/takedowns_test.cpp`.
+
+**Cost.** A round trip and a write for each piece, up to 256. A list that passes the table's limit only together with others is refused after it has been sent. New kinds of record and request.

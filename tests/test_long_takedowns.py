@@ -21,3 +21,15 @@ def test_a_long_takedown_is_applied_whole(shared_cluster, tmp_path):
         assert Api(cluster).get(f"/v1/tables/{name}/keys?prefix={prefix}") == as_lines(wanted)
     cluster.run("submit", name, stdin=as_lines(keys))
     assert cluster.json("ls", name, "--json")["keys"] == len(shown)
+
+
+def test_a_takedown_in_pieces_outlasts_a_restart_and_can_be_lifted(make_cluster):
+    cluster, rng = make_cluster(nodes=3), random.Random(2)
+    keys = sorted(rng.randbytes(40).hex().encode() for _ in range(20_000))
+    cluster.run("submit", "t", stdin=as_lines(keys))
+    cluster.run("takedown", "add", "t", "--keys", "-", stdin=as_lines(keys[::2]))
+    for shown in keys[1::2], keys:
+        cluster.down()
+        cluster.up()
+        assert read(cluster, "t") == shown
+        cluster.run("takedown", "lift", "t", 1)

@@ -80,6 +80,11 @@ class Catalog {
   // Answers another node's `call_peer`. Blocks on the disk, unless it `is_poll`. Thread-safe.
   std::string serve_peer(std::string_view request);
   static bool is_poll(std::string_view request);
+  // For a `call_peer` of this size.
+  static int64_t time_limit_ms(size_t bytes) {
+    constexpr size_t kSlowestBytesPerMs = 50;
+    return 10'000 + static_cast<int64_t>(bytes / kSlowestBytesPerMs);
+  }
   // Keeps this keeper in touch with the others. Call it many times a second; it never waits.
   void poll_keepers();
 

@@ -10,12 +10,28 @@
 namespace prefixsort {
 namespace {
 
+// The leader does nothing else while it stores one, on all keepers and in etcd.
+constexpr size_t kPieceBytes = size_t{128} << 10;
+
 pb::TakedownList ask(ClusterClient& client, const std::string& table, pb::TakedownRequest takedown) {
   check_name("table", table);
   takedown.set_table(table);
   pb::Request request;
   *request.mutable_takedown() = std::move(takedown);
   return client.ask<pb::TakedownList>(request);
+}
+
+void send_pieces(ClusterClient& client, const std::string& table, pb::Takedown& takedown) {
+  const std::string bytes = takedown.hidden().SerializeAsString();
+  takedown.clear_hidden();
+  for (size_t at = 0; at < bytes.size(); at += kPieceBytes) {
+    pb::TakedownRequest request;
+    request.mutable_piece()->set_request(takedown.request());
+    request.mutable_piece()->set_number(takedown.pieces());
+    request.mutable_piece()->set_bytes(bytes.substr(at, kPieceBytes));
+    ask(client, table, std::move(request));
+    takedown.set_pieces(takedown.pieces() + 1);
+  }
 }
 
 pb::Takedown find(const pb::TakedownList& list, uint64_t value, uint64_t (pb::Takedown::*field)() const) {
@@ -99,6 +115,7 @@ pb::Takedown NewTakedown::commit(const std::string& reason) {
   takedown.set_reason(reason);
   takedown.set_key_count(keys_.size());
   *takedown.mutable_hidden() = HiddenKeys::to_message(keys_, prefixes_);
+  if (takedown.hidden().ByteSizeLong() > kPieceBytes) send_pieces(client_, table_, takedown);
   return find(ask(client_, table_, request), takedown.request(), &pb::Takedown::request);
 }
 

@@ -3,7 +3,6 @@
 #include "leader/base_files.h"
 #include "leader/table_changes.h"
 #include "leader/table_views.h"
-#include "leader/takedowns.h"
 
 namespace prefixsort {
 
@@ -130,6 +129,7 @@ void LeaderMachine::turn(int64_t now_ms) {
 void LeaderMachine::weigh_memory(int64_t now_ms) {
   next_weighing_ms_ = now_ms + heartbeat_ms(1);
   forget_lifted_lists(context_.records);
+  pieces_.sweep(context_.records, now_ms);
   const uint64_t held_bytes = context_.memory.held_bytes();
   // A job reserves only once it has a plan, but takes some while it sorts.
   context_.host.take_memory(held_bytes + (jobs_.busy() ? context_.memory.job_bytes(0) : 0));

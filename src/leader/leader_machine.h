@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "leader/job_queue.h"
+#include "leader/takedowns.h"
 
 namespace prefixsort {
 
@@ -51,6 +52,7 @@ class LeaderMachine {
   LeaderContext context_;
   TableManager tables_;
   JobQueue jobs_{context_, tables_};
+  PieceSweeper pieces_;
   std::shared_ptr<const ClusterFile> cluster_;
   std::vector<Mailbox::Event> deferred_;  // until the nodes have assembled
   // Requests that wait for their term's proof, oldest first.

@@ -127,10 +127,22 @@ void Records::index_takedown(pb::Takedown record) {
   };
   Takedown& held = takedowns_[record.table()][record.id()];
   memory_bytes_ -= bytes_of(held);
-  held.hidden = HiddenKeys(record.hidden());
+  held.hidden = HiddenKeys(hidden_of(record));
   record.clear_hidden();
   held.record = std::move(record);
   memory_bytes_ += bytes_of(held);
+}
+
+pb::HiddenKeys Records::hidden_of(const pb::Takedown& takedown) const {
+  if (takedown.pieces() == 0) return takedown.hidden();
+  std::string bytes;
+  for (uint64_t number = 0; number < takedown.pieces(); ++number) {
+    const auto piece = get<pb::TakedownPiece>(piece_kind(takedown.request()), number);
+    if (!piece)
+      fail(Fault::kMissing, "the takedown's list broke off for too long, so nothing was added; add it again");
+    bytes += piece->bytes();
+  }
+  return parse<pb::HiddenKeys>(bytes);
 }
 
 const Records::Takedowns& Records::takedowns(const std::string& table) const {
@@ -164,7 +176,8 @@ uint64_t Records::write(const Change& change, Charge charge) {
   // Of all large records, only a takedown needs no file to be written first, which a full disk would refuse.
   uint64_t takedown_bytes = 0;
   for (const auto& [key, value] : change.values_) {
-    if (key.starts_with("takedown/") && (!values_.contains(key) || value.size() > values_.at(key).size()))
+    const bool is_takedown = key.starts_with("takedown/") || key.starts_with("piece/");
+    if (is_takedown && (!values_.contains(key) || value.size() > values_.at(key).size()))
       takedown_bytes += value.size();
   }
   uint64_t etcd_bytes = 0;

@@ -21,6 +21,7 @@ namespace prefixsort {
 //   closing/ID    Closing; see closing.h
 //   dataset/NAME  the id of the load, as a varint
 //   removals/0    Removals     takedown/REQUEST  Takedown
+//   piece/REQUEST/N  TakedownPiece
 //
 // table/NAME is the byte 3 and a Table. Up to release 0.3.0 it was like dataset/NAME, which opens as
 // version 1. Records with lines for every node are stored as the byte 2 and a packed block (format/codec.h).
@@ -78,6 +79,9 @@ class Records {
   using Takedowns = std::map<uint64_t, Takedown>;  // by id
   const Takedowns& takedowns(const std::string& table) const;
   const std::map<std::string, Takedowns>& takedowns_by_table() const { return takedowns_; }
+  static std::string piece_kind(uint64_t request) { return key_of("piece", request); }
+  // Its own, or those of its pieces. Throws kMissing if one of those is.
+  pb::HiddenKeys hidden_of(const pb::Takedown& takedown) const;
   // The loads whose chunks make up the dataset that this load stored. It is the last.
   Ids loads_in(uint64_t load) const;
   // Those whose chunks are a job's input.

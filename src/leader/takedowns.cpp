@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/haste.h"
 #include "base/log.h"
 
 namespace prefixsort {
@@ -9,18 +10,49 @@ namespace {
 
 // What a lifted takedown keeps of its prefixes, to be listed with.
 constexpr uint64_t kMostKeptBytes = 2 << 10;
+constexpr int64_t kPiecePatienceMs = 600'000;
+
+Records::Change drop_pieces(const Records& records, uint64_t request) {
+  const std::string kind = Records::piece_kind(request);
+  Records::Change change;
+  for (const uint64_t number : records.jobs_with(kind)) change.drop(kind, number);
+  return change;
+}
 
 void write(Records& records, const pb::Takedown& takedown) {
-  records.write(Records::Change().put("takedown", takedown.request(), takedown), {});
+  Records::Change change =
+      takedown.pieces() == 0 ? drop_pieces(records, takedown.request()) : Records::Change();
+  records.write(change.put("takedown", takedown.request(), takedown), {});
+}
+
+// Runs a step of adding a takedown, unless it has been added. A refusal leaves nothing behind.
+void step_towards(Records& records, const std::string& table, uint64_t request,
+                  const std::function<void()>& step) {
+  if (records.has("takedown", request)) return;
+  try {
+    // They outlast their table, but a name that has never had one is more likely a slip.
+    if (records.takedowns(table).empty()) records.table(table);
+    step();
+  } catch (const Error&) {
+    if (const Records::Change change = drop_pieces(records, request); records.sound() && !change.empty())
+      records.write(change, {});
+    throw;
+  }
+}
+
+void add_piece(LeaderContext& context, const pb::TakedownPiece& piece) {
+  const std::string kind = Records::piece_kind(piece.request());
+  if (context.records.has(kind, piece.number())) return;
+  context.memory.check(piece.bytes().size());
+  context.records.write(Records::Change().put(kind, piece.number(), piece), {});
 }
 
 void add(LeaderContext& context, const std::string& table, pb::Takedown takedown) {
   Records& records = context.records;
-  if (records.get<pb::Takedown>("takedown", takedown.request())) return;
-  // They outlast their table, but a name that has never had one is more likely a slip.
-  if (records.takedowns(table).empty()) records.table(table);
-  uint64_t bytes = HiddenKeys(takedown.hidden()).listed_bytes();
-  context.memory.check(3 * bytes);
+  const pb::HiddenKeys hidden = records.hidden_of(takedown);
+  uint64_t bytes = HiddenKeys(hidden).listed_bytes();
+  const uint64_t held_bytes = takedown.pieces() == 0 ? 0 : std::min<uint64_t>(bytes, hidden.ByteSizeLong());
+  context.memory.check((3 * bytes) - held_bytes);
   for (const uint64_t id : takedowns_in_force(records, table))
     bytes += records.takedowns(table).at(id).hidden.listed_bytes();
   check_hidden_bytes(bytes, context.host.cluster->memory_bytes);
@@ -51,6 +83,7 @@ pb::Takedown without_lists(const Records::Takedown& held) {
   pb::Takedown takedown = held.record;
   takedown.set_forgotten_prefixes(held.hidden.prefixes.size() - kept.size());
   *takedown.mutable_hidden() = HiddenKeys::to_message({}, kept);
+  takedown.clear_pieces();
   return takedown;
 }
 
@@ -74,7 +107,14 @@ void lift(LeaderContext& context, const std::string& table, uint64_t id) {
 
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request) {
   const std::string& table = request.table();
-  if (request.has_add()) add(context, table, request.add());
+  if (request.has_piece()) {
+    step_towards(context.records, table, request.piece().request(),
+                 [&] { add_piece(context, request.piece()); });
+    return {};
+  }
+  if (request.has_add())
+    step_towards(context.records, table, request.add().request(),
+                 [&] { add(context, table, request.add()); });
   if (request.has_lift()) lift(context, table, request.lift());
   if (context.records.takedowns(table).empty()) context.records.table(table);  // throws if there is none
   pb::TakedownList list;
@@ -99,6 +139,19 @@ void forget_lifted_lists(Records& records) {
       }
     }
   }
+}
+
+void PieceSweeper::sweep(Records& records, int64_t now_ms) {
+  std::map<uint64_t, Progress> open;
+  for (const uint64_t request : records.jobs_with("piece"))
+    if (!records.has("takedown", request)) ++open[request].pieces;
+  for (auto& [request, progress] : open) {
+    const Progress before = progress_[request];
+    progress.at_ms = progress.pieces == before.pieces ? before.at_ms : now_ms;
+    if (now_ms - progress.at_ms > hastened(kPiecePatienceMs))
+      records.write(drop_pieces(records, request), {});
+  }
+  progress_ = std::move(open);
 }
 
 Ids takedowns_in_force(const Records& records, const std::string& table) {

@@ -8,10 +8,23 @@ namespace prefixsort {
 // that are in force when it is submitted, so readers need only be told of the ones that their version's job
 // lacked.
 
-// Adds or lifts one, durably, and lists them all.
+// Adds or lifts one, durably, and lists them all. Or stores a piece of one that is yet to be added.
 pb::TakedownList serve_takedown(LeaderContext& context, const pb::TakedownRequest& request);
 // Frees the keys and most prefixes of those that were lifted under a job which has ended since.
 void forget_lifted_lists(Records& records);
+
+// Frees the pieces of takedowns whose clients have gone.
+class PieceSweeper {
+ public:
+  void sweep(Records& records, int64_t now_ms);
+
+ private:
+  struct Progress {
+    size_t pieces = 0;
+    int64_t at_ms = 0;
+  };
+  std::map<uint64_t, Progress> progress_;  // by request
+};
 
 Ids takedowns_in_force(const Records& records, const std::string& table);
 // Those whose keys the job's version may still hold.

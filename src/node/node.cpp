@@ -71,13 +71,13 @@ Node::Node(const ClusterFile& cluster, NodeId id)
                 .meter = &context_.network.meter(),
                 .call_peer =
                     [this](NodeId peer, std::string body, Charge charge, Network::Callback done) {
-                      constexpr int64_t kTimeoutMs = 10'000;
+                      const int64_t timeout_ms = Catalog::time_limit_ms(body.size());
                       const Lane lane = Catalog::is_poll(body) ? kSpareLane : Lane::kControl;
                       pb::Request request;
                       request.set_catalog(std::move(body));
                       // Behind a range's keys, an answer can take longer than the leader waits for its
                       // keepers.
-                      context_.network.call(peer, request.SerializeAsString(), {charge, kTimeoutMs, lane},
+                      context_.network.call(peer, request.SerializeAsString(), {charge, timeout_ms, lane},
                                             std::move(done));
                     }}) {
   context_.network.serve([this](const Call& call) { receive(call); });
