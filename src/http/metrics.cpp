@@ -99,6 +99,12 @@ Json with_other_versions(Json tables) {
 
 double seconds(int64_t ms) { return static_cast<double>(ms) / 1e3; }
 
+// If `next` seems to have been submitted first, the clock was set back between the two.
+bool has_ended_later(const pb::JobRecord& next, const pb::JobRecord& earlier) {
+  return next.ended_unix_ms() >= earlier.ended_unix_ms() ||
+         next.submitted_unix_ms() < earlier.submitted_unix_ms();
+}
+
 void add_table_times(Exposition& out, const pb::JobList& jobs, const Json& tables) {
   out.start("table_last_commit_timestamp_seconds", "When the current version was committed.");
   for (const Json& table : tables)
@@ -112,7 +118,7 @@ void add_table_times(Exposition& out, const pb::JobList& jobs, const Json& table
     if (table.empty()) continue;
     if (record.state() <= pb::JOB_RUNNING) {
       open_since_ms.emplace(table, record.submitted_unix_ms());
-    } else if (!last_ended.contains(table) || last_ended[table]->ended_unix_ms() <= record.ended_unix_ms()) {
+    } else if (!last_ended.contains(table) || has_ended_later(record, *last_ended[table])) {
       last_ended[table] = &record;
     }
   }

@@ -87,7 +87,9 @@ TableManager::Kept& TableManager::kept(uint64_t job) {
   const auto report = context_.records.get<pb::Report>("report", job);
   const bool recorded = !report || report->mirrored_ms() != 0;
   ReplicaRepairer repairer(std::move(subject), context_.world, context_.files.of_job(job));
-  return kept_.emplace(job, Kept{std::move(repairer), recorded}).first->second;
+  Kept entry{
+      .repairer = std::move(repairer), .mirror_recorded = recorded, .since_ms = context_.host.steady_ms()};
+  return kept_.emplace(job, std::move(entry)).first->second;
 }
 
 bool TableManager::is_stored(uint64_t job) const {
@@ -216,8 +218,10 @@ void TableManager::tend_versions(const pb::Table& table, RepairLevel most, int64
   for (const pb::Table::Version& version : table.versions() | std::views::reverse) {
     const uint64_t job = version.job();
     if (jobs_.open.contains(job)) continue;
-    const bool yields =
-        jobs_.running && context_.host.unix_ms() - context_.records.job(job).ended_unix_ms() < kYieldToJobsMs;
+    // The wall clock spans changes of leader, but may have been set back.
+    const int64_t age_ms = std::max(context_.host.unix_ms() - context_.records.job(job).ended_unix_ms(),
+                                    now_ms - kept(job).since_ms);
+    const bool yields = jobs_.running && age_ms < hastened(kYieldToJobsMs);
     const RepairLevel level = std::min(most, yields ? RepairLevel::kSafe : RepairLevel::kFull);
     // An update commits only once its base is on two machines.
     tend(kept(job),

@@ -61,6 +61,7 @@ class TableManager {
     int64_t next_scan_ms = 0;
     uint64_t lost_items = 0;  // that the log has named
     Scope scope{};
+    int64_t since_ms = 0;
   };
   Kept& kept(uint64_t job);
   bool is_stored(uint64_t job) const;

@@ -10,14 +10,14 @@ from cases.rig.hosts import HostCluster
 from cases.rig.inputs import url_lines, write
 
 
-def show(control):
+def set_clock(offset):
+    write(ROOT + "/clock.new", [offset])
+    os.rename(ROOT + "/clock.new", ROOT + "/clock")
+
+
+def start_with_own_clock(**settings):
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     need(libraries, "libfaketime: run scripts/setup --test")
-
-    def set_clock(offset):
-        write(ROOT + "/clock.new", [offset])
-        os.rename(ROOT + "/clock.new", ROOT + "/clock")
-
     set_clock(b"+0\n")
     c = HostCluster(4, start=False)
     c.start(
@@ -28,9 +28,15 @@ def show(control):
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "NO_FAKE_STAT": "1",
-        },
+        }
+        | settings,
     )
     c.ready()
+    return c
+
+
+def show(control):
+    c = start_with_own_clock()
     time.sleep(2)
     # An upload that is still open keeps the table's next job in the queue.
     ahead = subprocess.Popen(
